@@ -1,0 +1,106 @@
+// Package cli is the command line. Each command lives in a file of its own, parses its
+// flags, calls one engine and prints the answer; no decision is made here.
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// The exit codes that scripts rely on.
+const (
+	exitDone     = 0
+	exitError    = 1
+	exitUsage    = 2
+	exitUnsealed = 3
+	exitDiverged = 4
+	exitDamaged  = 5
+)
+
+// commands lists every command, one a line, in the order that help shows them.
+var commands = []func(*app) *cobra.Command{}
+
+// An app is what every command shares: the global flags and the two output streams.
+type app struct {
+	json   bool
+	config string
+	stdout io.Writer // answers
+	stderr io.Writer // progress and errors
+}
+
+// An exit is an error that chooses the exit code. Under --json its report is the answer.
+type exit struct {
+	code   int
+	err    error
+	report any
+}
+
+func (e *exit) Error() string { return e.err.Error() }
+func (e *exit) Unwrap() error { return e.err }
+
+// Main runs one command line and returns its exit code.
+func Main(args []string, stdout, stderr io.Writer) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+
+	a := &app{stdout: stdout, stderr: stderr}
+	root := a.root()
+	root.SetArgs(args)
+
+	// Whatever fails before a command's own code begins is a mistake in the command line.
+	began := false
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+		began = err == nil
+		return err
+	}
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitDone
+	}
+	fmt.Fprintln(stderr, "reprise:", err)
+	if !began {
+		fmt.Fprintf(stderr, "See '%s --help'.\n", cmd.CommandPath())
+		return exitUsage
+	}
+	e, ok := errors.AsType[*exit](err)
+	if !ok {
+		return exitError
+	}
+	if a.json && e.report != nil {
+		if err := a.printJSON(e.report); err != nil {
+			fmt.Fprintln(stderr, "reprise:", err)
+		}
+	}
+	return e.code
+}
+
+func (a *app) root() *cobra.Command {
+	cobra.EnableCommandSorting = false
+	root := &cobra.Command{
+		Use:           "reprise",
+		Short:         "Record a fleet of Go services, and replay any sealed window exactly",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.SetOut(a.stdout)
+	root.SetErr(a.stderr)
+	root.PersistentFlags().BoolVar(&a.json, "json", false, "answer in JSON: one object, or one a line for lists")
+	root.PersistentFlags().StringVar(&a.config, "config", os.Getenv("REPRISE_CONFIG"),
+		"`file` with the recorders' addresses and the keys (default $REPRISE_CONFIG)")
+	for _, command := range commands {
+		root.AddCommand(command(a))
+	}
+	return root
+}
+
+// printJSON writes v as one line of the answer.
+func (a *app) printJSON(v any) error { return json.NewEncoder(a.stdout).Encode(v) }

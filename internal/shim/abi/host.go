@@ -1,0 +1,149 @@
+package abi
+
+// A service and its agent never talk. They share a host folder, best kept on tmpfs, which
+// outlives both; so either may start, stop or die at any instant without the other.
+//
+//	host                     a Host, written by the agent and mapped by every service
+//	processes/ID.ring        a Ring, then the ring's bytes; ID is 16 hex digits
+//	processes/ID.SEQ.part    the image of checkpoint SEQ (decimal) being written
+//	processes/ID.SEQ.image   the same once complete; the agent removes it
+//	binaries/NAME            a copy of a service's binary, as named by Ring.Binary
+//	listeners/NAME           a Listener; hosts that share a network stack share this folder
+//
+// Liveness is told by flock. A process locks its ring before the file gets its name, and
+// holds the lock until it dies. The writer of an image locks the part file before the
+// Checkpoint record exists; so a part that is not locked, with no image, is a lost checkpoint.
+// That writer also copies the binary, if the folder lacks it, before it names the image.
+// Files whose names begin with a dot are still being made.
+
+// The environment of a service. The shim removes these, so that children do not inherit them.
+const (
+	EnvHost    = "REPRISE_HOST"    // the host folder; without it the service runs as stock Go
+	EnvProcess = "REPRISE_PROCESS" // the process's name; by default, that of its binary
+	EnvService = "REPRISE_SERVICE" // the service's name; by default, that of its binary
+)
+
+// Magic numbers begin each file: seven letters, then the Version.
+const (
+	HostMagic  = 0x74736f68727072 | Version<<56 // "rprhost"
+	RingMagic  = 0x676e6972727072 | Version<<56 // "rprring"
+	ImageMagic = 0x67616d69727072 | Version<<56 // "rprimag"
+)
+
+// A Host is what an agent tells its services. The file is HostSize bytes, is complete before
+// it gets its name, and is never replaced: the agent changes single words in place.
+type Host struct {
+	Magic   uint64
+	Secret  uint64 // the same across a fleet; marks its tags, so that two fleets never mix
+	ID      uint64 // a hash of the host's name; never 0
+	Cluster uint64 // the place of its cluster in the fleet's list
+
+	// ClockOffset turns CLOCK_MONOTONIC into the fleet's time, in µs.
+	ClockOffset int64
+	// Floor is below every stamp of a process born later. The agent raises it, then lists the
+	// rings; a process names its ring, then reads this.
+	Floor int64
+	// MaxAhead is how far ahead of the fleet's time a tag may be. One beyond it makes a hole.
+	MaxAhead int64
+	// WallSkew is added to the wall clock that services see. Only the stand-in sets it.
+	WallSkew int64
+
+	Epoch    int64  // an epoch's length in µs; the epoch of time t is t / Epoch
+	Stagger  int64  // checkpoints are spread over this many µs at the start of an epoch
+	RingSize uint64 // a multiple of RingBlock, at least MinRingSize
+
+	// Companion listeners take their ports from this range, inclusive.
+	FirstPort, LastPort uint64
+
+	Links  [MaxClusters]Link // from each cluster to this host; only the stand-in sets them
+	Fenced [MaxFenced]uint64 // IDs of hosts whose payloads must be kept; the list ends at a 0
+}
+
+// A Link is a simulated long link, applied as tagged bytes are received.
+type Link struct {
+	Delay int64  // in µs
+	Cut   uint64 // if not 0, streams wait and datagrams are lost
+}
+
+// Sizes in the host folder.
+const (
+	HostSize    = 64 << 10
+	MaxClusters = 32
+	MaxFenced   = 1024
+
+	RingHeader  = 4096      // where a ring's bytes begin in its file
+	RingBlock   = 256 << 10 // the unit in which a ring's memory is taken and given back
+	MinRingSize = 8 * RingBlock
+)
+
+// A Ring heads the file through which one process hands its records to the agent. The byte
+// at position p is at RingHeader + p%Size. Both sides map the bytes twice over, so that a
+// record that wraps is still contiguous.
+//
+// The file is sparse. The process allocates a block before it writes there, and only blocks
+// that lie wholly behind Tail. The agent punches out blocks BEFORE it moves Tail past their end.
+//
+// A process stamps an event above Floor, writes it at the head, and commits it by swapping
+// Commit for one with the new head. To promise a time for a process, even a paused one, the
+// agent stores it in Floor and then changes Commit's turn. The head that it sees in that swap
+// is past every event up to that time: a commit under way fails, and is stamped again.
+type Ring struct {
+	Magic    uint64
+	Process  uint64 // random, and never 0
+	Size     uint64
+	Pid      uint64
+	Features Features  // the processor features that the process may use
+	Name     [128]byte // these four are padded with zeros
+	Service  [128]byte
+	Binary   [128]byte
+	Boot     [40]byte // the kernel's boot id: a ring from another boot may have lost its end
+
+	Commit uint64 // head << TurnBits | turn
+	Floor  int64  // written by the agent
+	Tail   uint64 // written by the agent: everything before it is safe elsewhere
+
+	// While LostSince is not 0, events from number LostFrom on are being lost, the first at
+	// that time. These are set, LostSince last, like a commit: before a swap that adds one to
+	// the turn. They are cleared after the Hole record that ends the gap is committed.
+	LostSince int64
+	LostFrom  uint64
+	LostCause [128]byte
+
+	// Measurements, for the agent to export.
+	TagBytes     uint64 // bytes that tags added to what was sent
+	TaggedWrites uint64
+	LastPause    int64 // how long the last checkpoint stopped the process, in ns
+	LongestPause int64
+}
+
+// TurnBits is the width of the turn in Ring.Commit. The turn wraps within it.
+const TurnBits = 20
+
+// Features is a set of processor features: the bits of CPUID leaf 1 ECX, and above them those
+// of leaf 7 EBX.
+type Features uint64
+
+// Baseline is every feature that a recorded process may be told of. Intel and AMD servers have
+// shared them for years. The extensions that they differ in, AVX-512 above all, are hidden.
+const Baseline Features = 0 |
+	1<<0 | 1<<1 | 1<<9 | 1<<12 | 1<<13 | 1<<19 | 1<<20 | // SSE3 PCLMUL SSSE3 FMA CX16 SSE4.1 SSE4.2
+	1<<22 | 1<<23 | 1<<25 | 1<<26 | 1<<27 | 1<<28 | 1<<29 | // MOVBE POPCNT AES XSAVE OSXSAVE AVX F16C
+	(1<<3|1<<5|1<<8|1<<19|1<<29)<<32 // BMI1 AVX2 BMI2 ADX SHA
+
+// A Listener says that a recorded process receives at an address. The file's name is one of
+//
+//	tcp-IP-PORT  udp-IP-PORT  unix-KEY
+//
+// where PORT is decimal, and IP is 32 hex digits (IPv4 is mapped into IPv6) or "any".
+// A local entry counts only while its owner holds an flock on it. The file stays afterwards,
+// so that the next process to listen there takes the same companion port, and entries on
+// other machines stay true across a restart. "any" is tried only for loopback addresses, so the
+// agent writes a Remote entry for each of a machine's other addresses, on that machine too.
+type Listener struct {
+	Secret    uint64
+	Process   uint64
+	Pid       uint64
+	Companion uint64 // TCP only: the port that speaks tags
+	Families  uint64 // for "any": 1 if it hears IPv4, plus 2 if it hears IPv6
+	Remote    uint64 // not 0 if an agent wrote this; TCP only, where a stale entry is harmless
+}

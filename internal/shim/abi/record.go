@@ -1,0 +1,243 @@
+// Package abi is everything that a recorded service and the rest of Reprise agree on:
+// the record of one event, the files in a host folder, and the tape that drives a replay.
+//
+// It is compiled twice: into the reprise binary, and beneath the Go runtime of every
+// recorded service. So it imports nothing but unsafe, and never allocates.
+package abi
+
+import "unsafe"
+
+// Version names the layouts in this package. Any change to one of them raises it.
+const Version = 1
+
+// A Record is one event of a process: a question that crossed the port, and its answer.
+// Op, FD, Stream and Digest describe the question; the other fields, the answer.
+type Record struct {
+	Kind  Kind
+	Flags Flags
+	Op    Op
+
+	Seq  uint64 // the event's number: 0 for the start, then consecutive
+	Time int64  // hybrid logical time, in µs since 1970; never falls, and exceeds that of a read's write
+	Mono int64  // the monotonic clock as the process saw it, in µs
+	Wall int64  // what to add to Mono for the wall clock as the process saw it; rarely changes
+
+	FD     int32
+	Digest uint32 // CRC-32C of the bytes written; for other system calls, of the arguments and inputs
+	Result int64  // a count of bytes, a system call's result or a negated errno; see each Kind
+	Peer   uint64 // the process at the other end; 0 if outside, or not yet known
+	Conn   uint64 // the connection, numbered alike at both ends; 0 for datagrams, or not yet known
+	Sent   uint64 // for a Tagged read: the Seq of the peer's write
+	Offset uint64 // for a Tagged read: where in that write these bytes begin
+	Stream uint64 // for an RPC message: its stream << 32 | its place in that direction of the stream
+	Checks uint64 // for OpPreempt: how many preemption checks were made since the last event
+
+	// Data is what the answer wrote into the process, as pieces (see NextPiece), one for each
+	// output of the call in order. A read's first piece is its payload, empty unless Kept.
+	// Start, Hole, Poll, Send and Deliver hold plain bytes instead, as their comments say.
+	Data []byte
+}
+
+// A Kind says what sort of event a record is.
+type Kind uint8
+
+// The kinds of event.
+const (
+	// Start is event 0, and a Checkpoint always follows it. Data is the process's name.
+	Start Kind = iota + 1
+	// Checkpoint marks the memory as it is on entering the next call. Result is its epoch.
+	// Checks is that of the next call, which lets a replay find the place without reading on.
+	Checkpoint
+	// Hole ends a gap. Events Sent through Seq, inclusive, cannot be replayed, and the first of
+	// them happened at time Result. Data is the cause, in words. A Checkpoint or an Exit follows.
+	Hole
+	// Exit is the last event. Result is the exit code, or a negated signal number. The agent
+	// adds one, with no Op, for a process that died without a word.
+	Exit
+	// Clock is a reading of the clocks, and nothing else.
+	Clock
+	// Timer is one of the process's timers firing.
+	Timer
+	// Poll answers OpWait or OpPreempt. Data is a list of 32-bit Wakeups.
+	Poll
+	// Signal answers OpWait or OpPreempt in place of Poll. Result is the signal's number.
+	Signal
+	// Syscall is any system call that no other kind describes, failed socket reads and writes
+	// and the end of a stream included, and OpWatch and OpInstruction.
+	Syscall
+	// Pending says that a system call blocks, and is running as job number Result. After the
+	// job's Wakeup the process asks again, with Collect, and gets the real answer.
+	Pending
+	// Write is Result bytes given to a socket. It is stored before they leave.
+	Write
+	// Read is Result bytes taken from a socket. If Tagged, they all come from one Write.
+	Read
+	// Output is Result bytes written to standard output or standard error.
+	Output
+	// Send is an RPC message leaving the application. Data is its method.
+	Send
+	// Deliver is an RPC message reaching the application. Data is its method.
+	Deliver
+	// Fault is an injected fault firing. It answers a question in place of the usual kind.
+	Fault
+)
+
+// Flags qualify a record.
+type Flags uint16
+
+// The flags. Those after Reply appear only on a tape, never in a log.
+const (
+	Tagged  Flags = 1 << iota // the other end is a recorded process
+	Kept                      // a Read's payload is in Data, since a replay cannot regenerate it
+	Dry                       // the socket has nothing more to read until its next Wakeup
+	Carrier                   // the connection carries RPCs, so its Sends and Delivers are the messages
+	Collect                   // the question is the second asking of a Pending one
+	Reply                     // an RPC message goes from the server to the client
+
+	Show     // to the process: send back the bytes of this question
+	Mismatch // from the process: this question is not the one that the tape answered
+)
+
+// An Op is a question: a Linux amd64 system call's number, or one of these.
+type Op uint16
+
+// The questions that are not system calls, with their arguments.
+const (
+	OpClock       Op = 1024 + iota // none
+	OpTimer                        // none
+	OpWait                         // timeout in ns or -1, buffer for Wakeups, its size
+	OpPreempt                      // as OpWait, with a timeout of 0
+	OpWatch                        // fd: report its Wakeups from now on
+	OpUnwatch                      // fd
+	OpInstruction                  // which (CPUID and so on), eax, ecx, 16 bytes for eax, ebx, ecx and edx
+	OpExit                         // exit code, or negated signal
+	OpSend                         // fd, stream, method and its length, body and its length
+	OpDeliver                      // as OpSend
+	OpHole                         // cause and its length: the process did something that cannot be replayed
+	OpAsk                          // only on a tape: see tape.go
+)
+
+// A Wakeup is one thing that a waiting process may now do: a descriptor or a job's number,
+// shifted left by WakeupShift, and the bits below.
+type Wakeup uint32
+
+// The bits of a Wakeup.
+const (
+	Readable Wakeup = 1 << iota
+	Writable
+	Broken // the descriptor cannot be polled
+	JobDone
+
+	WakeupShift = 4
+)
+
+// In a ring and on a tape, a record is little-endian 64-bit words:
+//
+//	| size:32 kind:8 present:8 flags:16 | op:16 0:16 len(Data):32 | Seq | Time | Mono | Wall |
+//	| each optional word that is present | Data, padded to a word |
+//
+// The optional words are those of Record.optional, present when not zero. This form is
+// quick to write and needs no state to read. Stored logs use a denser one.
+const (
+	fixedWords    = 6
+	optionalWords = 8
+
+	// MaxOverhead bounds the size of a record, less its Data.
+	MaxOverhead = 8*(fixedWords+optionalWords) + 7
+	// MaxData bounds a record's Data. Longer reads and writes are cut short, as the kernel may.
+	MaxData = 1<<20 + 1<<16
+)
+
+func (r *Record) optional() [optionalWords]uint64 {
+	return [...]uint64{
+		uint64(uint32(r.FD)) | uint64(r.Digest)<<32,
+		uint64(r.Result), r.Peer, r.Conn, r.Sent, r.Offset, r.Stream, r.Checks,
+	}
+}
+
+// Put encodes r into b, which must hold MaxOverhead+len(r.Data) bytes, and returns its size.
+func (r *Record) Put(b []byte) int {
+	at, present := 8*fixedWords, uint64(0)
+	for i, w := range r.optional() {
+		if w != 0 {
+			present |= 1 << i
+			putWord(b[at:], w)
+			at += 8
+		}
+	}
+	at += copy(b[at:], r.Data)
+	for ; at%8 != 0; at++ {
+		b[at] = 0
+	}
+	putWord(b, uint64(at)|uint64(r.Kind)<<32|present<<40|uint64(r.Flags)<<48)
+	putWord(b[8:], uint64(r.Op)|uint64(len(r.Data))<<32)
+	putWord(b[16:], r.Seq)
+	putWord(b[24:], uint64(r.Time))
+	putWord(b[32:], uint64(r.Mono))
+	putWord(b[40:], uint64(r.Wall))
+	return at
+}
+
+// Parse decodes the record at the start of b, with Data pointing into b. The size is 0 if
+// b holds only part of a record, and negative if it is malformed.
+func Parse(b []byte) (r Record, size int) {
+	if len(b) < 8*fixedWords {
+		return r, 0
+	}
+	first, second := word(b), word(b[8:])
+	size, data := int(uint32(first)), int(second>>32)
+	if size < 8*fixedWords || size%8 != 0 || size > MaxOverhead+MaxData {
+		return r, -1
+	}
+	if len(b) < size {
+		return r, 0
+	}
+	var w [optionalWords]uint64
+	at := 8 * fixedWords
+	for i := range w {
+		if first>>40&(1<<i) != 0 {
+			if at == size {
+				return r, -1
+			}
+			w[i] = word(b[at:])
+			at += 8
+		}
+	}
+	if data > size-at {
+		return r, -1
+	}
+	return Record{
+		Kind: Kind(first >> 32), Flags: Flags(first >> 48), Op: Op(second),
+		Seq: word(b[16:]), Time: int64(word(b[24:])), Mono: int64(word(b[32:])), Wall: int64(word(b[40:])),
+		FD: int32(w[0]), Digest: uint32(w[0] >> 32), Result: int64(w[1]),
+		Peer: w[2], Conn: w[3], Sent: w[4], Offset: w[5], Stream: w[6], Checks: w[7],
+		Data: b[at : at+data : at+data],
+	}, size
+}
+
+// PieceOverhead is the size of the little-endian length that precedes each piece.
+const PieceOverhead = 4
+
+// PutPiece writes piece at the start of b, and returns how many bytes that took.
+func PutPiece(b, piece []byte) int {
+	n := len(piece)
+	b[0], b[1], b[2], b[3] = byte(n), byte(n>>8), byte(n>>16), byte(n>>24)
+	return PieceOverhead + copy(b[PieceOverhead:PieceOverhead+n], piece)
+}
+
+// NextPiece splits the first piece from data. Pieces that are left off the end are empty,
+// so empty data is valid. It reports false if data is malformed.
+func NextPiece(data []byte) (piece, rest []byte, ok bool) {
+	if len(data) < PieceOverhead {
+		return nil, nil, len(data) == 0
+	}
+	n := int(data[0]) | int(data[1])<<8 | int(data[2])<<16 | int(data[3])<<24
+	data = data[PieceOverhead:]
+	if n > len(data) {
+		return nil, nil, false
+	}
+	return data[:n], data[n:], true
+}
+
+func word(b []byte) uint64       { return *(*uint64)(unsafe.Pointer((*[8]byte)(b))) }
+func putWord(b []byte, w uint64) { *(*uint64)(unsafe.Pointer((*[8]byte)(b))) = w }
