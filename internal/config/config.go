@@ -1,0 +1,196 @@
+// Package config describes a fleet to its agents, its recorders and the command line.
+//
+// Every node reads the same file. Secrets are not in it: they are in a folder of keys, and a
+// node opens only those that its role needs, so a recorder can be given no data key at all.
+package config
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"go.yaml.in/yaml/v4"
+
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/yamlfile"
+)
+
+// A Config is the contents of config.yaml.
+type Config struct {
+	Recording `yaml:",inline"`
+
+	Faults bool `yaml:"faults"` // whether live faults may be injected
+	Keys   Keys `yaml:"keys"`   // in the file, relative to the file
+
+	// Tags name a cluster by its place in this list, so new ones go at the end.
+	Clusters []Cluster `yaml:"clusters"`
+}
+
+// Recording holds the settings that trade cost against slack. A topology has them too.
+type Recording struct {
+	CheckpointEvery time.Duration `yaml:"checkpoint_every"` // the length of an epoch
+	CutEvery        time.Duration `yaml:"cut_every"`        // how often each cluster publishes a cut
+	FenceAfter      time.Duration `yaml:"fence_after"`      // how long a host or cluster may stay silent
+	RingSize        Size          `yaml:"ring_size"`        // for each process
+	SpoolSize       Size          `yaml:"spool_size"`       // for each agent
+	CompanionPorts  PortRange     `yaml:"companion_ports,flow"`
+}
+
+// A PortRange includes both its ends.
+type PortRange struct {
+	First uint16 `yaml:"first"`
+	Last  uint16 `yaml:"last"`
+}
+
+// A Cluster is a set of hosts with short links between them, and the recorders that they ship to.
+type Cluster struct {
+	Name      string     `yaml:"name"`
+	Recorders []Recorder `yaml:"recorders"`
+	// Etcd lists the client URLs of the operator's etcd. Without it, the recorders embed one.
+	Etcd []string `yaml:"etcd,omitempty"`
+}
+
+// A Recorder is where to find one. Addresses are HOST:PORT.
+type Recorder struct {
+	Name    string `yaml:"name"`    // unique in the fleet
+	Address string `yaml:"address"` // an embedded etcd shares it
+	// Via holds, by the caller's cluster, an address to dial instead: a gateway or a relay.
+	Via map[string]string `yaml:"via,omitempty"`
+}
+
+// DefaultRecording returns the settings that apply where a file is silent.
+func DefaultRecording() Recording {
+	return Recording{
+		CheckpointEvery: time.Minute,
+		CutEvery:        time.Second,
+		FenceAfter:      2 * time.Minute,
+		RingSize:        64 * MiB,
+		SpoolSize:       4 * GiB,
+		CompanionPorts:  PortRange{61000, 65535}, // above Linux's ephemeral ports
+	}
+}
+
+// Stagger is the part of an epoch over which checkpoints are spread. Payloads between processes
+// on either side of their checkpoints are kept, and a twelfth holds those to about 1.4%.
+func (r Recording) Stagger() time.Duration { return r.CheckpointEvery / 12 }
+
+// Load reads and checks a config file.
+func Load(path string) (*Config, error) {
+	if path == "" {
+		return nil, errors.New("no config: pass --config FILE or set REPRISE_CONFIG ('reprise up' writes one in its --dir)")
+	}
+	c := &Config{Recording: DefaultRecording(), Keys: "keys"}
+	f, err := yamlfile.Load(path, c)
+	if err != nil {
+		return nil, err
+	}
+	c.check(f.At())
+	if err := f.Err(); err != nil {
+		return nil, err
+	}
+	if !filepath.IsAbs(string(c.Keys)) {
+		c.Keys = Keys(filepath.Join(filepath.Dir(path), string(c.Keys)))
+	}
+	return c, nil
+}
+
+// Cluster finds a cluster by name, and its place in the fleet's list.
+func (c *Config) Cluster(name string) (cluster *Cluster, place int, err error) {
+	i := slices.IndexFunc(c.Clusters, func(cl Cluster) bool { return cl.Name == name })
+	if i < 0 {
+		return nil, 0, fmt.Errorf("the config has no cluster named %q", name)
+	}
+	return &c.Clusters[i], i, nil
+}
+
+// Recorder finds a recorder by name, and the cluster that it serves.
+func (c *Config) Recorder(name string) (*Recorder, *Cluster, error) {
+	for i := range c.Clusters {
+		cl := &c.Clusters[i]
+		if j := slices.IndexFunc(cl.Recorders, func(r Recorder) bool { return r.Name == name }); j >= 0 {
+			return &cl.Recorders[j], cl, nil
+		}
+	}
+	return nil, nil, fmt.Errorf("the config has no recorder named %q", name)
+}
+
+// Home names the cluster that the command line calls from.
+func (c *Config) Home() string { return c.Clusters[0].Name }
+
+// AddressFrom is the address that a caller in the given cluster must dial.
+func (r Recorder) AddressFrom(cluster string) string {
+	if via, ok := r.Via[cluster]; ok {
+		return via
+	}
+	return r.Address
+}
+
+// Check notes the mistakes in settings that were read from p.
+func (r Recording) Check(p yamlfile.Place) {
+	for _, d := range []struct {
+		field        string
+		value, least time.Duration
+	}{
+		{"checkpoint_every", r.CheckpointEvery, 100 * time.Millisecond},
+		{"cut_every", r.CutEvery, 50 * time.Millisecond},
+		{"fence_after", r.FenceAfter, time.Second},
+	} {
+		if d.value < d.least {
+			p.At(d.field).Errorf("%s must be at least %v", d.field, d.least)
+		}
+	}
+	if r.RingSize < abi.MinRingSize || r.RingSize%abi.RingBlock != 0 {
+		p.At("ring_size").Errorf("ring_size must be a multiple of %v, and at least %v", Size(abi.RingBlock), Size(abi.MinRingSize))
+	}
+	if r.SpoolSize < MiB {
+		p.At("spool_size").Errorf("spool_size must be at least %v", MiB)
+	}
+	if ports := r.CompanionPorts; ports.First == 0 || ports.First > ports.Last {
+		p.At("companion_ports").Errorf("companion_ports needs a first port above 0, and a last that is no lower")
+	}
+}
+
+func (c *Config) check(p yamlfile.Place) {
+	c.Check(p)
+	if n := len(c.Clusters); n == 0 || n > abi.MaxClusters {
+		p.At("clusters").Errorf("a fleet needs from 1 to %d clusters", abi.MaxClusters)
+	}
+	clusters, recorders := yamlfile.Names{Kind: "cluster"}, yamlfile.Names{Kind: "recorder"}
+	for i, cl := range c.Clusters {
+		clusters.Declare(p.At("clusters", i, "name"), cl.Name)
+	}
+	owners := map[string]string{}
+	for i, cl := range c.Clusters {
+		if len(cl.Recorders) == 0 {
+			p.At("clusters", i).Errorf("cluster %q has no recorders", cl.Name)
+		}
+		for j, r := range cl.Recorders {
+			p := p.At("clusters", i, "recorders", j)
+			recorders.Declare(p.At("name"), r.Name)
+			if _, port, err := net.SplitHostPort(r.Address); err != nil || port == "" {
+				p.At("address").Errorf("recorder %q needs its address as HOST:PORT, not %q", r.Name, r.Address)
+			} else if owner, taken := owners[r.Address]; taken {
+				p.At("address").Errorf("%s is already the address of recorder %q", r.Address, owner)
+			}
+			owners[r.Address] = r.Name
+			for from, via := range r.Via {
+				clusters.Refer(p.At("via", from), from)
+				if _, _, err := net.SplitHostPort(via); err != nil {
+					p.At("via", from).Errorf("%q is not HOST:PORT", via)
+				}
+			}
+		}
+	}
+}
+
+// Save writes c as a file that Load can read.
+func (c *Config) Save(path string) error {
+	text, err := yaml.Dump(c, yaml.WithV4Defaults())
+	if err != nil {
+		return err
+	}
+	return WriteFile(path, text)
+}

@@ -1,0 +1,162 @@
+package config
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"filippo.io/age"
+	"github.com/google/go-cmp/cmp"
+)
+
+const sample = `checkpoint_every: 5s
+ring_size: 8MiB
+clusters:
+  - name: us
+    recorders:
+      - name: us-1
+        address: 10.0.0.1:7400
+        via: {eu: "gateway:7400"}
+  - name: eu
+    etcd: ["https://etcd:2379"]
+    recorders: [{name: eu-1, address: "10.1.0.1:7400"}]
+`
+
+func load(t testing.TB, text string) (*Config, error) {
+	path := filepath.Join(t.TempDir(), "config.yaml")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return Load(path)
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func TestSavedConfigLoadsTheSame(t *testing.T) {
+	c := must(load(t, sample))
+	if c.CheckpointEvery != 5*time.Second || c.RingSize != 8<<20 || c.CompanionPorts.First != 61000 {
+		t.Errorf("settings and defaults: %+v", c.Recording)
+	}
+	r, _, err := c.Recorder("us-1")
+	if err != nil || r.AddressFrom("eu") != "gateway:7400" || r.AddressFrom("us") != "10.0.0.1:7400" {
+		t.Errorf("recorder %+v, %v", r, err)
+	}
+	path := filepath.Join(t.TempDir(), "again.yaml")
+	if err := c.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	if diff := cmp.Diff(c, must(Load(path))); diff != "" {
+		t.Error(diff)
+	}
+}
+
+func TestMistakesHaveLines(t *testing.T) {
+	for _, c := range []struct{ old, new, want string }{
+		{"ring_size", "ring_sise", `:2: unknown field "ring_sise"`},
+		{"5s", "soon", `:1: "soon" is not a duration`},
+		{"5s", "5", `:1: "5" is not a duration`},
+		{"5s", "1ms", ":1: checkpoint_every must be at least"},
+		{"8MiB", "big", `:2: "big" is not a size`},
+		{"8MiB", "8KiB", ":2: ring_size must be a multiple"},
+		{"name: eu-1", "name: us-1", `:11: duplicate recorder name "us-1", first used on line 6`},
+		{"{eu:", "{ap:", `:8: unknown cluster "ap"; choose from us, eu`},
+		{"10.0.0.1:7400", "10.0.0.1", `:7: recorder "us-1" needs its address as HOST:PORT`},
+		{"10.1.0.1:7400", "10.0.0.1:7400", ":11: 10.0.0.1:7400 is already the address"},
+		{`["https://etcd:2379"]`, "etcd", ":10: expected a list"},
+		{"        address: 10.0", "       address: 10.0", ":7: "},
+		{sample, "", ":1: a fleet needs"},
+	} {
+		_, err := load(t, strings.Replace(sample, c.old, c.new, 1))
+		if err == nil || !strings.Contains(err.Error(), "config.yaml"+c.want) {
+			t.Errorf("with %q: got %v, want %s", c.new, err, c.want)
+		}
+	}
+}
+
+func FuzzLoad(f *testing.F) {
+	f.Add(sample)
+	f.Fuzz(func(t *testing.T, text string) {
+		if c, err := load(t, text); err == nil {
+			c.Home()
+		}
+	})
+}
+
+func newKeys(t *testing.T) Keys {
+	k := Keys(t.TempDir())
+	if err := k.Generate(); err != nil {
+		t.Fatal(err)
+	}
+	return k
+}
+
+func TestKeysAreNeverOverwritten(t *testing.T) {
+	k := newKeys(t)
+	secret, hashKey := must(k.Secret()), must(k.HashKey())
+	if k.Generate() == nil || must(k.Secret()) != secret || must(k.HashKey()) != hashKey {
+		t.Error("a second Generate was not refused")
+	}
+	if other := newKeys(t); must(other.Secret()) == secret || must(other.HashKey()) == hashKey {
+		t.Error("two fleets share a secret")
+	}
+}
+
+func TestIdentityOpensWhatRecipientCloses(t *testing.T) {
+	k := newKeys(t)
+	closed := must(age.EncryptReader(strings.NewReader("cargo"), must(k.Recipient())))
+	if got := must(io.ReadAll(must(age.Decrypt(closed, must(k.Identity()))))); string(got) != "cargo" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestRecorderAdmitsOnlyItsFleet(t *testing.T) {
+	k := newKeys(t)
+	admitted := func(client *tls.Config) Role {
+		a, b := net.Pipe()
+		defer a.Close()
+		go func() { _, _ = io.Copy(io.Discard, tls.Client(b, client)); _, _ = io.Copy(io.Discard, b) }()
+		server := tls.Server(a, must(k.ServerTLS()))
+		if server.Handshake() != nil {
+			return ""
+		}
+		return RoleOf(new(server.ConnectionState()))
+	}
+	for _, role := range []Role{RoleAgent, RoleRecorder, RoleClient} {
+		if got := admitted(must(k.ClientTLS(role))); got != role {
+			t.Errorf("%s was admitted as %q", role, got)
+		}
+	}
+	stranger := must(k.ClientTLS(RoleAgent))
+	stranger.Certificates = must(newKeys(t).ClientTLS(RoleAgent)).Certificates
+	if got := admitted(stranger); got != "" {
+		t.Errorf("another fleet's agent was admitted as %q", got)
+	}
+}
+
+func TestCutIsOneWayAndExpires(t *testing.T) {
+	c, now := must(load(t, sample)), time.Now()
+	path := filepath.Join(t.TempDir(), "links.json")
+	if err := (Links{{From: "us", To: "eu", Delay: 40 * time.Millisecond, Cut: true, Until: now.Add(time.Second)}}).Save(path); err != nil {
+		t.Fatal(err)
+	}
+	links := must(ReadLinks(path))
+	if l := links.Into(c, "eu", now)[0]; l.Delay != 40_000 || l.Cut == 0 {
+		t.Errorf("us to eu: %+v", l)
+	}
+	if l := links.Into(c, "us", now)[1]; l.Delay != 0 || l.Cut != 0 {
+		t.Errorf("eu to us: %+v", l)
+	}
+	if l := links.Into(c, "eu", now.Add(time.Second))[0]; l.Cut != 0 {
+		t.Errorf("us to eu, later: %+v", l)
+	}
+}

@@ -1,0 +1,152 @@
+package config
+
+import (
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"filippo.io/age"
+)
+
+// Keys is the path of a folder of keys. Give each role only its own files:
+//
+//	                    agent  recorder  client
+//	ca.crt                x       x        x     the authority that all three trust
+//	ROLE.crt, ROLE.key    x       x        x     the role's own certificate
+//	fleet.key             x       x        x     marks tags and summaries as this fleet's
+//	hash.key              x                x     keys the hashes of plain bytes
+//	data.recipient        x                      encrypts chunks
+//	data.identity                          x     decrypts them
+type Keys string
+
+const (
+	authorityFile = "ca.crt"
+	fleetKeyFile  = "fleet.key"
+	hashKeyFile   = "hash.key"
+	recipientFile = "data.recipient"
+	identityFile  = "data.identity"
+)
+
+// A Role is what a certificate entitles its holder to be. It is the certificate's common name.
+type Role string
+
+// The roles. A client is an engineer's command line.
+const (
+	RoleAgent    Role = "agent"
+	RoleRecorder Role = "recorder"
+	RoleClient   Role = "client"
+)
+
+// ServerName is the name in every recorder's certificate. Callers check it instead of the
+// address that they dialled, which may be a relay's.
+const ServerName = "recorder.reprise.internal"
+
+// FleetKey is shared by every role. It authenticates clear summaries, and opens no data.
+func (k Keys) FleetKey() ([32]byte, error) { return k.readKey(fleetKeyFile) }
+
+// Secret is the number that marks this fleet's tags. Services see it, so it is derived from
+// the fleet's key and reveals nothing of it.
+func (k Keys) Secret() (uint64, error) {
+	key, err := k.FleetKey()
+	sum := sha256.Sum256(append(key[:], "tags"...))
+	return binary.BigEndian.Uint64(sum[:]), err
+}
+
+// HashKey keys the hashes by which equal plain bytes are recognised.
+func (k Keys) HashKey() ([32]byte, error) { return k.readKey(hashKeyFile) }
+
+// Recipient encrypts chunks, and cannot decrypt them.
+func (k Keys) Recipient() (*age.X25519Recipient, error) {
+	return parseKey(k, recipientFile, age.ParseX25519Recipient)
+}
+
+// Identity decrypts chunks.
+func (k Keys) Identity() (*age.X25519Identity, error) {
+	return parseKey(k, identityFile, age.ParseX25519Identity)
+}
+
+// TLSFiles names a role's files, for libraries that open them by themselves.
+func (k Keys) TLSFiles(r Role) (authority, certificate, key string) {
+	return k.path(authorityFile), k.path(string(r) + ".crt"), k.path(string(r) + ".key")
+}
+
+// ClientTLS is for calling a recorder in the given role.
+func (k Keys) ClientTLS(r Role) (*tls.Config, error) {
+	_, certFile, keyFile := k.TLSFiles(r)
+	cert, err := tls.LoadX509KeyPair(certFile, keyFile)
+	if err != nil {
+		return nil, fmt.Errorf("loading the %s's certificate: %w; copy it from the fleet's keys", r, err)
+	}
+	pem, err := k.read(authorityFile)
+	if err != nil {
+		return nil, err
+	}
+	authority := x509.NewCertPool()
+	if !authority.AppendCertsFromPEM([]byte(pem)) {
+		return nil, fmt.Errorf("%s holds no certificate", k.path(authorityFile))
+	}
+	return &tls.Config{
+		Certificates: []tls.Certificate{cert},
+		RootCAs:      authority,
+		ServerName:   ServerName,
+		MinVersion:   tls.VersionTLS13,
+	}, nil
+}
+
+// ServerTLS is for a recorder's listener. It admits any role; see RoleOf.
+func (k Keys) ServerTLS() (*tls.Config, error) {
+	c, err := k.ClientTLS(RoleRecorder)
+	if err != nil {
+		return nil, err
+	}
+	c.ClientCAs, c.ClientAuth = c.RootCAs, tls.RequireAndVerifyClientCert
+	return c, nil
+}
+
+// RoleOf returns the role that a connection's peer has proved, or "".
+func RoleOf(c *tls.ConnectionState) Role {
+	if c == nil || len(c.VerifiedChains) == 0 {
+		return ""
+	}
+	return Role(c.VerifiedChains[0][0].Subject.CommonName)
+}
+
+func (k Keys) path(name string) string { return filepath.Join(string(k), name) }
+
+func (k Keys) read(name string) (string, error) {
+	b, err := os.ReadFile(k.path(name))
+	if err != nil {
+		return "", fmt.Errorf("%w; copy %s from the fleet's keys", err, name)
+	}
+	return strings.TrimSpace(string(b)), nil
+}
+
+func (k Keys) readKey(name string) (key [32]byte, err error) {
+	text, err := k.read(name)
+	if err != nil {
+		return key, err
+	}
+	b, err := hex.DecodeString(text)
+	if err != nil || len(b) != len(key) {
+		return key, fmt.Errorf("%s must hold %d hex digits", k.path(name), 2*len(key))
+	}
+	return [32]byte(b), nil
+}
+
+func parseKey[T any](k Keys, name string, parse func(string) (*T, error)) (*T, error) {
+	text, err := k.read(name)
+	if err != nil {
+		return nil, err
+	}
+	key, err := parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", k.path(name), err)
+	}
+	return key, nil
+}
