@@ -1,0 +1,163 @@
+package format
+
+// A Summary is one flush of one host: what its processes did, and the host's promise.
+//
+// The promise is that Reports lists every process of this host with an event after Since and at
+// or before Time, and that each has numbered all its events up to Time below its Next, but for
+// an open Gap. Since is the Time of the host's last summary, so the promises of a host that
+// loses nothing tile its time. A summary that only relieves a backlog has Since equal to Time.
+//
+// A host that is killed as it flushes says some things twice. So promises and runs may overlap
+// earlier ones, and an image may be reported again. An event is the same wherever it appears,
+// and an image that any summary reports as stored is stored.
+type Summary struct {
+	Host    string
+	Cluster string
+
+	Since, Time int64
+
+	// Lost, if not empty, says that whatever this host has not already handed over of the time
+	// up to Since will never come, and why: promises, events below each report's first run (or
+	// its Next), and images that are not Pending. Such a gap is a hole, and no longer a wait.
+	Lost string
+
+	Log     Hash     // the chunk that holds every run here; zero if there are none
+	Reports []Report // in order of process id
+}
+
+// A Report is what a summary says of one process. A process has a report in every summary from
+// the one with its first event until it has exited and none of its images is Pending.
+type Report struct {
+	Process
+
+	Runs   []Run  // consecutive: each begins where the last ended
+	Next   uint64 // the first event that is in neither this summary nor an earlier one
+	Exited bool   // event Next-1 is the process's Exit
+	Gap    *Hole  // events from Next on are being lost; Last and To are not known yet
+
+	Images  []Image  // the checkpoints whose fate has just become known
+	Pending []uint64 // the checkpoints below Next whose fate is still to be reported
+
+	TagBytes     uint64 // what tags added to its writes since its last report
+	TaggedWrites uint64
+	LastPause    int64 // how long its last checkpoint stopped it, in ns
+	LongestPause int64
+}
+
+// A Run is consecutive events of one process, all in one segment or all in none. Those in none
+// are a Start, and a Hole with the Exit that may follow it.
+type Run struct {
+	First, Last uint64 // inclusive; a hole's run includes the events that were lost
+	From, To    int64  // their times
+
+	Segment uint64 // the number of the Checkpoint event that began the segment; 0 if none
+	Epoch   int64  // that checkpoint's epoch
+
+	Hole  *Hole   // set if the run begins with a hole
+	Heard []Heard // in order of sender
+}
+
+// Heard is what a run read from one recorded sender, by the numbers of the sender's writes.
+type Heard struct {
+	Sender  ProcessID
+	Highest uint64
+
+	// The lowest and highest write whose payload was not kept, which a replay must regenerate.
+	// Both are 0 if all were kept, since event 0 is never a write.
+	FirstNeeded, LastNeeded uint64
+}
+
+// A Hole is events that happened and cannot be replayed.
+type Hole struct {
+	First, Last uint64 // inclusive
+	From, To    int64
+	Cause       string
+}
+
+// An Image is the fate of one checkpoint: the chunks that a replay needs to start from it, or
+// why there are none.
+type Image struct {
+	Seq    uint64 // the number of the Checkpoint event
+	Lost   string // the cause; if not empty, there are no chunks
+	Pieces []Hash // the abi.Image stream is these, decoded and joined
+	Binary []Hash // and so is the executable
+}
+
+// Chunks returns the name of every chunk that s refers to. A name may come more than once.
+func (s *Summary) Chunks() []Hash {
+	var names []Hash
+	if !s.Log.IsZero() {
+		names = append(names, s.Log)
+	}
+	for _, r := range s.Reports {
+		for _, image := range r.Images {
+			names = append(append(names, image.Pieces...), image.Binary...)
+		}
+	}
+	return names
+}
+
+// Encode returns the stored form of s: its fields in order, as varints and counted strings and
+// lists, compressed.
+func (s *Summary) Encode() []byte {
+	var c coder
+	c.summary(s)
+	return compress([]byte{Version, summaryLetter}, c.b)
+}
+
+// ParseSummary decodes what Summary.Encode wrote.
+func ParseSummary(b []byte) (*Summary, error) {
+	b, err := open(b, summaryLetter, "summary")
+	if err != nil {
+		return nil, err
+	}
+	if b, err = decompress(b); err != nil {
+		return nil, malformed("summary: %v", err)
+	}
+	c, s := coder{b: b, reading: true}, new(Summary)
+	if c.summary(s); c.failed || len(c.b) != 0 {
+		return nil, malformed("summary")
+	}
+	return s, nil
+}
+
+func (c *coder) summary(s *Summary) {
+	c.strings(&s.Host, &s.Cluster, &s.Lost)
+	c.ints(&s.Since, &s.Time)
+	c.hash(&s.Log)
+	list(c, &s.Reports, c.report)
+}
+
+func (c *coder) report(r *Report) {
+	c.uints((*uint64)(&r.ID), (*uint64)(&r.Features), &r.Next, &r.TagBytes, &r.TaggedWrites)
+	c.ints(&r.LastPause, &r.LongestPause)
+	c.strings(&r.Name, &r.Service, &r.Host, &r.Cluster, &r.Binary)
+	c.bool(&r.Exited)
+	set(c, &r.Pid, int(c.int(int64(r.Pid))))
+	list(c, &r.Runs, c.run)
+	optional(c, &r.Gap, c.hole)
+	list(c, &r.Images, c.image)
+	list(c, &r.Pending, func(seq *uint64) { c.uints(seq) })
+}
+
+func (c *coder) run(r *Run) {
+	c.uints(&r.First, &r.Last, &r.Segment)
+	c.ints(&r.From, &r.To, &r.Epoch)
+	optional(c, &r.Hole, c.hole)
+	list(c, &r.Heard, func(h *Heard) {
+		c.uints((*uint64)(&h.Sender), &h.Highest, &h.FirstNeeded, &h.LastNeeded)
+	})
+}
+
+func (c *coder) hole(h *Hole) {
+	c.uints(&h.First, &h.Last)
+	c.ints(&h.From, &h.To)
+	c.strings(&h.Cause)
+}
+
+func (c *coder) image(i *Image) {
+	c.uints(&i.Seq)
+	c.strings(&i.Lost)
+	list(c, &i.Pieces, c.hash)
+	list(c, &i.Binary, c.hash)
+}

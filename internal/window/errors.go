@@ -1,0 +1,49 @@
+package window
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Damaged is the error for a window that is not as it was written, or whose logs contradict
+// themselves.
+type Damaged struct {
+	What string `json:"damaged"` // a file of the window, or an event's id
+	Why  string `json:"why"`
+}
+
+func (d *Damaged) Error() string {
+	return fmt.Sprintf("the window is damaged: %s: %s; pull it again", d.What, d.Why)
+}
+
+func damaged(what any, why string, args ...any) error {
+	return &Damaged{What: fmt.Sprint(what), Why: fmt.Sprintf(why, args...)}
+}
+
+// Broken is the error for a window with holes between its From and its To.
+type Broken struct {
+	Holes []Hole `json:"holes"`
+}
+
+func (b *Broken) Error() string {
+	var s strings.Builder
+	s.WriteString("the window is broken, and nothing replays across a hole; choose a span without one")
+	for _, h := range b.Holes {
+		fmt.Fprintf(&s, "\n  %v", h)
+	}
+	return s.String()
+}
+
+// Whole returns a *Broken if the window has a hole between its From and its To.
+func (m *Manifest) Whole() error {
+	var within []Hole
+	for _, h := range m.Holes {
+		if h.To.UnixMicro() >= m.From && h.From.UnixMicro() <= m.To {
+			within = append(within, h)
+		}
+	}
+	if within != nil {
+		return &Broken{Holes: within}
+	}
+	return nil
+}
