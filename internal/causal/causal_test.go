@@ -1,0 +1,176 @@
+package causal_test
+
+import (
+	"iter"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"testing"
+
+	"reprise.dev/reprise/internal/causal"
+	"reprise.dev/reprise/internal/causal/causaltest"
+)
+
+const skew = 40 // the most that two clocks of a random run differ by
+
+// A run is random traffic among processes with skewed clocks. The outside is process 0, which
+// tags nothing.
+type run struct {
+	events []causal.Stamp
+	steps  []causal.Step
+	tagged *causaltest.Vectors // knows only what tags carry
+	truth  *causaltest.Vectors // knows the outside too
+}
+
+func newRun(rng *rand.Rand, processes, length int, outside float64) *run {
+	type process struct {
+		causal.Stamp
+		offset int64
+		inbox  []causal.Stamp
+	}
+	ps := make([]process, processes+1)
+	for i := range ps {
+		ps[i].Process, ps[i].offset = uint64(i), rng.Int64N(skew+1)
+	}
+	r := &run{tagged: causaltest.NewVectors(), truth: causaltest.NewVectors()}
+	world, now := &ps[0], int64(1000)
+	for range length {
+		now += rng.Int64N(2) // many events share a time
+		p := &ps[1+rng.IntN(processes)]
+		p.Seq++
+		p.Time = max(p.Time, now+p.offset)
+		var step causal.Step
+		var tagged, untagged []causal.ID
+		switch dice := rng.Float64(); {
+		case dice < outside:
+			step.Kind = causal.Leave
+		case dice < 2*outside:
+			step.Kind, untagged = causal.Return, []causal.ID{world.ID}
+		case dice < 0.5 && len(p.inbox) > 0:
+			i := rng.IntN(len(p.inbox))
+			write := p.inbox[i]
+			p.inbox = slices.Delete(p.inbox, i, i+1)
+			p.Time = max(p.Time, write.Time+1)
+			step.Kind, step.From, tagged = causal.Hear, write.ID, []causal.ID{write.ID}
+		case dice < 0.8:
+			to := &ps[1+rng.IntN(processes)]
+			to.inbox = append(to.inbox, p.Stamp)
+		}
+		r.events = append(r.events, p.Stamp)
+		r.tagged.Add(p.ID, tagged...)
+		r.truth.Add(p.ID, append(tagged, untagged...)...)
+		if step.Kind == causal.Leave {
+			world.Seq++
+			r.truth.Add(world.ID, p.ID)
+		}
+		if step.Kind != 0 {
+			step.Stamp = p.Stamp
+			r.steps = append(r.steps, step)
+		}
+	}
+	slices.SortFunc(r.steps, func(a, b causal.Step) int { return causal.Compare(a.Stamp, b.Stamp) })
+	return r
+}
+
+// history is the run as far as a cut.
+func (r *run) history(cut int64) causal.History {
+	return causal.History{Through: cut, Uncertainty: 2 * skew, Steps: func(from, through int64) iter.Seq[causal.Step] {
+		i := sort.Search(len(r.steps), func(i int) bool { return r.steps[i].Time >= from })
+		j := sort.Search(len(r.steps), func(i int) bool { return r.steps[i].Time > min(through, cut) })
+		return slices.Values(r.steps[i:max(i, j)])
+	}}
+}
+
+// pair picks two events, mostly close together, where the answer is least obvious.
+func (r *run) pair(rng *rand.Rand) (a, b causal.Stamp) {
+	i := rng.IntN(len(r.events))
+	j := min(max(i+int(rng.NormFloat64()*150), 0), len(r.events)-1)
+	return r.events[i], r.events[j]
+}
+
+func TestAgreesWithVectorClocks(t *testing.T) {
+	seen := map[causal.Relation]int{}
+	for seed := range uint64(200) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		r := newRun(rng, 2+rng.IntN(20), 1500, 0)
+		h := r.history(math.MaxInt64 / 2)
+		for range 500 {
+			a, b := r.pair(rng)
+			got, want := h.Relate(a, b), r.tagged.Relate(a.ID, b.ID)
+			if got.Relation != want {
+				t.Fatalf("seed %d: %v is %s %v, want %s", seed, a, got.Relation, b, want)
+			}
+			seen[want]++
+			switch want {
+			case causal.Before:
+				checkChain(t, r, got.Chain, a.ID, b.ID)
+			case causal.After:
+				checkChain(t, r, got.Chain, b.ID, a.ID)
+			}
+		}
+	}
+	t.Log(seen)
+	if min(seen[causal.Before], seen[causal.After], seen[causal.Concurrent]) < 10000 {
+		t.Errorf("the sample is lopsided: %v", seen)
+	}
+}
+
+func checkChain(t *testing.T, r *run, chain []causal.Step, at, b causal.ID) {
+	t.Helper()
+	for _, s := range chain {
+		if s.From.Process != at.Process || s.From.Seq < at.Seq || !slices.Contains(r.steps, s) {
+			t.Fatalf("chain %v breaks after %v", chain, at)
+		}
+		at = s.ID
+	}
+	if at.Process != b.Process || at.Seq > b.Seq {
+		t.Fatalf("chain %v ends short of %v", chain, b)
+	}
+}
+
+// The history ends at a cut, so the way out may be stamped beyond what it holds.
+func TestNeverDeniesACauseThatPassedOutside(t *testing.T) {
+	hidden, concurrent := 0, 0
+	for seed := range uint64(200) {
+		rng := rand.New(rand.NewPCG(seed, 1))
+		r := newRun(rng, 2+rng.IntN(20), 1500, 0.02*rng.Float64())
+		for range 500 {
+			a, b := r.pair(rng)
+			got := r.history(max(a.Time, b.Time)+rng.Int64N(4*skew)).Relate(a, b).Relation
+			tagged, truth := r.tagged.Relate(a.ID, b.ID), r.truth.Relate(a.ID, b.ID)
+			switch {
+			case tagged == causal.Concurrent && got == causal.Unknown:
+				if truth != tagged {
+					hidden++
+				}
+			case got != truth:
+				t.Fatalf("seed %d: %v is %s %v, but in truth %s", seed, a, got, b, truth)
+			case got == causal.Concurrent:
+				concurrent++
+			}
+		}
+	}
+	t.Logf("%d hidden causes, %d concurrent pairs", hidden, concurrent)
+	if min(hidden, concurrent) < 500 {
+		t.Errorf("only %d hidden causes and %d concurrent pairs", hidden, concurrent)
+	}
+}
+
+// BenchmarkSweep is the worst case: 2,400 processes, and a second event that is never reached.
+func BenchmarkSweep(b *testing.B) {
+	const processes, messages = 2400, 180_000
+	rng := rand.New(rand.NewPCG(1, 2))
+	seqs, steps := make([]uint64, processes), make([]causal.Step, messages)
+	for i := range steps {
+		from, to := rng.Uint64N(processes), rng.Uint64N(processes)
+		seqs[from]++
+		steps[i].From = causal.ID{Process: from, Seq: seqs[from]}
+		seqs[to]++
+		steps[i].Kind, steps[i].ID = causal.Hear, causal.ID{Process: to, Seq: seqs[to]}
+	}
+	for b.Loop() {
+		causal.Chain(slices.Values(steps), causal.ID{}, causal.ID{Process: processes})
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/messages, "ns/message")
+}
