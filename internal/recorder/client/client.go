@@ -1,0 +1,236 @@
+// Package client stores and finds items on a cluster's recorders, by quorum.
+//
+// Items never change and each has one writer, so there is no order to agree on: an item is
+// saved once a majority of distinct disks have synced it. Everything that this package reports
+// is positive evidence. A recorder that is dead, frozen or emptied can make an answer smaller,
+// and never make it wrong.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/recorder/api"
+)
+
+const (
+	// CallTimeout bounds one call to one recorder.
+	CallTimeout = 20 * time.Second
+	// patience is how long a recorder is waited for after the others have given enough.
+	patience = time.Second
+)
+
+// ErrNoQuorum says that too few of a cluster's recorders answered.
+var ErrNoQuorum = errors.New("no quorum of recorders")
+
+// A Fleet is a way to call every recorder. It connects when first used.
+type Fleet struct {
+	Clusters  []*Cluster // in the config's order
+	transport *http.Transport
+}
+
+// A Cluster is one cluster's recorders.
+type Cluster struct {
+	Name      string
+	Recorders []*Recorder
+	keys      *keyring
+}
+
+// A Recorder is one recorder, for callers that manage copies by themselves.
+type Recorder struct {
+	Name string
+	api.RecorderClient
+	slow atomic.Bool // it outlasted our patience and has not answered since, so nobody waits for it
+}
+
+// Dial prepares to call the fleet in a role, from one of its clusters.
+func Dial(cfg *config.Config, role config.Role, from string) (*Fleet, error) {
+	tlsConfig, err := cfg.Keys.ClientTLS(role)
+	if err != nil {
+		return nil, err
+	}
+	keys, err := loadKeys(cfg.Keys, role)
+	if err != nil {
+		return nil, err
+	}
+	f := &Fleet{transport: newTransport(tlsConfig)}
+	caller := &http.Client{Transport: f.transport}
+	for _, cluster := range cfg.Clusters {
+		c := &Cluster{Name: cluster.Name, keys: keys}
+		for _, r := range cluster.Recorders {
+			transport := connecthttp.NewTransport(caller, "https://"+r.AddressFrom(from), Options()...)
+			c.Recorders = append(c.Recorders, &Recorder{Name: r.Name, RecorderClient: api.NewRecorderClient(connect.NewClient(transport))})
+		}
+		f.Clusters = append(f.Clusters, c)
+	}
+	return f, nil
+}
+
+// Options are those of both ends of a call. Bodies are encrypted, so nothing is compressed.
+func Options() []connecthttp.Option {
+	return []connecthttp.Option{connecthttp.WithReadMaxBytes(api.MaxMessage), connecthttp.WithCompressors()}
+}
+
+// newTransport speaks HTTP/1.1, whose calls each have a connection to themselves: a log never
+// queues behind a checkpoint, and a call that is given up takes its dead connection with it.
+func newTransport(tlsConfig *tls.Config) *http.Transport {
+	return &http.Transport{
+		TLSClientConfig:     tlsConfig,
+		DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+		TLSHandshakeTimeout: 5 * time.Second,
+		MaxIdleConnsPerHost: 32,
+		IdleConnTimeout:     time.Minute,
+		DisableCompression:  true,
+	}
+}
+
+// Close closes the connections that are idle.
+func (f *Fleet) Close() { f.transport.CloseIdleConnections() }
+
+// Cluster returns the cluster of that name, or nil.
+func (f *Fleet) Cluster(name string) *Cluster {
+	for _, c := range f.Clusters {
+		if c.Name == name {
+			return c
+		}
+	}
+	return nil
+}
+
+// Quorum is how many distinct disks must hold an item for it to be saved.
+func (c *Cluster) Quorum() int { return len(c.Recorders)/2 + 1 }
+
+// A reply is one recorder's answer, or its failure.
+type reply[T any] struct {
+	from  *Recorder
+	value T
+	err   error
+}
+
+// ask calls every recorder at once. The calls outlive ctx, so that a write goes on to make its
+// last copy, and a slow recorder is seen to recover.
+func ask[T any](ctx context.Context, c *Cluster, call func(context.Context, *Recorder) (T, error)) <-chan reply[T] {
+	replies := make(chan reply[T], len(c.Recorders))
+	for _, r := range c.Recorders {
+		go func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), CallTimeout)
+			defer cancel()
+			value, err := call(ctx, r)
+			if err != nil {
+				err = fmt.Errorf("recorder %s: %w", r.Name, err)
+			} else {
+				r.slow.Store(false)
+			}
+			replies <- reply[T]{r, value, err}
+		}()
+	}
+	return replies
+}
+
+// gather asks every recorder, and returns the answers that it gets, failing if there are none.
+// Once it has one, it waits a little for the rest, and less for those that were slow before.
+func gather[T any](ctx context.Context, c *Cluster, call func(context.Context, *Recorder) (T, error)) ([]reply[T], error) {
+	replies := ask(ctx, c, call)
+	waiting := map[*Recorder]bool{}
+	for _, r := range c.Recorders {
+		waiting[r] = true
+	}
+	var answers []reply[T]
+	var failures []error
+	var impatient <-chan time.Time
+	for len(waiting) > 0 {
+		select {
+		case reply := <-replies:
+			delete(waiting, reply.from)
+			if reply.err != nil {
+				failures = append(failures, reply.err)
+			} else {
+				answers = append(answers, reply)
+			}
+		case <-impatient:
+			for r := range waiting {
+				r.slow.Store(true)
+			}
+			return answers, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		switch quorum := len(answers) >= c.Quorum(); {
+		case quorum && allSlow(waiting):
+			return answers, nil
+		case quorum:
+			impatient = time.After(patience)
+		case len(answers) > 0:
+			impatient = time.After(5 * patience)
+		}
+	}
+	if len(answers) == 0 {
+		return nil, c.noQuorum(failures)
+	}
+	return answers, nil
+}
+
+func allSlow(recorders map[*Recorder]bool) bool {
+	for r := range recorders {
+		if !r.slow.Load() {
+			return false
+		}
+	}
+	return true
+}
+
+// first tries the recorders in turn, from the one at start, until one succeeds. It does not wait
+// long for one before it tries the next as well.
+func first[T any](ctx context.Context, c *Cluster, start int, call func(context.Context, *Recorder) (T, error)) (T, []error) {
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	var order, slow []*Recorder
+	for i := range c.Recorders {
+		if r := c.Recorders[(start+i)%len(c.Recorders)]; r.slow.Load() {
+			slow = append(slow, r)
+		} else {
+			order = append(order, r)
+		}
+	}
+	order = append(order, slow...)
+
+	replies := make(chan reply[T], len(order))
+	var failures []error
+	for tried := 0; len(failures) < len(order); {
+		var impatient <-chan time.Time
+		if tried < len(order) {
+			go func(r *Recorder) {
+				value, err := call(ctx, r)
+				replies <- reply[T]{r, value, err}
+			}(order[tried])
+			tried++
+			impatient = time.After(patience)
+		}
+		select {
+		case reply := <-replies:
+			reply.from.slow.Store(false)
+			if reply.err == nil {
+				return reply.value, nil
+			}
+			failures = append(failures, fmt.Errorf("recorder %s: %w", reply.from.Name, reply.err))
+		case <-impatient:
+			order[tried-1].slow.Store(true)
+		}
+	}
+	var none T
+	return none, failures
+}
+
+func (c *Cluster) noQuorum(failures []error) error {
+	return fmt.Errorf("cluster %s: %w; check that they are running and can be reached: %w", c.Name, ErrNoQuorum, errors.Join(failures...))
+}

@@ -1,0 +1,74 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"reprise.dev/reprise/internal/recorder/api"
+	"reprise.dev/reprise/internal/roster"
+)
+
+// Roster closes the cluster's roster through a time, and returns it once it is stored on a
+// quorum. A time beyond the fleet's present is refused. With 0, it changes nothing.
+func (c *Cluster) Roster(ctx context.Context, through int64) (roster.Roster, error) {
+	return c.changeRoster(ctx, &api.RosterRequest{Change: &api.RosterRequest_CloseThrough{CloseThrough: through}})
+}
+
+// Join puts a host on the roster, unless it is there already.
+func (c *Cluster) Join(ctx context.Context, host string) (roster.Roster, error) {
+	return c.changeRoster(ctx, &api.RosterRequest{Change: &api.RosterRequest_Join{Join: host}})
+}
+
+// Fence decides that a silent host is absent after a time. If its agent is heard from again, it
+// joins anew.
+func (c *Cluster) Fence(ctx context.Context, host string, after int64) (roster.Roster, error) {
+	fence := &api.RosterRequest_Fence{Host: host, After: after}
+	return c.changeRoster(ctx, &api.RosterRequest{Change: &api.RosterRequest_Fence_{Fence: fence}})
+}
+
+func (c *Cluster) changeRoster(ctx context.Context, request *api.RosterRequest) (roster.Roster, error) {
+	answer, failures := first(ctx, c, 0, func(ctx context.Context, r *Recorder) (*api.RosterResponse, error) {
+		return r.Roster(ctx, request)
+	})
+	if failures != nil {
+		return roster.Roster{}, c.noQuorum(failures)
+	}
+	return roster.Decode(answer.Roster)
+}
+
+// Now returns the fleet's time in µs. It is behind by as long as the answer took to arrive.
+func (c *Cluster) Now(ctx context.Context) (int64, error) {
+	now, failures := first(ctx, c, 0, func(ctx context.Context, r *Recorder) (int64, error) {
+		answer, err := r.Clock(ctx, &api.ClockRequest{})
+		if err == nil && answer.Fleet == 0 {
+			err = errors.New("it is still learning the fleet's time")
+		}
+		return answer.GetFleet(), err
+	})
+	if failures != nil {
+		return 0, c.noQuorum(failures)
+	}
+	return now, nil
+}
+
+// A Health is how one recorder is doing. Its response is nil if it did not answer.
+type Health struct {
+	Recorder string
+	*api.HealthResponse
+}
+
+// Health asks after each recorder, in the config's order.
+func (c *Cluster) Health(ctx context.Context) []Health {
+	answers, _ := gather(ctx, c, func(ctx context.Context, r *Recorder) (*api.HealthResponse, error) {
+		return r.Health(ctx, &api.HealthRequest{})
+	})
+	health := make([]Health, len(c.Recorders))
+	for i, r := range c.Recorders {
+		health[i].Recorder = r.Name
+	}
+	for _, a := range answers {
+		health[slices.Index(c.Recorders, a.from)].HealthResponse = a.value
+	}
+	return health
+}

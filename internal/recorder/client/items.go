@@ -1,0 +1,132 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+
+	"reprise.dev/reprise/internal/recorder/api"
+)
+
+// An ID names an item. Its writer chooses it, as a hash of what the item says.
+type ID = api.ID
+
+// An Item is what a recorder stores. Of two with one ID, a disk keeps the first.
+type Item struct {
+	ID      ID
+	Topic   string // an item with no topic is found only by its ID
+	Time    int64  // its place in the topic
+	Summary []byte // recorders can read this
+	Body    []byte // and cannot read this
+}
+
+// The topics that agents and recorders write.
+const (
+	TopicSummaries = "summaries" // all that an agent says about what it recorded
+	TopicRosters   = "rosters"   // each roster that was handed out, by its Through
+)
+
+// The ways in which an item cannot be had. If some recorder did not answer, it is ErrNoQuorum.
+var (
+	ErrAbsent  = errors.New("no recorder has it")
+	ErrUnknown = errors.New("no recorder has a sound copy, and some may have lost theirs")
+)
+
+// Put returns once the items are on a quorum of distinct disks.
+func (c *Cluster) Put(ctx context.Context, items ...Item) error {
+	request := &api.PutRequest{}
+	for _, it := range items {
+		stored, err := c.Wrap(it)
+		if err != nil {
+			return err
+		}
+		request.Items = append(request.Items, stored)
+	}
+	replies := ask(ctx, c, func(ctx context.Context, r *Recorder) (*api.PutResponse, error) { return r.Put(ctx, request) })
+	var disks []string
+	var failures []error
+	for range c.Recorders {
+		select {
+		case reply := <-replies:
+			if reply.err != nil {
+				failures = append(failures, reply.err)
+			} else if disks = addDisk(disks, reply.value.Disk); len(disks) >= c.Quorum() {
+				return nil
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return c.noQuorum(failures)
+}
+
+// addDisk adds to a set of disks. Two recorders that run on copies of one disk count once.
+func addDisk(disks []string, disk string) []string {
+	if slices.Contains(disks, disk) {
+		return disks
+	}
+	return append(disks, disk)
+}
+
+// Get returns an item's body, verified and decrypted.
+func (c *Cluster) Get(ctx context.Context, id ID) ([]byte, error) {
+	it, err := c.Item(ctx, id)
+	return it.Body, err
+}
+
+// Item returns a whole item, verified and decrypted, from any recorder with a sound copy.
+func (c *Cluster) Item(ctx context.Context, id ID) (Item, error) {
+	it, failures := first(ctx, c, int(id[0]), func(ctx context.Context, r *Recorder) (Item, error) {
+		answer, err := r.Get(ctx, &api.GetRequest{Id: id[:]})
+		if err != nil {
+			return Item{}, err
+		}
+		it, err := c.keys.unwrap(id, answer.Item)
+		if err != nil {
+			return Item{}, connect.NewError(connect.CodeDataLoss, err.Error())
+		}
+		return it, nil
+	})
+	if failures == nil {
+		return it, nil
+	}
+	verdict := ErrAbsent
+	for _, err := range failures {
+		switch connect.CodeOf(err) {
+		case connect.CodeNotFound:
+		case connect.CodeDataLoss:
+			verdict = fmt.Errorf("%w: %w", ErrUnknown, err)
+		default:
+			return Item{}, fmt.Errorf("item %x: %w", id, c.noQuorum(failures))
+		}
+	}
+	return Item{}, fmt.Errorf("item %x in cluster %s: %w", id, c.Name, verdict)
+}
+
+// Copies counts, for each item, the distinct disks that are seen to hold it.
+func (c *Cluster) Copies(ctx context.Context, ids []ID) ([]int, error) {
+	counts := make([]int, 0, len(ids))
+	for batch := range slices.Chunk(ids, 50_000) {
+		request := &api.HasRequest{}
+		for _, id := range batch {
+			request.Ids = append(request.Ids, id[:])
+		}
+		answers, err := gather(ctx, c, func(ctx context.Context, r *Recorder) (*api.HasResponse, error) { return r.Has(ctx, request) })
+		if err != nil {
+			return nil, err
+		}
+		for i := range batch {
+			var disks []string
+			for _, a := range answers {
+				if i < len(a.value.Has) && a.value.Has[i] {
+					disks = addDisk(disks, a.value.Disk)
+				}
+			}
+			counts = append(counts, len(disks))
+		}
+	}
+	return counts, nil
+}

@@ -1,0 +1,123 @@
+package client
+
+import (
+	"bytes"
+	"crypto/subtle"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"filippo.io/age"
+	"lukechampine.com/blake3"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/recorder/api"
+)
+
+// A keyring holds the keys of one role. A recorder has none of them, and an agent cannot
+// decrypt even what it wrote itself.
+type keyring struct {
+	mac       []byte
+	recipient age.Recipient
+	identity  age.Identity
+}
+
+func loadKeys(files config.Keys, role config.Role) (*keyring, error) {
+	k := &keyring{}
+	if role == config.RoleRecorder {
+		return k, nil
+	}
+	hashKey, err := files.HashKey()
+	if err != nil {
+		return nil, err
+	}
+	k.mac = make([]byte, 32)
+	blake3.DeriveKey(k.mac, "reprise label mac 1", hashKey[:])
+	if role == config.RoleAgent {
+		k.recipient, err = files.Recipient()
+		return k, err
+	}
+	identity, err := files.Identity()
+	if err != nil {
+		return nil, err
+	}
+	k.identity, k.recipient = identity, identity.Recipient()
+	return k, nil
+}
+
+// Wrap returns an item as recorders store it: its body encrypted, and its label signed.
+func (c *Cluster) Wrap(it Item) (*api.Item, error) {
+	var body bytes.Buffer
+	if len(it.Body) > 0 {
+		if c.keys.recipient == nil {
+			return nil, errors.New("a recorder has no key with which to encrypt a body")
+		}
+		body.Grow(len(it.Body) + len(it.Body)/1024 + 512)
+		w, err := age.Encrypt(&body, c.keys.recipient)
+		if err != nil {
+			return nil, err
+		}
+		_, err = w.Write(it.Body)
+		if err := errors.Join(err, w.Close()); err != nil {
+			return nil, err
+		}
+	}
+	label := &api.Label{
+		Id: it.ID[:], Topic: it.Topic, Time: it.Time, Summary: it.Summary,
+		BodySize: int64(body.Len()), BodyHash: api.HashBody(body.Bytes()),
+	}
+	if c.keys.mac != nil {
+		label.Mac = c.keys.sign(label)
+	}
+	return &api.Item{Label: label, Body: body.Bytes()}, label.Check()
+}
+
+// unwrap checks that a stored item is the one asked for, and returns it in plain.
+func (k *keyring) unwrap(id ID, stored *api.Item) (Item, error) {
+	if err := stored.Check(); err != nil {
+		return Item{}, err
+	}
+	l := stored.Label
+	if ID(l.Id) != id || !k.trusts(l) {
+		return Item{}, fmt.Errorf("item %x is not signed with this fleet's key", id)
+	}
+	it := Item{ID: id, Topic: l.Topic, Time: l.Time, Summary: l.Summary}
+	if len(stored.Body) == 0 {
+		return it, nil
+	}
+	if k.identity == nil {
+		return Item{}, errors.New("only a client holds the key that decrypts a body")
+	}
+	r, err := age.Decrypt(bytes.NewReader(stored.Body), k.identity)
+	if err != nil {
+		return Item{}, fmt.Errorf("decrypting item %x: %w", id, err)
+	}
+	plain := bytes.NewBuffer(make([]byte, 0, len(stored.Body)+bytes.MinRead))
+	_, err = io.Copy(plain, r)
+	it.Body = plain.Bytes()
+	return it, err
+}
+
+// trusts reports whether a label is well formed and, as far as our keys can tell, authentic.
+// What recorders write themselves is unsigned, and never has a body or an agent's topic.
+func (k *keyring) trusts(l *api.Label) bool {
+	if l.Check() != nil {
+		return false
+	}
+	if k.mac == nil || (len(l.Mac) == 0 && l.BodySize == 0 && l.Topic != TopicSummaries && l.Topic != "") {
+		return true
+	}
+	return subtle.ConstantTimeCompare(l.Mac, k.sign(l)) == 1
+}
+
+func (k *keyring) sign(l *api.Label) []byte {
+	b := binary.AppendVarint(nil, l.Time)
+	b = binary.AppendVarint(b, l.BodySize)
+	for _, field := range [][]byte{l.Id, []byte(l.Topic), l.Summary, l.BodyHash} {
+		b = append(binary.AppendUvarint(b, uint64(len(field))), field...)
+	}
+	h := blake3.New(16, k.mac)
+	_, _ = h.Write(b) // a hash never fails
+	return h.Sum(nil)
+}

@@ -1,0 +1,106 @@
+// Package roster says which hosts belong to a cluster, and from what time.
+//
+// A seal must account for every host that could have recorded anything, so it needs to know
+// that no host will turn up later with events from before its cut. A roster gives that promise
+// by being closed through a time: a host that joins afterwards begins above it, and makes its
+// services stamp above that.
+//
+// This package is the pure part. Package etcd orders the changes.
+package roster
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+)
+
+// A Roster is a value: its methods return changed copies. Times are the fleet's, in µs.
+type Roster struct {
+	Through int64    `json:"through"` // no host can still join at or before this time
+	Members []Member `json:"members"` // by host, then time; a host that was fenced and came back has several
+}
+
+// A Member is one stretch of time for which a host must account: after Since, through Until.
+type Member struct {
+	Host  string `json:"host"`
+	Since int64  `json:"since"`
+	Until int64  `json:"until,omitempty"` // if not 0, the host was fenced, and is absent after this
+}
+
+// Latest returns a host's latest membership.
+func (r Roster) Latest(host string) (Member, bool) {
+	for _, m := range slices.Backward(r.Members) {
+		if m.Host == host {
+			return m, true
+		}
+	}
+	return Member{}, false
+}
+
+// Fenced lists the hosts that were fenced and have not joined again.
+func (r Roster) Fenced() []string {
+	var hosts []string
+	for _, m := range r.Members {
+		if latest, _ := r.Latest(m.Host); latest == m && m.Until != 0 {
+			hosts = append(hosts, m.Host)
+		}
+	}
+	return hosts
+}
+
+// Join adds a host, unless it is a member already.
+func (r Roster) Join(host string, now int64) Roster {
+	latest, known := r.Latest(host)
+	if known && latest.Until == 0 {
+		return r
+	}
+	return r.Merge(Roster{Members: []Member{{Host: host, Since: max(now, r.Through, latest.Until) + 1}}})
+}
+
+// Close promises that no host will join at or before a time.
+func (r Roster) Close(through int64) Roster {
+	r.Through = max(r.Through, through)
+	return r
+}
+
+// Fence ends a silent host's membership. The first decision stands.
+func (r Roster) Fence(host string, after int64) Roster {
+	latest, known := r.Latest(host)
+	if !known || latest.Until != 0 {
+		return r
+	}
+	latest.Until = max(after, latest.Since)
+	return r.Merge(Roster{Members: []Member{latest}})
+}
+
+// Merge returns all that either roster knows. A roster only ever grows, so copies can be merged
+// in any order, and a store that lost its latest state is mended by merging in a newer copy.
+func (r Roster) Merge(other Roster) Roster {
+	members := slices.Concat(r.Members, other.Members)
+	slices.SortFunc(members, func(a, b Member) int {
+		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Since, b.Since), cmp.Compare(b.Until, a.Until))
+	})
+	members = slices.CompactFunc(members, func(a, b Member) bool { return a.Host == b.Host && a.Since == b.Since })
+	return Roster{Through: max(r.Through, other.Through), Members: members}
+}
+
+// Encode returns the stored form. Equal rosters have equal forms.
+func (r Roster) Encode() []byte {
+	b, err := json.Marshal(r.Merge(Roster{}))
+	if err != nil {
+		panic(err) // strings and integers always encode
+	}
+	return b
+}
+
+// Decode is the inverse of Encode. No bytes at all are the empty roster.
+func Decode(b []byte) (Roster, error) {
+	var r Roster
+	if len(b) > 0 {
+		if err := json.Unmarshal(b, &r); err != nil {
+			return Roster{}, fmt.Errorf("damaged roster: %w", err)
+		}
+	}
+	return r.Merge(Roster{}), nil
+}
