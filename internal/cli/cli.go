@@ -26,7 +26,9 @@ const (
 )
 
 // commands lists every command, one a line, in the order that help shows them.
-var commands = []func(*app) *cobra.Command{}
+var commands = []func(*app) *cobra.Command{
+	buildCommand,
+}
 
 // An app is what every command shares: the global flags and the two output streams.
 type app struct {

@@ -1,0 +1,142 @@
+// Package instrument is `reprise build`: go build, with the shim added and no file of the
+// service, of its modules or of Go itself changed on disk.
+//
+// The standard library is changed through an overlay, since the go command must see the new
+// packages and imports. All else is changed on its way to the compiler and the assembler, by
+// way of -toolexec, since an overlay cannot reach the module cache.
+package instrument
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"go/version"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// releases are the releases of Go that the edits are known to fit.
+var releases = []string{"go1.26", "go1.27"}
+
+// A Builder runs the go command with the shim in place.
+type Builder struct {
+	Tool           []string // a command that passes its further arguments to RunTool
+	Env            []string
+	Stdout, Stderr io.Writer
+}
+
+// Build is go build.
+func (b Builder) Build(ctx context.Context, args []string) error { return b.run(ctx, "build", args) }
+
+func (b Builder) run(ctx context.Context, verb string, args []string) error {
+	line := parseCommandLine(args)
+	env, err := b.goEnv(ctx, line.dir)
+	if err != nil {
+		return err
+	}
+	defaults := parseCommandLine(strings.Fields(env.GOFLAGS))
+	if err := errors.Join(env.check(), line.check(defaults)); err != nil {
+		return err
+	}
+	if slices.Contains(b.Env, "CGO_ENABLED=1") {
+		if users := b.cgoUsers(ctx, line); users != "" {
+			return fmt.Errorf("cgo cannot be recorded, and is used by %s; unset CGO_ENABLED to build without it", users)
+		}
+	}
+
+	theirs, err := readOverlay(line.dir, line.value("overlay", defaults))
+	if err != nil {
+		return err
+	}
+	root, overlay, err := prepareGoroot(env, theirs)
+	if err != nil {
+		return err
+	}
+	flags := []string{verb, "-overlay=" + overlay, "-toolexec=" + quote(b.Tool)}
+	cmd := b.command(ctx, line.dir, filepath.Join(env.GOROOT, "bin", "go"), append(flags, line.without("overlay")...)...)
+	cmd.Env = append(cmd.Env, "GOROOT="+root, "GOTOOLCHAIN=local", "CGO_ENABLED=0",
+		envMirror+"="+root, envGoroot+"="+env.GOROOT)
+	cmd.Stdout, cmd.Stderr = b.Stdout, b.Stderr
+	if err := cmd.Run(); err != nil {
+		if users := b.cgoUsers(ctx, line); users != "" {
+			return fmt.Errorf("go %s failed with cgo off. Cgo cannot be recorded, and is used by %s; "+
+				"if the errors above come from that, use a pure Go package instead", verb, users)
+		}
+		return fmt.Errorf("go %s: %w", verb, err)
+	}
+	return nil
+}
+
+func (b Builder) command(ctx context.Context, dir, name string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, name, args...)
+	cmd.Dir, cmd.Env = dir, slices.Clone(b.Env)
+	return cmd
+}
+
+// A goEnv describes the toolchain that the go command chooses for the service.
+type goEnv struct{ GOROOT, GOVERSION, GOOS, GOARCH, GOAMD64, GOFLAGS string }
+
+func (b Builder) goEnv(ctx context.Context, dir string) (env goEnv, err error) {
+	cmd := b.command(ctx, dir, "go", "env", "-json", "GOROOT", "GOVERSION", "GOOS", "GOARCH", "GOAMD64", "GOFLAGS")
+	cmd.Stderr = b.Stderr
+	out, err := cmd.Output()
+	if err != nil {
+		return env, fmt.Errorf("building needs a working go command: %w", err)
+	}
+	return env, json.Unmarshal(out, &env)
+}
+
+// release returns the likes of "go1.26".
+func (e goEnv) release() string {
+	name, _, _ := strings.Cut(e.GOVERSION, " ") // experiments may follow
+	return version.Lang(name)
+}
+
+func (e goEnv) check() error {
+	switch {
+	case !slices.Contains(releases, e.release()):
+		return fmt.Errorf("%s is not supported; build with %s (GOTOOLCHAIN chooses)", e.GOVERSION, strings.Join(releases, " or "))
+	case e.GOOS != "linux" || e.GOARCH != "amd64":
+		return fmt.Errorf("%s/%s is not supported; build with GOOS=linux GOARCH=amd64", e.GOOS, e.GOARCH)
+	case e.GOAMD64 == "v4":
+		return errors.New("GOAMD64=v4 is not supported, since AVX-512 is hidden so that a recording replays on any server; use v3")
+	}
+	return nil
+}
+
+// cgoUsers names the packages that would use cgo if it were on. The standard library does as
+// well without it. If they cannot be listed it names none, and the build says what is wrong.
+func (b Builder) cgoUsers(ctx context.Context, line commandLine) string {
+	args := []string{"list", "-e", "-deps", "-f", "{{if and .CgoFiles (not .Standard)}}{{.ImportPath}}{{end}}"}
+	cmd := b.command(ctx, line.dir, "go", append(args, line.without("o", "json", "n", "x")...)...)
+	cmd.Env = append(cmd.Env, "CGO_ENABLED=1")
+	out, _ := cmd.Output()
+	return string(bytes.Join(bytes.Fields(out), []byte(", ")))
+}
+
+// quote joins words as the go command splits them, which knows quotes but no escapes.
+func quote(words []string) string {
+	var quoted []string
+	for _, w := range words {
+		mark := `'`
+		if strings.Contains(w, mark) {
+			mark = `"`
+		}
+		quoted = append(quoted, mark+w+mark)
+	}
+	return strings.Join(quoted, " ")
+}
+
+// writeFile writes a file, and the folders above it.
+func writeFile(name string, data []byte) error {
+	if err := os.MkdirAll(filepath.Dir(name), 0o777); err != nil {
+		return err
+	}
+	return os.WriteFile(name, data, 0o666)
+}

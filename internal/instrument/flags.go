@@ -1,0 +1,84 @@
+package instrument
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// valueFlags are the flags of go build whose value may be the next argument.
+var valueFlags = strings.Fields(`C o p asmflags buildmode compiler covermode coverpkg gccgoflags gcflags
+	installsuffix ldflags mod modfile overlay pgo pkgdir tags toolexec
+	debug-actiongraph debug-runtime-trace debug-trace`)
+
+// A commandLine is the arguments of go build. Most are passed on unread.
+type commandLine struct {
+	dir      string // from -C
+	flags    []flag
+	packages []string
+}
+
+type flag struct {
+	name, value string
+	words       []string // as it was written
+}
+
+func parseCommandLine(args []string) (line commandLine) {
+	for len(args) > 0 && strings.HasPrefix(args[0], "-") && args[0] != "--" {
+		name, value, joined := strings.Cut(strings.TrimLeft(args[0], "-"), "=")
+		n := 1
+		if !joined && slices.Contains(valueFlags, name) && len(args) > 1 {
+			value, n = args[1], 2
+		} else if !joined {
+			value = "true"
+		}
+		if name == "C" {
+			line.dir = value
+		} else {
+			line.flags = append(line.flags, flag{name, value, args[:n]})
+		}
+		args = args[n:]
+	}
+	line.packages = args
+	return line
+}
+
+// value returns the last value that a flag was given, here or else in defaults.
+func (l commandLine) value(name string, defaults commandLine) (value string) {
+	for _, f := range slices.Concat(defaults.flags, l.flags) {
+		if f.name == name {
+			value = f.value
+		}
+	}
+	return value
+}
+
+// without returns the arguments, less -C and the named flags.
+func (l commandLine) without(names ...string) (args []string) {
+	for _, f := range l.flags {
+		if !slices.Contains(names, f.name) {
+			args = append(args, f.words...)
+		}
+	}
+	return append(args, l.packages...)
+}
+
+// check refuses the flags that would give a binary that cannot be recorded.
+func (l commandLine) check(defaults commandLine) error {
+	for _, name := range []string{"race", "msan", "asan", "linkshared"} {
+		if on, _ := strconv.ParseBool(l.value(name, defaults)); on {
+			return fmt.Errorf("-%s is not supported, since it links in code that cannot be recorded; use go build for that binary", name)
+		}
+	}
+	if mode := l.value("buildmode", defaults); mode != "" && mode != "exe" && mode != "default" {
+		return fmt.Errorf("-buildmode=%s is not supported, since a checkpoint needs fixed addresses; use -buildmode=exe", mode)
+	}
+	if compiler := l.value("compiler", defaults); compiler != "" && compiler != "gc" {
+		return fmt.Errorf("-compiler=%s is not supported; use gc", compiler)
+	}
+	if l.value("toolexec", defaults) != "" {
+		return fmt.Errorf("-toolexec is not supported, since reprise build uses it itself; leave it out")
+	}
+	return nil
+}

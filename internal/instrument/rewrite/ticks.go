@@ -1,0 +1,198 @@
+package rewrite
+
+import (
+	"fmt"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"go/types"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// A tick is a point at which a goroutine can be preempted. Ticks are counted, so a replay can
+// stop at the very same one. Fuel stays 0 in a process that is not recorded, so that its
+// cores only ever read the word and do not fight over it.
+const tick = "if _repriseFuel != 0 { if _repriseFuel--; _repriseFuel == 0 { _repriseRefuel() } };"
+
+const tickDeclarations = `package %s
+
+import _ "unsafe"
+
+//go:linkname _repriseFuel runtime.repriseFuel
+var _repriseFuel int32
+
+//go:linkname _repriseRefuel runtime.repriseRefuel
+func _repriseRefuel()
+`
+
+// A Package is the Go source that one run of the compiler is given.
+type Package struct {
+	Path     string
+	Standard bool
+	Files    map[string][]byte // by file name
+}
+
+// Ticks returns those files of p that gain ticks, and one more file that the package then needs.
+//
+// Code can only run for long by looping, by jumping backwards or by recursing, so those get ticks.
+func Ticks(p Package) (changed map[string][]byte, declarations []byte) {
+	fset := token.NewFileSet()
+	var files []*ast.File
+	for name, src := range p.Files {
+		if !p.mayTick(name) {
+			continue
+		}
+		// Errors are for the compiler to report. It may also be newer than this parser, which
+		// still finds the loops around syntax that it does not know.
+		f, _ := parser.ParseFile(fset, name, src, parser.ParseComments|parser.SkipObjectResolution|parser.AllErrors)
+		if f != nil && f.Package.IsValid() {
+			files = append(files, f)
+		}
+	}
+
+	changed = map[string][]byte{}
+	recursive := branchingRecursion(files)
+	for _, f := range files {
+		places := tickPlaces(f, recursive, p.Standard)
+		if len(places) == 0 {
+			continue
+		}
+		file := fset.File(f.Package)
+		src := p.Files[file.Name()]
+		var out []byte
+		done := 0
+		for _, place := range places {
+			at := file.Offset(place)
+			out = append(append(out, src[done:at]...), tick...)
+			done = at
+		}
+		changed[file.Name()] = append(out, src[done:]...)
+		declarations = fmt.Appendf(nil, tickDeclarations, f.Name.Name)
+	}
+	return changed, declarations
+}
+
+// mayTick reports false for the code that the scheduler and the port are themselves made of,
+// and for code that runs pinned, after a fork or with a half-built call frame.
+func (p Package) mayTick(file string) bool {
+	if !p.Standard {
+		return true
+	}
+	switch root, _, _ := strings.Cut(p.Path, "/"); root {
+	case "runtime", "internal", "sync", "syscall":
+		return false
+	case "reflect":
+		return filepath.Base(file) == "deepequal.go"
+	}
+	return p.Path != "math/bits"
+}
+
+// tickPlaces returns where f needs ticks, in rising order.
+func tickPlaces(f *ast.File, recursive map[*ast.BlockStmt]bool, standard bool) []token.Pos {
+	var places []token.Pos
+	enter := func(body *ast.BlockStmt) {
+		if body.Rbrace > body.Lbrace { // not so after a syntax error
+			places = append(places, body.Lbrace+1)
+		}
+	}
+	for _, decl := range f.Decls {
+		if fn, ok := decl.(*ast.FuncDecl); ok && forbidsCalls(f, fn) {
+			continue
+		}
+		labels := map[string]bool{}
+		ast.Inspect(decl, func(n ast.Node) bool {
+			switch n := n.(type) {
+			case *ast.BlockStmt:
+				if recursive[n] {
+					enter(n)
+				}
+			case *ast.ForStmt:
+				counted := n.Cond != nil && n.Post != nil
+				if !(standard && counted && isLeaf(n)) {
+					enter(n.Body)
+				}
+			case *ast.RangeStmt:
+				if !isClearing(n) && !(standard && isLeaf(n.Body)) {
+					enter(n.Body)
+				}
+			case *ast.LabeledStmt:
+				labels[n.Label.Name] = true
+			case *ast.BranchStmt:
+				// The tick goes before the goto, since one after the label would part it from
+				// the loop that a break or continue names.
+				if n.Tok == token.GOTO && n.Label != nil && labels[n.Label.Name] {
+					places = append(places, n.Pos())
+				}
+			}
+			return true
+		})
+	}
+	slices.Sort(places)
+	return places
+}
+
+// forbidsCalls reports whether a directive says that fn must not grow its stack or be preempted.
+// The compiler heeds directives anywhere since the last declaration, not only in the doc comment.
+func forbidsCalls(f *ast.File, fn *ast.FuncDecl) bool {
+	since := f.Package
+	if i := slices.Index(f.Decls, ast.Decl(fn)); i > 0 {
+		since = f.Decls[i-1].End()
+	}
+	first, _ := slices.BinarySearchFunc(f.Comments, since, func(g *ast.CommentGroup, p token.Pos) int { return int(g.Pos() - p) })
+	for _, group := range f.Comments[first:] {
+		if group.Pos() > fn.Pos() {
+			break
+		}
+		for _, c := range group.List {
+			switch directive, _, _ := strings.Cut(c.Text, " "); directive {
+			case "//go:nosplit", "//go:norace", "//go:systemstack", "//go:uintptrkeepalive",
+				"//go:nowritebarrier", "//go:nowritebarrierrec":
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isLeaf reports whether a loop holds no other loop and calls nothing. In the standard library
+// such a loop is one pass over some data, like a copy, and a tick would be much of its cost.
+func isLeaf(loop ast.Node) bool {
+	for n := range ast.Preorder(loop) {
+		switch n := n.(type) {
+		case *ast.ForStmt, *ast.RangeStmt:
+			if n != loop {
+				return false
+			}
+		case *ast.CallExpr:
+			if name, ok := n.Fun.(*ast.Ident); !ok || types.Universe.Lookup(name.Name) == nil {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// isClearing reports whether a loop has the shape of one that the compiler turns into a single
+// clear: `for i := range s { s[i] = zero }` or `for k := range m { delete(m, k) }`.
+func isClearing(loop *ast.RangeStmt) bool {
+	if loop.Key == nil || loop.Value != nil || len(loop.Body.List) != 1 {
+		return false
+	}
+	over, key := types.ExprString(loop.X), types.ExprString(loop.Key)
+	switch s := loop.Body.List[0].(type) {
+	case *ast.ExprStmt:
+		return types.ExprString(s.X) == "delete("+over+", "+key+")"
+	case *ast.AssignStmt:
+		return s.Tok == token.ASSIGN && types.ExprString(s.Lhs[0]) == over+"["+key+"]" && isZero(s.Rhs[0])
+	}
+	return false
+}
+
+func isZero(e ast.Expr) bool {
+	if lit, ok := e.(*ast.CompositeLit); ok {
+		return len(lit.Elts) == 0
+	}
+	return slices.Contains([]string{"0", "0.0", `""`, "nil", "false"}, types.ExprString(e))
+}

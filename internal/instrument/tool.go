@@ -1,0 +1,213 @@
+package instrument
+
+import (
+	"bytes"
+	"embed"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"reprise.dev/reprise/internal/instrument/edits"
+	"reprise.dev/reprise/internal/instrument/rewrite"
+)
+
+// A Builder tells RunTool of the GOROOT that the go command was given, and of the real one.
+const (
+	envMirror = "REPRISE_BUILD_MIRROR"
+	envGoroot = "REPRISE_BUILD_GOROOT"
+)
+
+//go:embed tool.go
+var toolSource embed.FS
+
+// RunTool stands between the go command and one of its tools, whose command line is args.
+// It changes the tool's inputs and then becomes the tool.
+func RunTool(args []string) error {
+	if len(args) == 0 {
+		return errors.New("no tool to run")
+	}
+	t := toolRun{args: slices.Clone(args)}
+	var err error
+	switch name := filepath.Base(args[0]); {
+	case (name == "compile" || name == "asm") && slices.Contains(args, "-V=full"):
+		return printVersion(args)
+	case name == "compile":
+		err = t.compile()
+	case name == "asm":
+		err = t.assemble()
+	case name == "link" && os.Getenv("GOROOT") != "": // -trimpath empties it
+		err = os.Setenv("GOROOT", os.Getenv(envGoroot))
+	}
+	if err != nil {
+		return err
+	}
+	// File names in the binary should be those of the real GOROOT, which the linker fills in.
+	if i := slices.Index(t.args, "-trimpath"); i > 0 {
+		t.args[i+1] = strings.ReplaceAll(t.args[i+1], "=>"+os.Getenv(envMirror)+"/", "=>$GOROOT/")
+	}
+	program, err := exec.LookPath(args[0])
+	if err != nil {
+		return err
+	}
+	return syscall.Exec(program, t.args, os.Environ())
+}
+
+// printVersion answers the question by which the go command keys its cache. The answer covers
+// what is done here, out of the go command's sight; it hashes the overlay's files for itself.
+// So a new reprise binary rebuilds no more than it has to.
+func printVersion(args []string) error {
+	theirs, err := exec.Command(args[0], args[1:]...).Output()
+	if err != nil {
+		return err
+	}
+	files, err := shimFiles()
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(files, func(name string, _ []byte) bool { return isStandard(name) })
+	files["edits"] = fmt.Append(nil, slices.DeleteFunc(edits.All(), func(e edits.Edit) bool { return isStandard(e.File) }))
+	for _, source := range []embed.FS{toolSource, rewrite.Source} {
+		names, _ := fs.Glob(source, "*")
+		for _, name := range names {
+			if files[name], err = source.ReadFile(name); err != nil {
+				return err
+			}
+		}
+	}
+	_, err = fmt.Printf("%s reprise=%s\n", bytes.TrimSpace(theirs), files.hash())
+	return err
+}
+
+// A toolRun is the command line of the compiler or the assembler.
+type toolRun struct{ args []string }
+
+func (t *toolRun) flag(name string) string {
+	if i := slices.Index(t.args, name); i > 0 && i+1 < len(t.args) {
+		return t.args[i+1]
+	}
+	return ""
+}
+
+// inputs reads the source files, which end the command line.
+func (t *toolRun) inputs(ext string) (files fileSet, err error) {
+	files = fileSet{}
+	for _, name := range slices.Backward(t.args) {
+		if filepath.Ext(name) != ext {
+			break
+		}
+		if files[name], err = os.ReadFile(name); err != nil {
+			return nil, err
+		}
+	}
+	return files, nil
+}
+
+// put gives the tool src in place of the file name, or as one more file. It is kept beside the
+// tool's output, which the go command clears away.
+func (t *toolRun) put(name string, src []byte) error {
+	i := slices.Index(t.args, name)
+	if i < 0 {
+		i, t.args = len(t.args), append(t.args, "")
+	}
+	t.args[i] = filepath.Join(filepath.Dir(t.flag("-o")), "reprise", filepath.Base(name))
+	return writeFile(t.args[i], src)
+}
+
+func (t *toolRun) compile() error {
+	files, err := t.inputs(".go")
+	if err != nil {
+		return err
+	}
+	pkg := rewrite.Package{Path: t.flag("-p"), Standard: slices.Contains(t.args, "-std"), Files: files}
+	changed, guests := fileSet{}, fileSet{}
+	if !pkg.Standard {
+		if changed, guests, err = hookModule(pkg.Path, files); err != nil {
+			return err
+		}
+		maps.Copy(files, changed)
+	}
+	ticked, declarations := rewrite.Ticks(pkg)
+	maps.Copy(changed, ticked)
+	if declarations != nil {
+		guests["reprise_ticks.go"] = declarations
+	}
+
+	for name, src := range changed {
+		original, err := filepath.Abs(name)
+		if err != nil {
+			return err
+		}
+		// A byte order mark is only legal at the very start.
+		src = bytes.TrimPrefix(src, []byte("\uFEFF"))
+		if err := t.put(name, fmt.Appendf(nil, "//line %s:1:1\n%s", original, src)); err != nil {
+			return err
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(guests)) {
+		if err := t.put(name, guests[name]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hookModule returns the files of a module's package that edits change, and those that join it.
+func hookModule(pkg string, files fileSet) (changed, guests fileSet, err error) {
+	changed = fileSet{}
+	for _, e := range edits.All() {
+		if path.Dir(e.File) != pkg {
+			continue
+		}
+		err := fmt.Errorf("%s is missing", e.File)
+		for name, src := range files {
+			if filepath.Base(name) != path.Base(e.File) {
+				continue
+			}
+			if edited, ok := changed[name]; ok {
+				src = edited
+			}
+			changed[name], err = e.Apply(src)
+		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("this version of %s is not supported: %w", pkg, err)
+		}
+	}
+	if len(changed) == 0 { // only edits can call a guest
+		return changed, fileSet{}, nil
+	}
+	guests, err = shimFiles()
+	maps.DeleteFunc(guests, func(name string, _ []byte) bool { return path.Dir(name) != pkg })
+	return changed, guests, err
+}
+
+func (t *toolRun) assemble() error {
+	files, err := t.inputs(".s")
+	if err != nil {
+		return err
+	}
+	for name, src := range files {
+		src, changed := rewrite.Assembly(t.flag("-p"), src)
+		if !changed {
+			continue
+		}
+		original, err := filepath.Abs(name)
+		if err != nil {
+			return err
+		}
+		// The constraint has done its work, and would be an error below the #line.
+		src = bytes.Replace(src, []byte("//go:build"), []byte("//"), 1)
+		// The assembler counts one short after a #line.
+		if err := t.put(name, fmt.Appendf(nil, "#line 2 %q\n%s", original, src)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
