@@ -1,0 +1,18 @@
+// Borrowed holds the conformance programs whose substance is other people's modules.
+package main
+
+import . "example.com/programs/program"
+
+func main() {
+	Main(map[string]Func{
+		"bbolt":    boltStore,
+		"postgres": postgresClient,
+		"redis":    redisClient,
+	}, map[string]Pair{
+		"grpc":       {Server: grpcServer, Client: grpcClient},
+		"grpctls":    {Server: secureGRPCServer, Client: secureGRPCClient},
+		"prometheus": {Server: exporter, Client: scraper},
+		"nats":       {Server: natsServer, Client: natsClient},
+		"raft":       {Server: raftFounder, Client: raftJoiners},
+	})
+}

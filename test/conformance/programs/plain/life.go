@@ -1,0 +1,124 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"os/signal"
+	"runtime"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	. "example.com/programs/program"
+)
+
+// children runs other programs: through pipes, to a failure, to a timeout, and not at all.
+func children(ctx context.Context) {
+	Repeat(ctx, func(int) {
+		data := Noise(1000)
+		cat := exec.Command("cat")
+		cat.Stdin = bytes.NewReader(data)
+		Assert(bytes.Equal(Must(cat.Output()), data), "cat changed its input")
+
+		out, err := exec.Command("sh", "-c", "echo $$; exit 3").CombinedOutput()
+		failure, ok := errors.AsType[*exec.ExitError](err)
+		Assert(ok && failure.ExitCode() == 3, "sh ended with %v", err)
+
+		brief, cancel := context.WithTimeout(context.Background(), 5*time.Millisecond)
+		defer cancel()
+		killed := exec.CommandContext(brief, "sleep", "1000").Run()
+		missing := exec.Command("./no-such-program").Run()
+		Assert(killed != nil && errors.Is(missing, os.ErrNotExist), "%v, and %v", killed, missing)
+		fmt.Println(string(bytes.TrimSpace(out)), failure.SystemTime(), killed)
+	})
+}
+
+// recovers survives panics, those that begin as the processor's faults included.
+func recovers(ctx context.Context) {
+	var nothing *thing
+	var zero int
+	Load(ctx, func(id, _ int) {
+		defer func() {
+			r := recover()
+			_, ok := r.(runtime.Error)
+			Assert(ok, "recovered %v", r)
+			fmt.Println(id, r)
+		}()
+		dawdle()
+		switch rand.N(3) {
+		case 0:
+			nothing.id++
+		case 1:
+			fmt.Println(id / zero)
+		default:
+			fmt.Println(Noise(id)[id])
+		}
+	})
+}
+
+func panics(ctx context.Context) {
+	goroutines(ctx)
+	Together(1, func(int) { panic(fmt.Sprint("gave up at ", time.Now())) })
+}
+
+func exits(ctx context.Context) {
+	go goroutines(context.Background())
+	<-ctx.Done()
+	os.Exit(7)
+}
+
+// diesOfSignal is ended by a signal that it does not handle.
+func diesOfSignal(ctx context.Context) {
+	goroutines(ctx)
+	Check(syscall.Kill(os.Getpid(), syscall.SIGTERM))
+	time.Sleep(time.Hour)
+}
+
+// drainingServer reloads on SIGHUP, and on SIGTERM finishes the requests that it has begun.
+func drainingServer(context.Context) {
+	signals := make(chan os.Signal, 8)
+	signal.Notify(signals, syscall.SIGHUP, syscall.SIGTERM)
+	var reloads atomic.Int64
+	draining := make(chan struct{})
+
+	mux := http.NewServeMux()
+	mux.HandleFunc("/pid", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, os.Getpid()) })
+	mux.HandleFunc("/reloads", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, reloads.Load()) })
+	mux.HandleFunc("/linger", func(w http.ResponseWriter, _ *http.Request) {
+		Check(http.NewResponseController(w).Flush())
+		<-draining
+		fmt.Fprint(w, "drained")
+	})
+	server := &http.Server{Handler: mux}
+	server.RegisterOnShutdown(func() { close(draining) })
+	go func() { fmt.Println(server.Serve(Listen())) }()
+
+	for <-signals == syscall.SIGHUP {
+		fmt.Println("reload", reloads.Add(1), time.Now())
+	}
+	Check(server.Shutdown(context.Background()))
+}
+
+func signallingClient(ctx context.Context) {
+	base := "http://" + Address()
+	number := func(path string) int { return Must(strconv.Atoi(string(body(http.Get(base + path))))) }
+	pid := number("/pid")
+	Repeat(ctx, func(i int) {
+		Check(syscall.Kill(pid, syscall.SIGHUP))
+		asked := 1
+		for number("/reloads") <= i {
+			asked++
+		}
+		fmt.Println("reloaded after asking", asked)
+	})
+	lingering := Must(http.Get(base + "/linger"))
+	Check(syscall.Kill(pid, syscall.SIGTERM))
+	Assert(string(body(lingering, nil)) == "drained", "a request was cut short")
+}

@@ -1,0 +1,72 @@
+// Plain holds the conformance programs that need little but the standard library.
+package main
+
+import . "example.com/programs/program"
+
+func main() {
+	Main(map[string]Func{
+		"goroutines":   goroutines,
+		"datarace":     dataRace,
+		"select":       selects,
+		"mutexes":      mutexes,
+		"timers":       timers,
+		"contexts":     contexts,
+		"lockosthread": lockOSThread,
+
+		"maps":       mapOrder,
+		"pool":       pool,
+		"finalizers": finalizers,
+		"weak":       weakPointers,
+		"collector":  collector,
+
+		"mathrand":   mathRand,
+		"cryptorand": cryptoRand,
+		"clocks":     clocks,
+		"identity":   identity,
+		"proc":       proc,
+		"metrics":    runtimeMetrics,
+		"features":   features,
+		"cores":      cores,
+
+		"files":    files,
+		"wal":      writeAheadLog,
+		"blocking": blockingCalls,
+		"stdio":    standardStreams,
+		"mmap":     privateMappings,
+		"exec":     children,
+
+		"recover":  recovers,
+		"panic":    panics,
+		"exit":     exits,
+		"signaled": diesOfSignal,
+
+		"sharedmap":  sharedMapping,
+		"unmodelled": unmodelledCall,
+		"motto":      motto,
+	}, map[string]Pair{
+		"tcp":       {Server: echoServer, Client: echoClient},
+		"tls":       {Server: tlsServer, Client: tlsClient},
+		"unix":      {Server: unixServer, Client: unixClient},
+		"greeting":  {Server: greetingServer, Client: greetingClient},
+		"halfclose": {Server: halfCloseServer, Client: halfCloseClient},
+		"reset":     {Server: resetServer, Client: resetClient},
+		"deadlines": {Server: slowServer, Client: impatientClient},
+		"bulk":      {Server: bulkServer, Client: bulkClient},
+		"splice":    {Server: proxyServer, Client: echoClient},
+
+		"udp":      {Server: udpServer, Client: udpClient},
+		"unixgram": {Server: unixgramServer, Client: unixgramClient},
+		"dns":      {Server: dnsServer, Client: dnsClient},
+
+		"http1":   {Server: webServer, Client: http1Client},
+		"h2c":     {Server: webServer, Client: h2cClient},
+		"http2":   {Server: secureWebServer, Client: http2Client},
+		"busy":    {Server: busyServer, Client: http1Client},
+		"spin":    {Server: spinningServer, Client: http1Client},
+		"signals": {Server: drainingServer, Client: signallingClient},
+
+		"pprof":      {Server: profiledServer, Client: profilesClient},
+		"cpuprofile": {Server: profiledServer, Client: cpuProfileClient},
+		"trace":      {Server: profiledServer, Client: traceClient},
+	})
+}
