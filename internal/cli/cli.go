@@ -13,6 +13,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"reprise.dev/reprise/internal/window"
 )
 
 // The exit codes that scripts rely on.
@@ -73,16 +75,28 @@ func Main(args []string, stdout, stderr io.Writer) int {
 		fmt.Fprintf(stderr, "See '%s --help'.\n", cmd.CommandPath())
 		return exitUsage
 	}
-	e, ok := errors.AsType[*exit](err)
-	if !ok {
-		return exitError
-	}
+	e := exitFor(err)
 	if a.json && e.report != nil {
 		if err := a.printJSON(e.report); err != nil {
 			fmt.Fprintln(stderr, "reprise:", err)
 		}
 	}
 	return e.code
+}
+
+// exitFor decides how a command's error ends the program. Any command that reads a window may find
+// it damaged or broken, and simply returns that error.
+func exitFor(err error) *exit {
+	if e, ok := errors.AsType[*exit](err); ok {
+		return e
+	}
+	if damaged, ok := errors.AsType[*window.Damaged](err); ok {
+		return &exit{code: exitDamaged, err: err, report: damaged}
+	}
+	if broken, ok := errors.AsType[*window.Broken](err); ok {
+		return &exit{code: exitUnsealed, err: err, report: broken}
+	}
+	return &exit{code: exitError, err: err}
 }
 
 func (a *app) root() *cobra.Command {

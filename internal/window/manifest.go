@@ -1,7 +1,11 @@
 package window
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
+	"slices"
+	"sort"
 	"time"
 
 	"reprise.dev/reprise/internal/format"
@@ -41,7 +45,7 @@ type Segment struct {
 	// record is the Checkpoint, and its image is the state that a replay of this one must reach.
 	Next *Segment `json:"-"`
 
-	Epoch      int64  `json:"epoch"`
+	Epoch      int64  `json:"epoch"`      // its checkpoint's, or the first of the epochs that a lost image has joined
 	Checkpoint uint64 `json:"checkpoint"` // the number of the Checkpoint event
 	First      uint64 `json:"first"`      // the same, but 0 if the process's Start comes before it
 	Last       uint64 `json:"last"`       // inclusive
@@ -75,3 +79,102 @@ func (h Hole) String() string {
 
 // Time turns a hybrid logical time into one to show.
 func Time(t int64) time.Time { return time.UnixMicro(t).UTC() }
+
+// link sets the pointers that a stored manifest leaves out.
+func (m *Manifest) link() {
+	for _, p := range m.Processes {
+		for i, s := range p.Segments {
+			s.Process, s.Next = p, nil
+			if i+1 < len(p.Segments) && p.Segments[i+1].First == s.Last+1 {
+				s.Next = p.Segments[i+1]
+			}
+		}
+	}
+}
+
+// A Use is what a chunk is for.
+type Use int
+
+// The uses of a chunk.
+const (
+	ForLog Use = iota
+	ForImage
+	ForBinary
+)
+
+// Chunks returns every chunk of the window, and what each is for.
+func (m *Manifest) Chunks() map[format.Hash]Use {
+	chunks := map[format.Hash]Use{}
+	m.eachName(func(name *format.Hash, use Use) { chunks[*name] = use })
+	return chunks
+}
+
+// eachName calls f for every place where m names a chunk.
+func (m *Manifest) eachName(f func(*format.Hash, Use)) {
+	for _, p := range m.Processes {
+		for i := range p.Executable {
+			f(&p.Executable[i], ForBinary)
+		}
+		for _, s := range p.Segments {
+			for i := range s.Image {
+				f(&s.Image[i], ForImage)
+			}
+			for i := range s.Logs {
+				f(&s.Logs[i].Chunk, ForLog)
+			}
+		}
+	}
+}
+
+// An Epoch is the segments that need each other, and nothing else, to replay.
+type Epoch struct {
+	Number   int64
+	Segments []*Segment // in the order of Manifest.Processes; a process may have more than one
+}
+
+// Epochs returns the window's epochs in order.
+func (m *Manifest) Epochs() []Epoch {
+	segments := map[int64][]*Segment{}
+	for _, p := range m.Processes {
+		for _, s := range p.Segments {
+			segments[s.Epoch] = append(segments[s.Epoch], s)
+		}
+	}
+	var epochs []Epoch
+	for _, n := range slices.Sorted(maps.Keys(segments)) {
+		epochs = append(epochs, Epoch{Number: n, Segments: segments[n]})
+	}
+	return epochs
+}
+
+// Segment returns the segment that holds the process's event number seq, or nil.
+func (p *Process) Segment(seq uint64) *Segment {
+	i := sort.Search(len(p.Segments), func(i int) bool { return p.Segments[i].Last >= seq })
+	if i == len(p.Segments) || p.Segments[i].First > seq {
+		return nil
+	}
+	return p.Segments[i]
+}
+
+// Locate returns the segment that holds an event.
+func (m *Manifest) Locate(id format.EventID) (*Segment, error) {
+	var found *Segment
+	var known bool
+	for _, p := range m.Processes {
+		if p.Life() != id.Life {
+			continue
+		}
+		s := p.Segment(id.Seq)
+		if s != nil && found != nil {
+			return nil, fmt.Errorf("two processes have an event %v: pull a span that holds only one of them", id)
+		}
+		found, known = cmp.Or(found, s), true
+	}
+	switch {
+	case !known:
+		return nil, fmt.Errorf("the window has no process %s: `reprise events` lists what it holds", id.Life)
+	case found == nil:
+		return nil, fmt.Errorf("the window does not hold event %v: `reprise events --process` lists those that it does", id)
+	}
+	return found, nil
+}

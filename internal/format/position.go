@@ -1,0 +1,82 @@
+package format
+
+import (
+	"cmp"
+	"slices"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// A Position is how far a process's log has come. The zero Position is before its Start.
+type Position struct {
+	Next    uint64 // the number that the next event must have
+	Time    int64  // that of the last event
+	Segment uint64 // as in a Run
+	Epoch   int64
+	Exited  bool
+}
+
+// Add moves p past r, and extends runs to describe it. If r cannot come next in a log, Add says
+// why and changes nothing.
+func (p *Position) Add(runs []Run, r *abi.Record) ([]Run, error) {
+	if err := p.admits(r); err != nil {
+		return runs, err
+	}
+	run := Run{First: p.Next, From: r.Time}
+	switch r.Kind {
+	case abi.Checkpoint:
+		p.Segment, p.Epoch = r.Seq, r.Result
+	case abi.Hole:
+		p.Segment, p.Epoch = 0, 0
+		run.From = min(r.Result, r.Time)
+		run.Hole = &Hole{First: r.Sent, Last: r.Seq, From: run.From, To: r.Time, Cause: string(r.Data)}
+	}
+	if len(runs) == 0 || r.Kind == abi.Checkpoint || r.Kind == abi.Hole {
+		run.Segment, run.Epoch = p.Segment, p.Epoch
+		runs = append(runs, run)
+	}
+	last := &runs[len(runs)-1]
+	last.Last, last.To = r.Seq, r.Time
+	if r.Kind == abi.Read && r.Flags&abi.Tagged != 0 {
+		last.hear(r)
+	}
+	p.Next, p.Time, p.Exited = r.Seq+1, r.Time, r.Kind == abi.Exit
+	return runs, nil
+}
+
+func (p *Position) admits(r *abi.Record) error {
+	first := r.Seq
+	if r.Kind == abi.Hole {
+		first = r.Sent
+	}
+	switch {
+	case r.Kind < abi.Start || r.Kind > abi.Fault:
+		return malformed("log: event %d is of the unknown kind %d", r.Seq, r.Kind)
+	case p.Exited:
+		return malformed("log: event %d comes after the exit", r.Seq)
+	case first != p.Next || r.Seq < first || r.Seq+1 == 0:
+		return malformed("log: event %d comes where %d should", first, p.Next)
+	case r.Time < p.Time:
+		return malformed("log: event %d is stamped %d µs before the one before it", r.Seq, p.Time-r.Time)
+	case (r.Kind == abi.Start) != (r.Seq == 0) && r.Kind != abi.Hole:
+		return malformed("log: the start must be event 0, and event %d is of kind %d", r.Seq, r.Kind)
+	}
+	return nil
+}
+
+func (run *Run) hear(r *abi.Record) {
+	i, found := slices.BinarySearchFunc(run.Heard, ProcessID(r.Peer), func(h Heard, id ProcessID) int {
+		return cmp.Compare(h.Sender, id)
+	})
+	if !found {
+		run.Heard = slices.Insert(run.Heard, i, Heard{Sender: ProcessID(r.Peer)})
+	}
+	h := &run.Heard[i]
+	h.Highest = max(h.Highest, r.Sent)
+	if r.Flags&abi.Kept == 0 {
+		if h.LastNeeded == 0 || r.Sent < h.FirstNeeded {
+			h.FirstNeeded = r.Sent
+		}
+		h.LastNeeded = max(h.LastNeeded, r.Sent)
+	}
+}

@@ -1,0 +1,211 @@
+package window
+
+import (
+	"cmp"
+	"slices"
+
+	"reprise.dev/reprise/internal/format"
+)
+
+// A Span says which part of a recording a window is to hold.
+type Span struct {
+	From, To int64
+
+	// Holds chooses the segments, the run-up's included, by the numbers of their Checkpoint events.
+	// Nil chooses all. One whose checkpoint has no image continues the one before it.
+	Holds func(process format.ProcessID, checkpoint uint64) bool
+}
+
+// Plan returns the manifest of a window, given the summaries that tell of its segments and of
+// their images. They may overlap, and come in any order.
+//
+// Plan does not seal: it knows nothing of hosts that it was not told about. But an event between
+// From and To that it hears of and cannot place in a segment becomes a hole.
+//
+// The manifest names chunks as the summaries do, and a segment may still run past To. Write puts
+// both right.
+func Plan(summaries []*format.Summary, span Span) *Manifest {
+	m := &Manifest{Version: format.Version, From: span.From, To: span.To}
+	all := histories(summaries)
+	var continued []continuation
+	for _, h := range all {
+		p := planner{history: h, span: span, manifest: m, process: &Process{Process: h.Process}}
+		p.plan()
+		continued = append(continued, p.continued...)
+		if len(p.process.Segments) > 0 {
+			m.Processes = append(m.Processes, p.process)
+		}
+	}
+	slices.SortFunc(m.Processes, func(a, b *Process) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Segments[0].From, b.Segments[0].From), cmp.Compare(a.ID, b.ID))
+	})
+	m.join(continued, all)
+	m.link()
+	return m
+}
+
+// A history is all that the summaries say of one process.
+type history struct {
+	format.Process
+	runs   []storedRun // in order of First
+	images map[uint64]format.Image
+	latest *format.Report // the one that knows of the most events
+	heard  int64          // the Time of its summary
+	lost   string         // why its host lost summaries, if it said so
+}
+
+type storedRun struct {
+	*format.Run
+	chunk format.Hash
+	tags  *format.Report // set on a report's last run, so that its counts are taken once
+}
+
+func histories(summaries []*format.Summary) []*history {
+	var all []*history
+	byID := map[format.ProcessID]*history{}
+	for _, s := range summaries {
+		for i := range s.Reports {
+			r := &s.Reports[i]
+			h := byID[r.ID]
+			if h == nil {
+				h = &history{Process: r.Process, images: map[uint64]format.Image{}, latest: r, heard: s.Time}
+				byID[r.ID], all = h, append(all, h)
+			}
+			if cmp.Or(cmp.Compare(r.Next, h.latest.Next), cmp.Compare(s.Time, h.heard)) > 0 {
+				h.latest, h.heard = r, s.Time
+			}
+			h.lost = max(h.lost, s.Lost)
+			for j := range r.Runs {
+				h.runs = append(h.runs, storedRun{Run: &r.Runs[j], chunk: s.Log})
+			}
+			if len(r.Runs) > 0 {
+				h.runs[len(h.runs)-1].tags = r
+			}
+			for _, image := range r.Images {
+				if known, ok := h.images[image.Seq]; !ok || known.Lost != "" {
+					h.images[image.Seq] = image
+				}
+			}
+		}
+	}
+	slices.SortFunc(all, func(a, b *history) int { return cmp.Compare(a.ID, b.ID) })
+	for _, h := range all {
+		slices.SortFunc(h.runs, func(a, b storedRun) int {
+			return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(b.Last, a.Last), slices.Compare(a.chunk[:], b.chunk[:]))
+		})
+	}
+	return all
+}
+
+// A planner walks one process's runs, and makes segments and holes of them.
+type planner struct {
+	*history
+	span     Span
+	manifest *Manifest
+	process  *Process
+
+	continued []continuation
+
+	next  uint64     // the first event not yet placed
+	time  int64      // that of the last event placed
+	start *storedRun // the process's Start, while it waits for the first checkpoint
+	open  *Segment   // the segment that the next event would continue
+	why   string     // while there is none: why not
+}
+
+const notHeld = "the checkpoint before them is not in the window"
+
+func (p *planner) plan() {
+	p.why = notHeld
+	for i, run := range p.runs {
+		if i > 0 && run.Last < p.next {
+			continue
+		}
+		if i > 0 && run.First > p.next {
+			p.open, p.start, p.why = nil, nil, cmp.Or(p.lost, "their log is not stored")
+			p.hole(format.Hole{First: p.next, Last: run.First - 1, From: p.time, To: run.From, Cause: p.why})
+		}
+		if run.From > p.span.To {
+			return
+		}
+		p.place(run)
+		p.next, p.time = run.Last+1, run.To
+	}
+	if gap := p.latest.Gap; gap != nil {
+		p.hole(format.Hole{First: gap.First, Last: gap.First, From: gap.From, To: max(gap.From, p.span.To), Cause: gap.Cause})
+	}
+}
+
+func (p *planner) place(run storedRun) {
+	switch {
+	case run.Hole != nil:
+		p.open, p.start, p.why = nil, nil, run.Hole.Cause
+		p.hole(*run.Hole)
+		return
+	case run.Last == 0:
+		p.start = &run
+		return
+	case run.First == run.Segment && run.First >= p.next:
+		p.checkpoint(run)
+	}
+	if p.open == nil {
+		// A Start or a Checkpoint alone did nothing that anyone could see.
+		if run.To >= p.span.From && run.Last != run.Segment {
+			p.hole(format.Hole{First: max(run.First, p.next), Last: run.Last, From: run.From, To: run.To, Cause: p.why})
+		}
+		return
+	}
+	p.extend(run)
+}
+
+// checkpoint opens a segment at a run's first event, if a replay can start there.
+func (p *planner) checkpoint(run storedRun) {
+	start := p.start
+	p.start = nil
+	image, known := p.images[run.Segment]
+	switch {
+	case p.span.Holds != nil && !p.span.Holds(p.ID, run.Segment):
+		p.open, p.why = nil, notHeld
+	case p.open != nil && (!known || image.Lost != ""):
+		p.continued = append(p.continued, continuation{process: p.ID, checkpoint: run.Segment, from: p.open.Epoch, to: run.Epoch})
+	case !known:
+		p.why = "the checkpoint before them is not stored"
+	case image.Lost != "":
+		p.why = "the checkpoint before them was lost: " + image.Lost
+	default:
+		p.open = &Segment{Epoch: run.Epoch, Checkpoint: run.First, First: run.First, From: run.From, Image: slices.Clone(image.Pieces)}
+		p.process.Segments, p.process.Executable = append(p.process.Segments, p.open), slices.Clone(image.Binary)
+		if start != nil {
+			p.open.First, p.open.From = 0, start.From
+			p.extend(*start)
+		}
+	}
+}
+
+func (p *planner) extend(run storedRun) {
+	s := p.open
+	s.Last, s.To = run.Last, run.To
+	if n := len(s.Logs); n > 0 && s.Logs[n-1].Chunk == run.chunk {
+		s.Logs = s.Logs[:n-1]
+	}
+	s.Logs = append(s.Logs, Part{Chunk: run.chunk, Last: run.Last})
+	if run.tags != nil {
+		p.manifest.TagBytes += run.tags.TagBytes
+		p.manifest.TaggedWrites += run.tags.TaggedWrites
+	}
+}
+
+// hole notes a hole, or lengthens the last one if this carries it on.
+func (p *planner) hole(h format.Hole) {
+	if h.From > p.span.To {
+		return
+	}
+	holes := p.manifest.Holes
+	if n := len(holes) - 1; n >= 0 && holes[n].ID == p.ID && holes[n].Last+1 == h.First && holes[n].Cause == h.Cause {
+		holes[n].Last, holes[n].To = h.Last, Time(h.To)
+		return
+	}
+	p.manifest.Holes = append(holes, Hole{
+		Process: p.Name, ID: p.ID, First: h.First, Last: h.Last, From: Time(h.From), To: Time(h.To), Cause: h.Cause,
+	})
+}

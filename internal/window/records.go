@@ -1,0 +1,136 @@
+package window
+
+import (
+	"container/list"
+	"sort"
+	"sync"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// A Cursor reads the records of a segment in order, as a bufio.Scanner reads lines. It is for one
+// goroutine, but any number of cursors may read one window.
+type Cursor struct {
+	// Record is the one that Next has just read. Its Data stays valid, and must not be changed.
+	Record abi.Record
+
+	window  *Window
+	segment *Segment
+	parts   []Part // the first is the one being read
+	reader  *format.LogReader
+	next    uint64
+	err     error
+}
+
+// Records returns a cursor before the first record of s: its Checkpoint, or the Start before that.
+func (w *Window) Records(s *Segment) *Cursor { return w.RecordsFrom(s, s.First) }
+
+// RecordsFrom returns a cursor before the record of s numbered seq. It costs at most one chunk.
+func (w *Window) RecordsFrom(s *Segment, seq uint64) *Cursor {
+	skip := sort.Search(len(s.Logs), func(i int) bool { return s.Logs[i].Last >= seq })
+	return &Cursor{window: w, segment: s, parts: s.Logs[skip:], next: max(seq, s.First)}
+}
+
+// Next reads the next record. It returns false at the segment's end, or after an error. No event
+// is ever passed over: one that is missing is an error.
+func (c *Cursor) Next() bool {
+	for len(c.parts) > 0 && c.next > c.parts[0].Last {
+		c.parts, c.reader = c.parts[1:], nil
+	}
+	if len(c.parts) == 0 || c.err != nil {
+		return false
+	}
+	chunk := c.parts[0].Chunk
+	if c.reader == nil {
+		log, err := c.window.Log(chunk)
+		if err != nil {
+			c.err = err
+			return false
+		}
+		c.reader = log.Records(c.segment.Process.ID)
+	}
+	// A chunk may begin with events of the segment before, or with some that were sent twice.
+	for c.reader.Next(&c.Record) && c.Record.Seq <= c.next {
+		if c.Record.Seq == c.next {
+			c.next++
+			return true
+		}
+	}
+	if err := c.reader.Err(); err != nil {
+		c.err = damaged(chunkFile(chunk), "%v", err)
+	} else {
+		c.err = damaged(c.segment.Process.Event(c.next), "it is not in %s, where the manifest puts it", chunkFile(chunk))
+	}
+	return false
+}
+
+// Err returns the error that stopped Next, if any.
+func (c *Cursor) Err() error { return c.err }
+
+// Log returns a log chunk, decoded.
+func (w *Window) Log(h format.Hash) (*format.Log, error) {
+	return w.logs.get(h, func() (*format.Log, error) {
+		chunk, err := w.Chunk(h)
+		if err != nil {
+			return nil, err
+		}
+		log, err := format.ParseLog(chunk)
+		if err != nil {
+			return nil, damaged(chunkFile(h), "%v", err)
+		}
+		return log, nil
+	})
+}
+
+// cacheBytes bounds the decoded chunks that a window keeps. All of a host's processes read the
+// same chunks, at different times. A Log takes about ten bytes a record, so this holds an epoch of
+// a fleet that makes two million events a second.
+const cacheBytes = 2 << 30
+
+// A cache keeps the logs that were used last. Those who want a log that is being loaded wait for it.
+type cache struct {
+	mu      sync.Mutex
+	entries map[format.Hash]*entry
+	recent  list.List // of format.Hash: the entries that are loaded, newest first
+	size    int
+}
+
+type entry struct {
+	load  func() (*format.Log, error)
+	place *list.Element
+	size  int
+}
+
+func (c *cache) get(h format.Hash, load func() (*format.Log, error)) (*format.Log, error) {
+	c.mu.Lock()
+	e := c.entries[h]
+	if e == nil {
+		if c.entries == nil {
+			c.entries = map[format.Hash]*entry{}
+		}
+		e = &entry{load: sync.OnceValues(load)}
+		c.entries[h] = e
+	}
+	c.mu.Unlock()
+
+	log, err := e.load()
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.entries[h] != e:
+	case err != nil:
+		delete(c.entries, h)
+	case e.place != nil:
+		c.recent.MoveToFront(e.place)
+	default:
+		e.place, e.size = c.recent.PushFront(h), log.Size()
+		for c.size += e.size; c.size > cacheBytes; {
+			oldest := c.recent.Remove(c.recent.Back()).(format.Hash)
+			c.size -= c.entries[oldest].size
+			delete(c.entries, oldest)
+		}
+	}
+	return log, err
+}
