@@ -1,0 +1,67 @@
+// Command larkspur-load sends customers' traffic to a Larkspur fleet, and prints what they saw as
+// JSON. SIGINT or SIGTERM ends the load early. It exits 1 if any answer was wrong.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"larkspur.example/larkspur/internal/load"
+	"larkspur.example/larkspur/internal/topology"
+)
+
+func main() {
+	var o load.Options
+	file := flag.String("topology", "topology.yaml", "the fleet's topology `file`")
+	length := flag.Duration("for", 30*time.Second, "how long to send load")
+	flag.StringVar(&o.Desk, "desk", "", "call the one desk at this `address` over gRPC, not a fleet")
+	flag.Float64Var(&o.Rate, "rate", 0, "arrivals a second (default: what makes 75 messages a second for each process)")
+	flag.Float64Var(&o.Contested, "contested", 0.15, "the `share` of booked shipments that a second broker orders too")
+	flag.Uint64Var(&o.Seed, "seed", 0, "fixes the shipments and their times; a fleet must not see one twice (default: fresh)")
+	flag.BoolVar(&o.UntilRace, "until-race", false, "stop early, once there has been a double booking and a near miss")
+	flag.Parse()
+	if err := run(o, *file, *length); err != nil {
+		fmt.Fprintln(os.Stderr, "larkspur-load:", err)
+		os.Exit(1)
+	}
+}
+
+func run(o load.Options, file string, length time.Duration) error {
+	if o.Seed == 0 {
+		o.Seed = rand.Uint64N(1 << 53) // what any JSON reader holds exactly
+	}
+	if o.Desk == "" {
+		t, err := topology.Read(file)
+		if err != nil {
+			return err
+		}
+		o.Gateways = t.Gateways()
+		if o.Rate == 0 {
+			o.Rate = load.RatePerProcess * float64(len(t.Processes))
+		}
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM, os.Interrupt)
+	defer stop()
+	ctx, cancel := context.WithTimeout(ctx, length)
+	defer cancel()
+	report, err := load.Run(ctx, o)
+	if err != nil {
+		return err
+	}
+	out := json.NewEncoder(os.Stdout)
+	out.SetIndent("", "  ")
+	if err := out.Encode(report); err != nil {
+		return err
+	}
+	if report.Wrong > 0 {
+		return fmt.Errorf("%d answers were wrong", report.Wrong)
+	}
+	return nil
+}

@@ -1,0 +1,48 @@
+// Command larkspur-topology prints the topology of a Larkspur fleet.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"net/netip"
+	"os"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v4"
+
+	"larkspur.example/larkspur/internal/topology"
+)
+
+func main() {
+	var o topology.Options
+	flag.IntVar(&o.Processes, "processes", topology.MinProcesses, "the fleet's size, up to 2400")
+	flag.StringVar(&o.Binaries, "bin", "./bin", "the `folder` that holds the larkspur binary")
+	flag.DurationVar(&o.CheckpointEvery, "checkpoint-every", time.Minute, "the length of an epoch")
+	flag.TextVar(&o.Base, "base", netip.MustParseAddr("127.7.0.1"), "the first host's loopback `address`; fleets that differ in the middle two bytes coexist")
+	flag.Func("machines", "real machines' `addresses`, with commas between, dealt to us, eu and ap in turn", func(v string) error {
+		o.Machines = strings.Split(v, ",")
+		return nil
+	})
+	flag.BoolVar(&o.Simulate, "simulate", true, "simulate long links and skewed clocks")
+	flag.IntVar(&o.LargeHeaps, "large-heaps", 0, "how many processes have a large heap")
+	flag.IntVar(&o.HeapMB, "heap", 256, "the size of a large heap, in `megabytes`")
+	flag.Parse()
+	if err := run(o); err != nil {
+		fmt.Fprintln(os.Stderr, "larkspur-topology:", err)
+		os.Exit(1)
+	}
+}
+
+func run(o topology.Options) error {
+	t, err := topology.Generate(o)
+	if err != nil {
+		return err
+	}
+	text, err := yaml.Marshal(t)
+	if err != nil {
+		return err
+	}
+	_, err = os.Stdout.Write(text)
+	return err
+}

@@ -1,0 +1,64 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// A Retry says how hard to try a call. Every call in Larkspur is safe to repeat.
+type Retry struct {
+	Attempts int
+	Timeout  time.Duration // of one attempt
+	Pause    time.Duration // after the first failure; it doubles each time
+}
+
+// maxPending bounds what a node keeps for peers that it cannot reach.
+const maxPending = 10_000
+
+// persistent outlasts a peer's restart, or half a minute without a link.
+var persistent = Retry{Attempts: 10, Timeout: 5 * time.Second, Pause: 100 * time.Millisecond}
+
+// Call tries until it succeeds, fails for good, or runs out of attempts or time.
+func Call[Reply any](ctx context.Context, r Retry, try func(ctx context.Context, attempt int) (Reply, error)) (Reply, error) {
+	for attempt := 0; ; attempt++ {
+		limited, cancel := context.WithTimeout(ctx, r.Timeout)
+		reply, err := try(limited, attempt)
+		cancel()
+		if !Transient(err) || attempt+1 == r.Attempts {
+			return reply, err
+		}
+		select {
+		case <-time.After(r.Pause << attempt):
+		case <-ctx.Done():
+			return reply, err
+		}
+	}
+}
+
+// Transient reports whether err says only that no answer came, and nothing of the request.
+func Transient(err error) bool {
+	switch status.Code(err) {
+	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled:
+		return true
+	}
+	return false
+}
+
+// Later makes a call in the background, persistently. A draining node waits for it.
+func Later[Reply any](n *Node, what string, try func(context.Context) (Reply, error)) {
+	if n.pending.Add(1) > maxPending {
+		n.pending.Add(-1)
+		n.Log.Warn("dropped", "what", what)
+		return
+	}
+	n.background.Go(func() {
+		defer n.pending.Add(-1)
+		_, err := Call(context.Background(), persistent, func(ctx context.Context, _ int) (Reply, error) { return try(ctx) })
+		if err != nil {
+			n.Log.Warn("gave up", "what", what, "error", err)
+		}
+	})
+}
