@@ -1,0 +1,19 @@
+version: "2"
+run:
+  allow-parallel-runners: true
+formatters:
+  enable: [gofmt]
+linters:
+  default: standard # errcheck, govet, ineffassign, staticcheck, unused
+  settings:
+    staticcheck:
+      # Its own defaults. The QF checks are an editor's offers to rephrase, not findings.
+      checks: [all, -QF*, -ST1000, -ST1003, -ST1016, -ST1020, -ST1021, -ST1022, -ST1023]
+  exclusions:
+    presets: [std-error-handling] # Close, Remove and printing
+    rules:
+      # The shim deals in memory that is not Go's, so it must turn addresses into pointers.
+      - {path: internal/shim/, linters: [govet], text: "^unsafeptr:"}
+issues:
+  max-issues-per-linter: 0
+  max-same-issues: 0

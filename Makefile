@@ -1,0 +1,32 @@
+# Every folder with Go code of its own module; test programs and pinned tools are not among them.
+MODULES := $(patsubst %/go.mod,%,$(shell find . -name go.mod -not -path '*/testdata/*' -not -path './tools/*' | sort))
+
+export CGO_ENABLED := 0
+
+.PHONY: build test lint bench clean
+
+build: ## one static binary, bin/reprise
+	go build -trimpath -o bin/reprise ./cmd/reprise
+
+# Whole fleets run by themselves, after the rest, so that a small machine holds one at a time.
+test: build lint ## everything, the end-to-end tests included
+	@set -e; for module in $(MODULES); do \
+		packages=$$(go -C $$module list ./... | grep -v '/test/fleet$$'); \
+		go -C $$module test -timeout 30m $$packages; \
+	done
+	$(if $(wildcard test/fleet),go test -timeout 40m -count 1 ./test/fleet)
+
+lint: bin/golangci-lint ## gofmt, go vet, staticcheck and more: see .golangci.yml
+	@set -e; for module in $(MODULES); do \
+		echo "lint $$module"; \
+		(cd $$module && $(CURDIR)/bin/golangci-lint run --config $(CURDIR)/.golangci.yml ./...); \
+	done
+
+bench: build ## Reprise beside stock Go, on Larkspur; pass flags in ARGS
+	go run ./bench $(ARGS)
+
+clean:
+	rm -rf bin
+
+bin/golangci-lint: tools/lint/go.mod tools/lint/go.sum
+	go -C tools/lint build -o $(CURDIR)/$@ github.com/golangci/golangci-lint/v2/cmd/golangci-lint
