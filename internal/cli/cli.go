@@ -30,6 +30,12 @@ const (
 // commands lists every command, one a line, in the order that help shows them.
 var commands = []func(*app) *cobra.Command{
 	buildCommand,
+	upCommand,
+	psCommand,
+	linkCommand,
+	downCommand,
+	superviseCommand,
+	keysCommand,
 }
 
 // An app is what every command shares: the global flags and the two output streams.

@@ -108,6 +108,9 @@ func (p Place) At(steps ...any) Place {
 	return p
 }
 
+// Has reports whether the file itself gives p this field.
+func (p Place) Has(field string) bool { return child(p.node, field) != nil }
+
 func child(n *yaml.Node, step any) *yaml.Node {
 	if i, ok := step.(int); ok && n.Kind == yaml.SequenceNode && i < len(n.Content) {
 		return n.Content[i]

@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"reprise.dev/reprise/internal/standin"
+)
+
+func linkCommand(a *app) *cobra.Command {
+	var dir standin.Dir
+	var change standin.LinkChange
+	cmd := &cobra.Command{
+		Use:   "link cut|heal A B --dir D",
+		Short: "Cut or heal the link between two of a stand-in's clusters",
+		Long: `While a link is cut, streams across it wait and datagrams are lost. That holds for
+recorded services and for Reprise's own traffic; the command line sits in the first cluster.`,
+		Args: cobra.MatchAll(cobra.ExactArgs(3), func(_ *cobra.Command, args []string) error {
+			if args[0] != "cut" && args[0] != "heal" {
+				return fmt.Errorf("say cut or heal, not %q", args[0])
+			}
+			if change.For < 0 || change.For > 0 && args[0] == "heal" {
+				return fmt.Errorf("only a cut can last --for a while, and not for %v", change.For)
+			}
+			return nil
+		}),
+		RunE: func(_ *cobra.Command, args []string) error {
+			change.Cut, change.From, change.To = args[0] == "cut", args[1], args[2]
+			links, err := dir.ChangeLink(change)
+			if err != nil {
+				return err
+			}
+			for _, l := range links {
+				_, l.Cut = links.Between(l.From, l.To, time.Now())
+				switch {
+				case a.json:
+					err = a.printJSON(l)
+				case l.Cut:
+					_, err = fmt.Fprintf(a.stdout, "%s -> %s  cut\n", l.From, l.To)
+				default:
+					_, err = fmt.Fprintf(a.stdout, "%s -> %s  %v\n", l.From, l.To, l.Delay)
+				}
+			}
+			return err
+		},
+	}
+	cmd.Flags().BoolVar(&change.OneWay, "one-way", false, "change only the way from A to B")
+	cmd.Flags().DurationVar(&change.For, "for", 0, "heal the cut after this long")
+	return dirFlag(cmd, &dir)
+}

@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/standin"
+)
+
+// dirFlag adds the flag that every command of the stand-in needs.
+func dirFlag(cmd *cobra.Command, dir *standin.Dir) *cobra.Command {
+	cmd.Flags().StringVar((*string)(dir), "dir", "", "the stand-in's `folder`")
+	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	return cmd
+}
+
+func upCommand(a *app) *cobra.Command {
+	var dir standin.Dir
+	var o standin.Options
+	cmd := &cobra.Command{
+		Use:   "up TOPOLOGY --dir D",
+		Short: "Start a stand-in fleet, and return once it is recording",
+		Long: `Start every recorder, agent and service of a topology as a process of its own, with the
+topology's delays between clusters. Any that exits is started again after a second.
+Other commands find the fleet through D/config.yaml.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			o.Topology = args[0]
+			if o.Program, err = os.Executable(); err != nil {
+				return err
+			}
+			if err := dir.Up(cmd.Context(), o, a.stderr); err != nil {
+				return err
+			}
+			if a.json {
+				return a.printJSON(map[string]string{"config": dir.Config()})
+			}
+			fmt.Fprintf(a.stdout, "export REPRISE_CONFIG=%s\n", dir.Config())
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&o.Machine, "machine", "", "run only this `machine`'s part of the topology")
+	cmd.Flags().StringVar(&o.Keys, "keys", "", "use the keys in this `folder`, made by 'reprise keys'")
+	return dirFlag(cmd, &dir)
+}
+
+func superviseCommand(a *app) *cobra.Command {
+	var dir standin.Dir
+	return dirFlag(&cobra.Command{
+		Use:    "supervise --dir D",
+		Short:  "Keep a stand-in's nodes running; 'up' starts this",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return dir.Supervise(cmd.Context(), awaitSeal, a.stderr)
+		},
+	}, &dir)
+}
+
+// awaitSeal allows the agents and recorders a few cuts.
+func awaitSeal(_ context.Context, c *config.Config) error {
+	time.Sleep(3 * c.CutEvery)
+	return nil
+}

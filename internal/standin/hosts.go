@@ -1,0 +1,148 @@
+package standin
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// placeHosts chooses the folder of host folders: in memory, unless that is short, as it is in a
+// container with default settings.
+func (d Dir) placeHosts() string {
+	const memory, enough = "/dev/shm", 1 << 30
+	var s unix.Statfs_t
+	if unix.Statfs(memory, &s) != nil || s.Bavail*uint64(s.Bsize) < enough || unix.Access(memory, unix.W_OK) != nil {
+		return d.path("hosts")
+	}
+	return filepath.Join(memory, "reprise-"+strings.ToLower(rand.Text()[:12]))
+}
+
+// makeHost makes sure of a host folder. Hosts on one machine share its network stack, and so
+// their listeners; the leading underscore keeps that folder apart from any host's.
+func makeHost(dir string) error {
+	const shared = "_listeners"
+	if err := errors.Join(os.MkdirAll(dir, 0o700), os.MkdirAll(filepath.Join(dir, "..", shared), 0o700)); err != nil {
+		return err
+	}
+	if err := os.Symlink("../"+shared, filepath.Join(dir, "listeners")); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+// parkHosts gives back the memory of a stopped stand-in's host folders. A ring that its agent
+// did not drain is the only copy of its events, so such a folder moves to the disk, from where
+// unparkHosts brings it back.
+func (d Dir) parkHosts(p *plan) error {
+	if filepath.Base(p.HostsIn) == "hosts" {
+		return nil
+	}
+	for _, j := range p.Jobs {
+		if j.Kind == Agent && len(rings(j.HostDir)) > 0 {
+			if err := moveFolder(j.HostDir, d.path("hosts", j.Host)); err != nil {
+				return err
+			}
+		}
+	}
+	return os.RemoveAll(p.HostsIn)
+}
+
+func (d Dir) unparkHosts(p *plan) error {
+	for _, j := range p.Jobs {
+		if parked := d.path("hosts", j.Host); j.Kind == Agent && parked != j.HostDir && exists(parked) {
+			if err := moveFolder(parked, j.HostDir); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// moveFolder moves the plain files of a folder to another file system.
+func moveFolder(from, to string) error {
+	err := fs.WalkDir(os.DirFS(from), ".", func(name string, e fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case e.IsDir():
+			return os.MkdirAll(filepath.Join(to, name), 0o700)
+		case e.Type().IsRegular():
+			return copySparse(filepath.Join(from, name), filepath.Join(to, name))
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return os.RemoveAll(from)
+}
+
+// copySparse copies a file durably, and leaves out its blocks of zeros: most of a ring.
+func copySparse(from, to string) error {
+	in, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	out, err := os.OpenFile(to, os.O_CREATE|os.O_WRONLY|os.O_TRUNC, 0o700)
+	if err != nil {
+		return err
+	}
+	defer out.Close()
+	block, zeros := make([]byte, 64<<10), make([]byte, 64<<10)
+	for size := int64(0); ; {
+		n, err := in.Read(block)
+		if err == io.EOF {
+			return errors.Join(out.Truncate(size), out.Sync())
+		}
+		if err == nil && !bytes.Equal(block[:n], zeros[:n]) {
+			_, err = out.WriteAt(block[:n], size)
+		}
+		if err != nil {
+			return err
+		}
+		size += int64(n)
+	}
+}
+
+func rings(hostDir string) []string {
+	entries, _ := os.ReadDir(filepath.Join(hostDir, "processes")) // no folder means no rings
+	var paths []string
+	for _, e := range entries {
+		if name := e.Name(); filepath.Ext(name) == ".ring" && name[0] != '.' {
+			paths = append(paths, filepath.Join(hostDir, "processes", name))
+		}
+	}
+	return paths
+}
+
+// recordedGroups lists the process groups that have a ring in a host folder. Each child leads a
+// group, so a service is found even if a script started it.
+func recordedGroups(hostDir string) (groups []int) {
+	for _, path := range rings(hostDir) {
+		f, err := os.Open(path)
+		if err != nil {
+			continue // just drained and removed
+		}
+		var header abi.Ring
+		if binary.Read(f, binary.NativeEndian, &header) == nil {
+			group, err := unix.Getpgid(int(header.Pid))
+			if err != nil {
+				group = int(header.Pid) // it has exited already
+			}
+			groups = append(groups, group)
+		}
+		f.Close()
+	}
+	return groups
+}
