@@ -3,6 +3,8 @@ package format
 import (
 	"errors"
 	"io"
+
+	"github.com/klauspost/compress/zstd"
 )
 
 // An image or a binary is stored as pieces, which when decoded and joined give its bytes again.
@@ -48,4 +50,16 @@ func CutBinary(r io.Reader, put func(chunk []byte) error) error {
 			return err
 		}
 	}
+}
+
+// PieceHead is how much of a piece PieceSize needs.
+const PieceHead = 2 + zstd.HeaderMaxSize
+
+// PieceSize returns how many bytes a piece of an image claims to hold, given its first PieceHead.
+func PieceSize(head []byte) uint64 {
+	var h zstd.Header
+	if len(head) < 2 || h.Decode(head[2:]) != nil {
+		return 0
+	}
+	return min(h.FrameContentSize, 2*imagePiece)
 }

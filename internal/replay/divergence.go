@@ -1,0 +1,120 @@
+package replay
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"strings"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/replay/puppet"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A Divergence is the first event at which a replay left its recording.
+type Divergence struct {
+	Event    format.EventID `json:"event"`
+	Process  string         `json:"process"`
+	Recorded string         `json:"recorded"`
+	Replayed string         `json:"replayed"`
+	Memory   *Difference    `json:"memory,omitempty"` // set if nothing differed but memory
+
+	time int64
+	id   format.ProcessID
+}
+
+func newDivergence(p *window.Process, at *abi.Record, replayed string) *Divergence {
+	return &Divergence{Event: p.Event(at.Seq), Process: p.Name, Recorded: describe(at), Replayed: replayed, time: at.Time, id: p.ID}
+}
+
+func (d *Divergence) Error() string {
+	s := fmt.Sprintf("the replay diverged at %v\n  recorded: %s\n  replayed: %s", d.Event, d.Recorded, d.Replayed)
+	if m := d.Memory; m != nil {
+		s += fmt.Sprintf("\n  Every event matched. The difference arose between %v and %v, and is %d bytes in all.", m.After, m.Before, m.Bytes)
+	}
+	return s
+}
+
+// before reports whether d comes before e in the stored order, or e is nil.
+func (d *Divergence) before(e *Divergence) bool {
+	return e == nil || cmp.Or(cmp.Compare(d.time, e.time), cmp.Compare(d.id, e.id), cmp.Compare(d.Event.Seq, e.Event.Seq)) < 0
+}
+
+// describe says what the process asked in a recorded event.
+func describe(r *abi.Record) string {
+	switch r.Kind {
+	case abi.Write, abi.Output:
+		return fmt.Sprintf("a write of %d bytes to descriptor %d, with checksum %08x", r.Result, r.FD, r.Digest)
+	case abi.Read:
+		return fmt.Sprintf("a read of %d bytes from descriptor %d", r.Result, r.FD)
+	case abi.Send, abi.Deliver:
+		return fmt.Sprintf("%s: %q on descriptor %d, stream %d, with checksum %08x", name(r.Op), r.Data, r.FD, r.Stream>>32, r.Digest)
+	case abi.Start:
+		return "the process's start"
+	case abi.Checkpoint:
+		return "a checkpoint"
+	case abi.Exit:
+		return fmt.Sprintf("the process's end, with status %d", r.Result)
+	}
+	return describeCall(r)
+}
+
+func describeCall(r *abi.Record) string {
+	s := name(r.Op)
+	if r.FD > 0 {
+		s += fmt.Sprintf(" on descriptor %d", r.FD)
+	}
+	if r.Digest != 0 {
+		s += fmt.Sprintf(", with checksum %08x", r.Digest)
+	}
+	return s
+}
+
+// describeQuestion says what the process asked in place of a recorded event.
+func describeQuestion(q, recorded *abi.Record) string {
+	s := describeCall(q)
+	if _, inputs := puppet.Arguments(q); len(inputs) > 0 {
+		s += ": " + excerpt(bytes.Join(inputs, []byte(" ")))
+	}
+	if q.Op == recorded.Op && q.FD == recorded.FD && q.Digest == recorded.Digest && q.Stream == recorded.Stream {
+		s += ", but the recorded answer does not fit it"
+	}
+	return s
+}
+
+func describeBytes(fd int32, b []byte) string {
+	return fmt.Sprintf("a write of %d bytes to descriptor %d, with checksum %08x: %s", len(b), fd, puppet.Checksum(b), excerpt(b))
+}
+
+func excerpt(b []byte) string {
+	const most = 200
+	if len(b) > most {
+		return fmt.Sprintf("%q and %d bytes more", b[:most], len(b)-most)
+	}
+	return fmt.Sprintf("%q", b)
+}
+
+// name puts a question in words.
+func name(op abi.Op) string {
+	if s, ok := questions[op]; ok {
+		return s
+	}
+	if _, after, ok := strings.Cut(syscalls, fmt.Sprintf(" %d=", op)); ok {
+		return "a call of " + strings.Fields(after)[0]
+	}
+	return fmt.Sprintf("system call %d", op)
+}
+
+var questions = map[abi.Op]string{
+	abi.OpClock: "a reading of the clock", abi.OpTimer: "a timer firing", abi.OpWait: "a wait for something to do",
+	abi.OpPreempt: "a preemption", abi.OpWatch: "the start of polling", abi.OpUnwatch: "the end of polling",
+	abi.OpInstruction: "a question to the processor", abi.OpExit: "an exit", abi.OpSend: "a message sent",
+	abi.OpDeliver: "a message delivered",
+}
+
+// syscalls names the calls that Go's library makes most.
+const syscalls = ` 0=read 1=write 3=close 5=fstat 8=lseek 9=mmap 17=pread 18=pwrite 19=readv 20=writev 39=getpid` +
+	` 41=socket 42=connect 44=sendto 45=recvfrom 46=sendmsg 47=recvmsg 48=shutdown 49=bind 50=listen 51=getsockname` +
+	` 52=getpeername 54=setsockopt 55=getsockopt 72=fcntl 74=fsync 75=fdatasync 217=getdents 257=openat 262=fstatat` +
+	` 263=unlinkat 264=renameat 288=accept 318=getrandom`

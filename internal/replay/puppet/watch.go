@@ -1,0 +1,82 @@
+package puppet
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Failure is a process doing what no recorded process does: dying, spinning or babbling.
+type Failure struct{ What string }
+
+func (f *Failure) Error() string { return f.What }
+
+// Tick is how often to call Watch.
+const Tick = 250 * time.Millisecond
+
+// Watch is called every Tick while the process owes a record, and fails once the tape has stood
+// still for longer than patience. Only the time that the process spends computing or asleep
+// counts, so a busy or suspended machine never makes a divergence.
+func (p *Puppet) Watch(patience time.Duration) error {
+	if p.moved {
+		p.moved, p.stillSince, p.asleep = false, -1, 0
+		return nil
+	}
+	used := p.CPU()
+	if p.stillSince < 0 {
+		p.stillSince = used
+	}
+	if used-p.stillSince > patience {
+		return &Failure{"the process spun, and never asked its next question"}
+	}
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", p.pid)) // if it is gone, Receive will say so
+	if bytes.HasPrefix(stat[bytes.LastIndexByte(stat, ')')+1:], []byte(" S")) {
+		p.asleep += Tick
+	}
+	if p.asleep > patience {
+		return &Failure{"the process slept, and never asked its next question"}
+	}
+	return nil
+}
+
+// CPU is the processor time that the process has used.
+func (p *Puppet) CPU() time.Duration {
+	const scheduled = 2 // the kernel's CPUCLOCK_SCHED, as in clock_getcpuclockid(3)
+	var t unix.Timespec
+	if p.ended == nil && unix.ClockGettime(int32(^p.pid<<3|scheduled), &t) == nil {
+		p.cpu = time.Duration(t.Nano())
+	}
+	return p.cpu
+}
+
+// died ends the process if need be, and says how it went.
+func (p *Puppet) died() error {
+	if p.ended != nil {
+		return p.ended
+	}
+	p.CPU()
+	_ = unix.Kill(p.pid, unix.SIGKILL) // does not change the status of one that is already exiting
+	var status unix.WaitStatus
+	for {
+		if _, err := unix.Wait4(p.pid, &status, 0, nil); err != unix.EINTR {
+			break
+		}
+	}
+	switch {
+	case status.ExitStatus() == 97:
+		p.ended = &Failure{"the process found its tape malformed"}
+	case status.Exited():
+		p.ended = &Failure{fmt.Sprintf("the process exited with code %d", status.ExitStatus())}
+	case status.Signal() == unix.SIGSYS:
+		p.ended = &Failure{"the process made a system call of its own, and the sandbox killed it"}
+	case status.Signal() == unix.SIGKILL:
+		// The sandbox lets it send no signal, so this says nothing about the recording.
+		p.ended = fmt.Errorf("a replayed process (pid %d) was killed from outside; if memory ran out, replay fewer epochs at once", p.pid)
+	default:
+		p.ended = &Failure{"the process died of " + unix.SignalName(status.Signal())}
+	}
+	return p.ended
+}

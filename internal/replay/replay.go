@@ -1,0 +1,189 @@
+// Package replay runs a window's processes again, and proves that they did what they did live.
+//
+// Each segment is restored from its image and fed its own events in its own order. A read whose
+// payload was not kept takes it from the replay of the write, and that is the only thing for
+// which one process waits for another: there is no global order. Epochs need nothing of each
+// other, so they run side by side.
+//
+// Three things are checked. Each process must ask the questions that it asked live. Each write
+// must have the live digest. And at the end of a segment its memory must be, byte for byte,
+// the image of the next live checkpoint.
+package replay
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// An Observer hears each event of a segment in order, the run-up included, once the process has
+// followed it. Bytes are the regenerated ones of a Write, Output, Send or Deliver, or the payload
+// of a Read. They and the record are valid only during the call. Different epochs call at once.
+// An error ends the replay.
+type Observer func(s *window.Segment, r *abi.Record, bytes []byte) error
+
+// Options adjust a replay. None changes its verdict or its digests.
+type Options struct {
+	// Only, if set, chooses the segments to replay. Others run, unobserved, as far as those need.
+	Only    func(*window.Segment) bool
+	Observe Observer
+	// Logs, if set, is a folder for the regenerated NAME.out and NAME.err. They cover the window
+	// from its From to its To and leave out the run-up, which may have gaps; so each file is one
+	// unbroken stretch of what that name's lives wrote.
+	Logs string
+	// Progress, if set, is told how many events have been replayed, from any goroutine.
+	Progress func(done, total uint64)
+
+	Epochs   int           // how many to run at once; by default, as many as cores and memory allow
+	Memory   uint64        // how many bytes to use at most; by default, what the machine has free
+	Patience time.Duration // how long a process may spin; by default, puppet.DefaultPatience
+}
+
+// Run replays a window. A replay that leaves the recording returns the earliest *Divergence;
+// a window with holes, a *window.Broken; one that contradicts itself, a *window.Damaged.
+// It reads only the chunks that it needs, so call Verify on the window to vouch for the rest.
+func Run(ctx context.Context, w *window.Window, o Options) (*Report, error) {
+	began, cpu := time.Now(), usedCPU()
+	s, err := newSession(w, o)
+	if err != nil {
+		return nil, err
+	}
+	defer s.Close()
+
+	epochs := s.epochs()
+	logs, err := openLogs(o.Logs, w)
+	if err != nil {
+		return nil, err
+	}
+	if o.Epochs <= 0 {
+		o.Epochs = runtime.GOMAXPROCS(0)
+	}
+
+	var mu sync.Mutex // guards what follows
+	var first *Divergence
+	outcomes := map[*window.Segment]*outcome{}
+	finished, written := make([]bool, len(epochs)), 0
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(o.Epochs)
+	for i, goals := range epochs {
+		group.Go(func() error {
+			mu.Lock()
+			moot := first != nil && earliest(goals) > first.time
+			mu.Unlock()
+			if moot {
+				return nil
+			}
+			err := s.run(ctx, job{goals: goals, end: s.verify, begin: func(l *lane) {
+				l.outcome = &outcome{observer: o.Observe, logging: logs != nil}
+				mu.Lock()
+				defer mu.Unlock()
+				outcomes[l.segment] = l.outcome
+			}})
+
+			mu.Lock()
+			defer mu.Unlock()
+			if d, ok := errors.AsType[*Divergence](err); ok && d.before(first) {
+				first = d
+			} else if !ok && err != nil {
+				return err
+			}
+			// Output is written in order of epoch, and stops with the first that diverges.
+			for finished[i] = true; written < len(epochs) && finished[written]; written++ {
+				if first != nil && earliest(epochs[written]) > first.time {
+					break
+				}
+				for _, g := range epochs[written] {
+					if err := logs.add(g.segment.Process.Name, outcomes[g.segment]); err != nil {
+						return err
+					}
+				}
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	if first != nil {
+		return nil, first
+	}
+	report := newReport(w, outcomes)
+	report.Seconds, report.CPUSeconds = time.Since(began).Seconds(), (usedCPU() - cpu).Seconds()
+	return report, nil
+}
+
+// epochs lists the goals of each epoch.
+func (s *session) epochs() (epochs [][]goal) {
+	for _, e := range s.window.Epochs() {
+		var goals []goal
+		for _, segment := range e.Segments {
+			if s.options.Only == nil || s.options.Only(segment) {
+				goals = append(goals, goal{segment: segment, through: segment.Last})
+				s.total += segment.Last - segment.First + 1
+			}
+		}
+		if goals != nil {
+			epochs = append(epochs, goals)
+		}
+	}
+	return epochs
+}
+
+func earliest(goals []goal) int64 {
+	t := goals[0].segment.From
+	for _, g := range goals {
+		t = min(t, g.segment.From)
+	}
+	return t
+}
+
+// verify judges the state in which a segment ends.
+func (s *session) verify(l *lane) (err error) {
+	if l.segment.Next != nil {
+		l.Checkpoints++
+		if err := compare(s, l); err != nil {
+			return err
+		}
+	}
+	if all := l.segment.Process.Segments; l.segment == all[len(all)-1] {
+		l.state, err = l.puppet.Digest()
+	}
+	return err
+}
+
+// Hold replays the causal past of an event, as far back as its epoch's checkpoints, and returns
+// the process as it asks the question that the event answers. The caller must close it.
+func Hold(ctx context.Context, w *window.Window, event format.EventID, o Options) (*Held, error) {
+	segment, err := w.Locate(event)
+	if err != nil {
+		return nil, err
+	}
+	s, err := newSession(w, o)
+	if err != nil {
+		return nil, err
+	}
+	h := &Held{stage: s.Stage}
+	err = s.run(ctx, job{
+		goals: []goal{{segment: segment, through: max(event.Seq, segment.Checkpoint+1) - 1}},
+		begin: func(l *lane) { l.outcome = &outcome{observer: o.Observe} },
+		end: func(l *lane) (err error) {
+			h.Binary, err = s.Binary(segment.Process)
+			h.Puppet, h.Question, l.puppet = l.puppet, l.question, nil
+			return err
+		},
+	})
+	if err != nil {
+		h.Close()
+		return nil, err
+	}
+	return h, nil
+}

@@ -1,0 +1,116 @@
+package replay
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A Report is what an exact replay did. All but its two timings are the same every time.
+type Report struct {
+	Derived string   `json:"derived,omitempty"`
+	Absent  []string `json:"absent,omitempty"`
+
+	Counts
+	Processes []Process `json:"processes"`
+
+	Seconds    float64 `json:"seconds"`
+	CPUSeconds float64 `json:"cpu_seconds"` // of the replayer and the replayed together
+}
+
+// Counts measure a replay, run-up included.
+type Counts struct {
+	Events      uint64 `json:"events"`
+	Deliveries  uint64 `json:"deliveries"`
+	Checkpoints int    `json:"checkpoints_verified"` // those whose live memory the replay arrived at
+}
+
+func (c *Counts) add(d Counts) {
+	c.Events += d.Events
+	c.Deliveries += d.Deliveries
+	c.Checkpoints += d.Checkpoints
+}
+
+// A Process is one process's part of a Report.
+type Process struct {
+	Name string           `json:"name"`
+	ID   format.ProcessID `json:"id"`
+	Counts
+	MessageDigest     Digest      `json:"message_digest"`      // of all that it sent in the replay
+	LiveMessageDigest Digest      `json:"live_message_digest"` // the same, from the live digests in its log
+	StateDigest       format.Hash `json:"state_digest"`        // of its memory after its last event
+}
+
+// A Digest stands for a process's writes: the sum of a hash of each one's event number, size and
+// checksum. A sum can be made a segment at a time, in any order.
+type Digest [2]uint64
+
+func (d *Digest) add(seq uint64, size int64, checksum uint32) {
+	var b [20]byte
+	binary.LittleEndian.PutUint64(b[0:], seq)
+	binary.LittleEndian.PutUint64(b[8:], uint64(size))
+	binary.LittleEndian.PutUint32(b[16:], checksum)
+	h := xxh3.Hash128(b[:])
+	d.merge(Digest{h.Hi, h.Lo})
+}
+
+func (d *Digest) merge(e Digest) { d[0], d[1] = d[0]+e[0], d[1]+e[1] }
+
+func (d Digest) String() string { return fmt.Sprintf("%016x%016x", d[0], d[1]) }
+
+// MarshalText writes d in hex.
+func (d Digest) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// An outcome is what is gathered from one segment as it replays.
+type outcome struct {
+	observer Observer
+	logging  bool
+
+	Counts
+	recorded, regenerated Digest
+	state                 format.Hash
+	stdout, stderr        []byte
+}
+
+func (o *outcome) note(w *window.Window, s *window.Segment, r *abi.Record, bytes []byte) error {
+	o.Events++
+	if format.IsDelivery(r) {
+		o.Deliveries++
+	}
+	if o.logging && r.Kind == abi.Output && r.Time >= w.From {
+		if r.FD == 2 {
+			o.stderr = append(o.stderr, bytes...)
+		} else {
+			o.stdout = append(o.stdout, bytes...)
+		}
+	}
+	if o.observer == nil {
+		return nil
+	}
+	return o.observer(s, r, bytes)
+}
+
+func newReport(w *window.Window, outcomes map[*window.Segment]*outcome) *Report {
+	report := &Report{Derived: w.Derived, Absent: w.Absent, Processes: []Process{}}
+	for _, p := range w.Processes {
+		sum := Process{Name: p.Name, ID: p.ID}
+		for _, s := range p.Segments {
+			if o := outcomes[s]; o != nil {
+				sum.add(o.Counts)
+				sum.MessageDigest.merge(o.regenerated)
+				sum.LiveMessageDigest.merge(o.recorded)
+				sum.StateDigest = o.state
+			}
+		}
+		if sum.Events > 0 {
+			report.add(sum.Counts)
+			report.Processes = append(report.Processes, sum)
+		}
+	}
+	return report
+}

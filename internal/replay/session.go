@@ -1,0 +1,119 @@
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"reprise.dev/reprise/internal/replay/puppet"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A session is what the parts of one replay share.
+type session struct {
+	*Stage
+	options Options
+	limit   uint64 // on memory
+	memory  *semaphore.Weighted
+	total   uint64 // events to replay
+	done    atomic.Uint64
+}
+
+func newSession(w *window.Window, o Options) (*session, error) {
+	if err := w.Whole(); err != nil {
+		return nil, err
+	}
+	stage, err := NewStage(w)
+	if err != nil {
+		return nil, err
+	}
+	s := &session{Stage: stage, options: o, limit: o.Memory}
+	if s.limit == 0 {
+		s.limit = freeMemory()
+	}
+	s.memory = semaphore.NewWeighted(int64(s.limit))
+	return s, nil
+}
+
+// A Stage makes puppets from a window's segments, and keeps one copy of each binary for them.
+// It is safe for concurrent use.
+type Stage struct {
+	window   *window.Window
+	mu       sync.Mutex
+	binaries map[string]*puppet.Binary
+}
+
+// NewStage refuses a window that this machine's processor cannot replay.
+func NewStage(w *window.Window) (*Stage, error) {
+	var features abi.Features
+	for _, p := range w.Processes {
+		features |= p.Features
+	}
+	return &Stage{window: w, binaries: map[string]*puppet.Binary{}}, puppet.CheckFeatures(features)
+}
+
+// Restore returns a segment's process as it was at its checkpoint, and its first question.
+func (s *Stage) Restore(ctx context.Context, segment *window.Segment) (*puppet.Puppet, abi.Record, error) {
+	var p *puppet.Puppet
+	var question abi.Record
+	b, err := s.Binary(segment.Process)
+	if err == nil {
+		p, question, err = puppet.Start(ctx, b, s.window.Image(segment))
+	}
+	if errors.Is(err, puppet.ErrUnfit) {
+		err = &window.Damaged{What: segment.Process.Event(segment.Checkpoint).String(), Why: "this checkpoint " + err.Error()}
+	}
+	return p, question, err
+}
+
+// Binary returns a process's executable, which stays the stage's to close.
+func (s *Stage) Binary(p *window.Process) (*puppet.Binary, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	key := fmt.Sprint(p.Executable)
+	if b := s.binaries[key]; b != nil {
+		return b, nil
+	}
+	path, err := s.window.Executable(p)
+	if err != nil {
+		return nil, err
+	}
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	s.binaries[key], err = puppet.Load(f)
+	return s.binaries[key], err
+}
+
+// Close frees the binaries. The puppets are the caller's to close.
+func (s *Stage) Close() {
+	for _, b := range s.binaries {
+		if b != nil {
+			b.Close()
+		}
+	}
+}
+
+// A Held is a process that waits at an event.
+type Held struct {
+	*puppet.Puppet
+	Question abi.Record
+	Binary   *puppet.Binary
+	stage    *Stage
+}
+
+// Close ends the process.
+func (h *Held) Close() {
+	if h.Puppet != nil {
+		h.Puppet.Close()
+	}
+	h.stage.Close()
+}
