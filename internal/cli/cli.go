@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -30,6 +31,7 @@ const (
 // commands lists every command, one a line, in the order that help shows them.
 var commands = []func(*app) *cobra.Command{
 	buildCommand,
+	replayCommand,
 	upCommand,
 	psCommand,
 	linkCommand,
@@ -91,10 +93,13 @@ func Main(args []string, stdout, stderr io.Writer) int {
 }
 
 // exitFor decides how a command's error ends the program. Any command that reads a window may find
-// it damaged or broken, and simply returns that error.
+// it damaged, broken or divergent, and simply returns that error.
 func exitFor(err error) *exit {
 	if e, ok := errors.AsType[*exit](err); ok {
 		return e
+	}
+	if divergence, ok := errors.AsType[*replay.Divergence](err); ok {
+		return &exit{code: exitDiverged, err: err, report: divergence}
 	}
 	if damaged, ok := errors.AsType[*window.Damaged](err); ok {
 		return &exit{code: exitDamaged, err: err, report: damaged}

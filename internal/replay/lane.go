@@ -30,7 +30,7 @@ type lane struct {
 	records *window.Cursor
 
 	next    abi.Record // the first event not yet fed; it has no Kind if the window ends first
-	last abi.Record // the one before it
+	last    abi.Record // the one before it
 	fed     bool       // every event of the goal has been
 	flight  []step     // events that are fed, and from landed on not yet confirmed
 	landed  int

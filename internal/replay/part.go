@@ -26,7 +26,7 @@ type part struct {
 	queue []*lane     // lanes that may be able to feed
 	owed  int         // the sum of the lanes'
 	first *Divergence // the earliest so far
-	done uint64 // events confirmed since the last report
+	done  uint64      // events confirmed since the last report
 	again bool        // a process failed at an unknown event, and has been added to lockstep
 }
 
