@@ -14,6 +14,8 @@ linters:
     rules:
       # The shim deals in memory that is not Go's, so it must turn addresses into pointers.
       - {path: internal/shim/, linters: [govet], text: "^unsafeptr:"}
+      # The conformance programs read best with their few helpers unqualified.
+      - {path: test/conformance/programs/, linters: [staticcheck], text: "^ST1001:"}
 issues:
   max-issues-per-linter: 0
   max-same-issues: 0

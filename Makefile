@@ -8,12 +8,14 @@ export CGO_ENABLED := 0
 build: ## one static binary, bin/reprise
 	go build -trimpath -o bin/reprise ./cmd/reprise
 
-# Whole fleets run by themselves, after the rest, so that a small machine holds one at a time.
+# The conformance suite and whole fleets run by themselves, after the rest, so that a small machine
+# holds one at a time. They build what they test, which Go's test cache cannot see.
 test: build lint ## everything, the end-to-end tests included
 	@set -e; for module in $(MODULES); do \
-		packages=$$(go -C $$module list ./... | grep -v '/test/fleet$$'); \
+		packages=$$(go -C $$module list ./... | grep -Ev '/test/(conformance|fleet)$$'); \
 		go -C $$module test -timeout 30m $$packages; \
 	done
+	go test -timeout 40m -count 1 -parallel $$(($$(nproc) + 2)) ./test/conformance
 	$(if $(wildcard test/fleet),go test -timeout 40m -count 1 ./test/fleet)
 
 lint: bin/golangci-lint ## gofmt, go vet, staticcheck and more: see .golangci.yml

@@ -44,10 +44,8 @@ func mapOrder(ctx context.Context) {
 	})
 }
 
-var garbage []byte
-
 // litter allocates enough that the collector starts by itself every few calls.
-func litter() { garbage = make([]byte, rand.N(1<<20)) }
+func litter() { runtime.KeepAlive(make([]byte, rand.N(1<<20))) }
 
 // pool prints which things a sync.Pool kept across collections.
 func pool(ctx context.Context) {

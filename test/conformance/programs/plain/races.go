@@ -34,7 +34,7 @@ func dawdle() {
 	case 1:
 		time.Sleep(rand.N(200 * time.Microsecond))
 	default:
-		churn(rand.N(50_000))
+		runtime.KeepAlive(churn(rand.N(50_000)))
 	}
 }
 

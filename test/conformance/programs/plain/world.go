@@ -13,11 +13,13 @@ import (
 	"math"
 	oldrand "math/rand"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/user"
 	"runtime"
 	"runtime/metrics"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -78,7 +80,7 @@ func clocks(ctx context.Context) {
 
 		// A wait on the clock alone must end.
 		for time.Since(now) < 100*time.Microsecond {
-			churn(1000)
+			runtime.KeepAlive(churn(1000))
 		}
 	})
 }
@@ -156,18 +158,19 @@ func cores(context.Context) {
 	fmt.Println(runtime.GOMAXPROCS(0), len(Must(os.ReadDir("/proc/self/task"))))
 }
 
-// words is a variable, so that it lies in the process's memory and not in its text.
-var words = []byte("the same inputs in the same order")
+// Motto fills these as it starts. It sends the one, and never looks at the other again.
+var words, spare [64]byte
 
-// spare is written once and never read again.
-var spare = []byte("nothing will ever read these bytes")
-
-// motto prints the same words over and over, with a line read from a file. Tests tamper with
+// motto sends the same words over and over, with a line read from a file. Tests tamper with
 // its recordings, and need to know what to look for.
 func motto(ctx context.Context) {
-	spare[0] = 'N'
+	copy(words[:], strings.Repeat("same order ", 5))
+	copy(spare[:], strings.Repeat("never read ", 5))
+	socket := Must(net.ListenPacket("udp", "127.0.0.1:0"))
+	discard := &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 9}
 	Repeat(ctx, func(i int) {
 		Check(os.WriteFile("input", []byte("a line from a file"), 0o600))
-		fmt.Printf("%d %s, %s\n", i, words, Must(os.ReadFile("input")))
+		message := fmt.Appendf(nil, "%s, %s", words[:], Must(os.ReadFile("input")))
+		fmt.Println(i, Must(socket.WriteTo(message, discard)))
 	})
 }

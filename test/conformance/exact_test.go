@@ -1,0 +1,261 @@
+//go:build pending
+
+package conformance
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A program is one behaviour that must replay, or make a hole.
+type program struct {
+	name   string
+	from   *collection
+	pair   bool                    // it is a server and a client
+	racy   bool                    // it takes part in the soak
+	status int                     // how it ends: an exit code, or a negated signal
+	needs  func(*testing.T) string // starts a database, and returns the variable that names it
+	hole   string                  // a word that the cause of its hole must hold
+}
+
+var programs = []program{
+	{name: "goroutines", from: plain, racy: true},
+	{name: "datarace", from: plain, racy: true},
+	{name: "select", from: plain, racy: true},
+	{name: "mutexes", from: plain, racy: true},
+	{name: "timers", from: plain, racy: true},
+	{name: "contexts", from: plain, racy: true},
+	{name: "lockosthread", from: plain, racy: true},
+	{name: "maps", from: plain, racy: true},
+	{name: "pool", from: plain, racy: true},
+	{name: "finalizers", from: plain, racy: true},
+	{name: "weak", from: plain, racy: true},
+	{name: "collector", from: plain, racy: true},
+
+	{name: "mathrand", from: plain},
+	{name: "cryptorand", from: plain},
+	{name: "clocks", from: plain},
+	{name: "identity", from: plain},
+	{name: "proc", from: plain},
+	{name: "metrics", from: plain, racy: true},
+	{name: "features", from: plain},
+
+	{name: "files", from: plain},
+	{name: "wal", from: plain},
+	{name: "blocking", from: plain},
+	{name: "stdio", from: plain},
+	{name: "mmap", from: plain},
+	{name: "exec", from: plain},
+
+	{name: "recover", from: plain},
+	{name: "panic", from: plain, status: 2},
+	{name: "exit", from: plain, status: 7},
+	{name: "signaled", from: plain, status: -int(syscall.SIGTERM)},
+	{name: "signals", from: plain, pair: true},
+
+	{name: "tcp", from: plain, pair: true},
+	{name: "tls", from: plain, pair: true},
+	{name: "unix", from: plain, pair: true},
+	{name: "greeting", from: plain, pair: true},
+	{name: "halfclose", from: plain, pair: true},
+	{name: "reset", from: plain, pair: true},
+	{name: "deadlines", from: plain, pair: true, racy: true},
+	{name: "bulk", from: plain, pair: true},
+	{name: "splice", from: plain, pair: true},
+	{name: "udp", from: plain, pair: true},
+	{name: "unixgram", from: plain, pair: true},
+	{name: "dns", from: plain, pair: true},
+
+	{name: "http1", from: plain, pair: true, racy: true},
+	{name: "h2c", from: plain, pair: true},
+	{name: "http2", from: plain, pair: true, racy: true},
+	{name: "busy", from: plain, pair: true, racy: true},
+	{name: "spin", from: plain, pair: true, racy: true},
+	{name: "pprof", from: plain, pair: true},
+	{name: "cpuprofile", from: plain, pair: true},
+	{name: "trace", from: plain, pair: true},
+
+	{name: "grpc", from: borrowed, pair: true, racy: true},
+	{name: "grpctls", from: borrowed, pair: true},
+	{name: "prometheus", from: borrowed, pair: true},
+	{name: "nats", from: borrowed, pair: true, racy: true},
+	{name: "raft", from: borrowed, pair: true},
+	{name: "bbolt", from: borrowed},
+	{name: "postgres", from: borrowed, needs: startPostgres},
+	{name: "redis", from: borrowed, needs: startRedis},
+
+	{name: "sharedmap", from: plain, hole: "mapping"},
+	{name: "unmodelled", from: plain, hole: "system call " + strconv.Itoa(syscall.SYS_ADJTIMEX)},
+}
+
+func named(name string) program {
+	return programs[slices.IndexFunc(programs, func(p program) bool { return p.name == name })]
+}
+
+// each runs a parallel subtest for every program that matches.
+func each(t *testing.T, match func(program) bool, test func(*testing.T, program)) {
+	t.Parallel()
+	for _, p := range programs {
+		if match(p) {
+			t.Run(p.name, func(t *testing.T) {
+				t.Parallel()
+				test(t, p)
+			})
+		}
+	}
+}
+
+// roles names a program's processes.
+func (p program) roles() []string {
+	if p.pair {
+		return []string{"server", "client"}
+	}
+	return []string{p.name}
+}
+
+// launch starts a program's processes. That of one role, if any, is built by stock Go.
+func (p program) launch(s *stage, stock string) {
+	if p.needs != nil {
+		s.env = append(s.env, p.needs(s.t))
+	}
+	for _, role := range p.roles() {
+		b := p.from.shimmed
+		if role == stock {
+			b = p.from.stock
+		}
+		s.start(role, b.path(s.t), p.name, role)
+	}
+}
+
+// record runs a program to its end.
+func (p program) record(t *testing.T, pace pace, stock string) (*recording, *window.Window) {
+	t.Helper()
+	p.from.build(t)
+	r := record(t, pace)
+	p.launch(r.stage, stock)
+	r.wait(p.status)
+	return r, r.finish()
+}
+
+// regenerates reports whether a process reads bytes that only its peer's replay can supply.
+func regenerates(t *testing.T, w *window.Window, p *window.Process) bool {
+	for r := range events(t, w, p) {
+		if r.Kind == abi.Read && r.Result > 0 && r.Flags&abi.Kept == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func TestExact(t *testing.T) {
+	each(t, func(p program) bool { return p.hole == "" }, func(t *testing.T, p program) {
+		r, w := p.record(t, usual, "")
+		r.replays(w, p.roles()...)
+		r.replaysFromMidRun(w, p.roles()...)
+		for _, process := range w.Processes {
+			if p.pair && !regenerates(t, w, process) {
+				t.Errorf("%s kept every payload, though its peer was recorded", process.Name)
+			}
+		}
+	})
+}
+
+// An outside peer checks every byte that it gets, so this also shows that it sees no tags.
+func TestExactWithAnOutsidePeer(t *testing.T) {
+	each(t, func(p program) bool { return p.pair }, func(t *testing.T, p program) {
+		for recorded, outside := range map[string]string{"server": "client", "client": "server"} {
+			t.Run(recorded, func(t *testing.T) {
+				t.Parallel()
+				r, w := p.record(t, usual, outside)
+				r.replays(w, recorded)
+				r.replaysFromMidRun(w, recorded)
+			})
+		}
+	})
+}
+
+func TestHoles(t *testing.T) {
+	each(t, func(p program) bool { return p.hole != "" }, func(t *testing.T, p program) {
+		r, w := p.record(t, pace{length: 2 * usual.length, epoch: usual.epoch}, "")
+		if !strings.Contains(read(t, r.in(p.name+".out")), "done it") {
+			t.Fatal("the program never came to what makes its hole")
+		}
+		if len(w.Holes) == 0 || !strings.Contains(w.Holes[0].Cause, p.hole) {
+			t.Fatalf("want a hole that names %q, got %v", p.hole, w.Holes)
+		}
+		reprise(t, "replay", w.Dir()).expect(t, 3, p.hole)
+
+		// Recording begins again afterwards.
+		r.compare(rewritten(t, w, func(m *window.Manifest) {
+			process := m.Processes[0]
+			for len(process.Segments) > 0 && process.Segments[0].First <= m.Holes[len(m.Holes)-1].Last {
+				process.Segments = process.Segments[1:]
+			}
+			m.Holes = nil
+		}), p.roles(), strings.HasSuffix)
+	})
+}
+
+// The victim is in the midst of whatever it does; its peer's reads must all have their writes.
+func TestSIGKILLAtAnyInstant(t *testing.T) {
+	victims := map[string]bool{"tcp": true, "http2": true, "bulk": true, "udp": true, "wal": true, "collector": true}
+	each(t, func(p program) bool { return victims[p.name] }, func(t *testing.T, p program) {
+		for _, within := range []time.Duration{20 * time.Millisecond, 200 * time.Millisecond, time.Second} {
+			p.from.build(t)
+			r := record(t, pace{length: time.Hour, epoch: 100 * time.Millisecond})
+			p.launch(r.stage, "")
+			roles := p.roles()
+			rand.Shuffle(len(roles), func(i, j int) { roles[i], roles[j] = roles[j], roles[i] })
+			for _, role := range roles {
+				after := rand.N(within)
+				t.Logf("killing %s after %v", role, after)
+				time.Sleep(after)
+				_ = r.processes[role].Process.Kill() // it may have missed its peer, and gone
+				_ = r.processes[role].Wait()
+			}
+			again := map[string]string{}
+			for _, p := range replay(t, r.finish().Dir()) {
+				again[p.Name] = p.stdout
+			}
+			for _, role := range roles {
+				requireAllButOneLine(t, read(t, r.in(role+".out")), again[role])
+			}
+		}
+	})
+}
+
+// requireAllButOneLine allows for a kill that falls between a write and its record.
+func requireAllButOneLine(t *testing.T, live, again string) {
+	t.Helper()
+	short, long := min(live, again), max(live, again)
+	if rest, ok := strings.CutPrefix(long, short); !ok || strings.Count(rest, "\n") > 1 {
+		t.Errorf("printed %d bytes live and %d in replay, and they do not agree", len(live), len(again))
+	}
+}
+
+func TestWithNoAgentProgramsWork(t *testing.T) {
+	each(t, func(program) bool { return true }, func(t *testing.T, p program) {
+		s := newStage(t, pace{length: 300 * time.Millisecond})
+		p.launch(s, "")
+		s.wait(p.status)
+	})
+}
+
+func TestWithNoAgentAllCoresAreUsed(t *testing.T) {
+	t.Parallel()
+	cores := func(b binary) string {
+		return strings.Fields(run(t, command(t, b.path(t), "cores")).expect(t, 0).stdout)[0]
+	}
+	if stock, shimmed := cores(plain.stock), cores(plain.shimmed); shimmed != stock {
+		t.Errorf("GOMAXPROCS is %s with the shim and %s without, on %d cores", shimmed, stock, runtime.NumCPU())
+	}
+}

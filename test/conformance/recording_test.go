@@ -1,0 +1,220 @@
+//go:build pending
+
+package conformance
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"iter"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+	"reprise.dev/reprise/internal/window/windowtest"
+)
+
+// A pace is how long programs run, and how often they are checkpointed meanwhile.
+type pace struct{ length, epoch time.Duration }
+
+var usual = pace{length: 2500 * time.Millisecond, epoch: 500 * time.Millisecond}
+
+// A stage is a folder that programs run in, and the processes started there.
+type stage struct {
+	t         *testing.T
+	pace      pace
+	dir       string
+	env       []string
+	processes map[string]*exec.Cmd
+}
+
+func newStage(t *testing.T, p pace) *stage {
+	s := &stage{t: t, pace: p, dir: t.ArtifactDir(), env: os.Environ(), processes: map[string]*exec.Cmd{}}
+	must(t, os.Mkdir(s.in("work"), 0o700))
+	t.Cleanup(func() {
+		if !t.Failed() {
+			_ = os.RemoveAll(s.dir)
+		}
+	})
+	return s
+}
+
+func (s *stage) in(name string) string { return filepath.Join(s.dir, name) }
+
+// start runs a program as the process of that name, with its output in NAME.out and NAME.err.
+func (s *stage) start(name, path string, args ...string) {
+	c := command(s.t, path, append([]string{"-for", s.pace.length.String()}, args...)...)
+	c.Dir, c.Env = s.in("work"), append(slices.Clip(s.env), abi.EnvProcess+"="+name)
+	c.Stdin = strings.NewReader("a line on standard input\n")
+	stdout, err := os.Create(s.in(name + ".out"))
+	must(s.t, err)
+	defer stdout.Close()
+	stderr, err := os.Create(s.in(name + ".err"))
+	must(s.t, err)
+	defer stderr.Close()
+	c.Stdout, c.Stderr = stdout, stderr
+	must(s.t, c.Start())
+	s.processes[name] = c
+}
+
+// wait requires that every process ends with one status: an exit code, or a negated signal.
+func (s *stage) wait(want int) {
+	s.t.Helper()
+	ended := make(chan string, len(s.processes))
+	for name, c := range s.processes {
+		go func() {
+			_ = c.Wait() // the status says all
+			ended <- name
+		}()
+	}
+	for range s.processes {
+		name := <-ended
+		if got := status(s.processes[name]); got != want && !s.t.Failed() {
+			s.t.Errorf("%s ended with %d, not %d:\n%.3000s", name, got, want, read(s.t, s.in(name+".err")))
+			for _, c := range s.processes {
+				_ = c.Process.Kill() // a peer would wait for ever
+			}
+		}
+	}
+	if s.t.Failed() {
+		s.t.FailNow()
+	}
+}
+
+func status(c *exec.Cmd) int {
+	if s := c.ProcessState.Sys().(syscall.WaitStatus); s.Signaled() {
+		return -int(s.Signal())
+	}
+	return c.ProcessState.ExitCode()
+}
+
+// A recording is a stage whose processes share a host folder, which `reprise record` drains.
+type recording struct {
+	*stage
+	window   string
+	recorder *exec.Cmd
+	release  io.Closer
+	said     bytes.Buffer
+}
+
+// record starts a recording. The command that it records only tells where the host folder is,
+// and then waits: the test starts the programs itself, so as to signal them and see how they end.
+func record(t *testing.T, p pace) *recording {
+	r := &recording{stage: newStage(t, p)}
+	r.window = r.in("window")
+	r.recorder = command(t, repriseTool.path(t), "record", "-o", r.window, "--checkpoint-every", p.epoch.String(),
+		"--", "sh", "-c", "echo $"+abi.EnvHost+"; exec cat")
+	r.recorder.Stderr = &r.said
+	told, err := r.recorder.StdoutPipe()
+	must(t, err)
+	r.release, err = r.recorder.StdinPipe()
+	must(t, err)
+	must(t, r.recorder.Start())
+	host, err := bufio.NewReader(told).ReadString('\n')
+	if err != nil {
+		t.Fatalf("reprise record: %v\n%s", r.recorder.Wait(), &r.said)
+	}
+	r.env = append(r.env, abi.EnvHost+"="+strings.TrimSpace(host))
+	return r
+}
+
+// finish ends the recording, and opens its window.
+func (r *recording) finish() *window.Window {
+	r.t.Helper()
+	must(r.t, r.release.Close())
+	if err := r.recorder.Wait(); err != nil {
+		r.t.Fatalf("reprise record: %v\n%s", err, &r.said)
+	}
+	return windowtest.Open(r.t, r.window)
+}
+
+// A replayed is what came of one process in a replay that matched its recording.
+type replayed struct {
+	Name           string `json:"name"`
+	Verified       int    `json:"checkpoints_verified"`
+	stdout, stderr string
+}
+
+func replay(t *testing.T, dir string) []replayed {
+	t.Helper()
+	logs := t.TempDir()
+	var report struct{ Processes []replayed }
+	reprise(t, "replay", dir, "--json", "--logs", logs).expect(t, 0).decode(t, &report)
+	for i, p := range report.Processes {
+		report.Processes[i].stdout = read(t, logs, p.Name+".out")
+		report.Processes[i].stderr = read(t, logs, p.Name+".err")
+	}
+	return report.Processes
+}
+
+// replays requires that the named processes, and no others, replay: that each prints what it did
+// live, and arrives at the memory of every one of its checkpoints after the first.
+func (r *recording) replays(w *window.Window, names ...string) {
+	r.t.Helper()
+	r.compare(w, names, func(live, again string) bool { return live == again })
+}
+
+// replaysFromMidRun is replays, with all that came before the processes' second checkpoints gone.
+func (r *recording) replaysFromMidRun(w *window.Window, names ...string) {
+	r.t.Helper()
+	r.compare(rewritten(r.t, w, dropFirstEpochs), names, strings.HasSuffix)
+}
+
+// rewritten returns a copy of a window with its manifest changed.
+func rewritten(t *testing.T, w *window.Window, change func(*window.Manifest)) *window.Window {
+	t.Helper()
+	return windowtest.Open(t, windowtest.Rewrite(t, w.Dir(), windowtest.Edit{Manifest: change}))
+}
+
+func (r *recording) compare(w *window.Window, names []string, agree func(live, again string) bool) {
+	r.t.Helper()
+	var found []string
+	for i, p := range replay(r.t, w.Dir()) {
+		found = append(found, p.Name)
+		if live := read(r.t, r.in(p.Name+".out")); p.stdout == "" || !agree(live, p.stdout) {
+			r.t.Errorf("%s printed %d bytes live and %d in replay, and they do not agree", p.Name, len(live), len(p.stdout))
+		}
+		if live := read(r.t, r.in(p.Name+".err")); !agree(live, p.stderr) {
+			r.t.Errorf("%s said this live:\n%.1000s\nand this in replay:\n%.1000s", p.Name, live, p.stderr)
+		}
+		if later := len(w.Processes[i].Segments) - 1; p.Verified == 0 || p.Verified != later {
+			r.t.Errorf("%s had its memory verified at %d of %d later checkpoints", p.Name, p.Verified, later)
+		}
+	}
+	if !slices.Equal(found, slices.Sorted(slices.Values(names))) {
+		r.t.Errorf("replayed %v, want %v", found, names)
+	}
+}
+
+// dropFirstEpochs leaves a window only the epochs in which no process began.
+func dropFirstEpochs(m *window.Manifest) {
+	var born int64
+	for _, p := range m.Processes {
+		born = max(born, p.Segments[0].Epoch)
+	}
+	for _, p := range m.Processes {
+		p.Segments = slices.DeleteFunc(p.Segments, func(s *window.Segment) bool { return s.Epoch <= born })
+	}
+}
+
+// events yields all that a window holds of a process.
+func events(t *testing.T, w *window.Window, p *window.Process) iter.Seq[*abi.Record] {
+	return func(yield func(*abi.Record) bool) {
+		for _, s := range p.Segments {
+			c := w.Records(s)
+			for c.Next() {
+				if !yield(&c.Record) {
+					return
+				}
+			}
+			must(t, c.Err())
+		}
+	}
+}

@@ -1,0 +1,142 @@
+//go:build pending
+
+package conformance
+
+import (
+	"errors"
+	"maps"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"reprise.dev/reprise/internal/window"
+)
+
+func TestDamageIsRefused(t *testing.T) {
+	t.Parallel()
+	_, w := motto.record(t, usual, "")
+	segment := w.Processes[0].Segments[1]
+	for what, chunk := range map[string]string{
+		"log":        segment.Logs[0].Chunk.String(),
+		"checkpoint": segment.Image[1].String(),
+		"binary":     w.Processes[0].Executable[0].String(),
+	} {
+		for how, damage := range map[string]func(path string, b []byte) error{
+			"truncated": func(path string, b []byte) error { return os.WriteFile(path, b[:len(b)/2], 0o600) },
+			"missing":   func(path string, _ []byte) error { return os.Remove(path) },
+			"flipped": func(path string, b []byte) error {
+				b[len(b)/2] ^= 1
+				return os.WriteFile(path, b, 0o600)
+			},
+		} {
+			t.Run(what+" "+how, func(t *testing.T) {
+				dir := filepath.Join(t.TempDir(), "window")
+				must(t, os.CopyFS(dir, os.DirFS(w.Dir())))
+				path := filepath.Join(dir, "chunks", chunk[:2], chunk)
+				must(t, damage(path, []byte(read(t, path))))
+				reprise(t, "replay", dir).expect(t, 5, chunk)
+			})
+		}
+	}
+}
+
+// Each of these windows has every hash right, so only its meaning gives it away.
+func TestMisfitsAreRefused(t *testing.T) {
+	t.Parallel()
+	bolt := named("bbolt")
+	motto.from.build(t)
+	bolt.from.build(t)
+	r := record(t, usual)
+	bolt.launch(r.stage, "")
+	motto.launch(r.stage, "")
+	r.wait(0)
+	w := r.finish()
+
+	for name, c := range map[string]struct {
+		change func(p, other *window.Process)
+		code   int
+		word   string
+	}{
+		"the wrong binary": {code: 5, word: "binary", change: func(p, other *window.Process) {
+			p.Executable = other.Executable
+		}},
+		"half a binary": {code: 5, word: "binary", change: func(p, _ *window.Process) {
+			p.Executable = p.Executable[:len(p.Executable)/2]
+		}},
+		"half a checkpoint": {code: 5, word: "cut short", change: func(p, _ *window.Process) {
+			s := p.Segments[0]
+			s.Image = s.Image[:len(s.Image)/2]
+		}},
+		"another's checkpoint": {code: 5, word: "image", change: func(p, other *window.Process) {
+			p.Segments[0].Image = other.Segments[0].Image
+		}},
+		"a later checkpoint": {code: 5, word: "image", change: func(p, _ *window.Process) {
+			p.Segments[0].Image = p.Segments[1].Image
+		}},
+		"another's log": {code: 5, word: "damaged", change: func(p, other *window.Process) {
+			p.Segments[1].Logs[0].Chunk = other.Segments[1].Logs[0].Chunk
+		}},
+		"a processor that lacks a feature": {code: 1, word: "processor lacks", change: func(p, _ *window.Process) {
+			p.Features |= 1 << 16 // reserved, so no processor has it
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			misfit := rewritten(t, w, func(m *window.Manifest) { c.change(m.Processes[0], m.Processes[1]) })
+			reprise(t, "replay", misfit.Dir()).expect(t, c.code, c.word)
+		})
+	}
+}
+
+// The filter itself is tested against hostile programs in internal/replay/sandbox. This shows
+// the result, for a service that dials out and writes files.
+func TestReplayTouchesNothing(t *testing.T) {
+	t.Parallel()
+	r, w := named("raft").record(t, usual, "server")
+	peer, err := net.Listen("tcp", read(t, r.in("work"), "address"))
+	must(t, err)
+	defer peer.Close()
+	before := stamps(t, r.in("work"))
+
+	r.replays(w, "client")
+
+	if after := stamps(t, r.in("work")); !maps.Equal(before, after) {
+		t.Errorf("the replay changed the service's files: had %v, has %v", slices.Sorted(maps.Keys(before)), after)
+	}
+	must(t, peer.(*net.TCPListener).SetDeadline(time.Now().Add(100*time.Millisecond)))
+	if _, err := peer.Accept(); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("the replay reached the service's peer: %v", err)
+	}
+}
+
+// stamps returns when each file and folder under dir last changed.
+func stamps(t *testing.T, dir string) map[string]int64 {
+	all := map[string]int64{}
+	must(t, filepath.Walk(dir, func(path string, info os.FileInfo, err error) error {
+		if err == nil {
+			all[path] = info.ModTime().UnixNano()
+		}
+		return err
+	}))
+	return all
+}
+
+func TestBuildRefusesWhatCannotBeRecorded(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(dir, "go.mod"), []byte("module example.com/c\n\ngo 1.26\n"), 0o600))
+	must(t, os.WriteFile(filepath.Join(dir, "c.go"), []byte("package main\n\nimport \"C\"\n\nfunc main() {}\n"), 0o600))
+	for word, c := range map[string]struct{ flag, env string }{
+		"cgo":     {"-v", "CGO_ENABLED=1"},
+		"-race":   {"-race", "CGO_ENABLED=0"},
+		"pie":     {"-buildmode=pie", "CGO_ENABLED=0"},
+		"arm64":   {"-v", "GOARCH=arm64"},
+		"AVX-512": {"-v", "GOAMD64=v4"},
+	} {
+		build := command(t, repriseTool.path(t), "build", c.flag, ".")
+		build.Dir, build.Env = dir, append(os.Environ(), c.env)
+		run(t, build).expect(t, 1, word)
+	}
+}
