@@ -31,6 +31,9 @@ const (
 // commands lists every command, one a line, in the order that help shows them.
 var commands = []func(*app) *cobra.Command{
 	buildCommand,
+	statusCommand,
+	windowsCommand,
+	pullCommand,
 	replayCommand,
 	upCommand,
 	psCommand,

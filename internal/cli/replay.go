@@ -3,9 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"sync"
 	"text/tabwriter"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -34,7 +32,8 @@ from the checkpoints before it. The lives of one name follow each other in the s
 			if err := w.Verify(cmd.Context()); err != nil {
 				return err
 			}
-			options.Progress = a.replayProgress()
+			say := a.progress()
+			options.Progress = func(done, total uint64) { say("replaying: %d%% of %d events", 100*done/max(total, 1), total) }
 			report, err := replay.Run(cmd.Context(), w, options)
 			if err != nil {
 				return err
@@ -48,20 +47,6 @@ from the checkpoints before it. The lives of one name follow each other in the s
 	cmd.Flags().StringVar(&options.Logs, "logs", "", "write the regenerated output to `DIR`/NAME.out and NAME.err")
 	cmd.Flags().IntVar(&options.Epochs, "epochs-at-once", 0, "replay at most `N` epochs at once (default: as cores and memory allow)")
 	return cmd
-}
-
-// replayProgress says how far a replay has got, every two seconds.
-func (a *app) replayProgress() func(done, total uint64) {
-	var mu sync.Mutex
-	last := time.Now()
-	return func(done, total uint64) {
-		mu.Lock()
-		defer mu.Unlock()
-		if total > 0 && time.Since(last) > 2*time.Second {
-			last = time.Now()
-			fmt.Fprintf(a.stderr, "replaying: %d%% of %d events\n", 100*done/total, total)
-		}
-	}
 }
 
 func (a *app) printReplay(r *replay.Report) error {

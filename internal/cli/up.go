@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 
+	"reprise.dev/reprise/internal/catalog"
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/standin"
 )
@@ -62,8 +62,12 @@ func superviseCommand(a *app) *cobra.Command {
 	}, &dir)
 }
 
-// awaitSeal allows the agents and recorders a few cuts.
-func awaitSeal(_ context.Context, c *config.Config) error {
-	time.Sleep(3 * c.CutEvery)
-	return nil
+// awaitSeal waits for the evidence of all that has happened so far.
+func awaitSeal(ctx context.Context, cfg *config.Config) error {
+	c, err := catalog.Open(cfg)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	return c.Settle(ctx)
 }

@@ -26,16 +26,24 @@ type Writer struct {
 	summaries []*format.Summary
 }
 
-// Create begins a window in dir, which may be new, or empty, or a window to replace.
-func Create(dir string) (*Writer, error) {
+// Replaceable returns an error unless dir is missing, or empty, or a window.
+func Replaceable(dir string) error {
 	entries, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return err
 	}
 	for _, e := range entries {
 		if !slices.Contains([]string{manifestFile, hashFile, chunksFolder}, e.Name()) {
-			return nil, fmt.Errorf("%s holds %s, which is no part of a window: choose a new or empty folder", dir, e.Name())
+			return fmt.Errorf("%s holds %s, which is no part of a window: choose a new or empty folder", dir, e.Name())
 		}
+	}
+	return nil
+}
+
+// Create begins a window in dir, which must be Replaceable.
+func Create(dir string) (*Writer, error) {
+	if err := Replaceable(dir); err != nil {
+		return nil, err
 	}
 	// A window holds every secret in its processes' memory.
 	return &Writer{dir: dir}, errors.Join(

@@ -1,0 +1,176 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/seal"
+)
+
+const (
+	// reachTimeout is how long a cluster may take to show its manifest before it counts as
+	// unreachable. It leaves room for one frozen recorder behind a long link.
+	reachTimeout = 4 * time.Second
+	// slack is read beyond what a span must need, since a host's promises come seconds apart.
+	slack = 10 * time.Second
+)
+
+// A Catalog reads what a fleet has recorded. It is for one goroutine.
+type Catalog struct {
+	fleet    *client.Fleet
+	settings config.Recording
+	parsed   map[client.ID]*format.Summary // those of the last listing, which the next mostly repeats
+}
+
+// Open returns the catalog of a fleet. It connects when first used.
+func Open(cfg *config.Config) (*Catalog, error) {
+	fleet, err := client.Dial(cfg, config.RoleClient, cfg.Home())
+	if err != nil {
+		return nil, err
+	}
+	return &Catalog{fleet: fleet, settings: cfg.Recording}, nil
+}
+
+// Close closes the catalog's connections.
+func (c *Catalog) Close() { c.fleet.Close() }
+
+// A view is what the clusters had published at one moment.
+type view struct {
+	now       int64           // the fleet's time
+	began     int64           // when the first host joined, or now
+	manifests []seal.Manifest // by cluster
+	failures  []error         // by cluster: why it could not be read
+	sealed    seal.Stretches  // what was found sealed before
+}
+
+// look reads every cluster's manifest. It fails only if no cluster answers.
+func (c *Catalog) look(ctx context.Context) (*view, error) {
+	n := len(c.fleet.Clusters)
+	v := &view{manifests: make([]seal.Manifest, n), failures: make([]error, n)}
+	nows, sealed := make([]int64, n), make([]seal.Stretches, n)
+	c.eachCluster(func(i int, cluster *client.Cluster) {
+		reach, cancel := context.WithTimeout(ctx, reachTimeout)
+		defer cancel()
+		var wg sync.WaitGroup
+		wg.Go(func() { nows[i], _ = cluster.Now(reach) }) // any one cluster's will do
+		wg.Go(func() { sealed[i] = storedSeals(reach, cluster) })
+		v.manifests[i], v.failures[i] = latestManifest(reach, cluster)
+		if errors.Is(v.failures[i], context.DeadlineExceeded) {
+			v.failures[i] = fmt.Errorf("cluster %s: no recorder answered within %v", cluster.Name, reachTimeout)
+		}
+		wg.Wait()
+	})
+	if !slices.Contains(v.failures, nil) {
+		return nil, fmt.Errorf("no cluster can be read: %w", errors.Join(v.failures...))
+	}
+	v.now, v.sealed = slices.Max(nows), seal.Stretches{}.With(slices.Concat(sealed...)...)
+	for _, m := range v.manifests {
+		v.now = max(v.now, m.Roster.Through)
+	}
+	if v.now == 0 { // the recorders have only just started
+		v.now = time.Now().UnixMicro()
+	}
+	v.began = v.now
+	for _, m := range v.manifests {
+		for _, member := range m.Roster.Members {
+			v.began = min(v.began, member.Since+1)
+		}
+	}
+	if len(v.sealed) > 0 { // the first host may be in a cluster that cannot be read
+		v.began = min(v.began, v.sealed[0].From)
+	}
+	return v, nil
+}
+
+func (c *Catalog) eachCluster(do func(int, *client.Cluster)) {
+	var wg sync.WaitGroup
+	for i, cluster := range c.fleet.Clusters {
+		wg.Go(func() { do(i, cluster) })
+	}
+	wg.Wait()
+}
+
+// runUp bounds how far before a window its replay may start. It is long enough for a process
+// that was paused for minutes to wake in the segment that it slept in.
+func (c *Catalog) runUp() int64 {
+	return max(15*time.Minute, 8*c.settings.CheckpointEvery).Microseconds()
+}
+
+// judge returns a verdict on the time from through to. It reads the summaries of that time and
+// of the usual run-up, and looks further only while that could change the answer.
+func (c *Catalog) judge(ctx context.Context, v *view, from, to int64) (*seal.Verdict, error) {
+	back, ahead := (2*c.settings.CheckpointEvery + slack).Microseconds(), slack.Microseconds()
+	for {
+		evidence := seal.Evidence{Horizon: from - back, RunUp: c.runUp()}
+		var err error
+		if evidence.Summaries, err = c.summaries(ctx, v, evidence.Horizon, to+ahead); err != nil {
+			return nil, err
+		}
+		evidence.Manifests = v.manifests
+		verdict := seal.Judge(evidence)
+		earlier := evidence.Horizon > v.began && verdict.WantsEarlier(from, to)
+		later := v.storedAfter(verdict.Span(from, to), to+ahead)
+		if !earlier && !later || v.unreachable() {
+			return verdict, nil
+		}
+		if earlier {
+			back *= 3
+		}
+		if later {
+			ahead *= 3
+		}
+	}
+}
+
+func (v *view) unreachable() bool { return errors.Join(v.failures...) != nil }
+
+// storedAfter reports whether any host that a span lacks has stored a summary after some time.
+func (v *view) storedAfter(s seal.Span, t int64) bool {
+	for _, m := range v.manifests {
+		for host, stored := range m.Stored {
+			awaited := func(w seal.Wait) bool { return w.Host == host || w.Host == "" }
+			if stored > t && (slices.Contains(s.Absent, host) || slices.ContainsFunc(s.Waits, awaited)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// summaries lists the summaries from one time through another. A cluster that fails to answer
+// is struck from the view, and so is waited for. A listing that is not complete is used all the
+// same: whatever it lacks shows as a gap.
+func (c *Catalog) summaries(ctx context.Context, v *view, from, to int64) ([]*format.Summary, error) {
+	listings := make([]client.Listing, len(c.fleet.Clusters))
+	c.eachCluster(func(i int, cluster *client.Cluster) {
+		if v.failures[i] != nil {
+			return
+		}
+		if listings[i], v.failures[i] = cluster.List(ctx, client.TopicSummaries, from, to); v.failures[i] != nil {
+			v.manifests[i] = seal.Manifest{Cluster: cluster.Name}
+		}
+	})
+	var all []*format.Summary
+	parsed := map[client.ID]*format.Summary{}
+	for i, listing := range listings {
+		for _, e := range listing.Entries {
+			s := c.parsed[e.ID]
+			if s == nil {
+				var err error
+				if s, err = format.ParseSummary(e.Summary); err != nil {
+					return nil, fmt.Errorf("cluster %s, item %x: %w", v.manifests[i].Cluster, e.ID, err)
+				}
+			}
+			parsed[e.ID], all = s, append(all, s)
+		}
+	}
+	c.parsed = parsed
+	return all, ctx.Err()
+}

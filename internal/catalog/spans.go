@@ -1,0 +1,186 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"math"
+	"slices"
+	"time"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/seal"
+)
+
+const (
+	// page is the most time that is judged at once, which bounds the evidence in memory.
+	page = 10 * time.Minute
+	// maxSeals bounds the stretches that a stored seal lists. Older ones are judged afresh.
+	maxSeals = 1024
+	// overdue is how far a host or a cluster must lag before it is said to hold the seal back.
+	overdue = 6 * time.Second
+)
+
+// Spans divides the last stretch of the recording by its state.
+func (c *Catalog) Spans(ctx context.Context, last time.Duration) ([]seal.Span, error) {
+	v, err := c.look(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.spans(ctx, v, v.now-last.Microseconds(), v.now)
+}
+
+// spans judges whatever part of a time has not been found sealed before, and stores what it finds.
+func (c *Catalog) spans(ctx context.Context, v *view, from, to int64) ([]seal.Span, error) {
+	from = max(from, v.began)
+	var spans []seal.Span
+	for _, s := range v.sealed {
+		if s.From <= to && s.To >= from {
+			spans = append(spans, seal.Span{From: max(s.From, from), To: min(s.To, to)})
+		}
+	}
+	for rest := v.sealed.Around(from, to); len(rest) > 0; {
+		// One reading of the evidence serves all the stretches that fall within a page.
+		from, end := rest[0].From, rest[0].From+page.Microseconds()
+		var near seal.Stretches
+		for len(rest) > 0 && rest[0].From <= end {
+			near = append(near, seal.Stretch{From: rest[0].From, To: min(rest[0].To, end)})
+			if rest[0].From = end + 1; rest[0].To <= end {
+				rest = rest[1:]
+			}
+		}
+		verdict, err := c.judge(ctx, v, from, near[len(near)-1].To)
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range near {
+			spans = append(spans, verdict.Spans(s.From, s.To)...)
+		}
+	}
+	spans = seal.Join(spans)
+	c.storeSeals(ctx, v, spans...)
+	return spans, nil
+}
+
+// storeSeals records which spans are sealed, before anyone is told. They are then still known
+// to be sealed while the evidence is behind a cut link, and are not judged twice.
+//
+// The evidence is on a quorum already, so a seal that cannot be stored is true all the same.
+func (c *Catalog) storeSeals(ctx context.Context, v *view, spans ...seal.Span) {
+	var found []seal.Stretch
+	for _, s := range spans {
+		if s.State == seal.Sealed {
+			found = append(found, seal.Stretch{From: s.From, To: s.To})
+		}
+	}
+	sealed := v.sealed.With(found...)
+	if slices.Equal(sealed, v.sealed) {
+		return
+	}
+	v.sealed = sealed
+	text, err := json.Marshal(sealed[max(0, len(sealed)-maxSeals):])
+	if err != nil {
+		panic(err) // integers always encode
+	}
+	for i, cluster := range c.fleet.Clusters {
+		if v.failures[i] != nil {
+			continue
+		}
+		put, cancel := context.WithTimeout(ctx, reachTimeout)
+		err := cluster.Put(put, client.Item{ID: format.Sum(text), Topic: topicSeals, Time: v.now, Summary: text})
+		if cancel(); err == nil {
+			return
+		}
+	}
+}
+
+// storedSeals returns what storeSeals has recorded in a cluster, as far as it can be read.
+func storedSeals(ctx context.Context, cluster *client.Cluster) seal.Stretches {
+	const racing = 8 // readers that store at once do not know of each other's finds
+	listing, _ := cluster.Last(ctx, topicSeals, math.MaxInt64, racing)
+	var sealed seal.Stretches
+	for _, e := range listing.Entries {
+		var stretches []seal.Stretch
+		if json.Unmarshal(e.Summary, &stretches) == nil {
+			sealed = sealed.With(stretches...)
+		}
+	}
+	return sealed
+}
+
+// Settle returns once every host has accounted for all that has happened so far, and a manifest
+// says so.
+func (c *Catalog) Settle(ctx context.Context) error {
+	for until := int64(0); ctx.Err() == nil; client.Pause(ctx) {
+		v, err := c.look(ctx)
+		if err != nil {
+			continue
+		}
+		until = cmp.Or(until, v.now)
+		if !slices.ContainsFunc(v.manifests, func(m seal.Manifest) bool { return m.Settled() < until }) {
+			return nil
+		}
+	}
+	return ctx.Err()
+}
+
+// A Status is how far the recording has come.
+type Status struct {
+	Now int64
+	// SealedThrough is the latest instant known to be sealed, or 0. There may be holes before it.
+	SealedThrough int64
+	// Unsealed is all that stands in the way after that, but for the usual few seconds' lag.
+	Unsealed seal.Span
+	Clusters []ClusterStatus
+}
+
+// A ClusterStatus is how one cluster is doing.
+type ClusterStatus struct {
+	Manifest  seal.Manifest
+	Failure   error // why it could not be read
+	Recorders []client.Health
+}
+
+// Status finds the latest sealed instant, and who holds the seal back.
+func (c *Catalog) Status(ctx context.Context) (*Status, error) {
+	health := make([][]client.Health, len(c.fleet.Clusters))
+	checked := make(chan struct{})
+	go func() {
+		defer close(checked)
+		reach, cancel := context.WithTimeout(ctx, reachTimeout)
+		defer cancel()
+		c.eachCluster(func(i int, cluster *client.Cluster) { health[i] = cluster.Health(reach) })
+	}()
+	v, err := c.look(ctx)
+	if <-checked; err != nil {
+		return nil, err
+	}
+
+	status := &Status{Now: v.now}
+	var spans []seal.Span
+	for back := 30 * time.Second; back < time.Hour; back *= 4 {
+		from := v.now - back.Microseconds()
+		if spans, err = c.spans(ctx, v, from, v.now); err != nil {
+			return nil, err
+		}
+		if n := len(v.sealed); n > 0 {
+			status.SealedThrough = v.sealed[n-1].To
+		}
+		if status.SealedThrough >= from || from <= v.began || v.unreachable() {
+			break
+		}
+	}
+	// Everyone is awaited for the last few seconds, so those are judged apart.
+	if from, to := max(status.SealedThrough+1, spans[0].From), v.now-overdue.Microseconds(); from <= to || v.unreachable() {
+		verdict, err := c.judge(ctx, v, min(from, to), to)
+		if err != nil {
+			return nil, err
+		}
+		status.Unsealed = verdict.Span(min(from, to), to)
+	}
+	for i, m := range v.manifests {
+		status.Clusters = append(status.Clusters, ClusterStatus{Manifest: m, Failure: v.failures[i], Recorders: health[i]})
+	}
+	return status, nil
+}

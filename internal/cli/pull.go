@@ -1,0 +1,152 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"reprise.dev/reprise/internal/catalog"
+	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/window"
+)
+
+// usualWait is how long a span that ends now is waited for, unless --wait says otherwise. It is
+// beyond the time that a healthy fleet takes to seal.
+const usualWait = 15 * time.Second
+
+func pullCommand(a *app) *cobra.Command {
+	var (
+		r                catalog.Request
+		from, to, around time.Time
+		last, length     time.Duration
+	)
+	cmd := &cobra.Command{
+		Use:   "pull (--from T --to T | --around T | --last D) -o W",
+		Short: "Fetch a sealed window, with all that it takes to replay it",
+		Long: `Fetch a sealed window, with all that it takes to replay it: logs, checkpoints and binaries.
+
+Times are RFC 3339, in the fleet's time, which is close to the wall clock's. A span that is
+not sealed is refused, with exit code 3. No flag fetches a window with a hole in it.`,
+		Args: cobra.NoArgs,
+		PreRunE: func(cmd *cobra.Command, _ []string) error {
+			given := cmd.Flags().Changed
+			switch {
+			case given("last") && last <= 0, length <= 0:
+				return &exit{code: exitUsage, err: errors.New("a window's length must be more than zero")}
+			case to.Before(from):
+				return &exit{code: exitUsage, err: errors.New("--to is before --from")}
+			case given("last"):
+				r.Span = func(now int64) (int64, int64) { return now - last.Microseconds(), now }
+			case given("around"):
+				at, half := around.UnixMicro(), length.Microseconds()/2
+				r.Span = func(now int64) (int64, int64) { return at - half, max(at, min(at+half, now)) }
+			default:
+				r.Span = func(int64) (int64, int64) { return from.UnixMicro(), to.UnixMicro() }
+			}
+			if !given("wait") && !given("to") {
+				r.Wait = usualWait
+			}
+			return nil
+		},
+		RunE: a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
+			say := a.progress()
+			r.Waiting = func(s seal.Span) { say("%s", strings.Join(reportSpan(s).reasons(1), "; ")) }
+			r.Fetched = func(chunks, of int, bytes int64) { say("fetched %d of %d chunks, %s", chunks, of, showBytes(bytes)) }
+			m, size, err := c.Pull(cmd.Context(), r)
+			if refusal, ok := errors.AsType[*catalog.Refusal](err); ok {
+				return refused(refusal)
+			} else if err != nil {
+				return err
+			}
+			return a.printPulled(r.Dir, m, size)
+		}),
+	}
+	flags, formats := cmd.Flags(), []string{time.RFC3339Nano}
+	flags.TimeVar(&from, "from", time.Time{}, formats, "the window's first instant")
+	flags.TimeVar(&to, "to", time.Time{}, formats, "its last instant")
+	flags.TimeVar(&around, "around", time.Time{}, formats, "its middle")
+	flags.DurationVar(&length, "length", time.Minute, "its length, with --around")
+	flags.DurationVar(&last, "last", 0, "its length, if it is to end now")
+	flags.DurationVar(&r.Wait, "wait", 0, fmt.Sprintf("how long to wait for it to be sealed (default %v, or 0s with --to)", usualWait))
+	flags.StringSliceVar(&r.AcceptAbsent, "accept-absent", nil, "a fenced `host` that it may lack; repeat for each")
+	flags.StringVarP(&r.Dir, "output", "o", "", "the `folder` to write it to")
+	_ = cmd.MarkFlagRequired("output") // it fails only for a flag that does not exist
+	cmd.MarkFlagsRequiredTogether("from", "to")
+	cmd.MarkFlagsOneRequired("from", "around", "last")
+	cmd.MarkFlagsMutuallyExclusive("from", "around", "last")
+	return cmd
+}
+
+func (a *app) printPulled(dir string, m *window.Manifest, size int64) error {
+	state := seal.Sealed
+	if len(m.Absent) > 0 {
+		state = seal.Partial
+	}
+	if a.json {
+		return a.printJSON(map[string]any{
+			"from": window.Time(m.From), "to": window.Time(m.To), "state": state, "absent": append([]string{}, m.Absent...),
+			"bytes": size, "processes": len(m.Processes),
+		})
+	}
+	fmt.Fprintf(a.stdout, "%s: a %v window from %s to %s, of %d processes, in %s\n",
+		dir, state, showTime(m.From), showTime(m.To), len(m.Processes), showBytes(size))
+	if state == seal.Partial {
+		fmt.Fprintln(a.stdout, "It lacks whatever ran on", strings.Join(m.Absent, ", "))
+	}
+	return nil
+}
+
+// refused says why a span cannot be had, and what can.
+func refused(r *catalog.Refusal) error {
+	report := struct {
+		spanReport
+		Nearest []spanReport `json:"nearest"`
+	}{reportSpan(r.Span), []spanReport{}}
+
+	var text strings.Builder
+	fmt.Fprintf(&text, "the span from %s to %s is %v, not sealed:\n  %s\n", showTime(r.From), showTime(r.To), r.State,
+		strings.Join(report.reasons(8), "\n  "))
+	switch r.State {
+	case seal.Broken:
+		text.WriteString("Nothing replays across a hole.")
+	case seal.Open:
+		text.WriteString("Give it time with --wait 60s; `reprise status` shows who is behind.")
+	case seal.Partial:
+		text.WriteString("To do without them, add --accept-absent " + strings.Join(r.Absent, ",") + ".")
+	}
+	if len(r.Nearest) > 0 {
+		text.WriteString(" The nearest sealed spans are:")
+	}
+	for _, s := range r.Nearest {
+		report.Nearest = append(report.Nearest, reportSpan(s))
+		fmt.Fprintf(&text, "\n  --from %s --to %s  (%v)", showTime(s.From), showTime(s.To), showLength(s.To-s.From))
+	}
+	return &exit{code: exitUnsealed, err: errors.New(text.String()), report: report}
+}
+
+// progress returns a function that prints a line of progress, unless it has done so in the last
+// two seconds or the command is younger than that. It may be called from any goroutine.
+func (a *app) progress() func(format string, args ...any) {
+	var mu sync.Mutex
+	last := time.Now()
+	return func(format string, args ...any) {
+		mu.Lock()
+		defer mu.Unlock()
+		if time.Since(last) >= 2*time.Second {
+			last = time.Now()
+			fmt.Fprintf(a.stderr, format+"\n", args...)
+		}
+	}
+}
+
+func showBytes(n int64) string {
+	size, unit := float64(n)/1e3, 0
+	for ; size >= 1e3 && unit < 3; unit++ {
+		size /= 1e3
+	}
+	return fmt.Sprintf("%.1f %cB", size, "kMGT"[unit])
+}

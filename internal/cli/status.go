@@ -1,0 +1,152 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"reprise.dev/reprise/internal/catalog"
+	"reprise.dev/reprise/internal/recorder/api"
+	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/window"
+)
+
+func statusCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "status",
+		Short: "Show the fleet's health, how far it is sealed, and who holds the seal back",
+		Args:  cobra.NoArgs,
+		RunE: a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
+			status, err := c.Status(cmd.Context())
+			if err != nil {
+				return err
+			}
+			if a.json {
+				return a.printJSON(reportStatus(status))
+			}
+			return a.printStatus(status)
+		}),
+	}
+}
+
+type statusReport struct {
+	Now           time.Time       `json:"now"`
+	SealedThrough time.Time       `json:"sealed_through"` // the year 1 until something is sealed
+	WaitingFor    []seal.Wait     `json:"waiting_for"`
+	Holes         []holeReport    `json:"holes"`
+	Absent        []string        `json:"absent"`
+	Clusters      []clusterReport `json:"clusters"`
+}
+
+type clusterReport struct {
+	Name      string           `json:"name"`
+	Problem   string           `json:"problem,omitempty"`
+	Recorders []recorderReport `json:"recorders"`
+	Hosts     []hostReport     `json:"hosts"`
+}
+
+type recorderReport struct {
+	Name        string `json:"name"`
+	State       string `json:"state"` // up, catching up or unreachable
+	StoredBytes int64  `json:"stored_bytes"`
+	Problem     string `json:"problem,omitempty"`
+}
+
+type hostReport struct {
+	Name           string    `json:"name"`
+	StoredThrough  time.Time `json:"stored_through"`
+	Fenced         bool      `json:"fenced"`
+	UnshippedBytes int64     `json:"unshipped_bytes"`
+	Problem        string    `json:"problem,omitempty"`
+}
+
+func reportStatus(s *catalog.Status) statusReport {
+	unsealed := reportSpan(s.Unsealed)
+	r := statusReport{Now: window.Time(s.Now), WaitingFor: unsealed.WaitingFor, Holes: unsealed.Holes, Absent: unsealed.Absent}
+	if s.SealedThrough != 0 {
+		r.SealedThrough = window.Time(s.SealedThrough)
+	}
+	for _, c := range s.Clusters {
+		cluster := clusterReport{Name: c.Manifest.Cluster, Hosts: []hostReport{}}
+		if c.Failure != nil {
+			cluster.Problem = c.Failure.Error()
+		}
+		agents := map[string]*api.AgentHealth{}
+		for _, h := range c.Recorders {
+			cluster.Recorders = append(cluster.Recorders, reportRecorder(h))
+			for _, agent := range h.GetAgents() {
+				if agent.Time >= agents[agent.Host].GetTime() {
+					agents[agent.Host] = agent
+				}
+			}
+		}
+		for _, m := range c.Manifest.Roster.Members {
+			if latest, _ := c.Manifest.Roster.Latest(m.Host); latest == m {
+				cluster.Hosts = append(cluster.Hosts, hostReport{
+					Name: m.Host, StoredThrough: window.Time(c.Manifest.Heard(m)), Fenced: m.Until != 0,
+					UnshippedBytes: agents[m.Host].GetUnshippedBytes(), Problem: agents[m.Host].GetProblem(),
+				})
+			}
+		}
+		r.Clusters = append(r.Clusters, cluster)
+	}
+	return r
+}
+
+func reportRecorder(h client.Health) recorderReport {
+	r := recorderReport{Name: h.Recorder, State: "up", StoredBytes: h.GetStoredBytes(), Problem: h.GetProblem()}
+	if h.HealthResponse == nil {
+		r.State = "unreachable"
+	} else if !h.Current {
+		r.State = "catching up"
+	}
+	return r
+}
+
+func (a *app) printStatus(s *catalog.Status) error {
+	if s.SealedThrough == 0 {
+		fmt.Fprintln(a.stdout, "Nothing is known to be sealed yet.")
+	} else {
+		fmt.Fprintf(a.stdout, "Sealed through %s, %v ago.\n", showTime(s.SealedThrough), showLength(s.Now-s.SealedThrough))
+	}
+	for _, reason := range reportSpan(s.Unsealed).reasons(5) {
+		fmt.Fprintln(a.stdout, " ", reason)
+	}
+
+	table := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\nCLUSTER\tRECORDERS\tSTORED\tHOSTS\tSLOWEST HOST")
+	var problems []string
+	problem := func(whose, what string) {
+		if what != "" {
+			problems = append(problems, whose+": "+what)
+		}
+	}
+	for _, c := range reportStatus(s).Clusters {
+		up, stored, lag, slowest := 0, int64(0), int64(0), "-"
+		for _, r := range c.Recorders {
+			if r.State == "up" {
+				up++
+			} else {
+				r.Problem = cmp.Or(r.Problem, r.State)
+			}
+			stored = max(stored, r.StoredBytes)
+			problem("recorder "+r.Name, r.Problem)
+		}
+		for _, h := range c.Hosts {
+			if behind := s.Now - h.StoredThrough.UnixMicro(); behind > lag && !h.Fenced {
+				lag, slowest = behind, fmt.Sprintf("%s, %v behind", h.Name, showLength(behind))
+			}
+			problem("host "+h.Name, h.Problem)
+		}
+		fmt.Fprintf(table, "%s\t%d of %d up\t%s\t%d\t%s\n", c.Name, up, len(c.Recorders), showBytes(stored), len(c.Hosts), slowest)
+	}
+	if len(problems) > 0 {
+		fmt.Fprintf(table, "\n%s\n", strings.Join(problems, "\n"))
+	}
+	return table.Flush()
+}

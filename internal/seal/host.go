@@ -1,0 +1,111 @@
+package seal
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/roster"
+)
+
+// A host is what is known of one machine.
+type host struct {
+	name, cluster string
+	members       []roster.Member   // in order
+	summaries     []*format.Summary // in order of time
+}
+
+// gatherHosts finds the time that some cluster or host has not accounted for.
+func (v *Verdict) gatherHosts(e Evidence) {
+	v.hosts = map[string]*host{}
+	stored := map[string]int64{}
+	for _, m := range e.Manifests {
+		v.block(m.Roster.Through+1, never, obstacle{state: Open, wait: Wait{Cluster: m.Cluster, For: "its manifest"}})
+		for _, member := range m.Roster.Members {
+			key := m.Cluster + "/" + member.Host
+			if v.hosts[key] == nil {
+				v.hosts[key] = &host{name: member.Host, cluster: m.Cluster}
+			}
+			v.hosts[key].members = append(v.hosts[key].members, member)
+			stored[key] = m.Stored[member.Host]
+			v.Began = min(v.Began, member.Since+1)
+		}
+	}
+	for _, s := range e.Summaries {
+		if key := s.Cluster + "/" + s.Host; v.hosts[key] != nil && s.Time <= stored[key] {
+			v.hosts[key].summaries = append(v.hosts[key].summaries, s)
+		}
+	}
+	for _, h := range inOrder(v.hosts) {
+		slices.SortStableFunc(h.summaries, func(a, b *format.Summary) int {
+			return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Since, b.Since))
+		})
+		v.tile(h)
+	}
+}
+
+// tile blocks whatever part of a host's time its promises do not cover.
+func (v *Verdict) tile(h *host) {
+	promises := slices.SortedFunc(slices.Values(h.summaries), func(a, b *format.Summary) int { return cmp.Compare(a.Since, b.Since) })
+	covered := max(h.members[0].Since, v.horizon-1)
+	for _, s := range promises {
+		if s.Since > covered {
+			o := h.awaited("")
+			if loss := h.lossAfter(s.Since); loss != nil {
+				o = obstacle{state: Broken, hole: Hole{
+					Process: format.Process{Host: h.name, Cluster: h.cluster},
+					Hole:    format.Hole{From: covered + 1, To: s.Since, Cause: loss.Lost},
+				}}
+			}
+			v.blockUnlessFenced(h, covered+1, s.Since, o)
+		}
+		covered = max(covered, s.Time)
+	}
+	v.blockUnlessFenced(h, covered+1, never, h.awaited(""))
+}
+
+// awaited is the obstacle that a host's next summaries would remove.
+func (h *host) awaited(process string) obstacle {
+	return obstacle{state: Open, wait: Wait{Cluster: h.cluster, Host: h.name, Process: process, For: "its log"}}
+}
+
+// lossAfter returns the first summary that gives up on whatever is missing at time t, if any does.
+func (h *host) lossAfter(t int64) *format.Summary {
+	for _, s := range h.summaries {
+		if s.Lost != "" && s.Since >= t {
+			return s
+		}
+	}
+	return nil
+}
+
+// fenced reports whether the host is off the roster now.
+func (h *host) fenced() bool { return h.members[len(h.members)-1].Until != 0 }
+
+// blockUnlessFenced is block for something that a host lacks. Wherever it was off the roster,
+// the host is merely absent.
+func (v *Verdict) blockUnlessFenced(h *host, from, to int64, o obstacle) {
+	for i, m := range h.members {
+		if m.Until == 0 {
+			continue
+		}
+		back := int64(never)
+		if i+1 < len(h.members) {
+			back = h.members[i+1].Since
+		}
+		v.block(from, min(to, m.Until), o)
+		v.block(max(from, m.Until+1), min(to, back), obstacle{state: Partial, wait: Wait{Host: h.name}})
+		from = max(from, back+1)
+	}
+	v.block(from, to, o)
+}
+
+// inOrder returns a map's values in the order of their keys, so that no verdict depends on chance.
+func inOrder[K cmp.Ordered, V any](m map[K]V) []V {
+	values := make([]V, 0, len(m))
+	for _, k := range slices.Sorted(maps.Keys(m)) {
+		values = append(values, m[k])
+	}
+	return values
+}

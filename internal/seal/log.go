@@ -1,0 +1,224 @@
+package seal
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"reprise.dev/reprise/internal/format"
+)
+
+// A log is what is known of one process.
+type log struct {
+	format.Process
+	host    *host
+	reports []report // in order of time
+	parts   []part   // in order; between them they hold every event number
+
+	images    map[uint64]*format.Image // by checkpoint
+	loss      *report                  // the last in which its host gave up on earlier evidence
+	abandoned *format.Summary          // its host gave up on earlier evidence, and never named it again
+}
+
+// A report is what one summary says of a process.
+type report struct {
+	*format.Report
+	in *format.Summary
+}
+
+// first is the first event that r does not take to be in an earlier summary.
+func (r *report) first() uint64 {
+	if len(r.Runs) > 0 {
+		return r.Runs[0].First
+	}
+	return r.Next
+}
+
+// A part is consecutive events: a run that is stored, or a stretch that is missing.
+type part struct {
+	first, last uint64
+	from        int64 // none of them is earlier
+
+	run     *format.Run
+	segment *segment // nil if the run is in none
+	missing *obstacle
+}
+
+// find returns the place of the part that holds an event.
+func (l *log) find(seq uint64) int {
+	i, _ := slices.BinarySearchFunc(l.parts, seq, func(p part, seq uint64) int { return cmp.Compare(p.last, seq) })
+	return i
+}
+
+// gatherLogs pieces together each process's log, and blocks its holes and its missing parts.
+func (v *Verdict) gatherLogs() {
+	v.logs = map[format.ProcessID]*log{}
+	for _, h := range inOrder(v.hosts) {
+		for _, s := range h.summaries {
+			for i := range s.Reports {
+				r := &s.Reports[i]
+				if v.logs[r.ID] == nil {
+					v.logs[r.ID] = &log{Process: r.Process, host: h, images: map[uint64]*format.Image{}}
+				}
+				v.logs[r.ID].add(report{r, s})
+			}
+		}
+	}
+	for _, l := range inOrder(v.logs) {
+		latest := l.reports[len(l.reports)-1]
+		if !latest.Exited || len(latest.Pending) > 0 {
+			l.abandoned = l.host.lossAfter(latest.in.Time + 1)
+		}
+		v.divide(l)
+		v.blockHoles(l)
+		v.findSegments(l)
+	}
+}
+
+func (l *log) add(r report) {
+	l.reports = append(l.reports, r)
+	if r.in.Lost != "" {
+		l.loss = &r
+	}
+	for i := range r.Images {
+		if image := &r.Images[i]; l.images[image.Seq] == nil || image.Lost == "" {
+			l.images[image.Seq] = image
+		}
+	}
+}
+
+// divide lays a log's runs end to end, and accounts for whatever lies around them.
+func (v *Verdict) divide(l *log) {
+	var runs []*format.Run
+	known, numbered := uint64(math.MaxUint64), uint64(0) // evidence begins at one, and speaks of events up to the other
+	for _, r := range l.reports {
+		for i := range r.Runs {
+			runs = append(runs, &r.Runs[i])
+		}
+		known, numbered = min(known, r.first()), max(numbered, r.Next)
+	}
+	slices.SortStableFunc(runs, func(a, b *format.Run) int { return cmp.Compare(a.First, b.First) })
+
+	if known > 0 {
+		v.addHead(l, known-1)
+	}
+	next, now := known, int64(forever)
+	for _, run := range runs {
+		if run.First > next {
+			v.addMissing(l, next, run.First-1, now, run.From)
+		}
+		if run.Last >= next {
+			l.parts = append(l.parts, part{first: max(next, run.First), last: run.Last, from: run.From, run: run})
+			next, now = run.Last+1, run.To
+		}
+	}
+	if numbered > next {
+		i := slices.IndexFunc(l.reports, func(r report) bool { return r.Next == numbered })
+		v.addMissing(l, next, numbered-1, now, l.reports[i].in.Time)
+		next = numbered
+	}
+	v.addTail(l, next, now)
+}
+
+// addHead accounts for the events before the first that the evidence speaks of.
+func (v *Verdict) addHead(l *log, last uint64) {
+	r := l.reports[0]
+	to := r.in.Time
+	if len(r.Runs) > 0 {
+		to = r.Runs[0].From
+	}
+	if i := slices.Index(l.host.summaries, r.in); i > 0 { // then it was born since the one before
+		v.addMissing(l, 0, last, l.host.summaries[i-1].Time+1, to)
+		return
+	}
+	// These may be far later than the horizon, if an agent that was long down shipped them
+	// under its last promise.
+	o := obstacle{state: Open, earlier: true, wait: Wait{Cluster: l.Cluster, Host: l.Host, Process: l.Name, For: "its earlier log"}}
+	v.block(forever, to, o)
+	l.parts = append(l.parts, part{last: last, from: forever, missing: &o})
+}
+
+// addMissing accounts for events that are known to have happened between two times.
+func (v *Verdict) addMissing(l *log, first, last uint64, from, to int64) {
+	from = min(l.notBefore(first, from), to)
+	o := l.host.awaited(l.Name)
+	if l.loss != nil && last < l.loss.first() {
+		o = l.lost(first, last, from, to, l.lossOf(last).Lost)
+	}
+	v.blockUnlessFenced(l.host, from, to, o)
+	l.parts = append(l.parts, part{first: first, last: last, from: from, missing: &o})
+}
+
+// lossOf returns the summary that gave up on an event below l.loss.first().
+func (l *log) lossOf(seq uint64) *format.Summary {
+	i := slices.IndexFunc(l.reports, func(r report) bool { return r.in.Lost != "" && r.first() > seq })
+	return l.reports[i].in
+}
+
+// addTail accounts for the events after the last that the evidence speaks of. There may be none.
+func (v *Verdict) addTail(l *log, first uint64, from int64) {
+	from = l.notBefore(first, from)
+	o := l.host.awaited("")
+	switch {
+	case slices.ContainsFunc(l.reports, func(r report) bool { return r.Exited }):
+		from = never
+	case l.abandoned != nil:
+		o = l.lost(first, first, from, l.abandoned.Since, l.abandoned.Lost)
+		v.blockUnlessFenced(l.host, from, l.abandoned.Since, o)
+	case l.host.fenced():
+		o = l.lost(first, first, from, from, "its host fell silent, and was fenced")
+	}
+	l.parts = append(l.parts, part{first: first, last: math.MaxUint64, from: from, missing: &o})
+}
+
+// notBefore raises a bound on the time of an event by what its host has promised.
+func (l *log) notBefore(seq uint64, bound int64) int64 {
+	for _, r := range l.reports {
+		if r.Next <= seq && r.Gap == nil {
+			bound = max(bound, r.in.Time+1)
+		}
+	}
+	return bound
+}
+
+func (l *log) lost(first, last uint64, from, to int64, cause string) obstacle {
+	return obstacle{state: Broken, hole: Hole{
+		Process: l.Process,
+		Hole:    format.Hole{First: first, Last: last, From: from, To: to, Cause: cause},
+	}}
+}
+
+// blockHoles blocks the holes that the process itself reported, each as far as it is known to reach.
+func (v *Verdict) blockHoles(l *log) {
+	holes := map[uint64]format.Hole{}
+	for _, r := range l.reports {
+		if g := r.Gap; g != nil {
+			holes[g.First] = format.Hole{First: g.First, Last: g.First, From: g.From, To: max(g.From, r.in.Time), Cause: g.Cause}
+		}
+	}
+	for _, p := range l.parts {
+		if p.run != nil && p.run.Hole != nil {
+			holes[p.run.Hole.First] = *p.run.Hole
+		}
+	}
+	for _, h := range inOrder(holes) {
+		v.block(h.From, h.To, obstacle{state: Broken, hole: Hole{Process: l.Process, Hole: h}})
+	}
+}
+
+// image says whether a checkpoint's image is stored (Sealed), awaited (Open) or lost (Broken, and why).
+func (l *log) image(checkpoint uint64) (State, string) {
+	switch image := l.images[checkpoint]; {
+	case image != nil && image.Lost == "":
+		return Sealed, ""
+	case image != nil:
+		return Broken, image.Lost
+	case l.loss != nil && checkpoint < l.loss.first() && !slices.Contains(l.loss.Pending, checkpoint):
+		return Broken, l.lossOf(checkpoint).Lost
+	case l.abandoned != nil:
+		return Broken, l.abandoned.Lost
+	case l.host.fenced():
+		return Broken, "its host was fenced"
+	}
+	return Open, ""
+}

@@ -1,0 +1,227 @@
+// Package seal decides which stretches of time are completely recorded. It is pure: evidence
+// in, verdict out.
+//
+// An instant is sealed when nothing stands in its way, and only positive evidence clears a way:
+//
+//   - every cluster has closed its roster through that instant;
+//   - every host on a roster has promised that its summaries hold all its events up to then;
+//   - no process was in a hole, and no log lacks an event;
+//   - every segment with events around then can be replayed, and so can all that it needs.
+//
+// A segment needs the segments whose writes it read without keeping them. If its image is not
+// stored it also needs the segment before it, which a replay then runs on from.
+//
+// More evidence can turn any state into Sealed, and never Sealed into another, unless a host
+// contradicts a promise that it has made.
+package seal
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"reprise.dev/reprise/internal/format"
+)
+
+// Evidence is all that a verdict rests on. Times are hybrid logical times, in µs.
+type Evidence struct {
+	// Manifests holds every cluster's latest manifest. One with nothing but its Cluster
+	// stands for a cluster that could not be read.
+	Manifests []Manifest
+	// Summaries are those from Horizon on, in any order. Any that no manifest vouches for is ignored.
+	Summaries []*format.Summary
+	Horizon   int64
+	// RunUp bounds how long before an instant the replay of that instant may have to start.
+	RunUp int64
+}
+
+// A State says whether a stretch of time can be replayed. Where several apply, the greatest counts.
+type State uint8
+
+// The states.
+const (
+	Sealed  State = iota
+	Partial       // complete, but for hosts that were fenced
+	Open          // evidence is still awaited
+	Broken        // something is lost
+)
+
+func (s State) String() string { return [...]string{"sealed", "partial", "open", "broken"}[s] }
+
+// MarshalText writes s as String does.
+func (s State) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+// A Span is the time From through To, its state, and every reason why it is not sealed.
+type Span struct {
+	From, To int64
+	State    State
+	Holes    []Hole // those that caused others come first
+	Waits    []Wait
+	Absent   []string // hosts
+}
+
+// A Hole is events that happened and cannot be replayed.
+type Hole struct {
+	// Process has only its Host and Cluster if it is not known whose the events were.
+	Process format.Process
+	// Last is the last event known to be lost.
+	format.Hole
+	// Knock-on holes are events that are stored, but need something that is not.
+	KnockOn bool
+}
+
+// A Wait is evidence that has not arrived. It names its source as closely as it can.
+type Wait struct {
+	Cluster string `json:"cluster,omitempty"`
+	Host    string `json:"host,omitempty"`
+	Process string `json:"process,omitempty"`
+	For     string `json:"for"`
+}
+
+func (w Wait) String() string {
+	switch {
+	case w.Process != "":
+		return "process " + w.Process + ": " + w.For
+	case w.Host != "":
+		return "host " + w.Host + ": " + w.For
+	}
+	return "cluster " + w.Cluster + ": " + w.For
+}
+
+const (
+	never   = math.MaxInt64 / 2 // later than any time, with room to add to it
+	forever = -never
+)
+
+// An obstacle keeps the time from through to from being sealed.
+type obstacle struct {
+	from, to int64
+	state    State
+	hole     Hole // if Broken
+	wait     Wait // if Open; if Partial, its Host is the absentee
+	earlier  bool // it is Open only for want of evidence from before the horizon
+}
+
+// A Verdict is what the evidence shows, for any time from its horizon on.
+type Verdict struct {
+	// Began is when the first host joined the fleet, or later than any time if none is known to have.
+	Began int64
+
+	horizon, runUp int64
+	hosts          map[string]*host
+	logs           map[format.ProcessID]*log
+	segments       []*segment // by process, then in order
+	obstacles      []obstacle
+}
+
+// Judge weighs the evidence.
+func Judge(e Evidence) *Verdict {
+	v := &Verdict{Began: never, horizon: e.Horizon, runUp: e.RunUp}
+	v.gatherHosts(e)
+	v.gatherLogs()
+	v.spoil()
+	return v
+}
+
+// Summaries returns the summaries that were vouched for.
+func (v *Verdict) Summaries() []*format.Summary {
+	var all []*format.Summary
+	for _, h := range inOrder(v.hosts) {
+		all = append(all, h.summaries...)
+	}
+	return all
+}
+
+// Span judges the time from through to as one: its state is that of its worst instant.
+func (v *Verdict) Span(from, to int64) Span {
+	s := Span{From: from, To: to}
+	for _, o := range v.obstacles {
+		if o.from > to || o.to < from {
+			continue
+		}
+		switch s.State = max(s.State, o.state); o.state {
+		case Broken:
+			s.Holes = append(s.Holes, o.hole)
+		case Open:
+			s.Waits = append(s.Waits, o.wait)
+		case Partial:
+			s.Absent = append(s.Absent, o.wait.Host)
+		}
+	}
+	s.tidy()
+	return s
+}
+
+// tidy puts a span's reasons in order, each once.
+func (s *Span) tidy() {
+	slices.SortStableFunc(s.Holes, func(a, b Hole) int {
+		return cmp.Or(cmp.Compare(a.rank(), b.rank()), cmp.Compare(a.From, b.From), cmp.Compare(a.Process.ID, b.Process.ID))
+	})
+	slices.SortFunc(s.Waits, func(a, b Wait) int {
+		return cmp.Or(cmp.Compare(a.Process, b.Process), cmp.Compare(a.Cluster, b.Cluster),
+			cmp.Compare(a.Host, b.Host), cmp.Compare(a.For, b.For))
+	})
+	slices.Sort(s.Absent)
+	s.Holes, s.Waits, s.Absent = slices.Compact(s.Holes), slices.Compact(s.Waits), slices.Compact(s.Absent)
+}
+
+func (h *Hole) rank() int {
+	switch {
+	case h.KnockOn:
+		return 2
+	case h.Process.ID == 0:
+		return 1
+	}
+	return 0
+}
+
+// Spans divides the time from through to wherever its state changes.
+func (v *Verdict) Spans(from, to int64) []Span {
+	type edge struct {
+		at    int64
+		state State
+		by    int
+	}
+	edges := []edge{{at: from}}
+	for _, o := range v.obstacles {
+		if o.from <= to && o.to >= from {
+			edges = append(edges, edge{max(o.from, from), o.state, +1}, edge{o.to + 1, o.state, -1})
+		}
+	}
+	slices.SortFunc(edges, func(a, b edge) int { return cmp.Compare(a.at, b.at) })
+
+	var spans []Span
+	var standing [Broken + 1]int
+	for i, e := range edges {
+		standing[e.state] += e.by
+		if e.at > to || i+1 < len(edges) && edges[i+1].at == e.at {
+			continue
+		}
+		state := Broken
+		for state > Sealed && standing[state] == 0 {
+			state--
+		}
+		if len(spans) == 0 || spans[len(spans)-1].State != state {
+			spans = append(spans, Span{From: e.at, State: state})
+		}
+	}
+	for i := range slices.Backward(spans) {
+		spans[i] = v.Span(spans[i].From, to)
+		to = spans[i].From - 1
+	}
+	return spans
+}
+
+// WantsEarlier reports whether evidence from before the horizon could change the state of
+// anything from one time through another.
+func (v *Verdict) WantsEarlier(from, to int64) bool {
+	return slices.ContainsFunc(v.obstacles, func(o obstacle) bool { return o.earlier && o.from <= to && o.to >= from })
+}
+
+// block notes that o stands in the way from one time through another.
+func (v *Verdict) block(from, to int64, o obstacle) {
+	if from <= to {
+		o.from, o.to = from, to
+		v.obstacles = append(v.obstacles, o)
+	}
+}

@@ -1,0 +1,268 @@
+package seal
+
+import (
+	"container/heap"
+	"fmt"
+	"slices"
+	"time"
+
+	"reprise.dev/reprise/internal/format"
+)
+
+// linger is how long a segment that cannot be replayed stays in the way after each of its runs.
+// Without it, the instants between its runs would be slivers of sealed time. With more, a process
+// that is paused would spoil the whole of its pause. It is fixed in advance, because a later run
+// may not unseal anything.
+const linger = int64(5 * time.Second / time.Microsecond)
+
+// A segment is a checkpoint and the events after it.
+type segment struct {
+	log        *log
+	checkpoint uint64
+	epoch      int64
+	runs       []*format.Run
+	from       int64 // the time of its first known event
+	to         int64 // the last instant before whatever follows it
+
+	needs, neededBy []need
+	// spoiled holds, for Open and for Broken, from when the segment is at least that bad.
+	spoiled [Broken + 1]spoilage
+}
+
+// A need says that, from some time on, one segment cannot be replayed without another.
+type need struct {
+	by, of *segment
+	since  int64
+	sure   bool // false if it would end with the arrival of an image
+}
+
+// A spoilage is the time from which a segment cannot be replayed, and the cause at the root of that.
+type spoilage struct {
+	since int64
+	cause *obstacle
+}
+
+// findSegments groups a log's runs into segments.
+func (v *Verdict) findSegments(l *log) {
+	var s *segment
+	for i := range l.parts {
+		p := &l.parts[i]
+		if p.run == nil {
+			continue
+		}
+		if s != nil && s.checkpoint != p.run.Segment {
+			s.to, s = p.from-1, nil
+		}
+		if p.run.Segment == 0 {
+			continue
+		}
+		if s == nil {
+			s = &segment{log: l, checkpoint: p.run.Segment, epoch: p.run.Epoch, from: p.from, to: never}
+			s.spoiled[Open].since, s.spoiled[Broken].since = never, never
+			v.segments = append(v.segments, s)
+		}
+		p.segment, s.runs = s, append(s.runs, p.run)
+	}
+	if s != nil && (l.parts[len(l.parts)-1].from == never || l.abandoned != nil) {
+		s.to = s.runs[len(s.runs)-1].To
+	}
+}
+
+// spoil finds what each segment lacks, passes that on to the segments that need it, and blocks
+// the time that they ran for.
+func (v *Verdict) spoil() {
+	settled := int64(never) // every host has accounted for the time before this
+	for _, o := range v.obstacles {
+		if o.state == Open {
+			settled = min(settled, o.from)
+		}
+	}
+	for _, s := range v.segments {
+		v.checkLog(s)
+		v.checkStart(s)
+		v.checkHeard(s, settled)
+	}
+	v.spread(Open)
+	v.spread(Broken)
+	for _, s := range v.segments {
+		v.blockSpoiled(s)
+	}
+}
+
+// lacks notes that a segment cannot be replayed from some time on, because of o.
+func (v *Verdict) lacks(s *segment, since int64, o obstacle) {
+	for state := Open; state <= o.state; state++ {
+		if since < s.spoiled[state].since {
+			s.spoiled[state] = spoilage{since, &o}
+		}
+	}
+	if o.earlier { // then there is a limit to how far back it is worth looking
+		limit, cause := v.horizon+v.runUp, v.tooOld()
+		if v.horizon <= v.Began {
+			limit, cause = since, "it needs events that were never stored"
+		}
+		v.lacks(s, max(since, limit), s.flaw(cause))
+	}
+}
+
+func (v *Verdict) tooOld() string {
+	return fmt.Sprintf("a replay would have to start more than %v earlier", time.Duration(v.runUp)*time.Microsecond)
+}
+
+// flaw is a cause that lies with the segment itself. Its extent is filled in once that is known.
+func (s *segment) flaw(cause string) obstacle { return s.log.lost(0, 0, never, never, cause) }
+
+// checkLog looks for events that are missing between a segment's checkpoint and its last run.
+func (v *Verdict) checkLog(s *segment) {
+	l := s.log
+	for _, p := range l.parts[l.find(s.checkpoint):l.find(s.runs[len(s.runs)-1].Last)] {
+		if p.missing != nil {
+			v.lacks(s, max(p.from, s.from), *p.missing)
+		}
+	}
+	v.lacks(s, s.from+v.runUp, s.flaw(v.tooOld()))
+}
+
+// checkStart finds where a replay of the segment can start.
+func (v *Verdict) checkStart(s *segment) {
+	l := s.log
+	state, cause := l.image(s.checkpoint)
+	if state == Sealed || l.parts[l.find(s.checkpoint)].missing != nil {
+		return
+	}
+	before := l.parts[l.find(s.checkpoint-1)]
+	switch {
+	case before.segment != nil:
+		s.need(before.segment, s.from, state == Broken)
+	case before.missing != nil && before.missing.earlier && state == Broken:
+		v.lacks(s, s.from, *before.missing)
+	case state == Broken:
+		v.lacks(s, s.from, s.flaw("its checkpoint was lost, with nothing before it to replay from: "+cause))
+	default:
+		v.lacks(s, s.from, obstacle{state: Open, earlier: before.missing != nil && before.missing.earlier,
+			wait: Wait{Cluster: l.Cluster, Host: l.Host, Process: l.Name, For: "its checkpoint"}})
+	}
+}
+
+// checkHeard finds the writes that a replay of the segment must regenerate.
+func (v *Verdict) checkHeard(s *segment, settled int64) {
+	for _, run := range s.runs {
+		for _, h := range run.Heard {
+			if h.LastNeeded == 0 {
+				continue
+			}
+			sender := v.logs[h.Sender]
+			if sender == nil { // it was born too lately to be known, or died too long ago
+				v.lacks(s, run.From, obstacle{state: Open, earlier: run.To < settled,
+					wait: Wait{Process: h.Sender.String(), For: "the log of this unknown sender"}})
+				continue
+			}
+			first, last := sender.find(h.FirstNeeded), sender.find(h.LastNeeded)
+			for i := min(first, last); i <= last; i++ {
+				// A read is later than its write, so the need begins no sooner than the part does.
+				switch p := &sender.parts[i]; {
+				case p.from >= run.To, p.run != nil && p.segment == nil && (i == first || i == last):
+					v.lacks(s, run.From, s.flaw(fmt.Sprintf("it read writes of %s that its log denies", sender.Name)))
+				case p.missing != nil:
+					v.lacks(s, max(run.From, p.from), *p.missing)
+				case p.segment != nil:
+					s.need(p.segment, max(run.From, p.from), true)
+				}
+			}
+		}
+	}
+}
+
+// need notes a need, unless it is known already. Runs are taken in order, so the first is the earliest.
+func (s *segment) need(of *segment, since int64, sure bool) {
+	if of == s || slices.ContainsFunc(s.needs, func(n need) bool { return n.of == of && (n.sure || !sure) }) {
+		return
+	}
+	n := need{by: s, of: of, since: since, sure: sure}
+	s.needs, of.neededBy = append(s.needs, n), append(of.neededBy, n)
+}
+
+// spread passes spoilage on, earliest first. It never travels back in time, which is what stops
+// the coarseness of runs from spoiling all of the past, run by run.
+func (v *Verdict) spread(state State) {
+	var q queue
+	for _, s := range v.segments {
+		heap.Push(&q, queued{s, s.spoiled[state].since})
+	}
+	for len(q) > 0 {
+		next := heap.Pop(&q).(queued)
+		from := next.spoiled[state]
+		if from.since != next.since {
+			continue
+		}
+		for _, n := range next.neededBy {
+			if since := max(n.since, from.since); since < n.by.spoiled[state].since && (n.sure || state == Open) {
+				n.by.spoiled[state] = spoilage{since, from.cause}
+				heap.Push(&q, queued{n.by, since})
+			}
+		}
+	}
+}
+
+// blockSpoiled blocks the time for which a segment ran and cannot be replayed.
+func (v *Verdict) blockSpoiled(s *segment) {
+	until := int64(never)
+	for state := Broken; state >= Open; state-- {
+		since, cause := s.spoiled[state].since, s.spoiled[state].cause
+		var stretches []format.Hole
+		for _, run := range s.runs {
+			if run.To < since {
+				continue
+			}
+			h := format.Hole{First: run.First, Last: run.Last, From: max(run.From, since), To: max(run.To, min(run.To+linger, s.to))}
+			if n := len(stretches); n > 0 && h.From <= stretches[n-1].To+1 {
+				h.First, h.From, stretches = stretches[n-1].First, stretches[n-1].From, stretches[:n-1]
+			}
+			stretches = append(stretches, h)
+		}
+		for _, h := range stretches {
+			v.block(h.From, min(h.To, until), s.explain(state, *cause, h))
+		}
+		if len(stretches) > 0 {
+			until = stretches[0].From - 1
+		}
+	}
+}
+
+// explain turns the root cause of a segment's spoilage into an obstacle of the segment's own.
+func (s *segment) explain(state State, root obstacle, extent format.Hole) obstacle {
+	owner := root.hole.Process
+	if state == Open {
+		if root.state == Broken { // it is reached only for want of an image
+			return obstacle{state: Open, wait: Wait{Cluster: owner.Cluster, For: "a checkpoint, to get past a hole in " + owner.Name}}
+		}
+		return root
+	}
+	own := owner.ID == s.log.ID && root.hole.From == never
+	switch extent.Cause = root.hole.Cause; {
+	case root.hole.From != never:
+		extent.Cause = fmt.Sprintf("they depend on events of %s, from %d on, that are lost: %s", owner.Name, root.hole.First, root.hole.Cause)
+	case !own:
+		extent.Cause = fmt.Sprintf("they depend on %s, which cannot be replayed: %s", owner.Name, root.hole.Cause)
+	}
+	return obstacle{state: Broken, hole: Hole{Process: s.log.Process, Hole: extent, KnockOn: !own}}
+}
+
+// A queue yields segments in the order that they are spoiled.
+type (
+	queue  []queued
+	queued struct {
+		*segment
+		since int64
+	}
+)
+
+func (q queue) Len() int           { return len(q) }
+func (q queue) Less(i, j int) bool { return q[i].since < q[j].since }
+func (q queue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
+func (q *queue) Push(x any)        { *q = append(*q, x.(queued)) }
+func (q *queue) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}

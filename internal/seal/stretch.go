@@ -1,0 +1,57 @@
+package seal
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A Stretch is the time From through To.
+type Stretch struct {
+	From int64 `json:"from"`
+	To   int64 `json:"to"`
+}
+
+// Stretches is a set of instants. Its stretches are in order, and do not touch.
+type Stretches []Stretch
+
+// With returns the instants that are in s, or in any of more.
+func (s Stretches) With(more ...Stretch) Stretches {
+	all := slices.Concat(s, more)
+	slices.SortFunc(all, func(a, b Stretch) int { return cmp.Compare(a.From, b.From) })
+	var union Stretches
+	for _, next := range all {
+		if n := len(union); n > 0 && next.From <= union[n-1].To+1 {
+			union[n-1].To = max(union[n-1].To, next.To)
+		} else if next.From <= next.To {
+			union = append(union, next)
+		}
+	}
+	return union
+}
+
+// Around returns the instants from one time through another that are not in s.
+func (s Stretches) Around(from, to int64) Stretches {
+	var rest Stretches
+	for _, in := range s {
+		rest = append(rest, Stretch{from, min(to, in.From-1)})
+		from = max(from, in.To+1)
+	}
+	return rest.With(Stretch{from, to})
+}
+
+// Join puts spans that do not overlap in order, and makes one of those that touch and agree.
+func Join(spans []Span) []Span {
+	var joined []Span
+	for _, s := range slices.SortedFunc(slices.Values(spans), func(a, b Span) int { return cmp.Compare(a.From, b.From) }) {
+		n := len(joined)
+		if n == 0 || joined[n-1].State != s.State || joined[n-1].To+1 != s.From {
+			joined = append(joined, s)
+			continue
+		}
+		last := &joined[n-1]
+		last.To = s.To
+		last.Holes, last.Waits, last.Absent = slices.Concat(last.Holes, s.Holes), slices.Concat(last.Waits, s.Waits), slices.Concat(last.Absent, s.Absent)
+		last.tidy()
+	}
+	return joined
+}
