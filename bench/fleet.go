@@ -1,0 +1,206 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"reprise.dev/reprise/internal/standin/topology"
+)
+
+const (
+	// warmUp is long enough for most connections to be made before anything is measured.
+	warmUp = 3 * time.Second
+	// stragglers is left at the epoch's end for the last rival orders, which come seconds late.
+	stragglers = 5 * time.Second
+)
+
+// A fleetBench measures three clusters in which nothing fails.
+type fleetBench struct {
+	*rig
+	runs     int
+	share    float64
+	epoch    time.Duration
+	simulate bool
+}
+
+func fleetBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures) error {
+	var b fleetBench
+	sizes := flags.String("processes", "12,120", "the fleets' sizes")
+	flags.IntVar(&b.runs, "runs", 3, "how many times to alternate stock and recorded fleets of each size")
+	flags.Float64Var(&b.share, "load", 1, "the `share` of 75 messages a second to send for each process")
+	flags.DurationVar(&b.epoch, "checkpoint-every", 30*time.Second, "the length of an epoch; one whole epoch is measured")
+	flags.BoolVar(&b.simulate, "simulate", true, "give the recorded fleet long links and skewed clocks; the stock one never has them")
+	return func(ctx context.Context, r *rig, f *figures) error {
+		b.rig = r
+		for size := range strings.SplitSeq(*sizes, ",") {
+			processes, err := strconv.Atoi(size)
+			if err != nil {
+				return err
+			}
+			for i := range b.runs {
+				log.Printf("%d processes, run %d of %d", processes, i+1, b.runs)
+				stockCPU, err := b.stockFleet(ctx, f, processes)
+				if err != nil {
+					return err
+				}
+				if err := b.recordedFleet(ctx, f, processes, stockCPU); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	}
+}
+
+// stockFleet runs stock Go with no agents or recorders, and returns its CPU for each request in µs.
+func (b *fleetBench) stockFleet(ctx context.Context, f *figures, processes int) (float64, error) {
+	fl, err := b.newFleet(ctx, b.stock, processes)
+	if err != nil {
+		return 0, err
+	}
+	defer b.remove(fl.home)
+	t, err := topology.Load(fl.topology(), "")
+	if err != nil {
+		return 0, err
+	}
+	var pids []int
+	for _, p := range t.Processes {
+		cmd := command(ctx, p.Command[0], p.Command[1:]...)
+		if err := cmd.Start(); err != nil {
+			return 0, err
+		}
+		defer func() { _, _ = cmd.Process.Kill(), cmd.Wait() }()
+		pids = append(pids, cmd.Process.Pid)
+	}
+	if _, err := fl.drive(ctx, warmUp, b.share); err != nil {
+		return 0, err
+	}
+	seen, cpu, err := b.measure(ctx, fl, pids)
+	if err != nil {
+		return 0, err
+	}
+	prefix := fmt.Sprintf("%d: stock ", processes)
+	f.add(prefix+"CPU, us/request", cpu[0])
+	f.add(prefix+"unanswered requests", float64(seen.Errors))
+	if !b.simulate {
+		f.addLatency(prefix, seen.Latency)
+	}
+	return cpu[0], nil
+}
+
+// measure sends an epoch's load, and returns each group's CPU for each request in µs.
+func (b *fleetBench) measure(ctx context.Context, fl *fleet, groups ...[]int) (seen traffic, each []float64, err error) {
+	cpu, err := cpuDuring(func() (err error) {
+		seen, err = fl.drive(ctx, b.epoch-stragglers, b.share)
+		return err
+	}, groups...)
+	for _, used := range cpu {
+		each = append(each, microsEach(used, seen.Requests))
+	}
+	return seen, each, err
+}
+
+func (b *fleetBench) recordedFleet(ctx context.Context, f *figures, processes int, stockCPU float64) error {
+	fl, err := b.newFleet(ctx, b.recorded[0], processes, "-checkpoint-every", b.epoch.String(), fmt.Sprint("-simulate=", b.simulate))
+	if err != nil {
+		return err
+	}
+	defer b.remove(fl.home)
+	defer fl.down()
+	if err := fl.up(ctx); err != nil {
+		return err
+	}
+	services, err := fl.nodes(ctx, "service")
+	if err != nil {
+		return err
+	}
+	groups := make([][]int, 3)
+	for i, kind := range []string{"service", "agent", "recorder"} {
+		nodes, err := fl.nodes(ctx, kind)
+		if err != nil {
+			return err
+		}
+		for _, n := range nodes {
+			groups[i] = append(groups[i], n.Pid)
+		}
+	}
+
+	if _, err := fl.drive(ctx, warmUp, b.share); err != nil {
+		return err
+	}
+	// The load begins with an epoch, so what is replayed is just what was measured live.
+	start := time.Unix(0, (time.Now().UnixNano()/int64(b.epoch)+1)*int64(b.epoch))
+	if err := sleepUntil(ctx, start); err != nil {
+		return err
+	}
+	finish := sampleEvery(ctx, time.Second, func() (float64, error) { return fl.sealLag(ctx) })
+	seen, cpu, err := b.measure(ctx, fl, groups...)
+	lags, lagErr := finish()
+	if err := errors.Join(err, lagErr); err != nil {
+		return err
+	}
+	var pauses []float64
+	for _, pid := range groups[0] {
+		pause, err := lastPause(pid)
+		if err != nil {
+			return err
+		}
+		pauses = append(pauses, pause)
+	}
+	prefix := fmt.Sprintf("%d: ", processes)
+	f.add(prefix+"unanswered requests", float64(seen.Errors))
+	f.add(prefix+"double bookings", float64(len(seen.DoubleBookings)))
+	if !b.simulate {
+		f.addLatency(prefix, seen.Latency)
+	}
+	f.add(prefix+"services' CPU, us/request", cpu[0])
+	f.add(prefix+"agents' CPU, us/request", cpu[1])
+	f.add(prefix+"recorders' CPU, us/request", cpu[2])
+	f.add(prefix+"all CPU / stock", (cpu[0]+cpu[1]+cpu[2])/stockCPU).AtMost = 1.10
+	f.add(prefix+"checkpoint pause, median, ms", median(pauses))
+	f.add(prefix+"checkpoint pause, max, ms", slices.Max(pauses))
+	f.add(prefix+"seal lag, median, s", median(lags))
+	f.add(prefix+"seal lag, max, s", slices.Max(lags)).AtMost = 10
+	return b.offline(ctx, f, fl, start, services, cpu[0]*float64(seen.Requests)/1e6)
+}
+
+// offline pulls the epoch that begins at start, stops the fleet, and checks and replays the window.
+func (b *fleetBench) offline(ctx context.Context, f *figures, fl *fleet, start time.Time, services []node, liveCPU float64) error {
+	// A window that began within the stagger would need all of the epoch before as its run-up.
+	from, to := start.Add(b.epoch/4), start.Add(b.epoch-2*time.Second)
+	window := filepath.Join(fl.home, "window")
+	pull, size, err := fl.pull(ctx, from, to, time.Minute, window)
+	if err != nil {
+		return err
+	}
+	fl.down()
+	var t totals
+	check, err := b.ask(ctx, &t, "check", window)
+	if err != nil {
+		return err
+	}
+	replay, err := fl.replay(ctx, window, services)
+	if err != nil {
+		return err
+	}
+	prefix, messages := fmt.Sprintf("%d: ", fl.processes), float64(t.Deliveries)
+	f.add(prefix+"messages in the window", messages)
+	f.add(prefix+"tags, B/message", t.TagBytes/messages).AtMost = 16
+	f.add(prefix+"log, B/message", t.LogBytes/messages).AtMost = 32
+	f.add(prefix+"payloads, B/message", t.PayloadBytes/messages)
+	f.add(prefix+"checkpoints, B/message", t.CheckpointBytes/messages)
+	f.add(prefix+"window, MB", size/1e6)
+	f.add(prefix+"pull, s", pull.wall.Seconds())
+	f.add(prefix+"check, s", check.wall.Seconds())
+	f.add(prefix+"replay, s", replay.wall.Seconds())
+	f.add(prefix+"replay CPU / live", replay.cpu.Seconds()/liveCPU).AtMost = 0.25
+	return nil
+}

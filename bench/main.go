@@ -1,0 +1,60 @@
+// Command bench measures Reprise on Larkspur. Run it from the repository's root:
+//
+//	go run ./bench service    one service, recorded and replayed, beside stock Go
+//	go run ./bench fleet      three clusters at several sizes, beside a stock fleet
+//	go run ./bench faults     the share of windows that seal and replay exactly, while things fail
+//
+// Each builds what it needs, prints progress to stderr, and prints its figures last. A missed
+// target is a figure like any other; a wrong answer is an error. Later versions are compared with
+// earlier ones through these commands, so their defaults and their figures' names do not change.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"log"
+	"os"
+	"os/signal"
+	"syscall"
+)
+
+// A benchmark declares its flags, and returns what runs it.
+type benchmark func(*flag.FlagSet) func(context.Context, *rig, *figures) error
+
+var benchmarks = map[string]benchmark{"service": serviceBenchmark, "fleet": fleetBenchmark, "faults": faultsBenchmark}
+
+func main() {
+	log.SetFlags(log.Ltime)
+	if len(os.Args) < 2 || benchmarks[os.Args[1]] == nil {
+		log.Fatal("usage: go run ./bench service|fleet|faults [-help] [flags]")
+	}
+	if err := run(os.Args[1], os.Args[2:]); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run(name string, args []string) error {
+	flags := flag.NewFlagSet(name, flag.ExitOnError)
+	asJSON := flags.Bool("json", false, "print the figures as JSON")
+	keep := flags.Bool("keep", false, "keep the logs and recordings, in $TMPDIR")
+	measure := benchmarks[name](flags)
+	_ = flags.Parse(args) // it exits on an error
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	r, err := newRig(*keep)
+	if err != nil {
+		return err
+	}
+	defer r.remove(r.dir)
+	if err := r.build(ctx); err != nil {
+		return err
+	}
+	var f figures
+	err = measure(ctx, r, &f)
+	if *asJSON {
+		return errors.Join(err, f.writeJSON(os.Stdout))
+	}
+	return errors.Join(err, f.writeTable(os.Stdout))
+}

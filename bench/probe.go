@@ -1,0 +1,120 @@
+package main
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// clockTick is the unit of CPU time in /proc.
+const clockTick = 10 * time.Millisecond
+
+// cpuOf is the CPU time that processes have used, with that of their checkpoints' writers.
+func cpuOf(pids ...int) (total time.Duration, err error) {
+	for _, pid := range pids {
+		proc, err := procfs.NewProc(pid)
+		if err != nil {
+			return 0, fmt.Errorf("a process died while it was being measured: %w", err)
+		}
+		stat, err := proc.Stat()
+		if err != nil {
+			return 0, err
+		}
+		total += time.Duration(int(stat.UTime+stat.STime)+stat.CUTime+stat.CSTime) * clockTick
+	}
+	return total, nil
+}
+
+// cpuDuring is the CPU time that each group of processes uses while work runs.
+func cpuDuring(work func() error, groups ...[]int) ([]time.Duration, error) {
+	used := make([]time.Duration, len(groups))
+	sample := func(sign time.Duration) error {
+		for i, pids := range groups {
+			cpu, err := cpuOf(pids...)
+			if err != nil {
+				return err
+			}
+			used[i] += sign * cpu
+		}
+		return nil
+	}
+	if err := sample(-1); err != nil {
+		return nil, err
+	}
+	if err := work(); err != nil {
+		return nil, err
+	}
+	return used, sample(+1)
+}
+
+// childOf finds a process's child.
+func childOf(pid int) (int, error) {
+	all, err := procfs.AllProcs()
+	if err != nil {
+		return 0, err
+	}
+	for _, p := range all {
+		if stat, err := p.Stat(); err == nil && stat.PPID == pid {
+			return p.PID, nil
+		}
+	}
+	return 0, fmt.Errorf("process %d has no child", pid)
+}
+
+// lastPause reads from a recorded process's ring how long its latest checkpoint stopped it, in ms.
+func lastPause(pid int) (float64, error) {
+	proc, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0, err
+	}
+	maps, err := proc.ProcMaps()
+	if err != nil {
+		return 0, err
+	}
+	for _, m := range maps {
+		if !strings.HasSuffix(m.Pathname, ".ring") {
+			continue
+		}
+		file, err := os.Open(m.Pathname)
+		if err != nil {
+			return 0, err
+		}
+		defer file.Close()
+		var ring abi.Ring
+		err = binary.Read(file, binary.LittleEndian, &ring)
+		return float64(ring.LastPause) / 1e6, err
+	}
+	return 0, fmt.Errorf("process %d is not being recorded", pid)
+}
+
+// sampleEvery takes samples in the background until the function that it returns is called.
+func sampleEvery(ctx context.Context, period time.Duration, sample func() (float64, error)) (finish func() ([]float64, error)) {
+	ctx, stop := context.WithCancel(ctx)
+	done := make(chan error, 1)
+	var samples []float64
+	go func() {
+		for next := time.Now().Add(period); sleepUntil(ctx, next) == nil; next = next.Add(period) {
+			value, err := sample()
+			if err != nil {
+				done <- err
+				return
+			}
+			samples = append(samples, value)
+		}
+		done <- nil
+	}()
+	return func() ([]float64, error) {
+		stop()
+		if err := <-done; err != nil || len(samples) > 0 {
+			return samples, err
+		}
+		return nil, fmt.Errorf("the run must last longer than %v", period)
+	}
+}

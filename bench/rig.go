@@ -1,0 +1,156 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const larkspurSource = "examples/larkspur"
+
+// A rig is the binaries under test, and a folder to work in.
+type rig struct {
+	dir  string
+	keep bool
+
+	reprise, loader, generator string
+	stock                      string
+	recorded                   [2]string // two versions, to deploy in turn
+}
+
+func newRig(keep bool) (*rig, error) {
+	if _, err := os.Stat(larkspurSource); err != nil {
+		return nil, errors.New("run this from the repository's root")
+	}
+	dir, err := os.MkdirTemp("", "reprise-bench-")
+	if err != nil {
+		return nil, err
+	}
+	log.Print("working in ", dir)
+	in := func(name string) string { return filepath.Join(dir, name) }
+	return &rig{
+		dir: dir, keep: keep,
+		reprise: in("reprise"), loader: in("larkspur-load"), generator: in("larkspur-topology"),
+		stock: in("larkspur"), recorded: [2]string{in("larkspur-v1"), in("larkspur-v2")},
+	}, nil
+}
+
+func (r *rig) build(ctx context.Context) error {
+	for _, step := range [][]string{
+		{".", "go", "build", "-o", r.reprise, "./cmd/reprise"},
+		{larkspurSource, "go", "build", "-o", r.dir, "./cmd/..."},
+		{larkspurSource, r.reprise, "build", "-o", r.recorded[0], "./cmd/larkspur"},
+		{larkspurSource, r.reprise, "build", "-o", r.recorded[1], "-ldflags", "-X main.version=v2", "./cmd/larkspur"},
+	} {
+		cmd := command(ctx, step[1], step[2:]...)
+		cmd.Dir, cmd.Env = step[0], append(os.Environ(), "CGO_ENABLED=0")
+		if _, err := execute(cmd); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// remove deletes a file or folder, unless everything is to be kept.
+func (r *rig) remove(path string) {
+	if r.keep {
+		return
+	}
+	if err := os.RemoveAll(path); err != nil {
+		log.Print(err)
+	}
+}
+
+// command is a program that is asked to stop when ctx ends, so that it can clean up.
+func command(ctx context.Context, program string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, program, args...)
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	cmd.WaitDelay = time.Minute
+	return cmd
+}
+
+// A result is what a command printed, and what it and its children cost.
+type result struct {
+	stdout    []byte
+	wall, cpu time.Duration
+}
+
+func execute(cmd *exec.Cmd) (result, error) {
+	var stdout, stderr bytes.Buffer
+	cmd.Stdout, cmd.Stderr = &stdout, &stderr
+	start := time.Now()
+	if err := cmd.Run(); err != nil {
+		said := strings.TrimSpace(stdout.String() + "\n" + stderr.String())
+		const most = 2000
+		if len(said) > most {
+			said = said[:most/2] + " ... " + said[len(said)-most/2:]
+		}
+		return result{}, fmt.Errorf("%s %s: %w: %s", filepath.Base(cmd.Path), cmd.Args[1], err, said)
+	}
+	return result{stdout.Bytes(), time.Since(start), cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()}, nil
+}
+
+// ask runs a command of Reprise's, and decodes its JSON into answer unless that is nil.
+func (r *rig) ask(ctx context.Context, answer any, args ...string) (result, error) {
+	res, err := execute(command(ctx, r.reprise, append(args, "--json")...))
+	if err == nil && answer != nil {
+		err = json.Unmarshal(res.stdout, answer)
+	}
+	return res, err
+}
+
+// totals are what "reprise check" counts in a window.
+type totals struct {
+	Deliveries      int     `json:"deliveries"`
+	TagBytes        float64 `json:"tag_bytes"`
+	LogBytes        float64 `json:"log_bytes"`
+	PayloadBytes    float64 `json:"payload_bytes"`
+	CheckpointBytes float64 `json:"checkpoint_bytes"`
+}
+
+// A traffic is the load generator's report.
+type traffic struct {
+	Requests       int
+	Errors         int
+	Latency        latency           `json:"latency_ms"`
+	DoubleBookings []json.RawMessage `json:"double_bookings"`
+}
+
+type latency struct{ P50, P99, P999, Max float64 }
+
+// load sends fresh traffic. It fails if any answer is wrong, or if there were no answers.
+func (r *rig) load(ctx context.Context, length time.Duration, args ...string) (t traffic, err error) {
+	res, err := execute(command(ctx, r.loader, append(args, "-for", length.String())...))
+	if err == nil {
+		err = json.Unmarshal(res.stdout, &t)
+	}
+	if err == nil && t.Errors == t.Requests {
+		err = fmt.Errorf("none of %d requests was answered", t.Requests)
+	}
+	return t, err
+}
+
+// loopback is an address that nothing else on the machine is likely to be using.
+func loopback() string {
+	return fmt.Sprintf("127.%d.%d.1", 32+rand.IntN(64), rand.IntN(256))
+}
+
+// sleepUntil returns early, with an error, if ctx ends.
+func sleepUntil(ctx context.Context, t time.Time) error {
+	select {
+	case <-time.After(time.Until(t)):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

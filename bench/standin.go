@@ -1,0 +1,160 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"log"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// arrivalsPerProcess is the load, in arrivals a second, that makes 75 messages a second for each process.
+const arrivalsPerProcess = 3.45
+
+// A fleet is one Larkspur fleet, in a folder of its own.
+type fleet struct {
+	*rig
+	home      string
+	processes int
+}
+
+// A node is a line of "reprise ps".
+type node struct {
+	Name, Kind, Cluster, Stdout string
+	DataDir                     string `json:"data_dir"`
+	Pid                         int
+	Running                     bool
+}
+
+// newFleet writes a topology whose processes run the given binary.
+func (r *rig) newFleet(ctx context.Context, binary string, processes int, options ...string) (*fleet, error) {
+	home, err := os.MkdirTemp(r.dir, "fleet-")
+	if err != nil {
+		return nil, err
+	}
+	f := &fleet{r, home, processes}
+	options = append(options, "-processes", strconv.Itoa(processes), "-bin", home, "-base", loopback())
+	res, err := execute(command(ctx, r.generator, options...))
+	if err != nil {
+		return nil, err
+	}
+	if err := os.WriteFile(f.topology(), res.stdout, 0o600); err != nil {
+		return nil, err
+	}
+	return f, f.install(binary)
+}
+
+func (f *fleet) topology() string { return filepath.Join(f.home, "topology.yaml") }
+func (f *fleet) standin() string  { return filepath.Join(f.home, "standin") }
+func (f *fleet) config() string   { return filepath.Join(f.standin(), "config.yaml") }
+
+// install makes binary the one that processes run when they next start.
+func (f *fleet) install(binary string) error {
+	fresh := filepath.Join(f.home, "larkspur.new")
+	if err := os.Link(binary, fresh); err != nil {
+		return err
+	}
+	return os.Rename(fresh, filepath.Join(f.home, "larkspur"))
+}
+
+func (f *fleet) up(ctx context.Context) error {
+	_, err := f.ask(ctx, nil, "up", f.topology(), "--dir", f.standin())
+	return err
+}
+
+// down stops the fleet, even once the benchmark has been interrupted. It is harmless to repeat.
+func (f *fleet) down() {
+	if _, err := f.ask(context.Background(), nil, "down", "--dir", f.standin()); err != nil {
+		log.Print(err)
+	}
+}
+
+// nodes lists the nodes of a kind, by name.
+func (f *fleet) nodes(ctx context.Context, kind string) (nodes []node, err error) {
+	res, err := f.ask(ctx, nil, "ps", "--dir", f.standin())
+	if err != nil {
+		return nil, err
+	}
+	for line := range bytes.Lines(res.stdout) {
+		var n node
+		if err := json.Unmarshal(line, &n); err != nil {
+			return nil, err
+		}
+		if n.Kind == kind {
+			nodes = append(nodes, n)
+		}
+	}
+	slices.SortFunc(nodes, func(a, b node) int { return strings.Compare(a.Name, b.Name) })
+	return nodes, nil
+}
+
+// drive sends a share of Larkspur's usual load.
+func (f *fleet) drive(ctx context.Context, length time.Duration, share float64) (traffic, error) {
+	return f.load(ctx, length, "-topology", f.topology(), "-rate", fmt.Sprint(share*arrivalsPerProcess*float64(f.processes)))
+}
+
+// sealLag is how far the seal is behind the present, in seconds, as an engineer who asks sees it.
+func (f *fleet) sealLag(ctx context.Context) (float64, error) {
+	var status struct {
+		SealedThrough time.Time `json:"sealed_through"`
+	}
+	_, err := f.ask(ctx, &status, "status", "--config", f.config())
+	return time.Since(status.SealedThrough).Seconds(), err
+}
+
+// pull fetches a window, and returns its size in bytes too.
+func (f *fleet) pull(ctx context.Context, from, to time.Time, wait time.Duration, window string) (result, float64, error) {
+	var pulled struct{ Bytes float64 }
+	res, err := f.ask(ctx, &pulled, "pull", "--config", f.config(), "-o", window, "--wait", wait.String(),
+		"--from", from.Format(time.RFC3339Nano), "--to", to.Format(time.RFC3339Nano))
+	return res, pulled.Bytes, err
+}
+
+// replay replays a window, and checks from outside that what it prints is what was printed live.
+func (f *fleet) replay(ctx context.Context, window string, services []node) (result, error) {
+	logs := window + ".logs"
+	defer f.remove(logs)
+	res, err := f.ask(ctx, nil, "replay", window, "--logs", logs)
+	if err != nil {
+		return res, err
+	}
+	printed := 0
+	for _, s := range services {
+		replayed, err := os.ReadFile(filepath.Join(logs, s.Name+".out"))
+		if os.IsNotExist(err) {
+			continue // it was down, or silent, throughout
+		}
+		if err != nil {
+			return res, err
+		}
+		live, err := os.ReadFile(s.Stdout)
+		if err != nil {
+			return res, err
+		}
+		if line := strayLine(replayed, live); line != nil {
+			return res, fmt.Errorf("in replay %s printed %q, which it did not print there live", s.Name, line)
+		}
+		printed += len(replayed)
+	}
+	if printed == 0 {
+		return res, fmt.Errorf("the replay of %s printed nothing", window)
+	}
+	return res, nil
+}
+
+// strayLine returns the first line of part that is not in whole, in the same order; or nil.
+func strayLine(part, whole []byte) []byte {
+	for line := range bytes.Lines(part) {
+		var found bool
+		if _, whole, found = bytes.Cut(whole, line); !found {
+			return line
+		}
+	}
+	return nil
+}
