@@ -85,6 +85,17 @@ func (r Roster) Merge(other Roster) Roster {
 	return Roster{Through: max(r.Through, other.Through), Members: members}
 }
 
+// Height orders the rosters of one cluster: every change raises it. It is close to Through.
+func (r Roster) Height() int64 {
+	height := r.Through + int64(len(r.Members))
+	for _, m := range r.Members {
+		if m.Until != 0 {
+			height++
+		}
+	}
+	return height
+}
+
 // Encode returns the stored form. Equal rosters have equal forms.
 func (r Roster) Encode() []byte {
 	b, err := json.Marshal(r.Merge(Roster{}))

@@ -38,6 +38,8 @@ const (
 	RecorderFeedProcedure = "/reprise.recorder.v1.Recorder/Feed"
 	// RecorderRosterProcedure is the procedure name of the Recorder's Roster RPC.
 	RecorderRosterProcedure = "/reprise.recorder.v1.Recorder/Roster"
+	// RecorderAdmitProcedure is the procedure name of the Recorder's Admit RPC.
+	RecorderAdmitProcedure = "/reprise.recorder.v1.Recorder/Admit"
 	// RecorderClockProcedure is the procedure name of the Recorder's Clock RPC.
 	RecorderClockProcedure = "/reprise.recorder.v1.Recorder/Clock"
 	// RecorderPostProcedure is the procedure name of the Recorder's Post RPC.
@@ -93,6 +95,13 @@ var (
 			Procedure:  RecorderRosterProcedure,
 		}
 	})
+	recorderAdmitSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_recorder_proto.Services().ByName("Recorder").Methods().ByName("Admit"),
+			Procedure:  RecorderAdmitProcedure,
+		}
+	})
 	recorderClockSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -145,6 +154,8 @@ type RecorderClient interface {
 	Feed(context.Context, *FeedRequest) (*FeedResponse, error)
 	// Roster changes or reads the cluster's roster.
 	Roster(context.Context, *RosterRequest) (*RosterResponse, error)
+	// Admit replaces a peer's embedded etcd member with a new one, under a new id.
+	Admit(context.Context, *AdmitRequest) (*AdmitResponse, error)
 	// Clock reads the recorder's clocks.
 	Clock(context.Context, *ClockRequest) (*ClockResponse, error)
 	// Post pins notices to the board, which recorders spread to every cluster.
@@ -178,6 +189,8 @@ type RecorderHandler interface {
 	Feed(context.Context, *FeedRequest) (*FeedResponse, error)
 	// Roster changes or reads the cluster's roster.
 	Roster(context.Context, *RosterRequest) (*RosterResponse, error)
+	// Admit replaces a peer's embedded etcd member with a new one, under a new id.
+	Admit(context.Context, *AdmitRequest) (*AdmitResponse, error)
 	// Clock reads the recorder's clocks.
 	Clock(context.Context, *ClockRequest) (*ClockResponse, error)
 	// Post pins notices to the board, which recorders spread to every cluster.
@@ -201,6 +214,7 @@ func RegisterRecorderHandler(server *connect.Server, svc RecorderHandler) {
 		connect.Method{Spec: recorderListSpec(), Handler: adapter.list},
 		connect.Method{Spec: recorderFeedSpec(), Handler: adapter.feed},
 		connect.Method{Spec: recorderRosterSpec(), Handler: adapter.roster},
+		connect.Method{Spec: recorderAdmitSpec(), Handler: adapter.admit},
 		connect.Method{Spec: recorderClockSpec(), Handler: adapter.clock},
 		connect.Method{Spec: recorderPostSpec(), Handler: adapter.post},
 		connect.Method{Spec: recorderWatchSpec(), Handler: adapter.watch},
@@ -234,6 +248,10 @@ func (UnimplementedRecorderHandler) Feed(context.Context, *FeedRequest) (*FeedRe
 
 func (UnimplementedRecorderHandler) Roster(context.Context, *RosterRequest) (*RosterResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "reprise.recorder.v1.Recorder.Roster is not implemented")
+}
+
+func (UnimplementedRecorderHandler) Admit(context.Context, *AdmitRequest) (*AdmitResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "reprise.recorder.v1.Recorder.Admit is not implemented")
 }
 
 func (UnimplementedRecorderHandler) Clock(context.Context, *ClockRequest) (*ClockResponse, error) {
@@ -303,6 +321,14 @@ func (c *recorderClient) Feed(ctx context.Context, req *FeedRequest) (*FeedRespo
 func (c *recorderClient) Roster(ctx context.Context, req *RosterRequest) (*RosterResponse, error) {
 	var res RosterResponse
 	if err := c.client.CallUnary(ctx, recorderRosterSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *recorderClient) Admit(ctx context.Context, req *AdmitRequest) (*AdmitResponse, error) {
+	var res AdmitResponse
+	if err := c.client.CallUnary(ctx, recorderAdmitSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -416,6 +442,18 @@ func (h recorderHandler) roster(ctx context.Context, _ connect.Spec, stream conn
 		return err
 	}
 	res, err := h.svc.Roster(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h recorderHandler) admit(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req AdmitRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Admit(ctx, &req)
 	if err != nil {
 		return err
 	}

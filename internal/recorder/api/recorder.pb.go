@@ -29,9 +29,10 @@ type EtcdState int32
 
 const (
 	EtcdState_ETCD_STATE_UNSPECIFIED EtcdState = 0 // none is embedded
-	EtcdState_ETCD_STATE_FRESH       EtcdState = 1 // it has never been part of a working cluster
-	EtcdState_ETCD_STATE_WAITING     EtcdState = 2 // it has been, but hears no leader now
-	EtcdState_ETCD_STATE_SERVING     EtcdState = 3
+	EtcdState_ETCD_STATE_FRESH       EtcdState = 1 // it has no data from a working cluster
+	EtcdState_ETCD_STATE_STOPPED     EtcdState = 2 // it has been, and is not running
+	EtcdState_ETCD_STATE_WAITING     EtcdState = 3 // it is running, and hears no leader
+	EtcdState_ETCD_STATE_SERVING     EtcdState = 4
 )
 
 // Enum value maps for EtcdState.
@@ -39,14 +40,16 @@ var (
 	EtcdState_name = map[int32]string{
 		0: "ETCD_STATE_UNSPECIFIED",
 		1: "ETCD_STATE_FRESH",
-		2: "ETCD_STATE_WAITING",
-		3: "ETCD_STATE_SERVING",
+		2: "ETCD_STATE_STOPPED",
+		3: "ETCD_STATE_WAITING",
+		4: "ETCD_STATE_SERVING",
 	}
 	EtcdState_value = map[string]int32{
 		"ETCD_STATE_UNSPECIFIED": 0,
 		"ETCD_STATE_FRESH":       1,
-		"ETCD_STATE_WAITING":     2,
-		"ETCD_STATE_SERVING":     3,
+		"ETCD_STATE_STOPPED":     2,
+		"ETCD_STATE_WAITING":     3,
+		"ETCD_STATE_SERVING":     4,
 	}
 )
 
@@ -86,7 +89,7 @@ type Label struct {
 	Summary       []byte                 `protobuf:"bytes,4,opt,name=summary,proto3" json:"summary,omitempty"`
 	BodySize      int64                  `protobuf:"varint,5,opt,name=body_size,json=bodySize,proto3" json:"body_size,omitempty"`
 	BodyHash      []byte                 `protobuf:"bytes,6,opt,name=body_hash,json=bodyHash,proto3" json:"body_hash,omitempty"` // BLAKE3 of the body as stored
-	Mac           []byte                 `protobuf:"bytes,7,opt,name=mac,proto3" json:"mac,omitempty"`                           // of all the above, under the fleet's write key
+	Mac           []byte                 `protobuf:"bytes,7,opt,name=mac,proto3" json:"mac,omitempty"`                           // of all the above, under the fleet's key
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -712,7 +715,7 @@ func (x *ListResponse) GetHead() *Cursor {
 type FeedRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	After         *Cursor                `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"` // unset for the beginning
-	Topic         string                 `protobuf:"bytes,2,opt,name=topic,proto3" json:"topic,omitempty"` // empty for everything
+	Topic         string                 `protobuf:"bytes,2,opt,name=topic,proto3" json:"topic,omitempty"` // if empty, every item, but only its id
 	Wait          bool                   `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -987,6 +990,86 @@ func (x *RosterResponse) GetRoster() []byte {
 	return nil
 }
 
+type AdmitRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Recorder      string                 `protobuf:"bytes,1,opt,name=recorder,proto3" json:"recorder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdmitRequest) Reset() {
+	*x = AdmitRequest{}
+	mi := &file_recorder_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdmitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdmitRequest) ProtoMessage() {}
+
+func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recorder_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdmitRequest.ProtoReflect.Descriptor instead.
+func (*AdmitRequest) Descriptor() ([]byte, []int) {
+	return file_recorder_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AdmitRequest) GetRecorder() string {
+	if x != nil {
+		return x.Recorder
+	}
+	return ""
+}
+
+type AdmitResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdmitResponse) Reset() {
+	*x = AdmitResponse{}
+	mi := &file_recorder_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdmitResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdmitResponse) ProtoMessage() {}
+
+func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_recorder_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdmitResponse.ProtoReflect.Descriptor instead.
+func (*AdmitResponse) Descriptor() ([]byte, []int) {
+	return file_recorder_proto_rawDescGZIP(), []int{16}
+}
+
 type ClockRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -995,7 +1078,7 @@ type ClockRequest struct {
 
 func (x *ClockRequest) Reset() {
 	*x = ClockRequest{}
-	mi := &file_recorder_proto_msgTypes[15]
+	mi := &file_recorder_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1090,7 @@ func (x *ClockRequest) String() string {
 func (*ClockRequest) ProtoMessage() {}
 
 func (x *ClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[15]
+	mi := &file_recorder_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1103,7 @@ func (x *ClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockRequest.ProtoReflect.Descriptor instead.
 func (*ClockRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{15}
+	return file_recorder_proto_rawDescGZIP(), []int{17}
 }
 
 type ClockResponse struct {
@@ -1033,7 +1116,7 @@ type ClockResponse struct {
 
 func (x *ClockResponse) Reset() {
 	*x = ClockResponse{}
-	mi := &file_recorder_proto_msgTypes[16]
+	mi := &file_recorder_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1128,7 @@ func (x *ClockResponse) String() string {
 func (*ClockResponse) ProtoMessage() {}
 
 func (x *ClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[16]
+	mi := &file_recorder_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1141,7 @@ func (x *ClockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockResponse.ProtoReflect.Descriptor instead.
 func (*ClockResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{16}
+	return file_recorder_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClockResponse) GetFleet() int64 {
@@ -1088,7 +1171,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_recorder_proto_msgTypes[17]
+	mi := &file_recorder_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1183,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[17]
+	mi := &file_recorder_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1196,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{17}
+	return file_recorder_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Notice) GetKey() string {
@@ -1153,7 +1236,7 @@ type PostRequest struct {
 
 func (x *PostRequest) Reset() {
 	*x = PostRequest{}
-	mi := &file_recorder_proto_msgTypes[18]
+	mi := &file_recorder_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1248,7 @@ func (x *PostRequest) String() string {
 func (*PostRequest) ProtoMessage() {}
 
 func (x *PostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[18]
+	mi := &file_recorder_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1261,7 @@ func (x *PostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostRequest.ProtoReflect.Descriptor instead.
 func (*PostRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{18}
+	return file_recorder_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PostRequest) GetNotices() []*Notice {
@@ -1196,7 +1279,7 @@ type PostResponse struct {
 
 func (x *PostResponse) Reset() {
 	*x = PostResponse{}
-	mi := &file_recorder_proto_msgTypes[19]
+	mi := &file_recorder_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1291,7 @@ func (x *PostResponse) String() string {
 func (*PostResponse) ProtoMessage() {}
 
 func (x *PostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[19]
+	mi := &file_recorder_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1304,7 @@ func (x *PostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostResponse.ProtoReflect.Descriptor instead.
 func (*PostResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{19}
+	return file_recorder_proto_rawDescGZIP(), []int{21}
 }
 
 type WatchRequest struct {
@@ -1234,7 +1317,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_recorder_proto_msgTypes[20]
+	mi := &file_recorder_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1329,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[20]
+	mi := &file_recorder_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1342,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{20}
+	return file_recorder_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchRequest) GetBoard() uint64 {
@@ -1287,7 +1370,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_recorder_proto_msgTypes[21]
+	mi := &file_recorder_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1382,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[21]
+	mi := &file_recorder_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1395,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{21}
+	return file_recorder_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WatchResponse) GetBoard() uint64 {
@@ -1345,7 +1428,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_recorder_proto_msgTypes[22]
+	mi := &file_recorder_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1440,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[22]
+	mi := &file_recorder_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1453,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{22}
+	return file_recorder_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReportRequest) GetAgent() *AgentHealth {
@@ -1388,7 +1471,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_recorder_proto_msgTypes[23]
+	mi := &file_recorder_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1483,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[23]
+	mi := &file_recorder_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1496,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{23}
+	return file_recorder_proto_rawDescGZIP(), []int{25}
 }
 
 type AgentHealth struct {
@@ -1429,7 +1512,7 @@ type AgentHealth struct {
 
 func (x *AgentHealth) Reset() {
 	*x = AgentHealth{}
-	mi := &file_recorder_proto_msgTypes[24]
+	mi := &file_recorder_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1524,7 @@ func (x *AgentHealth) String() string {
 func (*AgentHealth) ProtoMessage() {}
 
 func (x *AgentHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[24]
+	mi := &file_recorder_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1537,7 @@ func (x *AgentHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentHealth.ProtoReflect.Descriptor instead.
 func (*AgentHealth) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{24}
+	return file_recorder_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AgentHealth) GetHost() string {
@@ -1500,7 +1583,7 @@ type HealthRequest struct {
 
 func (x *HealthRequest) Reset() {
 	*x = HealthRequest{}
-	mi := &file_recorder_proto_msgTypes[25]
+	mi := &file_recorder_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1595,7 @@ func (x *HealthRequest) String() string {
 func (*HealthRequest) ProtoMessage() {}
 
 func (x *HealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[25]
+	mi := &file_recorder_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1608,7 @@ func (x *HealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthRequest.ProtoReflect.Descriptor instead.
 func (*HealthRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{25}
+	return file_recorder_proto_rawDescGZIP(), []int{27}
 }
 
 type HealthResponse struct {
@@ -1546,7 +1629,7 @@ type HealthResponse struct {
 
 func (x *HealthResponse) Reset() {
 	*x = HealthResponse{}
-	mi := &file_recorder_proto_msgTypes[26]
+	mi := &file_recorder_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1641,7 @@ func (x *HealthResponse) String() string {
 func (*HealthResponse) ProtoMessage() {}
 
 func (x *HealthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[26]
+	mi := &file_recorder_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1654,7 @@ func (x *HealthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthResponse.ProtoReflect.Descriptor instead.
 func (*HealthResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{26}
+	return file_recorder_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HealthResponse) GetDisk() string {
@@ -1640,7 +1723,7 @@ type RosterRequest_Fence struct {
 
 func (x *RosterRequest_Fence) Reset() {
 	*x = RosterRequest_Fence{}
-	mi := &file_recorder_proto_msgTypes[27]
+	mi := &file_recorder_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1735,7 @@ func (x *RosterRequest_Fence) String() string {
 func (*RosterRequest_Fence) ProtoMessage() {}
 
 func (x *RosterRequest_Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[27]
+	mi := &file_recorder_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1832,10 @@ const file_recorder_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\x03R\x05afterB\b\n" +
 	"\x06change\"(\n" +
 	"\x0eRosterResponse\x12\x16\n" +
-	"\x06roster\x18\x01 \x01(\fR\x06roster\"\x0e\n" +
+	"\x06roster\x18\x01 \x01(\fR\x06roster\"*\n" +
+	"\fAdmitRequest\x12\x1a\n" +
+	"\brecorder\x18\x01 \x01(\tR\brecorder\"\x0f\n" +
+	"\rAdmitResponse\"\x0e\n" +
 	"\fClockRequest\"9\n" +
 	"\rClockResponse\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\x03R\x05fleet\x12\x12\n" +
@@ -1788,12 +1874,13 @@ const file_recorder_proto_rawDesc = "" +
 	"\rdamaged_items\x18\x05 \x01(\x03R\fdamagedItems\x12\x18\n" +
 	"\aproblem\x18\x06 \x01(\tR\aproblem\x122\n" +
 	"\x04etcd\x18\a \x01(\x0e2\x1e.reprise.recorder.v1.EtcdStateR\x04etcd\x128\n" +
-	"\x06agents\x18\b \x03(\v2 .reprise.recorder.v1.AgentHealthR\x06agents*m\n" +
+	"\x06agents\x18\b \x03(\v2 .reprise.recorder.v1.AgentHealthR\x06agents*\x85\x01\n" +
 	"\tEtcdState\x12\x1a\n" +
 	"\x16ETCD_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10ETCD_STATE_FRESH\x10\x01\x12\x16\n" +
-	"\x12ETCD_STATE_WAITING\x10\x02\x12\x16\n" +
-	"\x12ETCD_STATE_SERVING\x10\x032\xe8\x06\n" +
+	"\x12ETCD_STATE_STOPPED\x10\x02\x12\x16\n" +
+	"\x12ETCD_STATE_WAITING\x10\x03\x12\x16\n" +
+	"\x12ETCD_STATE_SERVING\x10\x042\xb8\a\n" +
 	"\bRecorder\x12H\n" +
 	"\x03Put\x12\x1f.reprise.recorder.v1.PutRequest\x1a .reprise.recorder.v1.PutResponse\x12H\n" +
 	"\x03Get\x12\x1f.reprise.recorder.v1.GetRequest\x1a .reprise.recorder.v1.GetResponse\x12H\n" +
@@ -1801,6 +1888,7 @@ const file_recorder_proto_rawDesc = "" +
 	"\x04List\x12 .reprise.recorder.v1.ListRequest\x1a!.reprise.recorder.v1.ListResponse\x12K\n" +
 	"\x04Feed\x12 .reprise.recorder.v1.FeedRequest\x1a!.reprise.recorder.v1.FeedResponse\x12Q\n" +
 	"\x06Roster\x12\".reprise.recorder.v1.RosterRequest\x1a#.reprise.recorder.v1.RosterResponse\x12N\n" +
+	"\x05Admit\x12!.reprise.recorder.v1.AdmitRequest\x1a\".reprise.recorder.v1.AdmitResponse\x12N\n" +
 	"\x05Clock\x12!.reprise.recorder.v1.ClockRequest\x1a\".reprise.recorder.v1.ClockResponse\x12K\n" +
 	"\x04Post\x12 .reprise.recorder.v1.PostRequest\x1a!.reprise.recorder.v1.PostResponse\x12N\n" +
 	"\x05Watch\x12!.reprise.recorder.v1.WatchRequest\x1a\".reprise.recorder.v1.WatchResponse\x12Q\n" +
@@ -1820,7 +1908,7 @@ func file_recorder_proto_rawDescGZIP() []byte {
 }
 
 var file_recorder_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_recorder_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_recorder_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_recorder_proto_goTypes = []any{
 	(EtcdState)(0),              // 0: reprise.recorder.v1.EtcdState
 	(*Label)(nil),               // 1: reprise.recorder.v1.Label
@@ -1838,19 +1926,21 @@ var file_recorder_proto_goTypes = []any{
 	(*FeedResponse)(nil),        // 13: reprise.recorder.v1.FeedResponse
 	(*RosterRequest)(nil),       // 14: reprise.recorder.v1.RosterRequest
 	(*RosterResponse)(nil),      // 15: reprise.recorder.v1.RosterResponse
-	(*ClockRequest)(nil),        // 16: reprise.recorder.v1.ClockRequest
-	(*ClockResponse)(nil),       // 17: reprise.recorder.v1.ClockResponse
-	(*Notice)(nil),              // 18: reprise.recorder.v1.Notice
-	(*PostRequest)(nil),         // 19: reprise.recorder.v1.PostRequest
-	(*PostResponse)(nil),        // 20: reprise.recorder.v1.PostResponse
-	(*WatchRequest)(nil),        // 21: reprise.recorder.v1.WatchRequest
-	(*WatchResponse)(nil),       // 22: reprise.recorder.v1.WatchResponse
-	(*ReportRequest)(nil),       // 23: reprise.recorder.v1.ReportRequest
-	(*ReportResponse)(nil),      // 24: reprise.recorder.v1.ReportResponse
-	(*AgentHealth)(nil),         // 25: reprise.recorder.v1.AgentHealth
-	(*HealthRequest)(nil),       // 26: reprise.recorder.v1.HealthRequest
-	(*HealthResponse)(nil),      // 27: reprise.recorder.v1.HealthResponse
-	(*RosterRequest_Fence)(nil), // 28: reprise.recorder.v1.RosterRequest.Fence
+	(*AdmitRequest)(nil),        // 16: reprise.recorder.v1.AdmitRequest
+	(*AdmitResponse)(nil),       // 17: reprise.recorder.v1.AdmitResponse
+	(*ClockRequest)(nil),        // 18: reprise.recorder.v1.ClockRequest
+	(*ClockResponse)(nil),       // 19: reprise.recorder.v1.ClockResponse
+	(*Notice)(nil),              // 20: reprise.recorder.v1.Notice
+	(*PostRequest)(nil),         // 21: reprise.recorder.v1.PostRequest
+	(*PostResponse)(nil),        // 22: reprise.recorder.v1.PostResponse
+	(*WatchRequest)(nil),        // 23: reprise.recorder.v1.WatchRequest
+	(*WatchResponse)(nil),       // 24: reprise.recorder.v1.WatchResponse
+	(*ReportRequest)(nil),       // 25: reprise.recorder.v1.ReportRequest
+	(*ReportResponse)(nil),      // 26: reprise.recorder.v1.ReportResponse
+	(*AgentHealth)(nil),         // 27: reprise.recorder.v1.AgentHealth
+	(*HealthRequest)(nil),       // 28: reprise.recorder.v1.HealthRequest
+	(*HealthResponse)(nil),      // 29: reprise.recorder.v1.HealthResponse
+	(*RosterRequest_Fence)(nil), // 30: reprise.recorder.v1.RosterRequest.Fence
 }
 var file_recorder_proto_depIdxs = []int32{
 	1,  // 0: reprise.recorder.v1.Item.label:type_name -> reprise.recorder.v1.Label
@@ -1861,36 +1951,38 @@ var file_recorder_proto_depIdxs = []int32{
 	3,  // 5: reprise.recorder.v1.FeedRequest.after:type_name -> reprise.recorder.v1.Cursor
 	1,  // 6: reprise.recorder.v1.FeedResponse.labels:type_name -> reprise.recorder.v1.Label
 	3,  // 7: reprise.recorder.v1.FeedResponse.next:type_name -> reprise.recorder.v1.Cursor
-	28, // 8: reprise.recorder.v1.RosterRequest.fence:type_name -> reprise.recorder.v1.RosterRequest.Fence
-	18, // 9: reprise.recorder.v1.PostRequest.notices:type_name -> reprise.recorder.v1.Notice
-	18, // 10: reprise.recorder.v1.WatchResponse.notices:type_name -> reprise.recorder.v1.Notice
-	25, // 11: reprise.recorder.v1.ReportRequest.agent:type_name -> reprise.recorder.v1.AgentHealth
+	30, // 8: reprise.recorder.v1.RosterRequest.fence:type_name -> reprise.recorder.v1.RosterRequest.Fence
+	20, // 9: reprise.recorder.v1.PostRequest.notices:type_name -> reprise.recorder.v1.Notice
+	20, // 10: reprise.recorder.v1.WatchResponse.notices:type_name -> reprise.recorder.v1.Notice
+	27, // 11: reprise.recorder.v1.ReportRequest.agent:type_name -> reprise.recorder.v1.AgentHealth
 	0,  // 12: reprise.recorder.v1.HealthResponse.etcd:type_name -> reprise.recorder.v1.EtcdState
-	25, // 13: reprise.recorder.v1.HealthResponse.agents:type_name -> reprise.recorder.v1.AgentHealth
+	27, // 13: reprise.recorder.v1.HealthResponse.agents:type_name -> reprise.recorder.v1.AgentHealth
 	4,  // 14: reprise.recorder.v1.Recorder.Put:input_type -> reprise.recorder.v1.PutRequest
 	6,  // 15: reprise.recorder.v1.Recorder.Get:input_type -> reprise.recorder.v1.GetRequest
 	8,  // 16: reprise.recorder.v1.Recorder.Has:input_type -> reprise.recorder.v1.HasRequest
 	10, // 17: reprise.recorder.v1.Recorder.List:input_type -> reprise.recorder.v1.ListRequest
 	12, // 18: reprise.recorder.v1.Recorder.Feed:input_type -> reprise.recorder.v1.FeedRequest
 	14, // 19: reprise.recorder.v1.Recorder.Roster:input_type -> reprise.recorder.v1.RosterRequest
-	16, // 20: reprise.recorder.v1.Recorder.Clock:input_type -> reprise.recorder.v1.ClockRequest
-	19, // 21: reprise.recorder.v1.Recorder.Post:input_type -> reprise.recorder.v1.PostRequest
-	21, // 22: reprise.recorder.v1.Recorder.Watch:input_type -> reprise.recorder.v1.WatchRequest
-	23, // 23: reprise.recorder.v1.Recorder.Report:input_type -> reprise.recorder.v1.ReportRequest
-	26, // 24: reprise.recorder.v1.Recorder.Health:input_type -> reprise.recorder.v1.HealthRequest
-	5,  // 25: reprise.recorder.v1.Recorder.Put:output_type -> reprise.recorder.v1.PutResponse
-	7,  // 26: reprise.recorder.v1.Recorder.Get:output_type -> reprise.recorder.v1.GetResponse
-	9,  // 27: reprise.recorder.v1.Recorder.Has:output_type -> reprise.recorder.v1.HasResponse
-	11, // 28: reprise.recorder.v1.Recorder.List:output_type -> reprise.recorder.v1.ListResponse
-	13, // 29: reprise.recorder.v1.Recorder.Feed:output_type -> reprise.recorder.v1.FeedResponse
-	15, // 30: reprise.recorder.v1.Recorder.Roster:output_type -> reprise.recorder.v1.RosterResponse
-	17, // 31: reprise.recorder.v1.Recorder.Clock:output_type -> reprise.recorder.v1.ClockResponse
-	20, // 32: reprise.recorder.v1.Recorder.Post:output_type -> reprise.recorder.v1.PostResponse
-	22, // 33: reprise.recorder.v1.Recorder.Watch:output_type -> reprise.recorder.v1.WatchResponse
-	24, // 34: reprise.recorder.v1.Recorder.Report:output_type -> reprise.recorder.v1.ReportResponse
-	27, // 35: reprise.recorder.v1.Recorder.Health:output_type -> reprise.recorder.v1.HealthResponse
-	25, // [25:36] is the sub-list for method output_type
-	14, // [14:25] is the sub-list for method input_type
+	16, // 20: reprise.recorder.v1.Recorder.Admit:input_type -> reprise.recorder.v1.AdmitRequest
+	18, // 21: reprise.recorder.v1.Recorder.Clock:input_type -> reprise.recorder.v1.ClockRequest
+	21, // 22: reprise.recorder.v1.Recorder.Post:input_type -> reprise.recorder.v1.PostRequest
+	23, // 23: reprise.recorder.v1.Recorder.Watch:input_type -> reprise.recorder.v1.WatchRequest
+	25, // 24: reprise.recorder.v1.Recorder.Report:input_type -> reprise.recorder.v1.ReportRequest
+	28, // 25: reprise.recorder.v1.Recorder.Health:input_type -> reprise.recorder.v1.HealthRequest
+	5,  // 26: reprise.recorder.v1.Recorder.Put:output_type -> reprise.recorder.v1.PutResponse
+	7,  // 27: reprise.recorder.v1.Recorder.Get:output_type -> reprise.recorder.v1.GetResponse
+	9,  // 28: reprise.recorder.v1.Recorder.Has:output_type -> reprise.recorder.v1.HasResponse
+	11, // 29: reprise.recorder.v1.Recorder.List:output_type -> reprise.recorder.v1.ListResponse
+	13, // 30: reprise.recorder.v1.Recorder.Feed:output_type -> reprise.recorder.v1.FeedResponse
+	15, // 31: reprise.recorder.v1.Recorder.Roster:output_type -> reprise.recorder.v1.RosterResponse
+	17, // 32: reprise.recorder.v1.Recorder.Admit:output_type -> reprise.recorder.v1.AdmitResponse
+	19, // 33: reprise.recorder.v1.Recorder.Clock:output_type -> reprise.recorder.v1.ClockResponse
+	22, // 34: reprise.recorder.v1.Recorder.Post:output_type -> reprise.recorder.v1.PostResponse
+	24, // 35: reprise.recorder.v1.Recorder.Watch:output_type -> reprise.recorder.v1.WatchResponse
+	26, // 36: reprise.recorder.v1.Recorder.Report:output_type -> reprise.recorder.v1.ReportResponse
+	29, // 37: reprise.recorder.v1.Recorder.Health:output_type -> reprise.recorder.v1.HealthResponse
+	26, // [26:38] is the sub-list for method output_type
+	14, // [14:26] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -1912,7 +2004,7 @@ func file_recorder_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recorder_proto_rawDesc), len(file_recorder_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -72,3 +72,40 @@ func (c *Cluster) Health(ctx context.Context) []Health {
 	}
 	return health
 }
+
+// ReadClock reads the recorder's clocks. It is a fleettime.Source.
+func (r *Recorder) ReadClock(ctx context.Context) (fleet, wall int64, err error) {
+	answer, err := r.Clock(ctx, &api.ClockRequest{})
+	return answer.GetFleet(), answer.GetWall(), err
+}
+
+// Post pins notices to the board of every recorder that it can reach, which must be one at least.
+func (c *Cluster) Post(ctx context.Context, notices ...*api.Notice) error {
+	_, err := gather(ctx, c, func(ctx context.Context, r *Recorder) (*api.PostResponse, error) {
+		return r.Post(ctx, &api.PostRequest{Notices: notices})
+	})
+	return err
+}
+
+// WatchBoard passes on the recorder's notices, old and new, until ctx ends.
+func (r *Recorder) WatchBoard(ctx context.Context, post func(...*api.Notice)) {
+	for request := (&api.WatchRequest{}); ctx.Err() == nil; {
+		callCtx, cancel := context.WithTimeout(ctx, CallTimeout)
+		answer, err := r.Watch(callCtx, request)
+		cancel()
+		if err != nil {
+			Pause(ctx)
+			continue
+		}
+		post(answer.Notices...)
+		request = &api.WatchRequest{Board: answer.Board, Seen: answer.Seen}
+	}
+}
+
+// Report tells every recorder that it can reach how an agent is doing.
+func (c *Cluster) Report(ctx context.Context, agent *api.AgentHealth) error {
+	_, err := gather(ctx, c, func(ctx context.Context, r *Recorder) (*api.ReportResponse, error) {
+		return r.Report(ctx, &api.ReportRequest{Agent: agent})
+	})
+	return err
+}

@@ -26,7 +26,7 @@ type Item struct {
 // The topics that agents and recorders write.
 const (
 	TopicSummaries = "summaries" // all that an agent says about what it recorded
-	TopicRosters   = "rosters"   // each roster that was handed out, by its Through
+	TopicRosters   = "rosters"   // each roster that was handed out, by its Height
 )
 
 // The ways in which an item cannot be had. If some recorder did not answer, it is ErrNoQuorum.
@@ -84,7 +84,7 @@ func (c *Cluster) Item(ctx context.Context, id ID) (Item, error) {
 		if err != nil {
 			return Item{}, err
 		}
-		it, err := c.keys.unwrap(id, answer.Item)
+		it, err := c.unwrap(id, answer.Item)
 		if err != nil {
 			return Item{}, connect.NewError(connect.CodeDataLoss, err.Error())
 		}

@@ -15,7 +15,7 @@ import (
 	"reprise.dev/reprise/internal/recorder/api"
 )
 
-// A keyring holds the keys of one role. A recorder has none of them, and an agent cannot
+// A keyring holds the keys of one role. A recorder can only sign labels, and an agent cannot
 // decrypt even what it wrote itself.
 type keyring struct {
 	mac       []byte
@@ -24,16 +24,15 @@ type keyring struct {
 }
 
 func loadKeys(files config.Keys, role config.Role) (*keyring, error) {
-	k := &keyring{}
-	if role == config.RoleRecorder {
-		return k, nil
-	}
-	hashKey, err := files.HashKey()
+	fleetKey, err := files.FleetKey()
 	if err != nil {
 		return nil, err
 	}
-	k.mac = make([]byte, 32)
-	blake3.DeriveKey(k.mac, "reprise label mac 1", hashKey[:])
+	k := &keyring{mac: make([]byte, 32)}
+	blake3.DeriveKey(k.mac, "reprise label mac 1", fleetKey[:])
+	if role == config.RoleRecorder {
+		return k, nil
+	}
 	if role == config.RoleAgent {
 		k.recipient, err = files.Recipient()
 		return k, err
@@ -67,20 +66,29 @@ func (c *Cluster) Wrap(it Item) (*api.Item, error) {
 		Id: it.ID[:], Topic: it.Topic, Time: it.Time, Summary: it.Summary,
 		BodySize: int64(body.Len()), BodyHash: api.HashBody(body.Bytes()),
 	}
-	if c.keys.mac != nil {
-		label.Mac = c.keys.sign(label)
-	}
+	label.Mac = c.keys.sign(label)
 	return &api.Item{Label: label, Body: body.Bytes()}, label.Check()
 }
 
-// unwrap checks that a stored item is the one asked for, and returns it in plain.
-func (k *keyring) unwrap(id ID, stored *api.Item) (Item, error) {
+// Verify reports whether a stored item is whole and authentic. It does not decrypt.
+func (c *Cluster) Verify(stored *api.Item) error {
 	if err := stored.Check(); err != nil {
+		return err
+	}
+	if !c.keys.trusts(stored.Label) {
+		return fmt.Errorf("item %x is not signed with this fleet's key", stored.Label.Id)
+	}
+	return nil
+}
+
+// unwrap checks that a stored item is the one asked for, and returns it in plain.
+func (c *Cluster) unwrap(id ID, stored *api.Item) (Item, error) {
+	if err := c.Verify(stored); err != nil {
 		return Item{}, err
 	}
-	l := stored.Label
-	if ID(l.Id) != id || !k.trusts(l) {
-		return Item{}, fmt.Errorf("item %x is not signed with this fleet's key", id)
+	k, l := c.keys, stored.Label
+	if ID(l.Id) != id {
+		return Item{}, fmt.Errorf("asked for item %x, and was given %x", id, l.Id)
 	}
 	it := Item{ID: id, Topic: l.Topic, Time: l.Time, Summary: l.Summary}
 	if len(stored.Body) == 0 {
@@ -99,16 +107,9 @@ func (k *keyring) unwrap(id ID, stored *api.Item) (Item, error) {
 	return it, err
 }
 
-// trusts reports whether a label is well formed and, as far as our keys can tell, authentic.
-// What recorders write themselves is unsigned, and never has a body or an agent's topic.
+// trusts reports whether a label is well formed and was written by a node of this fleet.
 func (k *keyring) trusts(l *api.Label) bool {
-	if l.Check() != nil {
-		return false
-	}
-	if k.mac == nil || (len(l.Mac) == 0 && l.BodySize == 0 && l.Topic != TopicSummaries && l.Topic != "") {
-		return true
-	}
-	return subtle.ConstantTimeCompare(l.Mac, k.sign(l)) == 1
+	return l.Check() == nil && subtle.ConstantTimeCompare(l.Mac, k.sign(l)) == 1
 }
 
 func (k *keyring) sign(l *api.Label) []byte {

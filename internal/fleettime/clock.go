@@ -1,0 +1,172 @@
+package fleettime
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	sampleEvery = time.Second
+	steerEvery  = 100 * time.Millisecond
+	// foundAfter is how long a recorder waits to hear all the others before it founds the
+	// fleet's time without them.
+	foundAfter = 5 * time.Second
+)
+
+// A Source reads one recorder's clocks, in µs. The fleet's time is 0 if it does not know it.
+type Source func(context.Context) (fleet, wall int64, err error)
+
+// Config describes a node's clock.
+type Config struct {
+	Sources  []Source
+	Recorder bool          // a recorder has a say in the fleet's time; an agent only follows
+	WallSkew time.Duration // added to the wall clock; for the stand-in
+	// File keeps the offset, so that a node that restarts goes on from where it was, even if it
+	// can reach nobody. It is of no use after the machine restarts, and so is never synced.
+	File string
+}
+
+// A Clock tells the fleet's time, once it is Known.
+type Clock struct {
+	Config
+	offset atomic.Int64
+	latest atomic.Int64
+	known  chan struct{}
+
+	mu        sync.Mutex
+	histories []history
+}
+
+// New returns a clock, which keeps time while Run runs.
+func New(c Config) *Clock {
+	clock := &Clock{Config: c, known: make(chan struct{}), histories: make([]history, len(c.Sources))}
+	var boot string
+	var offset int64
+	text, _ := os.ReadFile(c.File) // without it, the time is learnt from the recorders
+	if _, err := fmt.Sscanf(string(text), "%s %d\n", &boot, &offset); err == nil && boot == bootID() {
+		clock.set(offset)
+	}
+	return clock
+}
+
+// Known is closed once the clock knows the fleet's time.
+func (c *Clock) Known() <-chan struct{} { return c.known }
+
+// Offset turns CLOCK_MONOTONIC into the fleet's time, in µs. It is 0 until Known.
+func (c *Clock) Offset() int64 { return c.offset.Load() }
+
+// Now returns the fleet's time in µs, which never falls. It is 0 until Known.
+func (c *Clock) Now() int64 {
+	offset := c.Offset()
+	for offset != 0 {
+		latest := c.latest.Load()
+		if now := max(latest, monotonic()+offset); c.latest.CompareAndSwap(latest, now) {
+			return now
+		}
+	}
+	return 0
+}
+
+// Wall reads the node's wall clock, in µs.
+func (c *Clock) Wall() int64 { return time.Now().Add(c.WallSkew).UnixMicro() }
+
+func (c *Clock) set(offset int64) {
+	if offset != 0 && c.offset.Swap(offset) == 0 {
+		close(c.known)
+	}
+}
+
+// Run keeps time until ctx ends.
+func (c *Clock) Run(ctx context.Context) {
+	var samplers sync.WaitGroup
+	defer samplers.Wait()
+	for i := range c.Sources {
+		samplers.Go(func() { c.sample(ctx, i) })
+	}
+	var saved int64
+	for began := time.Now(); sleep(ctx, steerEvery); {
+		if offset := c.Offset(); offset == 0 {
+			c.set(c.view().begin(time.Since(began) > foundAfter))
+		} else {
+			c.set(c.view().steer(offset, steerEvery.Microseconds()))
+		}
+		if offset := c.Offset(); max(offset-saved, saved-offset) > 200 && c.save(offset) == nil {
+			saved = offset
+		}
+	}
+}
+
+func (c *Clock) save(offset int64) error {
+	if err := os.WriteFile(c.File+".new", fmt.Appendf(nil, "%s %d\n", bootID(), offset), 0o600); err != nil {
+		return err
+	}
+	return os.Rename(c.File+".new", c.File)
+}
+
+func (c *Clock) view() view {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := monotonic()
+	v := view{peers: len(c.Sources), votes: c.Recorder, wall: c.Wall() - now}
+	for i := range c.histories {
+		if c.histories[i] = c.histories[i].since(now); len(c.histories[i]) > 0 {
+			v.heard = append(v.heard, c.histories[i].best())
+		}
+	}
+	return v
+}
+
+func (c *Clock) sample(ctx context.Context, source int) {
+	// A call that follows a failure must first connect, which makes its way out longer than its
+	// way back. So it is not used.
+	for connected := false; ; {
+		callCtx, cancel := context.WithTimeout(ctx, 2*sampleEvery)
+		asked := monotonic()
+		fleet, wall, err := c.Sources[source](callCtx)
+		s := newSample(asked, monotonic(), fleet, wall)
+		cancel()
+
+		pause := sampleEvery
+		if c.Offset() == 0 {
+			pause = steerEvery / 2
+		}
+		if err == nil && !connected {
+			pause = 0
+		} else if err == nil {
+			c.mu.Lock()
+			c.histories[source] = append(c.histories[source], s)
+			c.mu.Unlock()
+		}
+		connected = err == nil
+		if !sleep(ctx, pause) {
+			return
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func monotonic() int64 {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &t) // this clock cannot fail
+	return t.Nano() / 1000
+}
+
+var bootID = sync.OnceValue(func() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without one, a saved offset is never used
+	return strings.TrimSpace(string(id))
+})

@@ -1,0 +1,134 @@
+// Package fleettime keeps the fleet's time: the monotonic clock, plus an offset on which all
+// nodes agree to within a few milliseconds.
+//
+// Recorders agree among themselves, across clusters, and agents follow their own cluster's
+// recorders. Wall clocks say only roughly where the agreement should lie, by their median, so one
+// that is wild moves nothing. No answer depends on any of this: hybrid logical clocks keep order
+// whatever the offsets are. Close agreement only keeps stamps near the truth, and cuts prompt.
+package fleettime
+
+import (
+	"slices"
+	"time"
+)
+
+// MaxAhead is how far ahead of a node's own reading another's time may be, and be believed.
+const MaxAhead = 5 * time.Second
+
+const (
+	// slewPPM is how fast a clock moves towards the others. It outruns any crystal's drift.
+	slewPPM = 1000
+	// pullPPM is how fast the recorders together move towards the wall clocks. It is far below
+	// slewPPM, so recorders that hear different wall clocks still stay together.
+	pullPPM = 100
+	// leap is how far behind a clock must be, in µs, to step forward: its machine was suspended.
+	leap = 500_000
+	// fresh is how long a sample counts, in µs.
+	fresh = 8_000_000
+)
+
+// A sample is one reading of a recorder's clocks. All but At and Trip are offsets from our
+// monotonic clock, on the assumption that the reading was made halfway through the round trip.
+type sample struct {
+	At, Trip int64
+	Fleet    int64 // 0 if the recorder does not know
+	Wall     int64
+}
+
+// newSample makes a sample from a reading that was asked for and received at two monotonic times.
+func newSample(asked, received, fleet, wall int64) sample {
+	middle := asked + (received-asked)/2
+	s := sample{At: received, Trip: received - asked, Wall: wall - middle}
+	if fleet != 0 {
+		s.Fleet = fleet - middle
+	}
+	return s
+}
+
+// A history is the fresh samples of one recorder, oldest first.
+type history []sample
+
+func (h history) since(now int64) history {
+	return slices.DeleteFunc(h, func(s sample) bool { return now-s.At > fresh })
+}
+
+// best returns the sample with the shortest round trip, which bounds its error most tightly.
+// One that knows the fleet's time beats one that does not.
+func (h history) best() sample {
+	best := h[0]
+	for _, s := range h[1:] {
+		if s.Fleet != 0 && best.Fleet == 0 || s.Trip <= best.Trip && (s.Fleet != 0 || best.Fleet == 0) {
+			best = s
+		}
+	}
+	return best
+}
+
+// A view is what a node knows at one moment.
+type view struct {
+	heard []sample // the best of each recorder that was heard lately
+	peers int      // how many it asks
+	votes bool     // whether it is a recorder itself
+	wall  int64    // the offset of its own wall clock
+}
+
+func (v view) fleets() []int64 {
+	var offsets []int64
+	for _, s := range v.heard {
+		if s.Fleet != 0 {
+			offsets = append(offsets, s.Fleet)
+		}
+	}
+	return offsets
+}
+
+func (v view) walls() []int64 {
+	offsets := []int64{v.wall}
+	for _, s := range v.heard {
+		offsets = append(offsets, s.Wall)
+	}
+	return offsets
+}
+
+// begin chooses a first offset, or 0 if it is too soon. Where the fleet has a time, that is it.
+// Otherwise recorders found one on the wall clocks of all of them, or, once impatient, of those
+// that they can hear.
+func (v view) begin(impatient bool) int64 {
+	if fleets := v.fleets(); len(fleets) > 0 {
+		return median(fleets)
+	}
+	if v.votes && (impatient || len(v.heard) == v.peers) {
+		return median(v.walls())
+	}
+	return 0
+}
+
+// steer returns what an offset becomes after some µs.
+func (v view) steer(offset, elapsed int64) int64 {
+	toward := func(target, ppm int64) int64 {
+		limit := elapsed * ppm / 1e6
+		return min(max(target-offset, -limit), limit)
+	}
+	fleets := v.fleets()
+	if v.votes {
+		fleets = append(fleets, offset)
+	}
+	if len(fleets) == 0 {
+		return offset
+	}
+	agreed := median(fleets)
+	if agreed-offset > leap {
+		return agreed
+	}
+	change := toward(agreed, slewPPM)
+	if v.votes && 2*(len(v.heard)+1) > v.peers+1 { // a minority that is cut off holds its course
+		change += toward(median(v.walls()), pullPPM)
+	}
+	return offset + change
+}
+
+// median takes the lower of two middles, since a clock that runs ahead does the more harm.
+func median(values []int64) int64 {
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}

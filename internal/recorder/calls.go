@@ -1,0 +1,151 @@
+package recorder
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"reprise.dev/reprise/internal/recorder/api"
+	"reprise.dev/reprise/internal/recorder/disk"
+	"reprise.dev/reprise/internal/recorder/pack"
+)
+
+// longPoll is how long a call waits for news before it answers that there is none.
+const longPoll = 5 * time.Second
+
+var errBadID = connect.NewError(connect.CodeInvalidArgument, "an id must be 32 bytes")
+
+// unavailable passes an error's words on to the caller, who is a node of our own fleet.
+func unavailable(err error) error { return connect.NewError(connect.CodeUnavailable, err.Error()) }
+
+func (r *recorder) Put(_ context.Context, request *api.PutRequest) (*api.PutResponse, error) {
+	for _, it := range request.Items {
+		if err := r.cluster.Verify(it); err != nil {
+			return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
+		}
+	}
+	if err := r.disk.Put(request.Items...); err != nil {
+		return nil, unavailable(err)
+	}
+	return &api.PutResponse{Disk: r.disk.ID()}, nil
+}
+
+func (r *recorder) Get(_ context.Context, request *api.GetRequest) (*api.GetResponse, error) {
+	if len(request.Id) != len(api.ID{}) {
+		return nil, errBadID
+	}
+	current := r.current() // first, or an item could be repaired between the two
+	it, err := r.disk.Get(api.ID(request.Id))
+	switch {
+	case err == nil:
+		return &api.GetResponse{Item: it}, nil
+	case errors.Is(err, pack.ErrDamaged):
+		return nil, connect.NewError(connect.CodeDataLoss, err.Error())
+	case !errors.Is(err, disk.ErrNotFound):
+		return nil, unavailable(err)
+	case !current:
+		return nil, connect.NewError(connect.CodeDataLoss, "unknown: the item is not here, but this recorder has yet to catch up")
+	}
+	return nil, connect.NewError(connect.CodeNotFound, "absent")
+}
+
+func (r *recorder) Has(_ context.Context, request *api.HasRequest) (*api.HasResponse, error) {
+	answer := &api.HasResponse{Disk: r.disk.ID()}
+	for _, id := range request.Ids {
+		if len(id) != len(api.ID{}) {
+			return nil, errBadID
+		}
+		has, err := r.disk.Has(api.ID(id))
+		if err != nil {
+			return nil, unavailable(err)
+		}
+		answer.Has = append(answer.Has, has)
+	}
+	return answer, nil
+}
+
+func (r *recorder) List(_ context.Context, request *api.ListRequest) (*api.ListResponse, error) {
+	current, damaged := r.current(), r.disk.Damaged()
+	answer, err := r.disk.List(request)
+	if err != nil {
+		return nil, unavailable(err)
+	}
+	answer.Disk, answer.Current = r.disk.ID(), current && damaged == r.disk.Damaged()
+	return answer, nil
+}
+
+func (r *recorder) Feed(ctx context.Context, request *api.FeedRequest) (*api.FeedResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, longPoll)
+	defer cancel()
+	for {
+		arrived := r.disk.Arrived()
+		answer, err := r.disk.Feed(request)
+		if err != nil {
+			return nil, unavailable(err)
+		}
+		answer.Disk = r.disk.ID()
+		if !request.Wait || answer.Lost || answer.More || len(answer.Labels) > 0 {
+			return answer, nil
+		}
+		request.After = answer.Next
+		select {
+		case <-arrived:
+		case <-ctx.Done():
+			return answer, nil
+		}
+	}
+}
+
+func (r *recorder) Clock(context.Context, *api.ClockRequest) (*api.ClockResponse, error) {
+	return &api.ClockResponse{Fleet: r.clock.Now(), Wall: r.clock.Wall()}, nil
+}
+
+func (r *recorder) Post(_ context.Context, request *api.PostRequest) (*api.PostResponse, error) {
+	r.board.Post(request.Notices...)
+	return &api.PostResponse{}, nil
+}
+
+func (r *recorder) Watch(ctx context.Context, request *api.WatchRequest) (*api.WatchResponse, error) {
+	changed := r.board.Changed()
+	if news := r.board.News(request); len(news.Notices) > 0 {
+		return news, nil
+	}
+	select {
+	case <-changed:
+	case <-time.After(longPoll):
+	case <-ctx.Done():
+	}
+	return r.board.News(request), nil
+}
+
+func (r *recorder) Report(_ context.Context, request *api.ReportRequest) (*api.ReportResponse, error) {
+	if request.Agent != nil {
+		r.agents.Store(request.Agent.Host, request.Agent)
+	}
+	return &api.ReportResponse{}, nil
+}
+
+func (r *recorder) Health(context.Context, *api.HealthRequest) (*api.HealthResponse, error) {
+	health := &api.HealthResponse{
+		Disk: r.disk.ID(), Current: r.current(),
+		StoredBytes: r.disk.Bytes(), RepairedItems: r.repaired.Load(), DamagedItems: r.disk.Damaged(),
+	}
+	if _, err := r.kv(); err != nil {
+		health.Problem = err.Error()
+	}
+	if err := r.disk.Writable(); err != nil {
+		health.Problem = err.Error()
+	}
+	if r.member != nil {
+		health.Etcd = r.member.State()
+	}
+	for _, agent := range r.agents.Range {
+		health.Agents = append(health.Agents, agent.(*api.AgentHealth))
+	}
+	slices.SortFunc(health.Agents, func(a, b *api.AgentHealth) int { return strings.Compare(a.Host, b.Host) })
+	return health, nil
+}

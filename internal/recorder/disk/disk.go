@@ -1,0 +1,239 @@
+// Package disk is one recorder's store.
+//
+//	identity    random; made when the folder is empty, so an emptied disk is a new disk
+//	packs/      the items, which are the only truth
+//	index/      a Pebble database that finds them, and that can be built again from the packs
+//
+// An item enters the index only after it is synced, so whatever can be seen is safe. The index
+// has no log of its own, since the packs are one: it says how far into each pack it has got, and
+// opening the disk scans the rest.
+package disk
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"reprise.dev/reprise/internal/recorder/api"
+	"reprise.dev/reprise/internal/recorder/pack"
+)
+
+// packSize is where a pack is finished. It also bounds what is scanned after a crash.
+const packSize = 64 << 20
+
+// The expected failures.
+var (
+	ErrNotFound = errors.New("no such item")
+	ErrFull     = errors.New("the disk is nearly full; free some space, or keep less")
+)
+
+// A Disk is safe to use from many goroutines, until Close.
+type Disk struct {
+	fs    vfs.FS
+	path  string
+	id    string
+	log   *slog.Logger
+	lock  io.Closer
+	packs *pack.Folder
+	index *pebble.DB
+
+	queueing sync.Mutex
+	queue    []*put
+	writing  sync.Mutex // held by whoever changes the packs or the index
+
+	arrived atomic.Pointer[chan struct{}] // closed and replaced as items arrive
+	bytes   atomic.Int64
+	damaged atomic.Int64
+
+	failing sync.Once
+	failed  chan struct{}
+	failure error
+}
+
+// A put is one caller's items, waiting for a commit.
+type put struct {
+	items []*api.Item
+	done  bool // these two are guarded by Disk.writing
+	err   error
+}
+
+// Open opens the disk in a folder, which may be new, or left as any crash left it.
+func Open(fsys vfs.FS, path string, log *slog.Logger) (_ *Disk, err error) {
+	d := &Disk{fs: fsys, path: path, log: log, failed: make(chan struct{})}
+	d.arrived.Store(new(make(chan struct{})))
+	if d.packs, err = pack.Open(fsys, fsys.PathJoin(path, "packs")); err != nil {
+		return nil, err
+	}
+	if d.lock, err = fsys.Lock(fsys.PathJoin(path, "lock")); err != nil {
+		return nil, fmt.Errorf("%s is in use; is another recorder running there? %w", path, err)
+	}
+	if d.id, err = identify(fsys, path); err == nil {
+		err = d.openIndex()
+	}
+	if err != nil {
+		return nil, errors.Join(err, d.lock.Close())
+	}
+	return d, nil
+}
+
+// identify returns the disk's identity, making one if there is none.
+func identify(fsys vfs.FS, folder string) (string, error) {
+	path := fsys.PathJoin(folder, "identity")
+	file, err := fsys.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if file, err = fsys.Create(path+".new", vfs.WriteCategoryUnspecified); err != nil {
+			return "", err
+		}
+		_, err = file.Write([]byte(rand.Text() + "\n"))
+		if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+			return "", err
+		}
+		if err := errors.Join(fsys.Rename(path+".new", path), pack.SyncFolder(fsys, folder)); err != nil {
+			return "", err
+		}
+		file, err = fsys.Open(path)
+	}
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(file)
+	sum := sha256.Sum256(text) // so that a damaged file is merely another identity
+	return hex.EncodeToString(sum[:8]), err
+}
+
+// Close must come after every other call has returned.
+func (d *Disk) Close() error {
+	err := d.packs.Finish()
+	if d.Err() == nil {
+		err = errors.Join(err, d.index.Flush())
+	}
+	err = errors.Join(err, d.index.Close())
+	if pebble.IsCorruptionError(d.Err()) {
+		err = errors.Join(err, d.fs.RemoveAll(d.indexPath()))
+	}
+	return errors.Join(err, d.lock.Close())
+}
+
+// ID is the disk's identity.
+func (d *Disk) ID() string { return d.id }
+
+// Bytes is the size of the packs.
+func (d *Disk) Bytes() int64 { return d.bytes.Load() }
+
+// Damaged counts the items that were found damaged since the disk was opened.
+func (d *Disk) Damaged() int64 { return d.damaged.Load() }
+
+// Arrived returns a channel that is closed when next an item is stored.
+func (d *Disk) Arrived() <-chan struct{} { return *d.arrived.Load() }
+
+// Failed is closed once the disk is out of service. It must then be closed and opened again.
+func (d *Disk) Failed() <-chan struct{} { return d.failed }
+
+// Err says why the disk is out of service, or is nil.
+func (d *Disk) Err() error {
+	select {
+	case <-d.failed:
+		return d.failure
+	default:
+		return nil
+	}
+}
+
+// check takes the disk out of service if err means that it cannot be trusted, and returns err.
+func (d *Disk) check(err error) error {
+	if errors.Is(err, pack.ErrSync) || pebble.IsCorruptionError(err) {
+		d.failing.Do(func() {
+			d.failure = err
+			close(d.failed)
+		})
+	}
+	return err
+}
+
+// Put returns once the items, which the caller has checked, are synced. Callers that come while
+// a sync is under way share the next one: whichever gets its turn first commits for them all.
+func (d *Disk) Put(items ...*api.Item) error {
+	mine := &put{items: items}
+	d.queueing.Lock()
+	d.queue = append(d.queue, mine)
+	d.queueing.Unlock()
+
+	d.writing.Lock()
+	defer d.writing.Unlock()
+	if !mine.done {
+		d.queueing.Lock()
+		group := d.queue
+		d.queue = nil
+		d.queueing.Unlock()
+
+		err := d.check(d.commit(group))
+		for _, p := range group {
+			p.done, p.err = true, err
+		}
+	}
+	return mine.err
+}
+
+func (d *Disk) commit(group []*put) error {
+	if err := d.Writable(); err != nil {
+		return err
+	}
+	batch := d.index.NewIndexedBatch()
+	defer batch.Close()
+	var written int64
+	for _, p := range group {
+		for _, it := range p.items {
+			if _, err := locate(batch, api.ID(it.Label.Id)); err == nil {
+				continue
+			} else if !errors.Is(err, ErrNotFound) {
+				return err
+			}
+			place, err := d.packs.Append(it)
+			if err != nil {
+				return err
+			}
+			if err := enter(batch, it.Label, place); err != nil {
+				return err
+			}
+			written += place.Size
+		}
+	}
+	if written == 0 {
+		return nil
+	}
+	if err := d.packs.Sync(); err != nil {
+		return err
+	}
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	d.bytes.Add(written)
+	close(*d.arrived.Swap(new(make(chan struct{}))))
+
+	if _, size := d.packs.Writing(); size >= packSize {
+		_, err := d.index.AsyncFlush()
+		return errors.Join(err, d.packs.Finish())
+	}
+	return nil
+}
+
+// Writable says why the disk takes no items, or is nil. It is full while there is still room for
+// the index and for etcd to carry on, so that a full recorder can be read.
+func (d *Disk) Writable() error {
+	usage, err := d.fs.GetDiskUsage(d.path)
+	if err == nil && usage.AvailBytes < min(256<<20, usage.TotalBytes/20) {
+		return ErrFull
+	}
+	return d.Err()
+}

@@ -1,0 +1,183 @@
+package disk
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"reprise.dev/reprise/internal/recorder/api"
+	"reprise.dev/reprise/internal/recorder/pack"
+)
+
+// The index's keys begin with one of these. Numbers are big-endian, so that keys sort by them.
+const (
+	byID      = 'i' // id: place
+	byTime    = 't' // topic, 0, time, id: place
+	byArrival = 'a' // place: id, topic
+	extent    = 'e' // pack: how much of it has been entered
+	wanted    = 'w' // id: nothing; an item that this disk should hold, and does not
+	peer      = 'p' // name: the cursor in that peer's feed up to which all is held or wanted
+)
+
+func idKey(kind byte, id api.ID) []byte { return append([]byte{kind}, id[:]...) }
+
+func timeKey(topic string, time int64, id []byte) []byte {
+	key := append(append([]byte{byTime}, topic...), 0)
+	return append(binary.BigEndian.AppendUint64(key, uint64(time)^1<<63), id...)
+}
+
+func arrivalKey(number uint64, offset int64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{byArrival}, number), uint64(offset))
+}
+
+func extentKey(number uint64) []byte { return binary.BigEndian.AppendUint64([]byte{extent}, number) }
+
+// A place is written as it is in an arrival's key, without the first byte.
+func encodePlace(p pack.Place) []byte { return arrivalKey(p.Pack, p.Offset)[1:] }
+
+func decodePlace(b []byte) pack.Place {
+	return pack.Place{Pack: binary.BigEndian.Uint64(b), Offset: int64(binary.BigEndian.Uint64(b[8:]))}
+}
+
+// all bounds an iterator to the keys of one kind.
+func all(kind byte) *pebble.IterOptions {
+	return &pebble.IterOptions{LowerBound: []byte{kind}, UpperBound: []byte{kind + 1}}
+}
+
+// get returns a copy of a key's value, or ErrNotFound.
+func get(r pebble.Reader, key []byte) ([]byte, error) {
+	value, closer, err := r.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, ErrNotFound
+	} else if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	return append([]byte{}, value...), nil
+}
+
+func locate(r pebble.Reader, id api.ID) (pack.Place, error) {
+	value, err := get(r, idKey(byID, id))
+	if err != nil {
+		return pack.Place{}, err
+	}
+	return decodePlace(value), nil
+}
+
+// enter indexes an item. The batch must be one that can be read.
+func enter(b *pebble.Batch, l *api.Label, p pack.Place) error {
+	id := api.ID(l.Id)
+	err := errors.Join(
+		b.Set(idKey(byID, id), encodePlace(p), nil),
+		b.Set(arrivalKey(p.Pack, p.Offset), append(id[:], l.Topic...), nil),
+		b.Set(extentKey(p.Pack), binary.BigEndian.AppendUint64(nil, uint64(p.End())), nil),
+	)
+	if _, missing := get(b, idKey(wanted, id)); missing == nil {
+		err = errors.Join(err, b.Delete(idKey(wanted, id), nil))
+	}
+	if l.Topic != "" {
+		err = errors.Join(err, b.Set(timeKey(l.Topic, l.Time, l.Id), encodePlace(p), nil))
+	}
+	return err
+}
+
+func (d *Disk) indexPath() string { return d.fs.PathJoin(d.path, "index") }
+
+// openIndex brings the index up to date with the packs, from nothing if it must. The cursors go
+// with an index that is thrown away, so the peers' feeds are then checked from their beginning.
+func (d *Disk) openIndex() error {
+	err := d.tryIndex()
+	if err == nil || errors.Is(err, pack.ErrSync) {
+		return err
+	}
+	d.log.Warn("building the index again", "reason", err)
+	if err := d.fs.RemoveAll(d.indexPath()); err != nil {
+		return err
+	}
+	return d.tryIndex()
+}
+
+func (d *Disk) tryIndex() (err error) {
+	var opened atomic.Bool
+	options := &pebble.Options{
+		FS: d.fs, DisableWAL: true, Logger: pebbleLog{d.log}, CacheSize: 16 << 20,
+		FormatMajorVersion: pebble.FormatNewest,
+		EventListener: &pebble.EventListener{
+			// Readers are told of damage by their errors. This is for what compactions find.
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				if opened.Load() {
+					_ = d.check(info.Details)
+				}
+			},
+		},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // most lookups are for items that are new
+	if d.index, err = pebble.Open(d.indexPath(), options); err != nil {
+		return err
+	}
+	if err := d.catchUpIndex(); err != nil {
+		return errors.Join(err, d.index.Close())
+	}
+	opened.Store(true)
+	return nil
+}
+
+func (d *Disk) catchUpIndex() error {
+	extents := map[uint64]int64{}
+	it, err := d.index.NewIter(all(extent))
+	if err != nil {
+		return err
+	}
+	for it.First(); it.Valid(); it.Next() {
+		extents[binary.BigEndian.Uint64(it.Key()[1:])] = int64(binary.BigEndian.Uint64(it.Value()))
+	}
+	if err := it.Close(); err != nil {
+		return err
+	}
+	for number, entered := range extents {
+		if size, err := d.packs.Size(number); err != nil || size < entered {
+			return fmt.Errorf("pack %016x is missing, or shorter than it was", number)
+		}
+	}
+
+	numbers, err := d.packs.Packs()
+	if err != nil {
+		return err
+	}
+	d.bytes.Store(0)
+	for _, number := range numbers {
+		if err := d.enterPack(number, extents[number]); err != nil {
+			return err
+		}
+	}
+	return d.index.Flush()
+}
+
+func (d *Disk) enterPack(number uint64, offset int64) error {
+	b := d.index.NewIndexedBatch()
+	defer b.Close()
+	size, skipped, err := d.packs.Recover(number, offset, func(it *api.Item, p pack.Place) error { return enter(b, it.Label, p) })
+	if err != nil {
+		return err
+	}
+	if skipped > 0 {
+		d.log.Warn("stepped over bytes that are torn or damaged", "pack", fmt.Sprintf("%016x", number), "bytes", skipped)
+	}
+	d.bytes.Add(size)
+	if size == offset {
+		return nil
+	}
+	return errors.Join(b.Set(extentKey(number), binary.BigEndian.AppendUint64(nil, uint64(size)), nil), b.Commit(pebble.NoSync))
+}
+
+// pebbleLog passes on what Pebble has to say.
+type pebbleLog struct{ log *slog.Logger }
+
+func (l pebbleLog) Infof(format string, args ...any)  { l.log.Debug(fmt.Sprintf(format, args...)) }
+func (l pebbleLog) Errorf(format string, args ...any) { l.log.Error(fmt.Sprintf(format, args...)) }
+func (l pebbleLog) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

@@ -1,0 +1,226 @@
+// Package recorder is the node that stores what agents ship. It holds no key to any of it.
+//
+// A cluster's recorders have no leader. Each takes whatever it is sent, syncs it, and says so;
+// writers count the answers. Each also follows what its peers store and fetches what it lacks,
+// which is all the repair that a restart, an emptied disk or a damaged one needs.
+package recorder
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/fleettime"
+	"reprise.dev/reprise/internal/recorder/api"
+	"reprise.dev/reprise/internal/recorder/board"
+	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/recorder/disk"
+	"reprise.dev/reprise/internal/roster/etcd"
+)
+
+// Options describe one recorder.
+type Options struct {
+	Config   *config.Config
+	Name     string
+	Dir      string
+	WallSkew time.Duration
+	Log      *slog.Logger
+	// Ready, if not nil, is called once the recorder knows the time and can change the roster.
+	Ready func()
+}
+
+type recorder struct {
+	Options
+	cluster *client.Cluster
+	peers   []*client.Recorder // the others of this cluster
+	disk    *disk.Disk
+	clock   *fleettime.Clock
+	board   *board.Board
+
+	member *etcd.Member // nil with the operator's etcd
+	kv     func() (clientv3.KV, error)
+	turn   chan struct{} // held while changing the roster, since changes that race only retry
+
+	caughtUp atomic.Int32 // with how many peers, since it started
+	repaired atomic.Int64
+	agents   sync.Map // by host, the latest *api.AgentHealth
+}
+
+// Run runs a recorder until ctx ends or its disk fails. Running it again heals what can be healed.
+func Run(ctx context.Context, o Options) (err error) {
+	self, cluster, err := o.Config.Recorder(o.Name)
+	if err != nil {
+		return err
+	}
+	secure, err := o.Config.Keys.ServerTLS()
+	if err != nil {
+		return err
+	}
+	fleet, err := client.Dial(o.Config, config.RoleRecorder, cluster.Name)
+	if err != nil {
+		return err
+	}
+	defer fleet.Close()
+
+	r := &recorder{Options: o, cluster: fleet.Cluster(cluster.Name), turn: make(chan struct{}, 1)}
+	if r.disk, err = disk.Open(vfs.Default, o.Dir, o.Log); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, r.disk.Close()) }()
+	others := r.meet(fleet)
+	if len(cluster.Etcd) == 0 {
+		r.embedEtcd(cluster)
+	} else {
+		operators, err := etcd.Connect(cluster.Etcd, secure)
+		if err != nil {
+			return err
+		}
+		defer operators.Close()
+		r.kv = func() (clientv3.KV, error) { return operators, nil }
+	}
+	listener, err := net.Listen("tcp", self.Address)
+	if err != nil {
+		return err
+	}
+	o.Log.Info("listening", "address", self.Address, "disk", r.disk.ID(), "stored_bytes", r.disk.Bytes())
+	return r.run(ctx, tls.NewListener(listener, secure), others)
+}
+
+func (r *recorder) run(ctx context.Context, listener net.Listener, others []*client.Recorder) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer cancel()
+	served := make(chan error, 1)
+	tasks.Go(func() { served <- r.serve(ctx, listener) })
+	tasks.Go(func() { r.clock.Run(ctx) })
+	tasks.Go(func() { r.fetchWanted(ctx) })
+	tasks.Go(func() { r.scrub(ctx) })
+	tasks.Go(func() { r.announce(ctx) })
+	if r.member != nil {
+		tasks.Go(func() { r.member.Run(ctx) })
+	}
+	for _, peer := range r.peers {
+		tasks.Go(func() { r.follow(ctx, peer) })
+	}
+	for _, other := range others {
+		tasks.Go(func() { other.WatchBoard(ctx, r.board.Post) })
+	}
+	select {
+	case err := <-served:
+		return err
+	case <-r.disk.Failed():
+		return fmt.Errorf("the disk is out of service; start the recorder again, on a new disk if this recurs: %w", r.disk.Err())
+	}
+}
+
+// meet sets up what depends on the other recorders, and returns those of all clusters.
+func (r *recorder) meet(fleet *client.Fleet) (others []*client.Recorder) {
+	clock := fleettime.Config{Recorder: true, WallSkew: r.WallSkew, File: filepath.Join(r.Dir, "clock")}
+	for _, cluster := range fleet.Clusters {
+		for _, other := range cluster.Recorders {
+			if other.Name == r.Name {
+				continue
+			}
+			others, clock.Sources = append(others, other), append(clock.Sources, other.ReadClock)
+			if cluster == r.cluster {
+				r.peers = append(r.peers, other)
+			}
+		}
+	}
+	r.clock = fleettime.New(clock)
+	r.board = board.New(r.clock.Now)
+	return others
+}
+
+func (r *recorder) embedEtcd(cluster *config.Cluster) {
+	c := etcd.Config{Name: r.Name, Cluster: cluster, Keys: r.Config.Keys, Dir: filepath.Join(r.Dir, "etcd"), Log: r.Log}
+	for _, peer := range r.peers {
+		c.Peers = append(c.Peers, peer)
+	}
+	r.member = etcd.NewMember(c)
+	r.kv = r.member.KV
+}
+
+// announce calls Ready when it is time.
+func (r *recorder) announce(ctx context.Context) {
+	for poll := time.Tick(20 * time.Millisecond); ; {
+		if _, err := r.kv(); err == nil && r.clock.Now() != 0 {
+			break
+		}
+		select {
+		case <-poll:
+		case <-ctx.Done():
+			return
+		}
+	}
+	r.Log.Info("ready")
+	if r.Ready != nil {
+		r.Ready()
+	}
+}
+
+// serve answers calls until ctx ends, and returns once none is using the disk.
+func (r *recorder) serve(ctx context.Context, listener net.Listener) error {
+	calls := connect.NewServer()
+	api.RegisterRecorderHandler(calls, r)
+	mux := http.NewServeMux()
+	connecthttp.Mount(mux, calls, client.Options()...)
+
+	var open sync.RWMutex
+	server := &http.Server{
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: client.CallTimeout,
+		IdleTimeout:       2 * time.Minute, // longer than the callers', so that they are the ones to close
+		ErrorLog:          slog.NewLogLogger(r.Log.Handler(), slog.LevelDebug),
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			switch role, path := config.RoleOf(request.TLS), request.URL.Path; {
+			case !allowed(role, path):
+				http.Error(w, fmt.Sprintf("the role %q may not call %s", role, path), http.StatusForbidden)
+			case r.member != nil && !strings.HasPrefix(path, "/"+api.RecorderName):
+				r.member.ServeHTTP(w, request)
+			case open.TryRLock():
+				defer open.RUnlock()
+				mux.ServeHTTP(w, request)
+			default:
+				http.Error(w, "the recorder is stopping", http.StatusServiceUnavailable)
+			}
+		}),
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	err := server.Serve(listener)
+	open.Lock() // and never unlock
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}
+
+// allowed says who may call what. An agent cannot read back, and only recorders speak to etcd.
+func allowed(role config.Role, path string) bool {
+	switch path {
+	case api.RecorderPutProcedure, api.RecorderHasProcedure, api.RecorderRosterProcedure, api.RecorderClockProcedure,
+		api.RecorderPostProcedure, api.RecorderWatchProcedure, api.RecorderHealthProcedure:
+		return role != ""
+	case api.RecorderGetProcedure, api.RecorderListProcedure, api.RecorderFeedProcedure:
+		return role == config.RoleClient || role == config.RoleRecorder
+	case api.RecorderReportProcedure:
+		return role == config.RoleAgent
+	}
+	return role == config.RoleRecorder
+}

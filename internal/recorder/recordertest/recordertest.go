@@ -1,0 +1,125 @@
+// Package recordertest runs real recorders, with real sockets and disks, inside a test.
+package recordertest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/recorder"
+	"reprise.dev/reprise/internal/recorder/client"
+)
+
+// A Fleet is the recorders of some clusters. Those of cluster "us" are us-1, us-2 and us-3.
+type Fleet struct {
+	Config *config.Config
+	Path   string // of the config file
+
+	t       testing.TB
+	running map[string]*node
+}
+
+type node struct {
+	stop        context.CancelFunc
+	ready, done chan struct{}
+}
+
+// New describes a fleet with three recorders in each cluster, and starts none of them.
+func New(t testing.TB, clusters ...string) *Fleet {
+	t.Helper()
+	dir := t.TempDir()
+	c := &config.Config{Recording: config.DefaultRecording(), Keys: config.Keys(filepath.Join(dir, "keys"))}
+	// The test has a loopback address to itself, so no port can be taken while its owner is down.
+	ip, port := fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254)), 17400
+	for _, name := range clusters {
+		cluster := config.Cluster{Name: name}
+		for i := range 3 {
+			port++
+			cluster.Recorders = append(cluster.Recorders, config.Recorder{Name: fmt.Sprintf("%s-%d", name, i+1), Address: fmt.Sprintf("%s:%d", ip, port)})
+		}
+		c.Clusters = append(c.Clusters, cluster)
+	}
+	f := &Fleet{Config: c, Path: filepath.Join(dir, "config.yaml"), t: t, running: map[string]*node{}}
+	f.must(c.Keys.Generate())
+	f.must(c.Save(f.Path))
+	t.Cleanup(func() {
+		for name := range f.running {
+			f.Stop(name)
+		}
+	})
+	return f
+}
+
+// Start returns a new fleet, once all its recorders are ready.
+func Start(t testing.TB, clusters ...string) *Fleet {
+	t.Helper()
+	f := New(t, clusters...)
+	for _, cluster := range f.Config.Clusters {
+		for _, r := range cluster.Recorders {
+			f.Start(r.Name)
+		}
+	}
+	f.AwaitReady()
+	return f
+}
+
+// Dir is a recorder's data folder.
+func (f *Fleet) Dir(name string) string { return filepath.Join(filepath.Dir(f.Path), name) }
+
+// Start starts a recorder, and does not wait for it.
+func (f *Fleet) Start(name string) {
+	ctx, stop := context.WithCancel(context.Background())
+	n := &node{stop, make(chan struct{}), make(chan struct{})}
+	f.running[name] = n
+	go func() {
+		defer close(n.done)
+		log := slog.New(slog.NewTextHandler(f.t.Output(), nil)).With("recorder", name)
+		o := recorder.Options{Config: f.Config, Name: name, Dir: f.Dir(name), Log: log, Ready: func() { close(n.ready) }}
+		if err := recorder.Run(ctx, o); err != nil {
+			f.t.Errorf("recorder %s: %v", name, err)
+		}
+	}()
+}
+
+// AwaitReady waits for every recorder that was started to have been ready.
+func (f *Fleet) AwaitReady() {
+	f.t.Helper()
+	for name, n := range f.running {
+		select {
+		case <-n.ready:
+		case <-n.done:
+			f.t.Fatalf("recorder %s stopped", name)
+		case <-time.After(2 * time.Minute):
+			f.t.Fatalf("recorder %s is not ready", name)
+		}
+	}
+}
+
+// Stop stops a recorder, and waits for it.
+func (f *Fleet) Stop(name string) {
+	n := f.running[name]
+	delete(f.running, name)
+	n.stop()
+	<-n.done
+}
+
+// Dial returns a client in the given role.
+func (f *Fleet) Dial(role config.Role) *client.Fleet {
+	f.t.Helper()
+	fleet, err := client.Dial(f.Config, role, f.Config.Home())
+	f.must(err)
+	f.t.Cleanup(fleet.Close)
+	return fleet
+}
+
+func (f *Fleet) must(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+}

@@ -1,0 +1,159 @@
+package recorder
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"golang.org/x/sync/errgroup"
+
+	"reprise.dev/reprise/internal/recorder/api"
+	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/recorder/disk"
+	"reprise.dev/reprise/internal/recorder/pack"
+)
+
+const (
+	// writersTurn is how long an item that a peer has is left for its writer to bring.
+	writersTurn = 500 * time.Millisecond
+	// fetchers is how many items are fetched from one peer at once. They share syncs.
+	fetchers = 16
+
+	scrubRate  = 32 << 20 // bytes a second
+	scrubPause = 10 * time.Minute
+)
+
+// current reports whether this disk is known to have lost nothing. It may have been emptied or
+// rolled back while the recorder was down, so it must first have caught up with enough peers to
+// include a second holder of whatever it helped to save.
+func (r *recorder) current() bool {
+	needed := min(len(r.peers), len(r.peers)+2-r.cluster.Quorum())
+	wanted, err := r.disk.Wanted(1)
+	return int(r.caughtUp.Load()) >= needed && len(wanted) == 0 && err == nil
+}
+
+// follow fetches whatever a peer has and this disk lacks, until ctx ends.
+func (r *recorder) follow(ctx context.Context, peer *client.Recorder) {
+	for caughtUp, failing := false, false; ctx.Err() == nil; {
+		more, err := r.followPage(ctx, peer, caughtUp)
+		if err != nil {
+			if !failing && ctx.Err() == nil {
+				r.Log.Warn("cannot follow a peer", "peer", peer.Name, "error", err)
+			}
+			client.Pause(ctx)
+		} else if !more && !caughtUp {
+			caughtUp = true
+			r.caughtUp.Add(1)
+			r.Log.Info("caught up", "peer", peer.Name, "repaired_items", r.repaired.Load())
+		}
+		failing = err != nil
+	}
+}
+
+func (r *recorder) followPage(ctx context.Context, peer *client.Recorder, wait bool) (more bool, err error) {
+	cursor, err := r.disk.PeerCursor(peer.Name)
+	if err != nil {
+		return false, err
+	}
+	callCtx, cancel := context.WithTimeout(ctx, client.CallTimeout)
+	defer cancel()
+	page, err := peer.Feed(callCtx, &api.FeedRequest{After: cursor, Wait: wait})
+	if err != nil {
+		return false, err
+	}
+	if wait && !page.More {
+		sleep(ctx, writersTurn)
+	}
+	fetching, ctx := errgroup.WithContext(ctx)
+	fetching.SetLimit(fetchers)
+	for _, label := range page.Labels {
+		if err := label.Check(); err != nil {
+			return false, errors.Join(err, fetching.Wait())
+		}
+		id := api.ID(label.Id)
+		if has, _ := r.disk.Has(id); has {
+			continue
+		}
+		fetching.Go(func() error {
+			err := r.fetch(ctx, peer, id)
+			if code := connect.CodeOf(err); code == connect.CodeDataLoss || code == connect.CodeNotFound {
+				return r.disk.Want(id) // the peer's copy is damaged too, so another must be asked
+			}
+			return err
+		})
+	}
+	if err := fetching.Wait(); err != nil {
+		return false, err
+	}
+	return page.More || page.Lost, r.disk.SetPeerCursor(peer.Name, page.Next)
+}
+
+func (r *recorder) fetch(ctx context.Context, peer *client.Recorder, id api.ID) error {
+	if has, err := r.disk.Has(id); has || err != nil {
+		return err // it came from the other peer meanwhile
+	}
+	ctx, cancel := context.WithTimeout(ctx, client.CallTimeout)
+	defer cancel()
+	answer, err := peer.Get(ctx, &api.GetRequest{Id: id[:]})
+	if err != nil {
+		return err
+	}
+	if err := r.cluster.Verify(answer.Item); err != nil {
+		return connect.NewError(connect.CodeDataLoss, err.Error())
+	}
+	if err := r.disk.Put(answer.Item); err != nil {
+		return err
+	}
+	r.repaired.Add(1)
+	return nil
+}
+
+// fetchWanted asks the peers for the items that were found damaged, until ctx ends.
+func (r *recorder) fetchWanted(ctx context.Context) {
+	for sleep(ctx, time.Second) {
+		wanted, _ := r.disk.Wanted(10_000) // an index that cannot be read takes the disk out
+		for _, peer := range r.peers {
+			for _, id := range wanted {
+				if code := connect.CodeOf(r.fetch(ctx, peer, id)); code == connect.CodeUnavailable || code == connect.CodeDeadlineExceeded {
+					break
+				}
+			}
+		}
+	}
+}
+
+// scrub reads the whole disk, gently and over and over, so that damage is found while other
+// copies are still sound. Reading a damaged item is all it takes to have it fetched again.
+func (r *recorder) scrub(ctx context.Context) {
+	for cursor := (*api.Cursor)(nil); ctx.Err() == nil; {
+		page, err := r.disk.Feed(&api.FeedRequest{After: cursor})
+		var owed time.Duration
+		for _, label := range page.GetLabels() {
+			it, err := r.disk.Get(api.ID(label.Id))
+			if err != nil && !errors.Is(err, pack.ErrDamaged) && !errors.Is(err, disk.ErrNotFound) {
+				r.Log.Warn("cannot scrub an item", "error", err)
+			}
+			if owed += time.Duration(len(it.GetBody())+4096) * time.Second / scrubRate; owed > 20*time.Millisecond {
+				if !sleep(ctx, owed) {
+					return
+				}
+				owed = 0
+			}
+		}
+		if cursor = page.GetNext(); err != nil || !page.More {
+			cursor = nil
+			sleep(ctx, scrubPause)
+		}
+	}
+}
+
+// sleep reports whether it slept for all of d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

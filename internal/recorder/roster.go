@@ -1,0 +1,100 @@
+package recorder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"lukechampine.com/blake3"
+
+	"reprise.dev/reprise/internal/fleettime"
+	"reprise.dev/reprise/internal/recorder/api"
+	"reprise.dev/reprise/internal/recorder/board"
+	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/roster"
+	"reprise.dev/reprise/internal/roster/etcd"
+)
+
+// rosterTimeout bounds a change. One that etcd lost with its leader is better begun again.
+const rosterTimeout = 4 * time.Second
+
+func (r *recorder) Roster(ctx context.Context, request *api.RosterRequest) (*api.RosterResponse, error) {
+	now := r.clock.Now()
+	if now == 0 {
+		return nil, unavailable(errors.New("it is still learning the fleet's time"))
+	}
+	if t := max(request.GetCloseThrough(), request.GetFence().GetAfter()); t > now+fleettime.MaxAhead.Microseconds() {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "that time is %d ms in the future", (t-now)/1000)
+	}
+	changed, err := r.changeRoster(ctx, func(ro roster.Roster) roster.Roster {
+		switch change := request.Change.(type) {
+		case *api.RosterRequest_Join:
+			return ro.Join(change.Join, now)
+		case *api.RosterRequest_Fence_:
+			return ro.Fence(change.Fence.GetHost(), change.Fence.GetAfter())
+		}
+		return ro.Close(request.GetCloseThrough())
+	})
+	if err != nil {
+		return nil, unavailable(err)
+	}
+	if fenced := strings.Join(changed.Fenced(), "\n"); fenced != string(r.board.Read(board.Fenced)[r.cluster.Name]) {
+		r.board.Post(&api.Notice{Key: board.Fenced + r.cluster.Name, Value: []byte(fenced), Posted: changed.Height(), Expires: math.MaxInt64})
+	}
+	return &api.RosterResponse{Roster: changed.Encode()}, nil
+}
+
+// changeRoster returns a changed roster only once it is on a quorum of disks. So etcd never holds
+// the only copy of one that anybody has relied on, and may be emptied without harm.
+func (r *recorder) changeRoster(ctx context.Context, change func(roster.Roster) roster.Roster) (roster.Roster, error) {
+	kv, err := r.kv()
+	if err != nil {
+		return roster.Roster{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, rosterTimeout)
+	defer cancel()
+	listing, err := r.cluster.Last(ctx, client.TopicRosters, math.MaxInt64, 2)
+	if err != nil {
+		return roster.Roster{}, err
+	}
+	var stored roster.Roster
+	for _, e := range listing.Entries {
+		one, err := roster.Decode(e.Summary)
+		if err != nil {
+			return roster.Roster{}, err
+		}
+		stored = stored.Merge(one)
+	}
+
+	select {
+	case r.turn <- struct{}{}:
+	case <-ctx.Done():
+		return roster.Roster{}, ctx.Err()
+	}
+	changed, err := etcd.Update(ctx, kv, r.cluster.Name, func(ro roster.Roster) roster.Roster { return change(ro.Merge(stored)) })
+	<-r.turn
+	if err != nil {
+		return roster.Roster{}, err
+	}
+
+	encoded := changed.Encode()
+	item := client.Item{ID: blake3.Sum256(encoded), Topic: client.TopicRosters, Time: changed.Height(), Summary: encoded}
+	if err := r.cluster.Put(ctx, item); err != nil {
+		return roster.Roster{}, fmt.Errorf("storing the roster: %w", err)
+	}
+	return changed, nil
+}
+
+func (r *recorder) Admit(ctx context.Context, request *api.AdmitRequest) (*api.AdmitResponse, error) {
+	if r.member == nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, "it embeds no etcd; give every recorder the same config")
+	}
+	if err := r.member.Admit(ctx, request.Recorder); err != nil {
+		return nil, unavailable(err)
+	}
+	return &api.AdmitResponse{}, nil
+}

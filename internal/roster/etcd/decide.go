@@ -1,0 +1,76 @@
+package etcd
+
+import (
+	"time"
+
+	"reprise.dev/reprise/internal/recorder/api"
+)
+
+// A State is how far a member has come.
+type State = api.EtcdState
+
+const (
+	unreachable = api.EtcdState_ETCD_STATE_UNSPECIFIED
+	fresh       = api.EtcdState_ETCD_STATE_FRESH
+	stopped     = api.EtcdState_ETCD_STATE_STOPPED
+	waiting     = api.EtcdState_ETCD_STATE_WAITING
+	serving     = api.EtcdState_ETCD_STATE_SERVING
+)
+
+// An action is what a member does next.
+type action string
+
+const (
+	wait   action = "wait"
+	found  action = "found"   // start a new cluster, with the others
+	rejoin action = "rejoin"  // throw away our data, and be admitted under a new id
+	resume action = "resume"  // start with the data that we have
+	giveUp action = "give up" // stop, and decide again
+	forget action = "forget"  // stop, and throw away our data, so that all can found anew
+)
+
+const (
+	// electionAllowance is ample for members that can hear each other to elect a leader.
+	electionAllowance = 6 * time.Second
+	// hopeless is how long all may be up and leaderless before they start again from nothing.
+	hopeless = 20 * time.Second
+)
+
+// A situation is what a member knows when it decides.
+type situation struct {
+	own     State
+	running bool
+	peers   []State
+	lasted  time.Duration // for how long all of the above has been so
+}
+
+// decide keeps a member from voting with a disk that was emptied or rolled back, which Raft does
+// not allow for. No node can tell that of its own disk. So whenever the others can do without it,
+// it does not try: it comes back as a stranger, and is sent all the data. It trusts its disk only
+// when the others are too few, and never comes back under its old id with an empty one.
+func (s situation) decide() action {
+	count := map[State]int{}
+	for _, state := range s.peers {
+		count[state]++
+	}
+	quorum := (len(s.peers)+1)/2 + 1
+	allUp := count[unreachable] == 0
+
+	switch {
+	case s.own == serving:
+		return wait
+	case s.own != fresh && allUp && count[serving] == 0 && (count[fresh] >= quorum || s.lasted > hopeless):
+		return forget // safe with all up, since every disk's copy of the roster can then be read
+	case s.running && s.lasted > electionAllowance && (s.own == fresh || count[serving] >= quorum):
+		return giveUp // the others have gone on without us
+	case s.running:
+		return wait
+	case count[serving] >= quorum:
+		return rejoin
+	case s.own == fresh && count[fresh] == len(s.peers):
+		return found
+	case s.own == stopped && (count[serving]+count[waiting] < quorum || s.lasted > electionAllowance):
+		return resume
+	}
+	return wait
+}

@@ -1,0 +1,289 @@
+package etcd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/recorder/api"
+)
+
+// etcd keeps two files of this size allocated, and the default is meant for far more than a roster.
+func init() { wal.SegmentSizeBytes = 4 << 20 }
+
+// ErrNotServing says that the member cannot be used just now.
+var ErrNotServing = errors.New("etcd has no leader; it needs most of the cluster's recorders to be up")
+
+// Config describes an embedded member.
+type Config struct {
+	Name    string // the recorder's
+	Cluster *config.Cluster
+	Keys    config.Keys
+	Dir     string
+	Peers   []api.RecorderClient // the cluster's other recorders
+	Log     *slog.Logger
+}
+
+// A Member is the etcd inside one recorder. It listens on no port of its own: the recorder
+// passes it the requests of its peers, and calls it directly.
+type Member struct {
+	Config
+	server      atomic.Pointer[server] // nil unless it is running
+	established atomic.Bool            // its data is from a cluster that worked
+	admitting   sync.Mutex
+}
+
+type server struct {
+	*embed.Etcd
+	peers  http.Handler
+	client *clientv3.Client
+}
+
+// NewMember returns a member, which takes part while Run runs.
+func NewMember(c Config) *Member {
+	m := &Member{Config: c}
+	_, err := os.Stat(m.marker())
+	m.established.Store(err == nil)
+	return m
+}
+
+func (m *Member) marker() string { return filepath.Join(m.Dir, "established") }
+
+// State says how far the member has come.
+func (m *Member) State() State {
+	switch s := m.server.Load(); {
+	case !m.established.Load():
+		return fresh
+	case s == nil:
+		return stopped
+	case !s.led():
+		return waiting
+	}
+	return serving
+}
+
+func (s *server) led() bool {
+	select {
+	case <-s.Server.StopNotify():
+		return false
+	default:
+	}
+	select {
+	case <-s.Server.ReadyNotify():
+		return s.Server.Lead() != 0
+	default:
+		return false
+	}
+}
+
+// KV returns a client of the member.
+func (m *Member) KV() (clientv3.KV, error) {
+	if s := m.server.Load(); s != nil && m.State() == serving {
+		return s.client, nil
+	}
+	return nil, ErrNotServing
+}
+
+// ServeHTTP answers the other members.
+func (m *Member) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if s := m.server.Load(); s != nil {
+		s.peers.ServeHTTP(w, r)
+	} else {
+		http.Error(w, "etcd is not running", http.StatusServiceUnavailable)
+	}
+}
+
+// Run keeps the member in its cluster until ctx ends.
+func (m *Member) Run(ctx context.Context) {
+	defer m.stop()
+	var last situation
+	for since := time.Now(); ctx.Err() == nil; {
+		if s := m.server.Load(); s != nil && s.led() && !m.established.Load() {
+			m.established.Store(config.WriteFile(m.marker(), nil) == nil)
+		}
+		now := situation{own: m.State(), running: m.server.Load() != nil}
+		if now.own != serving {
+			now.peers = m.survey(ctx)
+		}
+		if now.own != last.own || now.running != last.running || !slices.Equal(now.peers, last.peers) {
+			last, since = now, time.Now()
+		}
+		now.lasted = time.Since(since)
+
+		pause := 100 * time.Millisecond
+		if a := now.decide(); a != wait && ctx.Err() == nil {
+			m.Log.Info("etcd member acts", "action", a, "state", now.own.String())
+			if err := m.act(ctx, a); err != nil {
+				m.Log.Warn("etcd member will try again", "action", a, "error", err)
+				pause *= 5
+			}
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (m *Member) survey(ctx context.Context) []State {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	states := make([]State, len(m.Peers))
+	var asking sync.WaitGroup
+	for i, peer := range m.Peers {
+		asking.Go(func() {
+			health, _ := peer.Health(ctx, &api.HealthRequest{}) // no answer reads as unreachable
+			states[i] = health.GetEtcd()
+		})
+	}
+	asking.Wait()
+	return states
+}
+
+func (m *Member) act(ctx context.Context, a action) error {
+	m.stop()
+	switch a {
+	case giveUp:
+		return nil
+	case forget:
+		return m.wipe()
+	case resume:
+		if err := m.start(embed.ClusterStateFlagExisting); err != nil {
+			return errors.Join(err, m.wipe()) // data that cannot be read is no better than none
+		}
+		return nil
+	case rejoin:
+		ctx, cancel := context.WithTimeout(ctx, electionAllowance)
+		defer cancel()
+		if _, err := m.Peers[rand.IntN(len(m.Peers))].Admit(ctx, &api.AdmitRequest{Recorder: m.Name}); err != nil {
+			return err
+		}
+	}
+	if err := m.wipe(); err != nil {
+		return err
+	}
+	if a == found {
+		return m.start(embed.ClusterStateFlagNew)
+	}
+	return m.start(embed.ClusterStateFlagExisting)
+}
+
+func (m *Member) wipe() error {
+	m.established.Store(false)
+	if err := os.RemoveAll(m.marker()); err != nil { // first, so that half of the data is never resumed
+		return err
+	}
+	return os.RemoveAll(m.Dir)
+}
+
+func peerURL(r config.Recorder) url.URL { return url.URL{Scheme: "https", Host: r.Address} }
+
+func (m *Member) start(clusterState string) (err error) {
+	c := embed.NewConfig()
+	c.Name, c.Dir, c.ClusterState = m.Name, m.Dir, clusterState
+	c.InitialClusterToken = m.Cluster.Name
+	c.ListenPeerUrls, c.ListenClientUrls = nil, nil
+	var members []string
+	for _, r := range m.Cluster.Recorders {
+		u := peerURL(r)
+		members = append(members, r.Name+"="+u.String())
+		if r.Name == m.Name {
+			c.AdvertisePeerUrls, c.AdvertiseClientUrls = []url.URL{u}, []url.URL{u}
+		}
+	}
+	c.InitialCluster = strings.Join(members, ",")
+	authority, certificate, key := m.Keys.TLSFiles(config.RoleRecorder)
+	c.PeerTLSInfo = transport.TLSInfo{TrustedCAFile: authority, CertFile: certificate, KeyFile: key, ServerName: config.ServerName}
+
+	c.TickMs, c.ElectionMs = 150, 1500
+	c.StrictReconfigCheck = false // Admit makes its own check, which need not wait five seconds
+	c.SnapshotCount, c.SnapshotCatchUpEntries = 500, 100
+	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModeRevision, "100"
+	c.EnableGRPCGateway = false
+
+	// etcd meets damaged data with a panic or a fatal message, neither of which need end a recorder.
+	log := zap.New(zapcore.NewCore(zapcore.NewJSONEncoder(zapcore.EncoderConfig{MessageKey: "msg"}), zapcore.AddSync(logWriter{m.Log}), zap.ErrorLevel),
+		zap.WithFatalHook(zapcore.WriteThenPanic))
+	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(log)
+	defer func() {
+		if p := recover(); p != nil {
+			err = fmt.Errorf("starting etcd: %v", p)
+		}
+	}()
+	e, err := embed.StartEtcd(c)
+	if err != nil {
+		return fmt.Errorf("starting etcd: %w", err)
+	}
+	m.server.Store(&server{Etcd: e, peers: etcdhttp.NewPeerHandler(log, e.Server), client: v3client.New(e.Server)})
+	return nil
+}
+
+func (m *Member) stop() {
+	if s := m.server.Swap(nil); s != nil {
+		_ = s.client.Close() // it has no connection, and reports only that it was cancelled
+		s.Server.HardStop()  // handing over the lead can wait for seconds on peers that are stopping too
+		s.Close()
+	}
+}
+
+// Admit replaces a recorder's member, which must not be running, with one that has a new id.
+func (m *Member) Admit(ctx context.Context, name string) error {
+	m.admitting.Lock()
+	defer m.admitting.Unlock()
+	i := slices.IndexFunc(m.Cluster.Recorders, func(r config.Recorder) bool { return r.Name == name })
+	if i < 0 || name == m.Name {
+		return fmt.Errorf("%q is not a peer of %s; give every recorder the same config", name, m.Name)
+	}
+	s := m.server.Load()
+	if s == nil {
+		return ErrNotServing
+	}
+	// A read proves that there is a quorum without the old member. Were there none, its removal
+	// would lie in the log, and take effect just when the cluster had come to need it again.
+	if _, err := s.client.Get(ctx, "quorum"); err != nil {
+		return err
+	}
+	urls := types.URLs{peerURL(m.Cluster.Recorders[i])}
+	for _, old := range s.Server.Cluster().Members() {
+		if slices.Equal(old.PeerURLs, urls.StringSlice()) {
+			if _, err := s.Server.RemoveMember(ctx, uint64(old.ID)); err != nil {
+				return err
+			}
+		}
+	}
+	_, err := s.Server.AddMember(ctx, membership.Member{
+		ID: types.ID(rand.Uint64()), RaftAttributes: membership.RaftAttributes{PeerURLs: urls.StringSlice()},
+	})
+	return err
+}
+
+// A logWriter passes on etcd's errors.
+type logWriter struct{ log *slog.Logger }
+
+func (w logWriter) Write(line []byte) (int, error) {
+	w.log.Warn("etcd reports an error", "detail", strings.TrimSpace(string(line)))
+	return len(line), nil
+}

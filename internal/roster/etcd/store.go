@@ -1,0 +1,58 @@
+// Package etcd puts the changes to a cluster's roster in order, with the operator's etcd or with
+// one that the recorders embed.
+//
+// It is trusted for order and not for memory. Each roster is also stored on the recorders' disks
+// before anyone hears of it, and each change begins by merging in the latest of those.
+package etcd
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"reprise.dev/reprise/internal/roster"
+)
+
+// Connect returns a client of the operator's etcd. That must accept the recorders' certificate,
+// and have one that is good for its own address, from the fleet's authority.
+func Connect(endpoints []string, recorder *tls.Config) (*clientv3.Client, error) {
+	secure := recorder.Clone()
+	secure.ServerName = ""
+	return clientv3.New(clientv3.Config{Endpoints: endpoints, TLS: secure, Logger: zap.NewNop()})
+}
+
+// Update applies a change to a cluster's roster, atomically, and returns the outcome.
+func Update(ctx context.Context, kv clientv3.KV, cluster string, change func(roster.Roster) roster.Roster) (roster.Roster, error) {
+	key := "/reprise/" + cluster + "/roster"
+	for {
+		got, err := kv.Get(ctx, key)
+		if err != nil {
+			return roster.Roster{}, fmt.Errorf("reading the roster from etcd: %w", err)
+		}
+		var value []byte
+		var revision int64
+		if len(got.Kvs) > 0 {
+			value, revision = got.Kvs[0].Value, got.Kvs[0].ModRevision
+		}
+		before, err := roster.Decode(value)
+		if err != nil {
+			return roster.Roster{}, err
+		}
+		after := change(before)
+		encoded := string(after.Encode())
+		if encoded == string(value) {
+			return after, nil
+		}
+		unchanged := clientv3.Compare(clientv3.ModRevision(key), "=", revision)
+		done, err := kv.Txn(ctx).If(unchanged).Then(clientv3.OpPut(key, encoded)).Commit()
+		if err != nil {
+			return roster.Roster{}, fmt.Errorf("writing the roster to etcd: %w", err)
+		}
+		if done.Succeeded {
+			return after, nil
+		}
+	}
+}
