@@ -35,6 +35,8 @@ var commands = []func(*app) *cobra.Command{
 	windowsCommand,
 	pullCommand,
 	replayCommand,
+	eventsCommand,
+	whyCommand,
 	upCommand,
 	psCommand,
 	linkCommand,

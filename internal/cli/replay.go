@@ -32,8 +32,7 @@ from the checkpoints before it. The lives of one name follow each other in the s
 			if err := w.Verify(cmd.Context()); err != nil {
 				return err
 			}
-			say := a.progress()
-			options.Progress = func(done, total uint64) { say("replaying: %d%% of %d events", 100*done/max(total, 1), total) }
+			options.Progress = a.replayProgress()
 			report, err := replay.Run(cmd.Context(), w, options)
 			if err != nil {
 				return err
@@ -47,6 +46,12 @@ from the checkpoints before it. The lives of one name follow each other in the s
 	cmd.Flags().StringVar(&options.Logs, "logs", "", "write the regenerated output to `DIR`/NAME.out and NAME.err")
 	cmd.Flags().IntVar(&options.Epochs, "epochs-at-once", 0, "replay at most `N` epochs at once (default: as cores and memory allow)")
 	return cmd
+}
+
+// replayProgress says how far a replay has got.
+func (a *app) replayProgress() func(done, total uint64) {
+	say := a.progress()
+	return func(done, total uint64) { say("replaying: %d%% of %d events", 100*done/max(total, 1), total) }
 }
 
 func (a *app) printReplay(r *replay.Report) error {

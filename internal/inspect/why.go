@@ -1,0 +1,205 @@
+package inspect
+
+import (
+	"iter"
+	"math"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/causal"
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// DefaultUncertainty is how far apart two hosts' readings of the fleet's time are taken to be, at
+// most. Agents keep them much closer, but too small a bound could deny a cause, while too large a
+// one only says unknown more often.
+const DefaultUncertainty = 250 * time.Millisecond
+
+// An Explanation says how one event stands to another, and shows why.
+type Explanation struct {
+	Relation causal.Relation `json:"relation"`
+	// Chain leads from the earlier event to the later, both included, through the sending and
+	// the delivery of each message on the way. It is empty unless one happened before the other.
+	Chain []Event `json:"chain"`
+
+	// If the relation is unknown, a cause may have left the record at one event and returned at
+	// another. Either is nil where it cannot be named.
+	Left     *Event `json:"left,omitempty"`
+	Returned *Event `json:"returned,omitempty"`
+}
+
+// Why says how a stands to b.
+func (in *Inspector) Why(a, b Event, uncertainty time.Duration) (*Explanation, error) {
+	scan := &Scan{Window: in.Window, Processes: in.Processes, Keep: func(s *window.Segment, r *abi.Record) bool {
+		return in.passage(s, r) != 0
+	}}
+	history := causal.History{From: in.From, Through: in.To, Uncertainty: uncertainty.Microseconds(), Steps: func(from, through int64) iter.Seq[causal.Step] {
+		return in.steps(scan.Records(from, through))
+	}}
+	if len(in.Absent) > 0 || in.Whole() != nil { // then no time is known completely
+		history.From = math.MaxInt64
+	}
+	answer := history.Relate(a.Stamp(), b.Stamp())
+	if scan.Err != nil {
+		return nil, scan.Err
+	}
+
+	x := &Explanation{Relation: answer.Relation, Chain: []Event{}}
+	var err error
+	switch answer.Relation {
+	case causal.Before:
+		x.Chain, err = in.chain(a, b, answer.Chain)
+	case causal.After:
+		x.Chain, err = in.chain(b, a, answer.Chain)
+	case causal.Unknown:
+		x.Returned, err = in.at(answer.Detour.Returned.ID)
+		if left := answer.Detour.Left; left != nil && err == nil {
+			x.Left, err = in.at(left.ID)
+		}
+	case causal.Concurrent:
+		if a.Process == b.Process { // two lives: whatever began the one may have seen the other end
+			x.Relation = causal.Unknown
+		}
+	}
+	return x, err
+}
+
+func (in *Inspector) at(id causal.ID) (*Event, error) {
+	e, err := in.Event(in.Process(format.ProcessID(id.Process)).Event(id.Seq))
+	return &e, err
+}
+
+// chain returns the events by which a reaches b. The proof is in reads and writes, but one of
+// those may be a ping, or hold ten RPCs; so a chain of whole messages is shown if there is one.
+func (in *Inspector) chain(a, b Event, proof []causal.Step) ([]Event, error) {
+	scan := &Scan{Window: in.Window, Processes: in.Processes, Keep: func(_ *window.Segment, r *abi.Record) bool {
+		return r.Kind == abi.Send || format.IsDelivery(r)
+	}}
+	if hops, ok := causal.Chain(messages(scan.Records(a.Record.Time, b.Record.Time)), a.Stamp().ID, b.Stamp().ID); ok {
+		proof = hops
+	}
+	chain := []Event{a}
+	for _, hop := range proof {
+		for _, id := range []causal.ID{hop.From, hop.ID} {
+			if id == a.Stamp().ID || id == b.Stamp().ID {
+				continue
+			}
+			e, err := in.at(id)
+			if err != nil {
+				return nil, err
+			}
+			chain = append(chain, *e)
+		}
+	}
+	return append(chain, b), scan.Err
+}
+
+// messages turns deliveries into steps that hear their sends.
+func messages(records iter.Seq2[*window.Segment, *abi.Record]) iter.Seq[causal.Step] {
+	type key struct {
+		conn, stream uint64
+		reply        bool
+	}
+	return func(yield func(causal.Step) bool) {
+		inFlight := map[key]causal.ID{}
+		for s, r := range records {
+			step := causal.Step{Stamp: stamp(s, r), Kind: causal.Hear, From: causal.ID{Process: r.Peer, Seq: r.Sent}}
+			k, known := key{r.Conn, r.Stream, r.Flags&abi.Reply != 0}, r.Flags&abi.Tagged != 0
+			switch r.Kind {
+			case abi.Send:
+				if r.Conn != 0 {
+					inFlight[k] = step.ID
+				}
+				continue
+			case abi.Deliver:
+				step.From, known = inFlight[k]
+				delete(inFlight, k)
+			}
+			if known && !yield(step) {
+				return
+			}
+		}
+	}
+}
+
+// A passage is a set of ways in which an event lets a cause through, one bit for each causal.StepKind.
+type passage uint8
+
+const (
+	hears   passage = 1 << causal.Hear
+	leaves  passage = 1 << causal.Leave
+	returns passage = 1 << causal.Return
+)
+
+func (in *Inspector) steps(records iter.Seq2[*window.Segment, *abi.Record]) iter.Seq[causal.Step] {
+	return func(yield func(causal.Step) bool) {
+		for s, r := range records {
+			ways := in.passage(s, r)
+			for kind := causal.Hear; kind <= causal.Return; kind++ {
+				if ways&(1<<kind) != 0 && !yield(causal.Step{Stamp: stamp(s, r), Kind: kind, From: causal.ID{Process: r.Peer, Seq: r.Sent}}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// passage says how a record lets causes into or out of its process. Events that the window lacks
+// count as outside.
+func (in *Inspector) passage(s *window.Segment, r *abi.Record) passage {
+	tagged := r.Flags&abi.Tagged != 0
+	switch r.Kind {
+	case abi.Checkpoint:
+		if r.Seq == s.First && s.Process.Segment(r.Seq-1) == nil {
+			return returns
+		}
+	case abi.Read:
+		if sender := in.Process(format.ProcessID(r.Peer)); tagged && sender != nil && sender.Segment(r.Sent) != nil {
+			return hears
+		}
+		return returns
+	case abi.Write:
+		if !tagged {
+			return leaves
+		}
+	case abi.Signal:
+		return returns
+	case abi.Syscall, abi.Pending:
+		if !tagged && r.Result != -int64(unix.EAGAIN) {
+			return sharing[r.Op]
+		}
+	}
+	return 0
+}
+
+// sharing lists the system calls by which processes can signal to each other past the tags. A log
+// holds no paths and no flags, so every file is taken to be shared, and every open to create one.
+var sharing = func() map[abi.Op]passage {
+	m := map[abi.Op]passage{}
+	for ways, calls := range map[passage][]abi.Op{
+		leaves: {
+			unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2,
+			unix.SYS_TRUNCATE, unix.SYS_FTRUNCATE, unix.SYS_FALLOCATE, unix.SYS_MSYNC,
+			unix.SYS_FCHMOD, unix.SYS_FCHMODAT, unix.SYS_UTIMENSAT, unix.SYS_KILL,
+		},
+		returns: {
+			unix.SYS_READ, unix.SYS_READV, unix.SYS_PREAD64, unix.SYS_PREADV, unix.SYS_PREADV2,
+			unix.SYS_STAT, unix.SYS_LSTAT, unix.SYS_FSTAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX,
+			unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_GETDENTS64, unix.SYS_READLINKAT, unix.SYS_MMAP,
+			unix.SYS_WAIT4, unix.SYS_WAITID,
+		},
+		leaves | returns: {
+			unix.SYS_OPEN, unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_MKDIRAT, unix.SYS_UNLINKAT,
+			unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_LINKAT, unix.SYS_SYMLINKAT, unix.SYS_FLOCK,
+			unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE, unix.SYS_CLONE, unix.SYS_CLONE3,
+		},
+	} {
+		for _, call := range calls {
+			m[call] = ways
+		}
+	}
+	return m
+}()
