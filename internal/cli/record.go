@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"fmt"
+	"os/exec"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"reprise.dev/reprise/internal/record"
+)
+
+func recordCommand(a *app) *cobra.Command {
+	var o record.Options
+	cmd := &cobra.Command{
+		Use:   "record -o WINDOW [flags] -- COMMAND...",
+		Short: "Record one command on this machine, with no recorders",
+		Long: `Record runs a command that was built with reprise build, and writes a window of its whole life.
+The command has this terminal's input and output, is passed the signals that record receives, and
+its exit code is record's own.
+
+Other processes are recorded in the same window if they are started with REPRISE_HOST set to the
+--host-dir, once the --pid-file exists. The window ends when the command does.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			child := exec.Command(args[0], args[1:]...)
+			child.Stdin, child.Stdout, child.Stderr = cmd.InOrStdin(), a.stdout, a.stderr
+			result, err := record.Run(child, o)
+			if err != nil {
+				return err
+			}
+			for _, hole := range result.Manifest.Holes {
+				fmt.Fprintln(a.stderr, "reprise: the recording has a hole:", hole)
+			}
+			if result.ExitCode != 0 {
+				return &exit{code: result.ExitCode, err: fmt.Errorf("%s exited with code %d; its window is in %s", args[0], result.ExitCode, o.Window)}
+			}
+			return nil
+		},
+	}
+	flags := cmd.Flags()
+	flags.SetInterspersed(false)
+	flags.StringVarP(&o.Window, "output", "o", "", "the `folder` to write the window to")
+	flags.StringVar(&o.Name, "name", "", "the process's `name` (default: that of its binary)")
+	flags.DurationVar(&o.CheckpointEvery, "checkpoint-every", time.Minute, "the length of an epoch")
+	flags.IntVar(&o.FromCheckpoint, "from-checkpoint", 0, "start the window at the checkpoint with this `number`: 0 is the first, -1 the last")
+	flags.Uint64Var(&o.RingSize, "ring-size", 256<<20, "the `bytes` of events that a process may be ahead of the recording")
+	flags.StringVar(&o.HostDir, "host-dir", "", "the host `folder`, for other processes to join (default: a temporary one)")
+	flags.StringVar(&o.PidFile, "pid-file", "", "write the command's pid to this `file`")
+	_ = cmd.MarkFlagRequired("output") // it fails only for a flag that does not exist
+	return cmd
+}

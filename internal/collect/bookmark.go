@@ -1,0 +1,112 @@
+package collect
+
+import (
+	"encoding/json"
+
+	"reprise.dev/reprise/internal/format"
+)
+
+// A bookmark is how far the sink has committed.
+type bookmark struct {
+	Promised int64
+	Flushed  bool   // the sink has committed something
+	Lost     string // for the next summary
+	Marks    map[format.ProcessID]mark
+}
+
+// A mark is how far one process has been committed.
+type mark struct {
+	Process format.Process
+	format.Position
+	At         uint64 // where in the ring event Next is
+	Mono, Wall int64  // those of the last event
+
+	Pending []uint64     // checkpoints whose fate is not committed; never changed in place
+	Gap     *format.Hole // open
+	Damaged bool         // the ring is of no more use, so the Gap lasts until the process dies
+	Unborn  bool         // the process died before its first event
+
+	TagBytes, TaggedWrites uint64 // the ring's counts, as far as they were reported
+}
+
+// done reports whether there is no more to say of the process.
+func (m *mark) done() bool { return m.Exited && len(m.Pending) == 0 }
+
+// damage gives up on a process's ring. Events before promised are known to be committed.
+func (m *mark) damage(promised int64, cause string) {
+	if m.Gap == nil {
+		m.Gap = &format.Hole{First: m.Next, From: max(m.Time, promised+1), Cause: cause}
+	}
+	m.Damaged = true
+}
+
+const (
+	lostSpool  = "the host's agent lost what it had not yet sent"
+	lostFolder = "the host restarted, or lost its host folder"
+)
+
+// resume works out, from the bookmark and the sink's last summary, where to carry on.
+//
+//	bookmark           last summary        what happened
+//	present            as new, or newer    a restart; nothing is lost
+//	present            older, or none      the sink lost what lay between
+//	none               present             the folder was lost, with its processes' last events
+//	none               none                the host is new, or has lost both
+func (c *Collector) resume() error {
+	stored, err := c.dir.Bookmark()
+	if err != nil {
+		return err
+	}
+	last := c.config.Last
+	switch {
+	case json.Unmarshal(stored, &c.saved) != nil || c.saved.Marks == nil:
+		c.saved = bookmark{Promised: c.config.Joined, Marks: map[format.ProcessID]mark{}}
+		if last != nil || c.config.Joined == 0 {
+			c.saved.Promised, c.saved.Lost = c.dir.Now(), lostFolder
+		}
+		if last != nil {
+			c.saved.Promised = max(c.saved.Promised, last.Time)
+			for _, r := range last.Reports {
+				c.recall(r, last.Time)
+			}
+		}
+	case c.saved.aheadOf(last):
+		c.saved.Lost = lostSpool
+	}
+	return c.save(c.saved)
+}
+
+// aheadOf reports whether b tells of a commit that a sink with this last summary has forgotten.
+func (b *bookmark) aheadOf(last *format.Summary) bool {
+	if last == nil || !b.Flushed {
+		return b.Flushed
+	}
+	for _, r := range last.Reports {
+		if b.Marks[r.ID].Next > r.Next {
+			return true
+		}
+	}
+	return b.Promised > last.Time
+}
+
+// recall takes the sink's word for how far a process had come when the folder was lost.
+func (c *Collector) recall(r format.Report, promised int64) {
+	m := mark{Process: r.Process, Pending: r.Pending, Gap: r.Gap}
+	m.Next, m.Time, m.Exited = r.Next, promised, r.Exited
+	if n := len(r.Runs); n > 0 {
+		m.Time = max(m.Time, r.Runs[n-1].To)
+	}
+	if !m.Exited {
+		m.damage(promised, lostFolder)
+	}
+	c.saved.Marks[r.ID] = m
+}
+
+func (c *Collector) save(b bookmark) error {
+	c.saved = b
+	stored, err := json.Marshal(b)
+	if err != nil {
+		return err
+	}
+	return c.dir.SetBookmark(stored)
+}

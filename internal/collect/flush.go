@@ -1,0 +1,198 @@
+package collect
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"syscall"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/hostdir"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// A flush is the work towards one promise. It changes the collector only as it commits, so one
+// that fails is simply dropped.
+type flush struct {
+	*Collector
+	time  int64 // what is to be promised
+	marks map[format.ProcessID]mark
+	views map[format.ProcessID]view
+
+	log  format.LogWriter
+	runs map[format.ProcessID][]format.Run
+}
+
+// A view is a ring as it was once its floor had been raised.
+type view struct {
+	hostdir.State
+	alive bool
+}
+
+func (f *flush) run(ctx context.Context) error {
+	if err := f.look(); err != nil {
+		return err
+	}
+	for _, id := range slices.Sorted(maps.Keys(f.marks)) {
+		for f.read(id) {
+			if err := f.commit(ctx, f.saved.Promised); err != nil {
+				return err
+			}
+		}
+		if err := f.settle(id); err != nil {
+			return err
+		}
+	}
+	if err := f.images.work(ctx, jobs(f.marks)); err != nil {
+		return err
+	}
+	return f.commit(ctx, f.time)
+}
+
+// look raises the floors, and notes how far each ring must be read to keep the promise.
+func (f *flush) look() error {
+	f.dir.RaiseFloor(f.time)
+	if err := f.openRings(); err != nil {
+		return err
+	}
+	f.views, f.runs = map[format.ProcessID]view{}, map[format.ProcessID][]format.Run{}
+	for id, ring := range f.rings {
+		// A dead process's floor is left alone, since its Exit is stamped from it.
+		alive := ring.Alive()
+		if alive {
+			ring.RaiseFloor(f.time)
+		}
+		f.views[id] = view{State: ring.State(), alive: alive}
+		if _, marked := f.marks[id]; !marked {
+			f.marks[id] = mark{Process: ring.Process}
+		}
+	}
+	return nil
+}
+
+// maxSeq leaves room after any event for those that the collector adds.
+const maxSeq = 1 << 62
+
+// read moves a process's records to the log. It reports whether it stopped because the log is full.
+func (f *flush) read(id format.ProcessID) (full bool) {
+	m, ring := f.marks[id], f.rings[id]
+	if m.Damaged || m.Exited || ring == nil {
+		return false
+	}
+	var refused, err error
+	m.At, err = ring.Read(m.At, f.views[id].Head, f.buffer, func(r *abi.Record) bool {
+		switch full = f.log.Size() >= maxLog; {
+		case full || m.Exited:
+			return false
+		case r.Seq > maxSeq:
+			refused = errors.New("its ring holds an event with an impossible number")
+		default:
+			refused = f.add(&m, r)
+		}
+		return refused == nil
+	})
+	if err := errors.Join(err, refused); err != nil && !m.Exited {
+		m.damage(f.saved.Promised, err.Error())
+	}
+	f.marks[id] = m
+	return full
+}
+
+func (f *flush) add(m *mark, r *abi.Record) (err error) {
+	id := m.Process.ID
+	if f.runs[id], err = m.Add(f.runs[id], r); err != nil {
+		return err
+	}
+	f.log.Append(id, r)
+	m.Mono, m.Wall, m.Gap = r.Mono, r.Wall, nil
+	if r.Kind == abi.Checkpoint {
+		m.Pending = append(slices.Clip(m.Pending), r.Seq)
+	}
+	return nil
+}
+
+// settle accounts for what a ring that has been read does not say in its records: that events are
+// being lost, or that its process is dead.
+func (f *flush) settle(id format.ProcessID) error {
+	m, v, ring := f.marks[id], f.views[id], f.rings[id]
+	defer func() { f.marks[id] = m }()
+	if m.Exited || m.Unborn {
+		return nil
+	}
+	if !m.Damaged {
+		m.Gap = nil
+		if v.Gap != nil && v.Gap.First >= m.Next {
+			m.Gap = &format.Hole{First: m.Next, From: v.Gap.From, Cause: v.Gap.Cause}
+		}
+	}
+	if ring == nil {
+		m.damage(f.saved.Promised, lostFolder)
+	}
+	if v.alive {
+		return nil
+	}
+	if m.Next == 0 && m.Gap == nil {
+		m.Unborn = true
+		return nil
+	}
+	// The end must be stamped above every promise that had the process alive. It is made from the
+	// ring, and not the clock, so that a collector which says it again says the same.
+	end := abi.Record{Seq: m.Next, Time: max(m.Time, min(v.Floor, f.time)+1, f.saved.Promised+1), Mono: m.Mono, Wall: m.Wall}
+	if gap := m.Gap; gap != nil {
+		end.Time = max(end.Time, gap.From)
+		hole := end
+		hole.Kind, hole.Sent, hole.Result, hole.Data = abi.Hole, m.Next, gap.From, []byte(gap.Cause)
+		if err := f.add(&m, &hole); err != nil {
+			return err
+		}
+	}
+	end.Kind, end.Seq, end.Result = abi.Exit, m.Next, -int64(syscall.SIGKILL)
+	return f.add(&m, &end)
+}
+
+// commit hands the sink what has been read, with a promise up to a time.
+func (f *flush) commit(ctx context.Context, through int64) error {
+	s := &format.Summary{Host: f.config.Host, Cluster: f.config.Cluster, Since: f.saved.Promised, Time: through, Lost: f.saved.Lost}
+	if chunk := f.log.Finish(); chunk != nil {
+		var err error
+		if s.Log, err = f.sink.Put(ctx, chunk); err != nil {
+			return err
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(f.marks)) {
+		if m := f.marks[id]; !m.done() && (m.Next > 0 || m.Gap != nil) || len(f.runs[id]) > 0 {
+			s.Reports = append(s.Reports, f.report(id))
+		}
+	}
+	if err := f.sink.Commit(ctx, s); err != nil {
+		return err
+	}
+	clear(f.runs)
+	if err := f.save(bookmark{Promised: through, Flushed: true, Marks: maps.Clone(f.marks)}); err != nil {
+		return err
+	}
+	return f.free()
+}
+
+func (f *flush) report(id format.ProcessID) format.Report {
+	m, v := f.marks[id], f.views[id]
+	r := format.Report{
+		Process: m.Process, Runs: f.runs[id], Next: m.Next, Exited: m.Exited, Gap: m.Gap,
+		LastPause: v.LastPause, LongestPause: v.LongestPause,
+	}
+	if len(r.Runs) > 0 && v.TagBytes >= m.TagBytes && v.TaggedWrites >= m.TaggedWrites {
+		r.TagBytes, r.TaggedWrites = v.TagBytes-m.TagBytes, v.TaggedWrites-m.TaggedWrites
+		m.TagBytes, m.TaggedWrites = v.TagBytes, v.TaggedWrites
+	}
+	for _, seq := range m.Pending {
+		if image, known := f.images.fate(hostdir.Checkpoint{Process: id, Seq: seq}); known {
+			r.Images = append(r.Images, image)
+		} else {
+			r.Pending = append(r.Pending, seq)
+		}
+	}
+	m.Pending = r.Pending
+	f.marks[id] = m
+	return r
+}

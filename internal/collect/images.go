@@ -1,0 +1,174 @@
+package collect
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/hostdir"
+)
+
+// patience is how long a flush waits for images. Small ones then go in the summary that has their
+// Checkpoint, and a large one does not hold up the promise.
+const patience = 200 * time.Millisecond
+
+// A job is a checkpoint whose fate is to be found out.
+type job struct {
+	hostdir.Checkpoint
+	binary string
+}
+
+// jobs lists the pending checkpoints, each process's in order.
+func jobs(marks map[format.ProcessID]mark) []job {
+	var all []job
+	for _, id := range slices.Sorted(maps.Keys(marks)) {
+		for _, seq := range marks[id].Pending {
+			all = append(all, job{Checkpoint: hostdir.Checkpoint{Process: id, Seq: seq}, binary: marks[id].Process.Binary})
+		}
+	}
+	return all
+}
+
+// An imager stores images and binaries in the background, one piece in memory at a time.
+type imager struct {
+	dir  *hostdir.Dir
+	sink Sink
+	ctx  context.Context // outlasts any one flush, as its work may
+	stop context.CancelFunc
+
+	running  chan error               // not nil until the last round of work has been heard from
+	binaries map[string][]format.Hash // those already stored; only a round touches this
+
+	mu    sync.Mutex
+	fates map[hostdir.Checkpoint]format.Image
+}
+
+func newImager(dir *hostdir.Dir, sink Sink) *imager {
+	i := &imager{dir: dir, sink: sink, binaries: map[string][]format.Hash{}, fates: map[hostdir.Checkpoint]format.Image{}}
+	i.ctx, i.stop = context.WithCancel(context.Background())
+	return i
+}
+
+// work starts a round on the pending jobs, unless the last is still going, and waits a little.
+func (i *imager) work(ctx context.Context, pending []job) error {
+	if i.running != nil {
+		select {
+		case err := <-i.running:
+			if i.running = nil; err != nil {
+				return err
+			}
+		default:
+			return nil
+		}
+	}
+	running := make(chan error, 1)
+	i.running = running
+	go func() { running <- i.round(pending) }()
+	select {
+	case err := <-running:
+		i.running = nil
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(patience):
+		return nil
+	}
+}
+
+func (i *imager) round(pending []job) error {
+	// A fate is remembered until it is committed, which is when its job stops coming.
+	i.mu.Lock()
+	maps.DeleteFunc(i.fates, func(c hostdir.Checkpoint, _ format.Image) bool {
+		return !slices.ContainsFunc(pending, func(j job) bool { return j.Checkpoint == c })
+	})
+	i.mu.Unlock()
+	for _, j := range pending {
+		if _, known := i.fate(j.Checkpoint); known {
+			continue
+		}
+		image, err := i.store(j)
+		switch {
+		case errors.Is(err, hostdir.ErrImagePending):
+			continue
+		case isOurs(err):
+			return err
+		case err != nil:
+			image = format.Image{Seq: j.Seq, Lost: err.Error()}
+		}
+		i.mu.Lock()
+		i.fates[j.Checkpoint] = image
+		i.mu.Unlock()
+	}
+	return nil
+}
+
+// A sinkError is a failure of the sink, which says nothing about the image.
+type sinkError struct{ error }
+
+func (e sinkError) Unwrap() error { return e.error }
+
+// isOurs reports whether err is the agent's own trouble, so that the image should be tried again.
+func isOurs(err error) bool {
+	_, fromSink := errors.AsType[sinkError](err)
+	return fromSink || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
+func (i *imager) store(j job) (image format.Image, err error) {
+	image.Seq = j.Seq
+	image.Pieces, err = i.cut(format.CutImage, func() (*os.File, error) { return i.dir.OpenImage(j.Checkpoint) })
+	if err != nil {
+		return image, err
+	}
+	if i.binaries[j.binary] == nil {
+		i.binaries[j.binary], err = i.cut(format.CutBinary, func() (*os.File, error) { return i.dir.OpenBinary(j.binary) })
+	}
+	if image.Binary = i.binaries[j.binary]; image.Binary == nil {
+		return image, cmp.Or(err, errors.New("its binary is empty"))
+	}
+	return image, nil
+}
+
+// cut puts the pieces of a file, and returns their names.
+func (i *imager) cut(cutter func(io.Reader, func([]byte) error) error, open func() (*os.File, error)) ([]format.Hash, error) {
+	f, err := open()
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	var names []format.Hash
+	err = cutter(f, func(chunk []byte) error {
+		name, err := i.sink.Put(i.ctx, chunk)
+		if err := cmp.Or(err, i.ctx.Err()); err != nil {
+			return sinkError{err}
+		}
+		names = append(names, name)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return names, nil
+}
+
+// fate returns what became of a checkpoint, if that is known.
+func (i *imager) fate(c hostdir.Checkpoint) (format.Image, bool) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	image, known := i.fates[c]
+	return image, known
+}
+
+func (i *imager) close() {
+	if i.stop(); i.running != nil {
+		<-i.running
+		i.running = nil
+	}
+}

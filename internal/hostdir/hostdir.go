@@ -1,0 +1,287 @@
+// Package hostdir is the agent's side of a host folder, whose layout and protocols package abi
+// describes. The agent adds two files of its own:
+//
+//	lock        locked by the one agent that has the folder open
+//	bookmark    whatever the agent needs in order to carry on after a restart
+//
+// Services write to the folder too, and are not trusted. Nothing that they put there may crash or
+// hang the agent, or make it read a file elsewhere.
+package hostdir
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+const (
+	hostFile        = "host"
+	lockFile        = "lock"
+	bookmarkFile    = "bookmark"
+	processesFolder = "processes"
+	binariesFolder  = "binaries"
+	listenersFolder = "listeners"
+
+	// Services that run as other users share the folder through its group.
+	folderMode = 0o770
+	fileMode   = 0o660
+)
+
+// A Config is what a host tells its services, as abi.Host explains. Zero values get defaults.
+type Config struct {
+	Name    string
+	Secret  uint64
+	Cluster uint64
+
+	Epoch, Stagger, MaxAhead time.Duration
+	RingSize                 uint64
+	FirstPort, LastPort      uint64
+
+	// Listeners, if set, is a listeners folder to share with other hosts on this network stack.
+	Listeners string
+}
+
+func (c Config) withDefaults() Config {
+	c.Epoch = cmp.Or(c.Epoch, time.Minute)
+	c.Stagger = cmp.Or(c.Stagger, c.Epoch/12)
+	c.MaxAhead = cmp.Or(c.MaxAhead, 5*time.Second)
+	c.RingSize = cmp.Or(c.RingSize, 64<<20)
+	c.FirstPort, c.LastPort = cmp.Or(c.FirstPort, 61000), cmp.Or(c.LastPort, 65535) // above the kernel's own range
+	return c
+}
+
+// HostID returns the abi.Host ID of the host with a name.
+func HostID(name string) uint64 {
+	sum := format.Sum([]byte(name))
+	return max(1, binary.LittleEndian.Uint64(sum[:]))
+}
+
+// A Dir is an open host folder. Its methods may be called concurrently.
+type Dir struct {
+	path string
+	boot string
+	lock *os.File
+	page []byte
+	host *abi.Host // in page
+}
+
+// Open makes the host folder at path, or takes it over as an earlier agent left it.
+func Open(path string, c Config) (*Dir, error) {
+	c = c.withDefaults()
+	if c.RingSize < abi.MinRingSize || c.RingSize%abi.RingBlock != 0 {
+		return nil, fmt.Errorf("a ring of %d bytes will not do: make it a multiple of %d, and at least %d", c.RingSize, abi.RingBlock, abi.MinRingSize)
+	}
+	if c.Epoch < time.Millisecond {
+		return nil, fmt.Errorf("checkpoints cannot be taken every %v: allow a millisecond or more", c.Epoch)
+	}
+	boot, err := BootID()
+	if err != nil {
+		return nil, err
+	}
+	d := &Dir{path: path, boot: boot}
+	if err := d.open(c); err != nil {
+		return nil, errors.Join(fmt.Errorf("host folder %s: %w", path, err), d.Close())
+	}
+	return d, nil
+}
+
+func (d *Dir) open(c Config) (err error) {
+	if err := os.MkdirAll(d.path, folderMode); err != nil {
+		return err
+	}
+	if d.lock, err = os.OpenFile(d.file(lockFile), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+		return err
+	}
+	if err := unix.Flock(int(d.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return fmt.Errorf("another agent has it; stop that one, or choose another folder: %w", err)
+	}
+	if c.Listeners != "" {
+		err := errors.Join(os.MkdirAll(c.Listeners, folderMode), os.Symlink(c.Listeners, d.file(listenersFolder)))
+		if err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	for _, folder := range []string{processesFolder, binariesFolder, listenersFolder} {
+		if err := os.MkdirAll(d.file(folder), folderMode); err != nil {
+			return err
+		}
+	}
+	// A power cut can leave the page short, or all zeros. No service has it mapped then.
+	old, err := os.ReadFile(d.file(hostFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if len(old) != abi.HostSize || binary.LittleEndian.Uint64(old) == 0 {
+		page := make([]byte, abi.HostSize)
+		h := (*abi.Host)(unsafe.Pointer(&page[0]))
+		h.Magic, h.ClockOffset = abi.HostMagic, time.Now().UnixMicro()-monotonic()
+		configure(h, c)
+		if err := replace(d.file(hostFile), page); err != nil {
+			return err
+		}
+	} else if binary.LittleEndian.Uint64(old) != abi.HostMagic {
+		return errors.New("another version of Reprise made it; stop its services and remove it")
+	}
+	f, err := os.OpenFile(d.file(hostFile), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if d.page, err = unix.Mmap(int(f.Fd()), 0, abi.HostSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
+		return err
+	}
+	d.host = (*abi.Host)(unsafe.Pointer(&d.page[0]))
+	configure(d.host, c)
+	return nil
+}
+
+func configure(h *abi.Host, c Config) {
+	atomic.StoreUint64(&h.Secret, c.Secret)
+	atomic.StoreUint64(&h.ID, HostID(c.Name))
+	atomic.StoreUint64(&h.Cluster, c.Cluster)
+	atomic.StoreInt64(&h.MaxAhead, c.MaxAhead.Microseconds())
+	atomic.StoreInt64(&h.Epoch, c.Epoch.Microseconds())
+	atomic.StoreInt64(&h.Stagger, c.Stagger.Microseconds())
+	atomic.StoreUint64(&h.RingSize, c.RingSize)
+	atomic.StoreUint64(&h.FirstPort, c.FirstPort)
+	atomic.StoreUint64(&h.LastPort, c.LastPort)
+}
+
+// Close lets go of the folder, and leaves it for its services and the next agent.
+func (d *Dir) Close() (err error) {
+	if d.page != nil {
+		err = unix.Munmap(d.page)
+	}
+	if d.lock != nil {
+		err = errors.Join(err, d.lock.Close())
+	}
+	d.page, d.host, d.lock = nil, nil, nil
+	return err
+}
+
+// Path returns the folder, for a service's abi.EnvHost.
+func (d *Dir) Path() string { return d.path }
+
+func (d *Dir) file(parts ...string) string { return filepath.Join(d.path, filepath.Join(parts...)) }
+
+// BootID returns the kernel's name for this boot.
+func BootID() (string, error) {
+	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return string(bytes.TrimSpace(id)), err
+}
+
+func monotonic() int64 {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // every Linux has this clock
+	return now.Nano() / 1000
+}
+
+// Now returns the fleet's time as this host's services see it, in µs.
+func (d *Dir) Now() int64 { return monotonic() + d.ClockOffset() }
+
+// ClockOffset returns what turns CLOCK_MONOTONIC into the fleet's time, in µs. In a new folder
+// that is the wall clock.
+func (d *Dir) ClockOffset() int64 { return atomic.LoadInt64(&d.host.ClockOffset) }
+
+// SetClockOffset changes what ClockOffset returns.
+func (d *Dir) SetClockOffset(offset int64) { atomic.StoreInt64(&d.host.ClockOffset, offset) }
+
+// SetWallSkew makes the wall clock that services see wrong by skew.
+func (d *Dir) SetWallSkew(skew time.Duration) {
+	atomic.StoreInt64(&d.host.WallSkew, skew.Microseconds())
+}
+
+// SetLink simulates the link from a cluster to this host.
+func (d *Dir) SetLink(cluster int, link abi.Link) {
+	atomic.StoreInt64(&d.host.Links[cluster].Delay, link.Delay)
+	atomic.StoreUint64(&d.host.Links[cluster].Cut, link.Cut)
+}
+
+// SetFenced lists the hosts whose payloads must be kept, as many of them as fit.
+func (d *Dir) SetFenced(hosts []uint64) {
+	for i := range d.host.Fenced {
+		var id uint64
+		if i < len(hosts) {
+			id = hosts[i]
+		}
+		atomic.StoreUint64(&d.host.Fenced[i], id)
+	}
+}
+
+// RaiseFloor makes every process that a later List does not show stamp its events above t.
+func (d *Dir) RaiseFloor(t int64) {
+	atomic.StoreInt64(&d.host.Floor, max(t, atomic.LoadInt64(&d.host.Floor)))
+}
+
+// Bookmark returns what SetBookmark last stored, or nil. It is not synced, and no more are the
+// rings that it describes, so it is not believed after the machine has restarted.
+func (d *Dir) Bookmark() ([]byte, error) {
+	b, err := os.ReadFile(d.file(bookmarkFile))
+	if b, thisBoot := bytes.CutPrefix(b, []byte(d.boot+"\n")); thisBoot {
+		return b, nil
+	}
+	return nil, ignoreMissing(err)
+}
+
+// SetBookmark replaces the bookmark, all at once.
+func (d *Dir) SetBookmark(b []byte) error {
+	return replace(d.file(bookmarkFile), append([]byte(d.boot+"\n"), b...))
+}
+
+// replace gives path new contents, so that a reader sees all of the old or all of the new.
+func replace(path string, contents []byte) error {
+	f, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path))
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(contents)
+	if err = errors.Join(err, f.Chmod(fileMode), f.Close()); err == nil {
+		err = os.Rename(f.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(f.Name()))
+	}
+	return nil
+}
+
+// openPlain opens a file that a service made, if it is an ordinary one: a link could lead to
+// anything that the agent may read, and a pipe would hang it.
+func openPlain(path string, flag int) (*os.File, error) {
+	f, err := os.OpenFile(path, flag|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, err
+	}
+	if info, err := f.Stat(); err != nil || !info.Mode().IsRegular() {
+		return nil, errors.Join(fmt.Errorf("%s is not an ordinary file", path), f.Close())
+	}
+	return f, nil
+}
+
+// locked reports whether some process holds the lock on f. In doubt it does: silence is not death.
+func locked(f *os.File) bool {
+	if unix.Flock(int(f.Fd()), unix.LOCK_SH|unix.LOCK_NB) != nil {
+		return true
+	}
+	_ = unix.Flock(int(f.Fd()), unix.LOCK_UN) // closing the file would drop it too
+	return false
+}
+
+func ignoreMissing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,60 @@
+package hostdir
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// Listeners returns the entries of the listeners folder that count, by their files' names: those
+// that an agent wrote, and those whose process is alive.
+func (d *Dir) Listeners() (map[string]abi.Listener, error) {
+	entries, err := os.ReadDir(d.file(listenersFolder))
+	listeners := map[string]abi.Listener{}
+	for _, e := range entries {
+		if l, ok := d.listener(e.Name()); ok {
+			listeners[e.Name()] = l
+		}
+	}
+	return listeners, err
+}
+
+func (d *Dir) listener(name string) (l abi.Listener, counts bool) {
+	if !isName(name) {
+		return l, false
+	}
+	f, err := openPlain(d.file(listenersFolder, name), os.O_RDONLY)
+	if err != nil {
+		return l, false
+	}
+	defer f.Close()
+	err = binary.Read(f, binary.LittleEndian, &l)
+	return l, err == nil && (l.Remote != 0 || locked(f))
+}
+
+// PutListener says that a recorded process on another machine, or at another of this machine's
+// addresses, receives at the address that name spells. The entry of a living process is left alone.
+func (d *Dir) PutListener(name string, l abi.Listener) error {
+	if !isName(name) {
+		return fmt.Errorf("%q is not the name of a listener", name)
+	}
+	l.Remote = 1
+	if old, counts := d.listener(name); counts && (old.Remote == 0 || old == l) {
+		return nil
+	}
+	contents, err := binary.Append(nil, binary.LittleEndian, l)
+	if err != nil {
+		return err
+	}
+	return replace(d.file(listenersFolder, name), contents)
+}
+
+// RemoveListener takes back what PutListener said.
+func (d *Dir) RemoveListener(name string) error {
+	if l, counts := d.listener(name); !counts || l.Remote == 0 {
+		return nil
+	}
+	return ignoreMissing(os.Remove(d.file(listenersFolder, name)))
+}

@@ -1,0 +1,212 @@
+package hostdir
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"runtime/debug"
+	"strings"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// A Ring is the agent's end of one process's ring. It is for one goroutine.
+//
+// Only the header is mapped. Records are copied out with pread, so that the process cannot change
+// one while it is being parsed, and so that its ring takes none of the agent's memory.
+type Ring struct {
+	format.Process // without Host and Cluster
+
+	// Stale says that the ring is from before the machine last started, so any of it may be lost.
+	Stale bool
+
+	path   string
+	file   *os.File
+	page   []byte
+	header *abi.Ring // in page
+	size   uint64
+	damage error
+}
+
+// OpenRing opens the ring of a process. One that holds nonsense opens too, since its process must
+// still be accounted for, and reports the damage when it is read.
+func (d *Dir) OpenRing(id format.ProcessID) (*Ring, error) {
+	r := &Ring{Process: format.Process{ID: id, Name: "unknown"}, path: d.file(processesFolder, id.String()+ringSuffix)}
+	var err error
+	if r.file, err = openPlain(r.path, os.O_RDWR); err != nil {
+		if errors.Is(err, fs.ErrPermission) {
+			err = fmt.Errorf("%w; run the agent as the services' user, or in their group", err)
+		}
+		return nil, err
+	}
+	if r.page, err = unix.Mmap(int(r.file.Fd()), 0, abi.RingHeader, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
+		return nil, errors.Join(fmt.Errorf("mapping %s: %w", r.path, err), r.file.Close())
+	}
+	r.header = (*abi.Ring)(unsafe.Pointer(&r.page[0]))
+	r.touch(func(h *abi.Ring) {
+		r.size = h.Size
+		if h.Magic != abi.RingMagic {
+			r.damage = errors.New("its ring is not one that this version of Reprise can read")
+			return
+		}
+		r.Name, r.Service, r.Binary = text(h.Name[:]), text(h.Service[:]), text(h.Binary[:])
+		r.Features, r.Pid, r.Stale = h.Features, int(h.Pid), text(h.Boot[:]) != d.boot
+		if h.Process != uint64(id) || r.size < abi.MinRingSize || r.size > maxRingSize || r.size%abi.RingBlock != 0 {
+			r.damage = errors.New("its ring's header is damaged")
+		}
+	})
+	return r, nil
+}
+
+const maxRingSize = 1 << 36
+
+// text returns a zero-padded field as a string that is safe to print.
+func text(field []byte) string {
+	field, _, _ = bytes.Cut(bytes.Clone(field), []byte{0})
+	return strings.TrimSpace(strings.ToValidUTF8(string(field), "?"))
+}
+
+// touch runs f on the header, unless the ring is damaged. The process can shorten the file under
+// the mapping, and the fault that f then takes becomes damage.
+func (r *Ring) touch(f func(*abi.Ring)) {
+	if r.damage != nil {
+		return
+	}
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		switch p := recover().(type) {
+		case nil:
+		case interface{ Addr() uintptr }:
+			r.damage = errors.New("its ring's file was cut short")
+		default:
+			panic(p)
+		}
+	}()
+	f(r.header)
+}
+
+// Alive reports whether the process may yet commit an event.
+func (r *Ring) Alive() bool { return locked(r.file) }
+
+// RaiseFloor makes the process stamp above t whatever a later State does not include.
+func (r *Ring) RaiseFloor(t int64) {
+	const turns = 1<<abi.TurnBits - 1
+	r.touch(func(h *abi.Ring) {
+		atomic.StoreInt64(&h.Floor, max(t, atomic.LoadInt64(&h.Floor)))
+		// If the swap fails, the process has just finished the commit that was under way, and will
+		// read the new floor for its next. So one try is enough, and it cannot hold the agent here.
+		commit := atomic.LoadUint64(&h.Commit)
+		atomic.CompareAndSwapUint64(&h.Commit, commit, commit&^turns|(commit+1)&turns)
+	})
+}
+
+// A State is a ring's header at one moment.
+type State struct {
+	Head, Tail, Size uint64
+	Floor            int64
+
+	// Gap is set if events were being lost. The Hole that ends it may be before Head already.
+	Gap *format.Hole
+
+	TagBytes, TaggedWrites  uint64
+	LastPause, LongestPause int64
+}
+
+// State reads the ring's header.
+func (r *Ring) State() (s State) {
+	r.touch(func(h *abi.Ring) {
+		// The gap is read before the head. If it has just been cleared, its Hole is then in view.
+		if since := atomic.LoadInt64(&h.LostSince); since != 0 {
+			s.Gap = &format.Hole{First: atomic.LoadUint64(&h.LostFrom), From: since, Cause: text(h.LostCause[:])}
+		}
+		s.Tail, s.Size, s.Floor = atomic.LoadUint64(&h.Tail), r.size, atomic.LoadInt64(&h.Floor)
+		// Commit has room for only the low bits of the head, which is never far beyond the tail.
+		s.Head = s.Tail + (atomic.LoadUint64(&h.Commit)>>abi.TurnBits-s.Tail)<<abi.TurnBits>>abi.TurnBits
+		s.TagBytes, s.TaggedWrites = atomic.LoadUint64(&h.TagBytes), atomic.LoadUint64(&h.TaggedWrites)
+		s.LastPause, s.LongestPause = atomic.LoadInt64(&h.LastPause), atomic.LoadInt64(&h.LongestPause)
+	})
+	return s
+}
+
+// ReadBuffer is the size of a buffer that holds any record.
+const ReadBuffer = abi.MaxOverhead + abi.MaxData
+
+// Read calls each for the records from position from up to head, until it returns false, and
+// returns the position after the last that it accepted. A record's Data points into buffer.
+// An error says how the ring is damaged, in words that can be the cause of a hole.
+func (r *Ring) Read(from, head uint64, buffer *[ReadBuffer]byte, each func(*abi.Record) bool) (uint64, error) {
+	if r.damage != nil {
+		return from, r.damage
+	}
+	if head-from > r.size {
+		return from, fmt.Errorf("its ring's head, %d, is out of reach of position %d", head, from)
+	}
+	var record abi.Record
+	for from != head {
+		b := buffer[:min(head-from, ReadBuffer)]
+		if err := r.copyOut(b, from); err != nil {
+			return from, fmt.Errorf("its ring cannot be read: %w", err)
+		}
+		for whole := len(b); len(b) > 0; {
+			var size int
+			record, size = abi.Parse(b)
+			if size == 0 && len(b) < whole {
+				break // the buffer ends inside this one
+			}
+			if size <= 0 || len(record.Data) > abi.MaxData {
+				return from, fmt.Errorf("its ring holds no record at position %d", from)
+			}
+			if !each(&record) {
+				return from, nil
+			}
+			b, from = b[size:], from+uint64(size)
+		}
+	}
+	return from, nil
+}
+
+func (r *Ring) copyOut(b []byte, from uint64) error {
+	for len(b) > 0 {
+		at := from % r.size
+		n := min(uint64(len(b)), r.size-at)
+		if _, err := r.file.ReadAt(b[:n], int64(abi.RingHeader+at)); err != nil {
+			return err
+		}
+		b, from = b[n:], from+n
+	}
+	return nil
+}
+
+// Release gives the ring's space before a position back to the process, and its memory back to
+// the machine. The caller must already have noted, where a restart will find it, that it has no
+// more use for those bytes: they vanish before Tail says so.
+func (r *Ring) Release(position uint64) {
+	r.touch(func(h *abi.Ring) {
+		tail := atomic.LoadUint64(&h.Tail)
+		if position-tail > r.size {
+			return
+		}
+		for block := tail / abi.RingBlock; block < position/abi.RingBlock; block++ {
+			// A file system that cannot punch keeps the memory, and the ring works all the same.
+			_ = unix.Fallocate(int(r.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE,
+				int64(abi.RingHeader+block*abi.RingBlock%r.size), abi.RingBlock)
+		}
+		atomic.StoreUint64(&h.Tail, position)
+	})
+}
+
+// Close lets go of the ring.
+func (r *Ring) Close() error {
+	r.damage = fs.ErrClosed
+	return errors.Join(unix.Munmap(r.page), r.file.Close())
+}
+
+// Remove closes the ring and deletes it.
+func (r *Ring) Remove() error { return errors.Join(r.Close(), ignoreMissing(os.Remove(r.path))) }

@@ -1,0 +1,220 @@
+// Package record makes a window on one machine, with no agent and no recorders. It runs a command
+// in a host folder of its own, and collects straight into the window.
+package record
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"time"
+
+	"reprise.dev/reprise/internal/collect"
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/hostdir"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// Options say how to record a command. Only Window is required.
+type Options struct {
+	Window          string // the folder to write
+	Name            string // the process's name
+	CheckpointEvery time.Duration
+	RingSize        uint64
+
+	// FromCheckpoint starts the window at the command's checkpoint with this number, counted from
+	// 0, or from the end if negative.
+	FromCheckpoint int
+
+	// HostDir is a host folder for other processes to join, which puts them in the window too.
+	// It is left in place. By default the folder is temporary.
+	HostDir string
+
+	// PidFile is written once the command has started.
+	PidFile string
+}
+
+// A Result is what came of recording a command.
+type Result struct {
+	ExitCode int // as a shell gives it: 128 plus the signal, for a command that was killed
+	Manifest *window.Manifest
+	Bytes    int64
+}
+
+// The names of the only host and the only cluster.
+const local = "local"
+
+// drainTime bounds the wait for the last images, whose writers may have been stopped.
+const drainTime = time.Minute
+
+// Run starts cmd and records until it ends. Signals go to the command, and only its end ends Run.
+func Run(cmd *exec.Cmd, o Options) (result Result, err error) {
+	w, err := window.Create(o.Window)
+	if err != nil {
+		return result, err
+	}
+	if o.HostDir == "" {
+		if o.HostDir, err = temporaryFolder(); err != nil {
+			return result, err
+		}
+		defer func() { err = errors.Join(err, os.RemoveAll(o.HostDir)) }()
+	}
+	if o.HostDir, err = filepath.Abs(o.HostDir); err != nil {
+		return result, err
+	}
+	dir, err := hostdir.Open(o.HostDir, hostdir.Config{Name: local, Secret: rand.Uint64(), Epoch: o.CheckpointEvery, RingSize: o.RingSize})
+	if err != nil {
+		return result, err
+	}
+	defer func() { err = errors.Join(err, dir.Close()) }()
+	collector, err := collect.New(dir, w, collect.Config{Host: local, Cluster: local, Joined: dir.Now()})
+	if err != nil {
+		return result, err
+	}
+	defer func() { err = errors.Join(err, collector.Close()) }()
+
+	cmd.Env = append(cmd.Environ(), abi.EnvHost+"="+o.HostDir)
+	if o.Name != "" {
+		cmd.Env = append(cmd.Env, abi.EnvProcess+"="+o.Name)
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	collected := make(chan error)
+	go func() { collected <- collector.Run(ctx) }()
+	result.ExitCode, err = supervise(cmd, o.PidFile)
+	stop()
+	if err := errors.Join(err, <-collected); err != nil {
+		return result, err
+	}
+
+	ctx, stop = context.WithTimeout(context.Background(), drainTime)
+	defer stop()
+	through, err := drain(ctx, collector, w, cmd.Process.Pid)
+	if err != nil {
+		return result, fmt.Errorf("collecting the end of the recording: %w", err)
+	}
+	if result.Manifest, err = plan(w.Summaries(), through, cmd, o.FromCheckpoint); err != nil {
+		return result, err
+	}
+	result.Bytes, err = w.Finish(result.Manifest)
+	return result, err
+}
+
+// temporaryFolder makes a host folder, in memory if it can.
+func temporaryFolder() (string, error) {
+	const pattern = "reprise-record-"
+	if dir, err := os.MkdirTemp("/dev/shm", pattern); err == nil {
+		return dir, nil
+	}
+	return os.MkdirTemp("", pattern)
+}
+
+// supervise runs cmd to its end, passing on the signals that are meant for it.
+func supervise(cmd *exec.Cmd, pidFile string) (exitCode int, err error) {
+	signals := make(chan os.Signal, 16)
+	signal.Notify(signals, syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGUSR1, syscall.SIGUSR2)
+	defer signal.Stop(signals)
+	if err := cmd.Start(); err != nil {
+		return 0, err
+	}
+	if pidFile != "" {
+		if err := os.WriteFile(pidFile, []byte(strconv.Itoa(cmd.Process.Pid)+"\n"), 0o644); err != nil {
+			return 0, errors.Join(err, cmd.Process.Kill(), cmd.Wait())
+		}
+	}
+	ended := make(chan error)
+	go func() { ended <- cmd.Wait() }()
+	for {
+		select {
+		case s := <-signals:
+			_ = cmd.Process.Signal(s) // it fails only if the command has just ended
+		case err := <-ended:
+			if cmd.ProcessState == nil {
+				return 0, err
+			}
+			if status, _ := cmd.ProcessState.Sys().(syscall.WaitStatus); status.Signaled() {
+				return 128 + int(status.Signal()), nil
+			}
+			return cmd.ProcessState.ExitCode(), nil
+		}
+	}
+}
+
+// drain collects until the process that ended has its Exit, and returns a time that the recording
+// is complete up to. A child that it had just forked holds its lock for a moment after it dies.
+func drain(ctx context.Context, collector *collect.Collector, w *window.Writer, pid int) (int64, error) {
+	for {
+		through, err := collector.Drain(ctx)
+		if err != nil {
+			return 0, err
+		}
+		var last *format.Report
+		for _, s := range w.Summaries() {
+			for i, r := range s.Reports {
+				if r.Pid == pid && len(r.Runs) > 0 {
+					last = &s.Reports[i]
+				}
+			}
+		}
+		if last == nil || last.Exited && last.Runs[len(last.Runs)-1].To <= through {
+			return through, nil
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// plan returns the manifest of the recording, from one of the command's checkpoints on.
+func plan(summaries []*format.Summary, through int64, cmd *exec.Cmd, from int) (*window.Manifest, error) {
+	whole := window.Plan(summaries, window.Span{From: 0, To: through})
+	if len(whole.Processes) == 0 && len(whole.Holes) == 0 {
+		return nil, fmt.Errorf("%s recorded nothing: build it with `reprise build` in place of `go build`", cmd.Path)
+	}
+	if from == 0 {
+		whole.From = through
+		for _, p := range whole.Processes {
+			whole.From = min(whole.From, p.Segments[0].From)
+		}
+		for _, h := range whole.Holes {
+			whole.From = min(whole.From, h.From.UnixMicro())
+		}
+		return whole, nil
+	}
+
+	segments := commandSegments(whole, cmd.Process.Pid)
+	if from < -len(segments) || from >= len(segments) {
+		return nil, fmt.Errorf("there is no checkpoint %d, since the command took %d: run it for longer, or checkpoint more often", from, len(segments))
+	}
+	first := segments[(from+len(segments))%len(segments)]
+	// The window begins once everyone has left the epoch before.
+	span, dropped := window.Span{From: first.From, To: through}, map[format.ProcessID]uint64{}
+	for _, p := range whole.Processes {
+		for _, s := range p.Segments {
+			if s.Epoch < first.Epoch {
+				span.From, dropped[p.ID] = max(span.From, s.To+1), s.Last
+			}
+		}
+	}
+	span.Holds = func(id format.ProcessID, checkpoint uint64) bool { return checkpoint > dropped[id] }
+	return window.Plan(summaries, span), nil
+}
+
+// commandSegments returns the segments of the process with a pid. If the command only started
+// recorded processes, as a script does, the first of those stands for it.
+func commandSegments(m *window.Manifest, pid int) []*window.Segment {
+	var segments []*window.Segment
+	for _, p := range m.Processes {
+		if p.Pid == pid {
+			return p.Segments
+		}
+		if segments == nil || p.Segments[0].From < segments[0].From {
+			segments = p.Segments
+		}
+	}
+	return segments
+}
