@@ -96,6 +96,7 @@ const (
 
 	Show     // to the process: send back the bytes of this question
 	Mismatch // from the process: this question is not the one that the tape answered
+	MayPark  // from the process: Pending is an acceptable answer to this question
 )
 
 // An Op is a question: a Linux amd64 system call's number, or one of these.
@@ -113,7 +114,6 @@ const (
 	OpExit                         // exit code, or negated signal
 	OpSend                         // fd, stream, method and its length, body and its length
 	OpDeliver                      // as OpSend
-	OpHole                         // cause and its length: the process did something that cannot be replayed
 	OpAsk                          // only on a tape: see tape.go
 )
 
@@ -129,6 +129,8 @@ const (
 	JobDone
 
 	WakeupShift = 4
+	MaxWakeups  = 256  // in one Poll
+	MaxJobs     = 1024 // jobs are numbered below this
 )
 
 // In a ring and on a tape, a record is little-endian 64-bit words:

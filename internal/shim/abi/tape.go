@@ -32,6 +32,7 @@ const (
 	EnvTape = "REPRISE_TAPE"
 	TapeFD  = 3
 	Runaway = 1 << 22
+	BadTape = 97 // the exit code of a process that cannot read its tape; it says why on stderr
 )
 
 // TapeSyscalls lists the system calls that a process makes while it follows a tape.

@@ -1,0 +1,68 @@
+// Package gate carries a question from the Go runtime to a driver, and the answer back.
+//
+// A driver runs on a stack of its own, outside Go's memory, and the gate clears every register
+// on the way back. So nothing that a driver does, or that differs between drivers, leaves a trace.
+package gate
+
+import (
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/live"
+	"reprise.dev/reprise/internal/shim/port"
+	"reprise.dev/reprise/internal/shim/tape"
+)
+
+// These give the assembly its offsets.
+type control port.Control
+
+const (
+	base     = abi.DriverBase
+	stackTop = port.StackTop
+)
+
+// Record starts the live driver, and reports whether the process can be recorded.
+func Record(setup *port.Setup) bool {
+	// The gate itself needs AVX and SSE4.2.
+	const needed = 1<<28 | 1<<27 | 1<<20
+	if port.Features()&needed != needed || !open(port.Live) {
+		return false
+	}
+	c := port.Call{Op: port.OpOpen, Args: [6]uintptr{kernel.Addr(setup)}}
+	Ask(&c)
+	return c.Result == 0
+}
+
+// Follow starts the tape driver. It does not return: the process becomes the one in the image.
+func Follow() {
+	if open(port.Tape) {
+		Ask(&port.Call{Op: port.OpOpen})
+	}
+	kernel.Exit(1)
+}
+
+func open(driver uint64) bool {
+	if !kernel.MapZeros(abi.DriverBase, port.Size) {
+		return false
+	}
+	c := (*control)(port.TheControl())
+	c.Driver, c.Limit = driver, abi.Runaway
+	return true
+}
+
+// Ask puts a question to the driver. It never grows the stack, so it may be called from anywhere.
+//
+//go:noescape
+func Ask(c *port.Call)
+
+// Due counts one preemption check, and reports whether the caller must now ask OpPreempt.
+func Due() bool
+
+// answer runs on the driver's stack.
+func answer() {
+	c := port.TheControl()
+	if c.Driver == port.Tape {
+		tape.Answer(kernel.At[port.Call](c.Call))
+	} else {
+		live.Answer(kernel.At[port.Call](c.Call))
+	}
+}

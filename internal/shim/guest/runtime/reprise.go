@@ -1,0 +1,168 @@
+//go:build reprise
+
+// This file and its neighbours join package runtime in a service that `reprise build` builds.
+// They are the asking side of the port. All that they keep is in Go's memory, and all that they
+// do follows from that memory and the port's answers; so they behave alike under every driver.
+
+package runtime
+
+import (
+	"internal/abi"
+	"internal/stringslite"
+	"unsafe"
+
+	shim "reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/gate"
+	"reprise.dev/reprise/internal/shim/port"
+)
+
+// repriseOn is set before the runtime starts, and never changes. Every edit hangs on it, so
+// that without it the binary is stock Go.
+//
+//go:linkname repriseOn
+var repriseOn bool
+
+var (
+	repriseNow  int64 // nanotime
+	repriseWall int64 // the wall clock, less nanotime
+)
+
+// repriseOpen chooses the driver. Nothing of the runtime is ready yet, not even its heap.
+func repriseOpen() {
+	if repriseEnv(shim.EnvTape) != 0 {
+		gate.Follow()
+	}
+	setup := port.Setup{
+		Host: repriseEnv(shim.EnvHost), Name: repriseEnv(shim.EnvProcess), Service: repriseEnv(shim.EnvService),
+		Memory:       uintptr(unsafe.Pointer(&repriseMemory)),
+		Clock:        vdsoClockgettimeSym,
+		TLS:          uintptr(unsafe.Pointer(&m0.tls)) + 8,
+		FaultHandler: abi.FuncPCABI0(sigtramp),
+	}
+	if setup.Host == 0 {
+		return
+	}
+	program := gostringnocopy(argv_index(argv, 0))
+	for i := stringslite.IndexByte(program, '/'); i >= 0; i = stringslite.IndexByte(program, '/') {
+		program = program[i+1:]
+	}
+	if setup.Name == 0 {
+		setup.Name = uintptr(unsafe.Pointer(unsafe.StringData(program)))
+	}
+	if setup.Service == 0 {
+		setup.Service = uintptr(unsafe.Pointer(unsafe.StringData(program)))
+	}
+	if repriseOn = gate.Record(&setup); repriseOn {
+		repriseMapMemory()
+		repriseReadClock()
+	}
+}
+
+// repriseEnv is the address of a variable's value, or 0 if it is missing or empty.
+func repriseEnv(name string) uintptr {
+	for i := argc + 1; argv_index(argv, i) != nil; i++ {
+		rest, ok := stringslite.CutPrefix(gostringnocopy(argv_index(argv, i)), name)
+		if ok && len(rest) > 1 && rest[0] == '=' {
+			return uintptr(unsafe.Pointer(unsafe.StringData(rest))) + 1
+		}
+	}
+	return 0
+}
+
+// repriseBegin starts the recording, in place of sysmon's thread and before any package's init.
+func repriseBegin() {
+	kept := envs[:0]
+	for _, e := range envs {
+		if name, _, _ := stringslite.Cut(e, "="); name != shim.EnvHost && name != shim.EnvProcess && name != shim.EnvService {
+			kept = append(kept, e)
+		}
+	}
+	envs = kept
+
+	// MADV_FREE would leave it to the kernel when a freed page turns to zeros.
+	debug.madvdontneed, debug.harddecommit = 1, 0
+	debug.asyncpreemptoff, debug.updatemaxprocs = 1, 0
+	prSetVMAUnsupported.Store(true)
+
+	handler := m0.gsignal
+	handler.stack = stack{port.SignalStack, port.SignalStack + port.SignalStackSize}
+	handler.stackguard0, handler.stackguard1 = port.SignalStack+stackGuard, port.SignalStack+stackGuard
+	signalstack(&handler.stack)
+
+	repriseFiles = (*[repriseMaxFiles]repriseFile)(sysAlloc(unsafe.Sizeof(*repriseFiles), &memstats.other_sys, "descriptors"))
+	repriseFuel = repriseTank
+	gate.Ask(&port.Call{Op: port.OpBegin})
+	repriseReadClock()
+}
+
+// repriseAsk puts a question to the port. Every answer also tells the time.
+//
+//go:nosplit
+func repriseAsk(c *port.Call) int64 {
+	gate.Ask(c)
+	repriseNow, repriseWall = max(repriseNow, c.Mono*1000), c.Wall*1000
+	return c.Result
+}
+
+//go:nosplit
+func repriseNote(op shim.Op, arg uintptr) int64 {
+	c := port.Call{Op: op}
+	c.Args[0] = arg
+	return repriseAsk(&c)
+}
+
+// repriseReadClock is for the service's own looks at the clock. The runtime's many looks get
+// the last answer's time, which is never more than a slice old, and cost no event.
+//
+//go:nosplit
+func repriseReadClock() {
+	if repriseOn {
+		repriseNote(shim.OpClock, 0)
+	}
+}
+
+// repriseNanotime creeps on between answers, since Go's clock never gives one time twice in a loop.
+//
+//go:nosplit
+func repriseNanotime() int64 {
+	repriseNow++
+	return repriseNow
+}
+
+func repriseTimeNow() (sec int64, nsec int32, mono int64) {
+	repriseReadClock()
+	mono = repriseNanotime()
+	wall := mono + repriseWall
+	return wall / 1e9, int32(wall % 1e9), mono
+}
+
+// repriseStockTimeNow is the runtime's own time.now, under another name.
+func repriseStockTimeNow() (sec int64, nsec int32, mono int64)
+
+//go:nosplit
+func repriseTimerFires() {
+	if repriseOn {
+		repriseNote(shim.OpTimer, 0)
+	}
+}
+
+// repriseExit stands in for exit.
+//
+//go:nosplit
+func repriseExit(code int32) { repriseNote(shim.OpExit, uintptr(uint8(code))) }
+
+//go:nosplit
+func repriseDie(signal uint32) { repriseNote(shim.OpExit, -uintptr(signal)) }
+
+// repriseSignal does for a signal that came as an event what sighandler would have.
+func repriseSignal(signal uint32) {
+	if signal >= uint32(len(sigtable)) || sigsend(signal) || signal_ignored(signal) {
+		return
+	}
+	switch s := &sigtable[signal]; {
+	case s.flags&_SigKill != 0:
+		repriseDie(signal)
+	case s.flags&_SigThrow != 0:
+		throw(s.name)
+	}
+}

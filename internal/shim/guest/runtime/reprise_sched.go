@@ -1,0 +1,187 @@
+//go:build reprise
+
+package runtime
+
+import (
+	"unsafe"
+
+	shim "reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/gate"
+	"reprise.dev/reprise/internal/shim/port"
+)
+
+// The scheduler keeps its one P on its one thread for ever. Where stock Go would sleep, block
+// in a system call or be interrupted by sysmon, it asks the port.
+
+// repriseFuel counts down in every loop and recursion that `reprise build` has marked. It stays
+// 0 in stock Go, so that the cores only ever read it.
+//
+//go:linkname repriseFuel
+var repriseFuel int32
+
+const repriseTank = 64
+
+// repriseRefuel is where a busy goroutine can be preempted, at a place that a replay can find again.
+//
+//go:linkname repriseRefuel
+func repriseRefuel() {
+	repriseFuel = repriseTank
+	gp := getg()
+	if gp != gp.m.curg || !canPreemptM(gp.m) {
+		return
+	}
+	if prof.hz.Load() != 0 {
+		repriseProfile(gp)
+	}
+	if gate.Due() {
+		systemstack(reprisePreempt)
+		goschedguarded()
+	}
+}
+
+// repriseSliceOver lets input in if the slice is over, and reports whether it was. It runs on g0.
+func repriseSliceOver() bool {
+	if !repriseOn || !gate.Due() {
+		return false
+	}
+	reprisePreempt()
+	return true
+}
+
+func reprisePreempt() { reprisePoll(shim.OpPreempt, 0) }
+
+// repriseIdle waits for input, or until a time if that is not 0.
+func repriseIdle(until int64) {
+	if repriseWakeNotes() {
+		return
+	}
+	timeout := int64(60e9) // the periodic collection must be noticed
+	if until != 0 {
+		timeout = min(timeout, max(until-repriseNow, 0))
+	}
+	before := repriseNow
+	reprisePoll(shim.OpWait, timeout)
+	repriseIdleTime += repriseNow - before
+	sched.idleTime.Add(repriseNow - before)
+	gcCPULimiter.addIdleTime(repriseNow - before)
+}
+
+var repriseWakeups [shim.MaxWakeups]shim.Wakeup
+
+func reprisePoll(op shim.Op, timeout int64) {
+	clear(repriseWakeups[:])
+	c := port.Call{Op: op, Args: [6]uintptr{uintptr(timeout), uintptr(unsafe.Pointer(&repriseWakeups)), unsafe.Sizeof(repriseWakeups)}}
+	if signal := repriseAsk(&c); c.Kind == shim.Signal {
+		repriseSignal(uint32(signal))
+	}
+
+	var woken gList
+	for _, w := range &repriseWakeups {
+		if w == 0 {
+			break
+		}
+		if n := w >> shim.WakeupShift; w&shim.JobDone != 0 {
+			repriseJobs[n%shim.MaxJobs].finish(&woken)
+		} else {
+			repriseFileOf(uintptr(n)).wake(w, &woken)
+		}
+	}
+	repriseTend(&woken)
+
+	// The list is last in, first out, and input should be served in the order that it came.
+	var inOrder gList
+	for !woken.empty() {
+		inOrder.push(woken.pop())
+	}
+	injectglist(&inOrder)
+	repriseWakeNotes()
+}
+
+// repriseTend does sysmon's chores.
+func repriseTend(woken *gList) {
+	if scavenger.sysmonWake.Load() != 0 {
+		scavenger.wake()
+	}
+	if t := (gcTrigger{kind: gcTriggerTime, now: repriseNow}); t.test() && forcegc.idle.Load() {
+		forcegc.idle.Store(false)
+		woken.push(forcegc.g)
+	}
+}
+
+// A repriseJob is a system call that a goroutine waits for.
+type repriseJob struct {
+	done   bool
+	waiter guintptr
+}
+
+var repriseJobs [shim.MaxJobs]repriseJob
+
+func (j *repriseJob) finish(woken *gList) {
+	if j.done = true; j.waiter != 0 {
+		woken.push(j.waiter.ptr())
+		j.waiter = 0
+	}
+}
+
+func (j *repriseJob) await() {
+	gopark(func(gp *g, p unsafe.Pointer) bool {
+		j := (*repriseJob)(p)
+		if !j.done {
+			j.waiter.set(gp)
+		}
+		return !j.done
+	}, unsafe.Pointer(j), waitReasonIOWait, traceBlockNet, 2)
+	j.done = false
+}
+
+// repriseSleepers wait on notes. Only the signal loop and the profile's reader ever do.
+var repriseSleepers [4]struct {
+	note   uintptr
+	waiter guintptr
+}
+
+// repriseAwaitNote stands in for notetsleepg, which would put the thread to sleep.
+func repriseAwaitNote(n *note, ns int64) bool {
+	end := nanotime() + ns
+	for n.key == 0 && (ns < 0 || nanotime() < end) {
+		if ns >= 0 {
+			timeSleep(min(ns, 1e6))
+			continue
+		}
+		gopark(func(gp *g, p unsafe.Pointer) bool {
+			for i := range repriseSleepers {
+				if s := &repriseSleepers[i]; s.waiter == 0 {
+					s.note = uintptr(p)
+					s.waiter.set(gp)
+					return true
+				}
+			}
+			return false
+		}, unsafe.Pointer(n), waitReasonIOWait, traceBlockGeneric, 2)
+	}
+	return n.key != 0
+}
+
+func repriseWakeNotes() (any bool) {
+	for i := range repriseSleepers {
+		if s := &repriseSleepers[i]; s.waiter != 0 && (*note)(unsafe.Pointer(s.note)).key != 0 {
+			ready(s.waiter.ptr(), 0, false)
+			s.waiter, any = 0, true
+		}
+	}
+	return any
+}
+
+var repriseIdleTime, repriseNextSample int64
+
+// repriseProfile stands in for SIGPROF. It samples by recorded time, and only where fuel runs
+// out; so the profile replays exactly, and leans towards code with loops.
+func repriseProfile(gp *g) {
+	busy, period := repriseNow-repriseIdleTime, 1e9/int64(prof.hz.Load())
+	if busy < repriseNextSample {
+		return
+	}
+	repriseNextSample = max(repriseNextSample, busy-period) + period
+	var stack [maxCPUProfStack]uintptr
+	cpuprof.add(&gp.labels, stack[:callers(2, stack[:])])
+}

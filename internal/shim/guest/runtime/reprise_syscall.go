@@ -1,0 +1,222 @@
+//go:build reprise
+
+package runtime
+
+import (
+	"unsafe"
+
+	shim "reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/port"
+)
+
+// A repriseFile is what the runtime knows of one descriptor.
+type repriseFile struct {
+	watcher taggedPointer // its pollDesc, if it is watched
+	flags   shim.Flags    // Dry and Carrier
+	locked  bool          // by flock
+}
+
+const repriseMaxFiles = 1 << 20
+
+var (
+	repriseFiles  *[repriseMaxFiles]repriseFile
+	repriseNoFile repriseFile
+)
+
+//go:nosplit
+func repriseFileOf(fd uintptr) *repriseFile {
+	if fd >= repriseMaxFiles || repriseFiles == nil {
+		repriseNoFile = repriseFile{}
+		return &repriseNoFile
+	}
+	return &repriseFiles[fd]
+}
+
+func repriseWatch(fd uintptr, pd *pollDesc) (errno uintptr) {
+	if fd >= repriseMaxFiles {
+		return kernel.EPERM
+	}
+	if result := repriseNote(shim.OpWatch, fd); result < 0 {
+		return uintptr(-result)
+	}
+	repriseFileOf(fd).watcher = taggedPointerPack(unsafe.Pointer(pd), pd.fdseq.Load())
+	return 0
+}
+
+func repriseUnwatch(fd uintptr) (errno uintptr) {
+	f := repriseFileOf(fd)
+	f.watcher, f.flags = 0, f.flags&^shim.Dry
+	return uintptr(-repriseNote(shim.OpUnwatch, fd))
+}
+
+func (f *repriseFile) wake(w shim.Wakeup, woken *gList) {
+	var mode int32
+	if w&shim.Readable != 0 {
+		mode += 'r'
+		f.flags &^= shim.Dry
+	}
+	if w&shim.Writable != 0 {
+		mode += 'w'
+	}
+	if pd := (*pollDesc)(f.watcher.pointer()); pd != nil && mode != 0 && pd.fdseq.Load() == f.watcher.tag() {
+		pd.setEventErr(w&shim.Broken != 0, f.watcher.tag())
+		netpollAdjustWaiters(netpollready(woken, pd, mode))
+	}
+}
+
+// repriseSyscall stands in for syscall.Syscall and its kin. Like them it must not grow the
+// stack before it has used its arguments, which may be addresses on that stack.
+//
+//go:linkname repriseSyscall
+//go:nosplit
+func repriseSyscall(nr, a1, a2, a3, a4, a5, a6 uintptr, mayPark bool) int64 {
+	gp := getg()
+	r := repriseRequest{stack: gp.stack}
+	r.Op, r.Args = shim.Op(nr), [6]uintptr{a1, a2, a3, a4, a5, a6}
+	r.MayPark = mayPark && gp == gp.m.curg && gp.m.locks == 0
+	f := repriseFileOf(a1)
+
+	switch nr {
+	case kernel.SysRead:
+		if f.flags&shim.Dry != 0 {
+			return -kernel.EAGAIN
+		}
+		r.Flags = f.flags & shim.Carrier
+	case kernel.SysWrite, kernel.SysWritev:
+		r.Flags = f.flags & shim.Carrier
+	case kernel.SysClose:
+		f.flags, f.locked = 0, false
+	case kernel.SysDup2, kernel.SysDup3:
+		repriseFileOf(a2).flags = 0
+	case kernel.SysExitGroup:
+		repriseExit(int32(a1))
+	}
+	if nr >= uintptr(shim.OpClock) {
+		return -kernel.ENOSYS
+	}
+	if !r.MayPark {
+		return repriseAsk(&r.Call)
+	}
+	return r.run(f)
+}
+
+// A repriseRequest is a system call that may outlive a move of its goroutine's stack.
+type repriseRequest struct {
+	port.Call
+	stack stack // as it was when the arguments were made
+}
+
+// follow moves the arguments that point into the stack to where the stack is now.
+//
+//go:nosplit
+func (r *repriseRequest) follow() {
+	now := getg().stack
+	for i, a := range r.Args {
+		if r.stack.lo <= a && a < r.stack.hi {
+			r.Args[i] += now.hi - r.stack.hi
+		}
+	}
+	r.stack = now
+}
+
+//go:nosplit
+func (r *repriseRequest) ask() int64 {
+	r.follow()
+	return repriseAsk(&r.Call)
+}
+
+// await asks, and if the call blocks lets other goroutines run until it is done.
+func (r *repriseRequest) await() int64 {
+	flags := r.Flags
+	if job := r.ask(); r.Kind == shim.Pending {
+		repriseJobs[job%shim.MaxJobs].await()
+		r.Flags = flags | shim.Collect
+		r.ask()
+	}
+	return r.Result
+}
+
+func (r *repriseRequest) run(f *repriseFile) int64 {
+	switch r.Op {
+	case kernel.SysMmap, kernel.SysMunmap, kernel.SysMadvise, kernel.SysMprotect:
+		if result, ok := repriseMapping(r); ok {
+			return result
+		}
+	case kernel.SysRecvmmsg, kernel.SysSendmmsg:
+		return r.firstMessage()
+	}
+
+	result := r.await()
+	switch {
+	case r.Op == kernel.SysRead && f.watcher != 0 && (result == -kernel.EAGAIN || r.Flags&shim.Dry != 0):
+		f.flags |= shim.Dry
+	case r.Op == kernel.SysFlock && result == 0:
+		f.locked = r.Args[1]&kernel.LockRelease == 0
+	case len(repriseMappings) > 0 && result >= 0:
+		repriseMirror(r)
+	}
+	return result
+}
+
+// firstMessage answers a call for many datagrams with one, as the kernel is free to.
+func (r *repriseRequest) firstMessage() int64 {
+	const waitForOne = 0x10000
+	if r.Args[2] == 0 {
+		return 0
+	}
+	if r.Op == kernel.SysRecvmmsg {
+		r.Op = kernel.SysRecvmsg
+	} else {
+		r.Op = kernel.SysSendmsg
+	}
+	r.Args[2] = r.Args[3] &^ waitForOne
+	if result := r.await(); result < 0 {
+		return result
+	}
+	r.follow()
+	*(*uint32)(unsafe.Pointer(r.Args[1] + unsafe.Sizeof(kernel.Msghdr{}))) = uint32(r.Result)
+	return 1
+}
+
+// repriseRawSyscall is for assembly, and for the runtime's own write, whose stacks are tight.
+//
+//go:nosplit
+func repriseRawSyscall(nr, a1, a2, a3, a4, a5, a6 uintptr) int64 {
+	c := port.Call{Op: shim.Op(nr), Args: [6]uintptr{a1, a2, a3, a4, a5, a6}}
+	return repriseAsk(&c)
+}
+
+// repriseInstruction asks what an instruction that depends on the machine would put in
+// AX, BX, CX and DX.
+//
+//go:nosplit
+func repriseInstruction(which, ax, cx uintptr) (registers [4]uint32) {
+	c := port.Call{Op: shim.OpInstruction, Args: [6]uintptr{which, ax, cx, uintptr(unsafe.Pointer(&registers))}}
+	repriseAsk(&c)
+	return registers
+}
+
+// `reprise build` puts a call of one of these in place of the instruction, in other packages' assembly.
+
+//go:linkname repriseSYSCALL
+func repriseSYSCALL()
+
+//go:linkname repriseCPUID
+func repriseCPUID()
+
+//go:linkname repriseXGETBV
+func repriseXGETBV()
+
+//go:linkname repriseRDTSC
+func repriseRDTSC()
+
+//go:linkname repriseRDTSCP
+func repriseRDTSCP()
+
+// These give the assembly its numbers.
+const (
+	repriseAskCPUID  = port.CPUID
+	repriseAskXGETBV = port.XGETBV
+	repriseAskRDTSC  = port.RDTSC
+)

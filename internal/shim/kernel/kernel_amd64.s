@@ -1,0 +1,136 @@
+#include "go_asm.h"
+#include "textflag.h"
+
+TEXT ·Call(SB),NOSPLIT,$0-64
+	MOVQ	nr+0(FP), AX
+	MOVQ	a1+8(FP), DI
+	MOVQ	a2+16(FP), SI
+	MOVQ	a3+24(FP), DX
+	MOVQ	a4+32(FP), R10
+	MOVQ	a5+40(FP), R8
+	MOVQ	a6+48(FP), R9
+	SYSCALL
+	MOVQ	AX, ret+56(FP)
+	RET
+
+// The frame is the C function's stack.
+TEXT ·callC(SB),0,$4096-24
+	MOVQ	fn+0(FP), AX
+	MOVQ	a1+8(FP), DI
+	MOVQ	a2+16(FP), SI
+	MOVQ	SP, R12
+	LEAQ	4080(SP), BX
+	ANDQ	$~15, BX
+	MOVQ	BX, SP
+	CALL	AX
+	MOVQ	R12, SP
+	RET
+
+TEXT sigreturn<>(SB),NOSPLIT|NOFRAME,$0
+	MOVL	$15, AX
+	SYSCALL
+	INT	$3
+
+TEXT ·sigreturnAddress(SB),NOSPLIT,$0-8
+	LEAQ	sigreturn<>(SB), AX
+	MOVQ	AX, ret+0(FP)
+	RET
+
+TEXT ·CRC(SB),NOSPLIT,$0-36
+	MOVL	sum+0(FP), AX
+	MOVQ	b_base+8(FP), SI
+	MOVQ	b_len+16(FP), CX
+	NOTL	AX
+words:
+	CMPQ	CX, $8
+	JB	bytes
+	CRC32Q	(SI), AX
+	ADDQ	$8, SI
+	SUBQ	$8, CX
+	JMP	words
+bytes:
+	JCXZQ	done
+	CRC32B	(SI), AX
+	INCQ	SI
+	DECQ	CX
+	JMP	bytes
+done:
+	NOTL	AX
+	MOVL	AX, ret+32(FP)
+	RET
+
+TEXT ·Ticks(SB),NOSPLIT,$0-8
+	RDTSC
+	SHLQ	$32, DX
+	ORQ	DX, AX
+	MOVQ	AX, ret+0(FP)
+	RET
+
+TEXT ·CPUID(SB),NOSPLIT,$0-24
+	MOVL	leaf+0(FP), AX
+	MOVL	subleaf+4(FP), CX
+	CPUID
+	MOVL	AX, eax+8(FP)
+	MOVL	BX, ebx+12(FP)
+	MOVL	CX, ecx+16(FP)
+	MOVL	DX, edx+20(FP)
+	RET
+
+TEXT ·XGETBV(SB),NOSPLIT,$0-4
+	XORL	CX, CX
+	XGETBV
+	MOVL	AX, ret+0(FP)
+	RET
+
+TEXT ·Load(SB),NOSPLIT,$0-16
+	MOVQ	p+0(FP), AX
+	MOVQ	(AX), AX
+	MOVQ	AX, ret+8(FP)
+	RET
+
+TEXT ·Swap(SB),NOSPLIT,$0-25
+	MOVQ	p+0(FP), BX
+	MOVQ	old+8(FP), AX
+	MOVQ	next+16(FP), CX
+	LOCK
+	CMPXCHGQ	CX, (BX)
+	SETEQ	ret+24(FP)
+	RET
+
+TEXT ·StartWorker(SB),NOSPLIT|NOFRAME,$0-16
+	MOVQ	j+0(FP), BX
+	MOVL	$const_SysClone, AX
+	MOVL	$0x50f00, DI // share memory, files, signal handlers and the process id
+	XORL	SI, SI
+	SYSCALL
+	TESTQ	AX, AX
+	JZ	wait
+	MOVQ	AX, ret+8(FP)
+	RET
+wait:
+	MOVL	Job_State(BX), DX
+	CMPL	DX, $const_JobAsked
+	JEQ	work
+	MOVL	$const_SysFutex, AX
+	LEAQ	Job_State(BX), DI
+	MOVL	$const_FutexWait, SI
+	XORL	R10, R10
+	SYSCALL
+	JMP	wait
+work:
+	MOVQ	Job_Nr(BX), AX
+	MOVQ	Job_Args+0(BX), DI
+	MOVQ	Job_Args+8(BX), SI
+	MOVQ	Job_Args+16(BX), DX
+	MOVQ	Job_Args+24(BX), R10
+	MOVQ	Job_Args+32(BX), R8
+	MOVQ	Job_Args+40(BX), R9
+	SYSCALL
+	MOVQ	AX, Job_Result(BX)
+	MOVQ	$const_JobDone, Job_State(BX)
+	MOVL	$const_SysWrite, AX
+	MOVQ	Job_Bell(BX), DI
+	LEAQ	Job_One(BX), SI
+	MOVL	$8, DX
+	SYSCALL
+	JMP	wait

@@ -1,0 +1,227 @@
+package kernel
+
+// The system calls that the shim makes itself, or treats specially.
+const (
+	SysRead          = 0
+	SysWrite         = 1
+	SysOpen          = 2
+	SysClose         = 3
+	SysStat          = 4
+	SysFstat         = 5
+	SysPoll          = 7
+	SysLseek         = 8
+	SysMmap          = 9
+	SysMprotect      = 10
+	SysMunmap        = 11
+	SysSigaction     = 13
+	SysSigprocmask   = 14
+	SysIoctl         = 16
+	SysPread         = 17
+	SysPwrite        = 18
+	SysReadv         = 19
+	SysWritev        = 20
+	SysMremap        = 25
+	SysMadvise       = 28
+	SysDup           = 32
+	SysDup2          = 33
+	SysNanosleep     = 35
+	SysGetpid        = 39
+	SysSendfile      = 40
+	SysSocket        = 41
+	SysConnect       = 42
+	SysAccept        = 43
+	SysSendto        = 44
+	SysRecvfrom      = 45
+	SysSendmsg       = 46
+	SysRecvmsg       = 47
+	SysShutdown      = 48
+	SysBind          = 49
+	SysListen        = 50
+	SysGetsockname   = 51
+	SysGetpeername   = 52
+	SysSetsockopt    = 54
+	SysGetsockopt    = 55
+	SysClone         = 56
+	SysExecve        = 59
+	SysExit          = 60
+	SysWait4         = 61
+	SysKill          = 62
+	SysFcntl         = 72
+	SysFlock         = 73
+	SysFtruncate     = 77
+	SysGettimeofday  = 96
+	SysSetpgid       = 109
+	SysSigaltstack   = 131
+	SysPrctl         = 157
+	SysArchPrctl     = 158
+	SysFutex         = 202
+	SysEpollCreate   = 213
+	SysClockGettime  = 228
+	SysExitGroup     = 231
+	SysEpollWait     = 232
+	SysEpollCtl      = 233
+	SysOpenat        = 257
+	SysUnlinkat      = 263
+	SysRenameat      = 264
+	SysFaccessat     = 269
+	SysSplice        = 275
+	SysFallocate     = 285
+	SysAccept4       = 288
+	SysSignalfd      = 289
+	SysEventfd       = 290
+	SysEpollCreate1  = 291
+	SysDup3          = 292
+	SysPreadv        = 295
+	SysPwritev       = 296
+	SysRecvmmsg      = 299
+	SysSendmmsg      = 307
+	SysGetrandom     = 318
+	SysCopyFileRange = 326
+	SysClone3        = 435
+	SysCloseRange    = 436
+	SysEpollPwait2   = 441
+)
+
+// Error numbers.
+const (
+	EPERM        = 1
+	EINTR        = 4
+	EBADF        = 9
+	EAGAIN       = 11
+	ENOMEM       = 12
+	EINVAL       = 22
+	EPIPE        = 32
+	ENOSYS       = 38
+	EOPNOTSUPP   = 95
+	ECONNRESET   = 104
+	ECONNREFUSED = 111
+	EINPROGRESS  = 115
+)
+
+// Flags and commands, under the names that the manual gives them.
+const (
+	AtCwd = ^uintptr(99)
+
+	OWriteOnly = 0x1
+	OReadWrite = 0x2
+	OCreate    = 0x40
+	OTruncate  = 0x200
+	ONonblock  = 0x800
+	ODataSync  = 0x1000
+	ODirect    = 0x4000
+	OCloexec   = 0x80000
+
+	FDupFD        = 0
+	FGetFlags     = 3
+	FSetFlags     = 4
+	FDupFDCloexec = 1030
+
+	LockShared    = 1
+	LockExclusive = 2
+	LockNonblock  = 4
+	LockRelease   = 8
+
+	ProtRead     = 0x1
+	ProtWrite    = 0x2
+	MapShared    = 0x1
+	MapPrivate   = 0x2
+	MapFixed     = 0x10
+	MapAnonymous = 0x20
+	MapNoReserve = 0x4000
+	MadvDontNeed = 4
+	MadvDontFork = 10
+
+	CloneVM    = 0x100
+	ClonePidfd = 0x1000
+	CloneVfork = 0x4000
+
+	FutexWait = 128
+	FutexWake = 129
+
+	ClockRealtime  = 0
+	ClockMonotonic = 1
+
+	PollIn       = 0x1
+	PollOut      = 0x4
+	PollErr      = 0x8
+	PollHup      = 0x10
+	PollReadHup  = 0x2000
+	EpollEdge    = 1 << 31
+	EpollAdd     = 1
+	EpollDelete  = 2
+	ModeFormat   = 0xf000
+	ModeRegular  = 0x8000
+	ModeDir      = 0x4000
+	FamilyUnix   = 1
+	FamilyInet   = 2
+	FamilyInet6  = 10
+	SockStream   = 1
+	SockDatagram = 2
+	ShutRead     = 0
+
+	SolSocket   = 1
+	SoReuseAddr = 2
+	SoType      = 3
+	SoError     = 4
+	SoReusePort = 15
+	SoDomain    = 39
+	SolTCP      = 6
+	TCPSynCount = 7
+	SolIPv6     = 41
+	IPv6Only    = 26
+
+	MsgPeek           = 0x2
+	MsgTruncated      = 0x20
+	MsgDontWait       = 0x40
+	MsgNoSignal       = 0x4000
+	MsgControlCloexec = 0x40000000
+)
+
+// A Timespec is a time or a duration.
+type Timespec struct{ Sec, Nsec int64 }
+
+// An Iovec is one part of a scattered buffer.
+type Iovec struct{ Base, Len uintptr }
+
+// A Msghdr is the argument of sendmsg and recvmsg.
+type Msghdr struct {
+	Name       uintptr
+	NameLen    uint32
+	Iov        uintptr
+	IovLen     uintptr
+	Control    uintptr
+	ControlLen uintptr
+	Flags      uint32
+}
+
+// An EpollEvent is what epoll reports. The kernel's 64 bits of data are used as two halves.
+type EpollEvent struct {
+	Events uint32
+	FD     int32
+	Source uint32
+}
+
+// A Stat describes a file.
+type Stat struct {
+	Dev, Inode, _ uint64
+	Mode          uint32
+	_             [5]uint32
+	Size          int64
+	_             [4]int64
+	Modified      Timespec
+	_             [5]int64
+}
+
+// Option reads an integer option of a socket. It is negative if the descriptor is no socket.
+func Option(fd int64, level, name uintptr) int64 {
+	value, size := int32(0), uint32(4)
+	if err := Call(SysGetsockopt, uintptr(fd), level, name, Addr(&value), Addr(&size), 0); err < 0 {
+		return err
+	}
+	return int64(value)
+}
+
+// SetOption sets an integer option of a socket.
+func SetOption(fd int64, level, name uintptr, value int32) {
+	Call(SysSetsockopt, uintptr(fd), level, name, Addr(&value), 4, 0)
+}

@@ -1,0 +1,57 @@
+package kernel
+
+// A Text builds a short string, such as a path, without allocating. What does not fit is dropped.
+type Text struct {
+	n     int
+	bytes [256]byte
+}
+
+// Add appends s.
+func (t *Text) Add(s string) { t.n += copy(t.bytes[t.n:len(t.bytes)-1], s) }
+
+// AddBytes appends b.
+func (t *Text) AddBytes(b []byte) { t.n += copy(t.bytes[t.n:len(t.bytes)-1], b) }
+
+// AddDecimal appends v in base 10.
+func (t *Text) AddDecimal(v uint64) {
+	if v >= 10 {
+		t.AddDecimal(v / 10)
+	}
+	t.Add("0123456789"[v%10:][:1])
+}
+
+// AddHex appends the lowest digits of v in base 16.
+func (t *Text) AddHex(v uint64, digits int) {
+	for digits--; digits >= 0; digits-- {
+		t.Add("0123456789abcdef"[v>>(4*digits)&15:][:1])
+	}
+}
+
+// Bytes is the text so far.
+func (t *Text) Bytes() []byte { return t.bytes[:t.n] }
+
+// C is the address of the text, which a zero ends.
+func (t *Text) C() uintptr { return Addr(&t.bytes) }
+
+// Open opens the file that t names, relative to a folder. Children do not inherit it.
+func (t *Text) Open(folder int64, flags uintptr) int64 {
+	return Call(SysOpenat, uintptr(folder), t.C(), flags|OCloexec, 0o660, 0, 0)
+}
+
+// Exists reports whether the folder holds the file that t names.
+func (t *Text) Exists(folder int64) bool { return Call3(SysFaccessat, uintptr(folder), t.C(), 0) == 0 }
+
+// Rename gives the file that t names a new name in the same folder.
+func (t *Text) Rename(folder int64, to *Text) bool {
+	return Call(SysRenameat, uintptr(folder), t.C(), uintptr(folder), to.C(), 0, 0) == 0
+}
+
+// Remove removes the file that t names.
+func (t *Text) Remove(folder int64) { Call3(SysUnlinkat, uintptr(folder), t.C(), 0) }
+
+// Open opens a path, relative to a folder. Children do not inherit it.
+func Open(folder int64, path string, flags uintptr) int64 {
+	var t Text
+	t.Add(path)
+	return t.Open(folder, flags)
+}

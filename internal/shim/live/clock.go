@@ -1,0 +1,61 @@
+package live
+
+import (
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/port"
+)
+
+// slice is how long the process runs before it looks for input, in µs. A request needs about
+// three turns to get through a server, and each can wait behind one busy goroutine.
+const slice = 300
+
+// A clock holds the last reading of the host's clocks, in µs.
+type clock struct {
+	vdso uintptr
+	mono int64
+	wall int64 // less mono
+
+	wallReadAt int64
+	firstMono  int64 // these two give the time-stamp counter's rate
+	firstTicks uint64
+}
+
+func (c *clock) read() {
+	c.mono = kernel.Now(c.vdso, kernel.ClockMonotonic) / 1000
+	if c.wall == 0 || c.mono-c.wallReadAt >= 1000 {
+		c.readWall()
+	}
+}
+
+// readWall notices when the wall clock is stepped. Between steps the two clocks keep pace, so
+// the log holds their difference, and jitter in measuring it is not let through.
+func (c *clock) readWall() {
+	const precise, step = 50, 500
+	wall := kernel.Now(c.vdso, kernel.ClockRealtime) / 1000
+	after := kernel.Now(c.vdso, kernel.ClockMonotonic) / 1000
+	if after-c.mono > precise && c.wall != 0 {
+		return
+	}
+	c.wallReadAt = after
+	if offset := wall - after + host().WallSkew; offset > c.wall+step || offset < c.wall-step {
+		c.wall = offset
+	}
+}
+
+// fleet is the fleet's time.
+func (c *clock) fleet() int64 { return c.mono + host().ClockOffset }
+
+// startSlice lets the process run for one slice before Due preempts it.
+func (c *clock) startSlice() {
+	now := kernel.Ticks()
+	if c.firstTicks == 0 || now < c.firstTicks {
+		c.firstMono, c.firstTicks = c.mono, now
+	}
+	perMicro := uint64(2500)
+	if elapsed := c.mono - c.firstMono; elapsed > 10_000 {
+		perMicro = (now - c.firstTicks) / uint64(elapsed)
+	}
+	control := port.TheControl()
+	control.Deadline, control.Limit = now+slice*perMicro, abi.Runaway/2
+}

@@ -1,0 +1,127 @@
+package live
+
+import (
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/tag"
+)
+
+// A UDP datagram is tagged when the directory shows a live recorded process at its destination,
+// and the receiver knows a tag by the fleet's secret. Only this machine's entries are exact
+// enough for that: to another machine, and on Unix datagram sockets, the peer is outside.
+
+const maxDatagram = 65507
+
+func (d *driver) bind(x *exchange, s *socket) {
+	if d.run(x); x.record.Result == 0 && s.kind == datagram {
+		d.invite(s)
+	}
+}
+
+// invite lists a UDP socket, so that datagrams to it are tagged.
+func (d *driver) invite(s *socket) {
+	if a := localAddress(s.fd); a.internet() && a.port() != 0 {
+		if _, ok := d.claim(s, &a); ok {
+			d.announce(s, &a, 0)
+		}
+	}
+}
+
+func (d *driver) writeDatagram(x *exchange, s *socket) {
+	st, r, to := &d.stage, &x.record, s.target
+	if x.call.Op == kernel.SysSendto && st.Args[4] != 0 {
+		to = addressAt(st.Args[4], st.Args[5])
+	} else if x.call.Op == kernel.SysSendmsg && st.Msg.Name != 0 {
+		to = addressAt(st.Msg.Name, uintptr(st.Msg.NameLen))
+	}
+	size := int(x.shape.Room)
+	// A control message may ask the kernel to split the bytes, which would leave parts with no tag.
+	plain := to.internet() && size > 0 && size+tag.Overhead <= maxDatagram && flagsOf(x) == 0 &&
+		(x.call.Op != kernel.SysSendmsg || st.Msg.ControlLen == 0)
+	var entry abi.Listener
+	if plain {
+		entry, plain = d.lookUp(datagram, &to)
+	}
+	if !plain || entry.Remote != 0 {
+		d.writeOutside(x, s)
+		return
+	}
+	if s.entry == 0 {
+		d.invite(s) // for the reply
+	}
+
+	r.Kind, r.Result, r.Peer = abi.Write, int64(size), entry.Process
+	r.Flags |= abi.Tagged
+	d.record(x)
+	hello, t := d.hello(s), tag.Tag{Size: size, Seq: r.Seq, Time: r.Time, Epoch: d.epoch()}
+	n := hello.Put(st.Payload[:])
+	n += t.Put(st.Payload[n:], &tag.Tag{})
+	countTag(n)
+	x.shape.Gather(st.Payload[n:][:size])
+	st.SetPayload(&x.shape, st.Payload[:n+size])
+	// An error is either this datagram's loss or news of an earlier one's, which spares this one.
+	if st.Run() == -kernel.ECONNREFUSED {
+		st.Run()
+	}
+}
+
+func (d *driver) readDatagram(x *exchange, s *socket) {
+	st, r := &d.stage, &x.record
+	if s.entry == 0 {
+		d.readOutside(x, s)
+		return
+	}
+	if d.heldDatagram(s) {
+		r.Result = -kernel.EAGAIN
+		return
+	}
+	st.SetPayload(&x.shape, st.Payload[:1<<16])
+	if r.Result = st.Run(); r.Result < 0 {
+		return
+	}
+	d.clock.read()
+	payload := st.Payload[:r.Result]
+	if from, t, n := parseDatagram(payload); n > 0 {
+		payload = payload[n:]
+		d.hear(r, &from, &t)
+	} else if len(payload) > 0 {
+		r.Kind, r.Flags = abi.Read, r.Flags|abi.Kept
+	}
+	if room := int(x.shape.Room); len(payload) > room {
+		payload, st.Msg.Flags = payload[:room], st.Msg.Flags|kernel.MsgTruncated
+	}
+	r.Result = int64(len(payload))
+	x.payload, x.pieces = spanOf(payload), spanOf(st.Pieces(&x.shape, d.pieces[:]))
+}
+
+// parseDatagram finds the tag at the start of b. Its size is 0 if there is none.
+func parseDatagram(b []byte) (from tag.Hello, t tag.Tag, size int) {
+	from, ok := tag.ParseHello(b)
+	if !ok || from.Secret != host().Secret {
+		return from, t, 0
+	}
+	if t, size = tag.Parse(b[tag.HelloSize:], &tag.Tag{}); size <= 0 {
+		return from, t, 0
+	}
+	return from, t, tag.HelloSize + size
+}
+
+// heldDatagram applies the stand-in's links to the next datagram, and reports whether it must wait.
+func (d *driver) heldDatagram(s *socket) bool {
+	if host().Links == [abi.MaxClusters]abi.Link{} {
+		return false
+	}
+	var head [tag.Overhead]byte
+	for fd := uintptr(s.fd); kernel.Poll(int64(fd), kernel.PollIn, 0) == kernel.PollIn; {
+		n := kernel.Call(kernel.SysRecvfrom, fd, kernel.Addr(&head), tag.Overhead, kernel.MsgPeek|kernel.MsgDontWait, 0, 0)
+		from, t, size := parseDatagram(head[:max(n, 0)])
+		if size == 0 {
+			return false
+		}
+		if host().Links[from.Cluster%abi.MaxClusters].Cut == 0 {
+			return d.hold(s, &from, &t)
+		}
+		kernel.Call(kernel.SysRecvfrom, fd, 0, 0, kernel.MsgDontWait, 0, 0)
+	}
+	return false
+}

@@ -1,0 +1,184 @@
+package live
+
+import (
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+)
+
+// An address is a socket's, as the kernel lays it out.
+type address struct {
+	size  uint32
+	bytes [112]byte
+}
+
+func addressAt(addr, size uintptr) (a address) {
+	a.size = uint32(copy(a.bytes[:], kernel.Bytes(addr, size)))
+	return a
+}
+
+func localAddress(fd int32) (a address) {
+	a.size = uint32(len(a.bytes))
+	kernel.Call3(kernel.SysGetsockname, uintptr(fd), kernel.Addr(&a.bytes), kernel.Addr(&a.size))
+	return a
+}
+
+func (a *address) family() uint16 { return uint16(a.bytes[0]) | uint16(a.bytes[1])<<8 }
+func (a *address) port() uint16   { return uint16(a.bytes[2])<<8 | uint16(a.bytes[3]) }
+
+func (a *address) setPort(port uint16) { a.bytes[2], a.bytes[3] = byte(port>>8), byte(port) }
+
+func (a *address) internet() bool {
+	return a.family() == kernel.FamilyInet || a.family() == kernel.FamilyInet6
+}
+
+// ip is the address in two halves, with IPv4 mapped into IPv6.
+func (a *address) ip() (high, low uint64) {
+	b := a.bytes[8:24]
+	if a.family() == kernel.FamilyInet {
+		b, low = a.bytes[4:8], 0xffff
+	}
+	for _, c := range b {
+		high, low = high<<8|low>>56, low<<8|uint64(c)
+	}
+	return high, low
+}
+
+func (a *address) version4() bool {
+	high, low := a.ip()
+	return high == 0 && low>>32 == 0xffff
+}
+
+func (a *address) wildcard() bool {
+	high, low := a.ip()
+	return high == 0 && (low == 0 || low == 0xffff<<32)
+}
+
+// local reports whether the address surely means this machine.
+func (a *address) local() bool {
+	high, low := a.ip()
+	return a.wildcard() || high == 0 && (low == 1 || low>>24 == 0xffff7f)
+}
+
+// call gives the address to bind or connect.
+func (a *address) call(nr uintptr, fd int64) int64 {
+	return kernel.Call3(nr, uintptr(fd), kernel.Addr(&a.bytes), uintptr(a.size))
+}
+
+// entryName names the file that speaks for an address; see abi.Listener.
+func entryName(kind socketKind, a *address, wildcard bool) (t kernel.Text) {
+	t.Add("listeners/")
+	if a.family() == kernel.FamilyUnix {
+		t.Add("unix-")
+		path := a.bytes[2:max(a.size, 2)]
+		var stat kernel.Stat
+		// One socket file has many paths, and an abstract name has no file.
+		if a.bytes[2] != 0 && kernel.Call3(kernel.SysStat, kernel.Base(path), kernel.Addr(&stat), 0) == 0 {
+			t.AddHex(stat.Dev, 8)
+			t.AddHex(stat.Inode, 16)
+		} else {
+			for _, c := range path {
+				t.AddHex(uint64(c), 2)
+			}
+		}
+		return t
+	}
+	if kind == datagram {
+		t.Add("udp-")
+	} else {
+		t.Add("tcp-")
+	}
+	if high, low := a.ip(); wildcard {
+		t.Add("any")
+	} else {
+		t.AddHex(high, 16)
+		t.AddHex(low, 16)
+	}
+	t.Add("-")
+	t.AddDecimal(uint64(a.port()))
+	return t
+}
+
+// lookUp finds the recorded process that receives at an address. When in doubt there is none.
+func (d *driver) lookUp(kind socketKind, a *address) (entry abi.Listener, ok bool) {
+	if !d.begun || d.ownPoller {
+		return entry, false
+	}
+	name := entryName(kind, a, false)
+	if entry, ok = d.readEntry(&name); ok || !a.internet() || !a.local() {
+		return entry, ok
+	}
+	name = entryName(kind, a, true)
+	entry, ok = d.readEntry(&name)
+	family := uint64(hears6)
+	if a.version4() {
+		family = hears4
+	}
+	return entry, ok && entry.Families&family != 0
+}
+
+const hears4, hears6 = 1, 2
+
+func (d *driver) readEntry(name *kernel.Text) (entry abi.Listener, ok bool) {
+	fd := name.Open(d.folder, 0)
+	if fd < 0 {
+		return entry, false
+	}
+	b := kernel.BytesOf(&entry)
+	ok = kernel.ReadAt(fd, b, 0) == int64(len(b)) && entry.Secret == host().Secret &&
+		(entry.Remote != 0 || kernel.Call3(kernel.SysFlock, uintptr(fd), kernel.LockShared|kernel.LockNonblock, 0) == -kernel.EAGAIN)
+	kernel.Close(fd)
+	return entry, ok
+}
+
+// claim takes the file that speaks for s's address, and returns what its last owner wrote.
+func (d *driver) claim(s *socket, a *address) (last abi.Listener, ok bool) {
+	// With SO_REUSEPORT the address is shared, perhaps with programs that are not recorded.
+	if !d.begun || d.ownPoller || s.entry != 0 || kernel.Option(int64(s.fd), kernel.SolSocket, kernel.SoReusePort) > 0 {
+		return last, false
+	}
+	s.entryName = entryName(s.kind, a, a.internet() && a.wildcard())
+	fd := s.entryName.Open(d.folder, kernel.OReadWrite|kernel.OCreate)
+	if fd < 0 {
+		return last, false
+	}
+	// Whoever looks an entry up holds its lock for an instant.
+	for try := 0; kernel.Call3(kernel.SysFlock, uintptr(fd), kernel.LockExclusive|kernel.LockNonblock, 0) != 0; try++ {
+		if try == 10 {
+			kernel.Close(fd)
+			return last, false
+		}
+		kernel.Call3(kernel.SysNanosleep, kernel.Addr(&kernel.Timespec{Nsec: 100_000}), 0, 0)
+	}
+	s.entry = fd
+	kernel.ReadAt(fd, kernel.BytesOf(&last), 0)
+	return last, true
+}
+
+// announce fills in the entry that s has claimed.
+func (d *driver) announce(s *socket, a *address, companion uint16) {
+	entry := abi.Listener{Secret: host().Secret, Process: d.log.process, Pid: ring().Pid, Companion: uint64(companion), Families: hears4}
+	if s.family == kernel.FamilyInet6 {
+		if entry.Families |= hears6; kernel.Option(int64(s.fd), kernel.SolIPv6, kernel.IPv6Only) > 0 {
+			entry.Families = hears6
+		}
+	}
+	b := kernel.BytesOf(&entry)
+	kernel.Call(kernel.SysPwrite, uintptr(s.entry), kernel.Base(b), uintptr(len(b)), 0, 0, 0)
+}
+
+// withdraw stops inviting tags to s's address.
+func (d *driver) withdraw(s *socket) {
+	if s.entry != 0 {
+		if s.companion == 0 { // then there is no port to remember
+			s.entryName.Remove(d.folder)
+		}
+		// A fork may hold the file for a moment yet, and the lock must not last that long.
+		kernel.Call3(kernel.SysFlock, uintptr(s.entry), kernel.LockRelease, 0)
+		kernel.Close(s.entry)
+	}
+	if s.companion != 0 {
+		d.poller.remove(s.companion)
+		kernel.Close(s.companion)
+	}
+	s.entry, s.companion = 0, 0
+}

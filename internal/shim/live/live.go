@@ -1,0 +1,197 @@
+// Package live is the driver that asks the kernel, carries tags, and records every answer.
+//
+// It runs beneath the Go runtime, on the gate's stack, and keeps all that it knows at a fixed
+// address outside Go's memory. So it may not allocate, write to a package variable, or store a
+// pointer anywhere but in a local variable; a test holds the compiled code to that. It never
+// waits for the agent, and when it cannot record it leaves a hole and lets the service go on.
+package live
+
+import (
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/port"
+)
+
+// The plan of the address space above the gate's. Only the driver's own state is passed on to
+// a fork, which keeps the checkpoint's pause independent of these.
+const (
+	hostAt    = abi.DriverBase + 1<<30
+	ringAt    = abi.DriverBase + 1<<32
+	workersAt = abi.DriverBase + 1<<40
+	socketsAt = abi.DriverBase + 2<<40
+)
+
+type driver struct {
+	begun     bool // until then the runtime is starting, and nothing needs recording
+	forked    bool // this is a child on its way to exec
+	ownPoller bool // the service has an epoll of its own, which would not see staged bytes
+	setup     port.Setup
+	folder    int64 // the host folder
+
+	clock       clock
+	log         log
+	checkpoints checkpoints
+	poller      poller
+	workers     workers
+	sockets     sockets
+	files       [maxFiles]file
+
+	stage  port.Stage
+	pieces [abi.MaxData - port.MaxPayload - abi.PieceOverhead]byte
+	data   [abi.MaxData]byte
+}
+
+func host() *abi.Host { return kernel.At[abi.Host](hostAt) }
+
+// An exchange is a question on its way to being answered.
+type exchange struct {
+	call     *port.Call
+	shape    port.Shape
+	record   abi.Record
+	payload  span // what the answer brings in
+	pieces   span
+	recorded bool
+}
+
+// A span is a slice that can be stored without a write barrier.
+type span struct{ addr, size uintptr }
+
+func spanOf(b []byte) span   { return span{kernel.Base(b), uintptr(len(b))} }
+func (s span) bytes() []byte { return kernel.Bytes(s.addr, s.size) }
+
+// Answer answers c, and records the answer.
+func Answer(c *port.Call) {
+	d := kernel.At[driver](port.State)
+	switch {
+	case d.forked:
+		c.Result = passOn(c)
+		return
+	case c.Op == port.OpOpen:
+		c.Result = d.open(kernel.At[port.Setup](c.Args[0]))
+		return
+	case c.Op == port.OpBegin:
+		d.begin()
+		return
+	}
+
+	x := exchange{call: c}
+	x.shape.Describe(c)
+	x.record = c.Question(&x.shape)
+	d.clock.read()
+	d.keepCheckpoints(c)
+	d.ask(&x)
+	if !x.recorded {
+		d.record(&x)
+	}
+	c.Accept(&x.shape, &x.record, x.payload.bytes(), x.pieces.bytes())
+}
+
+func (d *driver) ask(x *exchange) {
+	c, r := x.call, &x.record
+	r.Kind = abi.Syscall
+	switch c.Op {
+	case abi.OpClock:
+		r.Kind = abi.Clock
+	case abi.OpTimer:
+		r.Kind = abi.Timer
+	case abi.OpWait, abi.OpPreempt:
+		d.wait(x)
+	case abi.OpWatch:
+		r.Result = d.watch(r.FD)
+	case abi.OpUnwatch:
+		r.Result = d.unwatch(r.FD)
+	case abi.OpInstruction:
+		d.instruction(x)
+	case abi.OpSend, abi.OpDeliver:
+		d.message(x)
+	case abi.OpExit:
+		d.exit(x)
+	default:
+		d.syscall(x)
+	}
+}
+
+// record writes x to the log. Whatever leaves the process is recorded first, by an early call.
+func (d *driver) record(x *exchange) {
+	r, payload := &x.record, x.payload.bytes()
+	x.recorded = true
+	r.Digest = x.call.Digest(&x.shape, r)
+	if r.Kind == abi.Read && r.Flags&abi.Kept == 0 {
+		payload = nil
+	}
+	var data []byte
+	switch {
+	case r.Kind == abi.Poll:
+		data = payload
+	case r.Kind == abi.Send || r.Kind == abi.Deliver:
+		data = x.call.Method()
+	case x.shape.Traits&port.Takes == 0:
+		data = x.pieces.bytes()
+	case len(payload) > 0 || x.pieces.size > 0:
+		n := abi.PutPiece(d.data[:], payload)
+		data = d.data[:n+copy(d.data[n:], x.pieces.bytes())]
+	}
+	d.commit(r, data)
+}
+
+// commit stamps r with the clocks' last reading and its number, and appends it to the log.
+func (d *driver) commit(r *abi.Record, data []byte) {
+	r.Mono, r.Wall = d.clock.mono, d.clock.wall
+	if d.begun {
+		d.log.commit(r, data, d.clock.fleet())
+	}
+}
+
+// lose makes a hole, beginning with the next event.
+func (d *driver) lose(cause *kernel.Text) {
+	if d.begun {
+		d.log.lose(cause.Bytes(), d.clock.fleet())
+	}
+}
+
+// epoch is the epoch that the process is in, for the rule on keeping payloads, or 0 for none.
+func (d *driver) epoch() int64 {
+	if d.log.lost || !d.checkpoints.safe {
+		return 0
+	}
+	return d.checkpoints.epoch
+}
+
+func (d *driver) message(x *exchange) {
+	r := &x.record
+	r.Kind = abi.Send
+	if r.Op == abi.OpDeliver {
+		r.Kind = abi.Deliver
+	}
+	if s := d.socketOf(r.FD); s != nil {
+		s.describe(r)
+	}
+}
+
+// instruction answers for the processor, showing only the features of the baseline.
+func (d *driver) instruction(x *exchange) {
+	var a, b, c, e uint32
+	switch leaf, subleaf := uint32(x.call.Args[1]), uint32(x.call.Args[2]); x.call.Args[0] {
+	case port.XGETBV:
+		a = kernel.XGETBV() & 7 // x87, SSE and AVX
+	case port.RDTSC:
+		ticks := kernel.Ticks()
+		a, e = uint32(ticks), uint32(ticks>>32)
+	case port.CPUID:
+		a, b, c, e = kernel.CPUID(leaf, subleaf)
+		// ERMS and FSRM only say that an old instruction is fast, so they are safe anywhere.
+		const hypervisor, erms, fsrm, lahf, lzcnt = 1 << 31, 1 << 9, 1 << 4, 1 << 0, 1 << 5
+		switch {
+		case leaf == 1:
+			c &= uint32(abi.Baseline&(1<<32-1)) | hypervisor
+		case leaf == 7 && subleaf == 0:
+			a, b, c, e = 0, b&(uint32(abi.Baseline>>32)|erms), 0, e&fsrm
+		case leaf == 7, leaf == 0xd && subleaf > 0:
+			a, b, c, e = 0, 0, 0, 0
+		case leaf == 0x80000001:
+			c &= lahf | lzcnt
+		}
+	}
+	registers := [4]uint32{a, b, c, e}
+	x.pieces = spanOf(d.pieces[:abi.PutPiece(d.pieces[:], kernel.BytesOf(&registers))])
+}

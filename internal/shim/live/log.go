@@ -1,0 +1,185 @@
+package live
+
+import (
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/port"
+)
+
+// A log is the writing end of the process's ring. abi.Ring tells the protocol.
+type log struct {
+	fd        int64
+	process   uint64
+	size      uint64
+	head      uint64
+	allocated uint64 // positions below this have memory behind them
+	seq       uint64 // the next event's
+	time      int64  // the last event's
+
+	lost     bool // events are being numbered and stamped, but not written
+	lostFrom uint64
+	lostAt   int64
+	cause    [len(abi.Ring{}.LostCause)]byte
+}
+
+const (
+	ringBytes = ringAt + abi.RingHeader
+	turnMask  = 1<<abi.TurnBits - 1
+)
+
+func ring() *abi.Ring { return kernel.At[abi.Ring](ringAt) }
+
+func (l *log) create(folder int64, setup *port.Setup) bool {
+	for l.process == 0 {
+		if kernel.Call3(kernel.SysGetrandom, kernel.Addr(&l.process), 8, 0) < 0 {
+			return false
+		}
+	}
+	l.size = host().RingSize
+	name := l.name(".")
+	if l.fd = name.Open(folder, kernel.OReadWrite|kernel.OCreate); l.fd < 0 {
+		return false
+	}
+	fd, size := uintptr(l.fd), uintptr(l.size)
+	const prot, flags = kernel.ProtRead | kernel.ProtWrite, kernel.MapShared | kernel.MapFixed
+	if kernel.Call3(kernel.SysFlock, fd, kernel.LockExclusive, 0) != 0 ||
+		kernel.Call3(kernel.SysFtruncate, fd, abi.RingHeader+size, 0) != 0 ||
+		!l.allocate(0, abi.RingHeader) ||
+		kernel.Call(kernel.SysMmap, ringAt, abi.RingHeader+size, prot, flags, fd, 0) < 0 ||
+		kernel.Call(kernel.SysMmap, ringBytes+size, size, prot, flags, fd, abi.RingHeader) < 0 {
+		name.Remove(folder)
+		return false
+	}
+	// A mapping keeps the file's lock alive, so a child that had one would hide our death.
+	kernel.Call3(kernel.SysMadvise, ringAt, abi.RingHeader+2*size, kernel.MadvDontFork)
+
+	r := ring()
+	r.Magic, r.Process, r.Size, r.Features = abi.RingMagic, l.process, l.size, port.Features()
+	r.Pid = uint64(kernel.Call3(kernel.SysGetpid, 0, 0, 0))
+	copy(r.Name[:], kernel.CString(setup.Name))
+	copy(r.Service[:], kernel.CString(setup.Service))
+	binary := binaryName()
+	copy(r.Binary[:], binary.Bytes())
+	if boot := kernel.Open(0, "/proc/sys/kernel/random/boot_id", 0); boot >= 0 {
+		kernel.Read(boot, r.Boot[:36])
+		kernel.Close(boot)
+	}
+	return true
+}
+
+// path begins the name of each of the process's files.
+func (l *log) path(prefix string) (t kernel.Text) {
+	t.Add("processes/")
+	t.Add(prefix)
+	t.AddHex(l.process, 16)
+	return t
+}
+
+func (l *log) name(prefix string) kernel.Text {
+	t := l.path(prefix)
+	t.Add(".ring")
+	return t
+}
+
+// publish shows the ring to the agent. Only then does it read the host's floor: an agent that
+// has promised a time without knowing of us has raised the floor to it first.
+func (l *log) publish(folder int64) bool {
+	hidden, shown := l.name("."), l.name("")
+	if !hidden.Rename(folder, &shown) {
+		return false
+	}
+	l.time = load(&host().Floor) + 1
+	return true
+}
+
+func load(p *int64) int64 { return int64(kernel.Load(kernel.At[uint64](kernel.Addr(p)))) }
+
+// allocate reserves part of the file, since a store to a page that cannot be had would kill us.
+func (l *log) allocate(offset, size uintptr) bool {
+	result := kernel.Call(kernel.SysFallocate, uintptr(l.fd), 0, offset, size, 0, 0)
+	return result == 0 || result == -kernel.EOPNOTSUPP
+}
+
+// free is how many bytes may be written before the agent takes any.
+func (l *log) free() uint64 {
+	end := kernel.Load(&ring().Tail)&^(abi.RingBlock-1) + l.size
+	return min(end-min(end, l.head), l.size)
+}
+
+// room makes sure that size bytes can be written at the head.
+func (l *log) room(size uint64) bool {
+	if l.head+size <= l.allocated {
+		return true
+	}
+	if size > l.free() {
+		return false
+	}
+	for l.allocated < l.head+size {
+		if !l.allocate(uintptr(abi.RingHeader+l.allocated%l.size), abi.RingBlock) {
+			return false
+		}
+		l.allocated += abi.RingBlock
+	}
+	return true
+}
+
+// commit numbers and stamps r, no earlier than now, and appends it. It never waits: an event
+// that does not fit still uses up its number, and begins a hole.
+func (l *log) commit(r *abi.Record, data []byte, now int64) {
+	size := uint64(abi.MaxOverhead + len(data))
+	if !l.lost && !l.room(size) {
+		var cause kernel.Text
+		cause.Add("the ring overflowed")
+		l.lose(cause.Bytes(), now)
+	}
+	r.Seq = l.seq
+	l.seq++
+	for {
+		before := l.stamp(now)
+		if r.Time = l.time; l.lost {
+			return
+		}
+		whole := *r
+		whole.Data = data
+		head := l.head + uint64(whole.Put(kernel.Bytes(uintptr(ringBytes+l.head%l.size), uintptr(size))))
+		if kernel.Swap(&ring().Commit, before, head<<abi.TurnBits|before&turnMask) {
+			l.head = head
+			return
+		}
+	}
+}
+
+// stamp moves the log's time up to now and above the floor. The stamp holds if Commit is
+// still what it returns.
+func (l *log) stamp(now int64) (commit uint64) {
+	commit = kernel.Load(&ring().Commit)
+	l.time = max(l.time, now, load(&ring().Floor)+1)
+	return commit
+}
+
+// lose begins a hole at the next event, unless one is open.
+func (l *log) lose(cause []byte, now int64) {
+	if l.lost {
+		return
+	}
+	l.lost, l.lostFrom = true, l.seq
+	clear(l.cause[copy(l.cause[:len(l.cause)-1], cause):])
+	r := ring()
+	r.LostFrom, r.LostCause = l.lostFrom, l.cause
+	for {
+		before := l.stamp(now)
+		l.lostAt, r.LostSince = l.time, l.time
+		if kernel.Swap(&r.Commit, before, before&^turnMask|(before+1)&turnMask) {
+			return
+		}
+	}
+}
+
+// endHole records the open hole. The caller has made room for it, and a checkpoint or the exit
+// must follow.
+func (d *driver) endHole() {
+	l := &d.log
+	l.lost = false
+	d.commit(&abi.Record{Kind: abi.Hole, Sent: l.lostFrom, Result: l.lostAt}, kernel.CString(kernel.Addr(&l.cause)))
+	ring().LostSince = 0
+}

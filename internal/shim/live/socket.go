@@ -1,0 +1,262 @@
+package live
+
+import (
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/port"
+	"reprise.dev/reprise/internal/shim/tag"
+)
+
+// A socket is one that never blocks, as all of package net's are. Others are treated as files.
+type socket struct {
+	number      uint16
+	nextFree    uint16
+	descriptors int32
+	fd          int32 // the descriptor that Wakeups are for
+	watched     bool
+	kind        socketKind
+	family      uint16
+	target      address // where it was asked to connect
+
+	// A stream or a listener may be tagged; datagrams are judged one by one.
+	tagged    bool
+	dialled   bool   // this end began the connection
+	dialling  bool   // and the handshake is not over
+	connected bool   // the handshake went well
+	port      uint16 // the listener's own, which a companion stands in for
+	companion int64  // a listener's other socket, or 0
+	entry     int64  // its file among the listeners, or 0
+	entryName kernel.Text
+	turn      bool // which of the two is asked first
+
+	conn uint64
+	peer tag.Hello // once heard
+	in   inbound
+	out  outbound
+
+	more    bool  // the kernel may have bytes for us
+	hungUp  bool  // and after them, the end
+	held    bool  // it is in sockets.held
+	heldTil int64 // in the fleet's time
+}
+
+type socketKind uint8
+
+const (
+	stream socketKind = iota + 1
+	listener
+	datagram
+)
+
+const maxSockets = 1 << 16
+
+type sockets struct {
+	count    int
+	free     uint16
+	conns    uint64
+	heldSize int
+	held     [maxSockets]uint16 // those whose next frame is still crossing a simulated link
+	all      [maxSockets]socket // 0 is not used
+}
+
+func (ss *sockets) at(number int32) *socket { return &ss.all[uint16(number)] }
+
+func (d *driver) socketOf(fd int32) *socket {
+	if uint32(fd) >= maxFiles || d.files[fd].socket == 0 {
+		return nil
+	}
+	return &d.sockets.all[d.files[fd].socket]
+}
+
+// addSocket begins to follow a new descriptor. It returns nil if too many are open.
+func (d *driver) addSocket(fd int64, family uint16, kind socketKind) *socket {
+	ss := &d.sockets
+	number := ss.free
+	switch {
+	case fd < 0 || fd >= maxFiles:
+		return nil
+	case number != 0:
+		ss.free = ss.all[number].nextFree
+	case ss.count < maxSockets-1:
+		ss.count++
+		number = uint16(ss.count)
+	default:
+		return nil
+	}
+	s := &ss.all[number]
+	*s = socket{number: number, descriptors: 1, fd: int32(fd), kind: kind, family: family, more: true, held: s.held}
+	d.files[fd] = file{socket: number}
+	if kind == stream {
+		ss.conns++
+		s.conn = d.log.process + ss.conns
+	}
+	return s
+}
+
+func kindOf(socketType int64) socketKind {
+	if socketType&0xf == kernel.SockStream {
+		return stream
+	}
+	return datagram
+}
+
+func (d *driver) newSocket(x *exchange) {
+	d.run(x)
+	if a := &x.call.Args; a[1]&kernel.ONonblock != 0 {
+		d.addSocket(x.record.Result, uint16(a[0]), kindOf(int64(a[1])))
+	}
+}
+
+// adopt follows a socket that was made some other way: inherited, or one of a pair.
+func (d *driver) adopt(fd int32) *socket {
+	if s := d.socketOf(fd); s != nil {
+		return s
+	}
+	socketType := kernel.Option(int64(fd), kernel.SolSocket, kernel.SoType)
+	if socketType < 0 {
+		return nil
+	}
+	return d.addSocket(int64(fd), uint16(kernel.Option(int64(fd), kernel.SolSocket, kernel.SoDomain)), kindOf(socketType))
+}
+
+func (d *driver) closeSocket(s *socket, fd int32) {
+	if s.descriptors--; s.descriptors > 0 {
+		if s.fd == fd {
+			d.moveSocket(s, fd)
+		}
+		return
+	}
+	d.withdraw(s)
+	if s.out.waiting() && !s.flush() && d.linger(s, fd) {
+		return
+	}
+	s.giveBackBuffers()
+	s.kind, s.watched, s.nextFree, d.sockets.free = 0, false, d.sockets.free, s.number
+}
+
+// moveSocket finds another of a socket's descriptors, when the one in use closes first.
+func (d *driver) moveSocket(s *socket, closing int32) {
+	for fd := range int32(maxFiles) {
+		if fd != closing && d.files[fd].socket == s.number {
+			s.fd = fd
+			return
+		}
+	}
+}
+
+func (d *driver) socketCall(x *exchange, s *socket) {
+	switch traits := x.shape.Traits; {
+	case x.call.Op == kernel.SysConnect:
+		d.connect(x, s)
+	case x.call.Op == kernel.SysBind:
+		d.bind(x, s)
+	case x.call.Op == kernel.SysListen:
+		d.listen(x, s)
+	case x.call.Op == kernel.SysAccept4 && x.call.Args[3]&kernel.ONonblock != 0:
+		d.accept(x, s)
+	case x.call.Op == kernel.SysGetsockname || x.call.Op == kernel.SysGetpeername:
+		result := d.stage.Run()
+		if s.tagged && s.kind == stream && result == 0 {
+			s.disguise(&d.stage, x.call.Op == kernel.SysGetpeername)
+		}
+		d.took(x, &d.stage, result)
+	case x.call.Op == kernel.SysShutdown && x.call.Args[1] != kernel.ShutRead && s.out.waiting():
+		s.out.shutdown = int64(x.call.Args[1])
+	case traits&port.Takes != 0 && s.tagged && s.kind == stream:
+		d.readFrame(x, s)
+	case traits&port.Takes != 0 && s.kind == datagram && s.family != kernel.FamilyUnix:
+		d.readDatagram(x, s)
+	case traits&port.Takes != 0:
+		d.readOutside(x, s)
+	case traits&port.Gives != 0 && s.kind == stream:
+		d.writeStream(x, s)
+	case traits&port.Gives != 0:
+		d.writeDatagram(x, s)
+	case !d.mayWait(x) || !d.offload(x):
+		d.run(x)
+	}
+}
+
+// describe notes in r which connection it is on.
+func (s *socket) describe(r *abi.Record) {
+	r.Conn = s.conn
+	if s.tagged {
+		r.Flags |= abi.Tagged
+		r.Peer = s.peer.Process
+	}
+}
+
+func (d *driver) readOutside(x *exchange, s *socket) {
+	if d.mayWait(x) && d.offload(x) {
+		return
+	}
+	d.run(x)
+	if r := &x.record; r.Result > 0 {
+		r.Kind, r.Flags = abi.Read, r.Flags|abi.Kept
+		s.describe(r)
+		// A short read empties a TCP socket. Saying so saves the read that would only fail.
+		if s.kind == stream && s.family != kernel.FamilyUnix && !s.hungUp && flagsOf(x) == 0 && uintptr(r.Result) < x.shape.Room {
+			r.Flags |= abi.Dry
+		}
+	}
+}
+
+// writeOutside writes first and records after, for calls whose outcome cannot be foreseen.
+func (d *driver) writeOutside(x *exchange, s *socket) {
+	d.run(x)
+	if r := &x.record; r.Result > 0 {
+		r.Kind = abi.Write
+		s.describe(r)
+	} else if r.Result == -kernel.EAGAIN {
+		s.out.wanted = true
+	}
+}
+
+// flagsOf is the flags that a send or a receive was given.
+func flagsOf(x *exchange) uintptr {
+	switch x.call.Op {
+	case kernel.SysSendto, kernel.SysRecvfrom:
+		return x.call.Args[3]
+	case kernel.SysSendmsg, kernel.SysRecvmsg:
+		return x.call.Args[2]
+	}
+	return 0
+}
+
+// hear applies a tag to the read that r records: it moves our clock past the write, and
+// decides whether the payload is kept.
+func (d *driver) hear(r *abi.Record, from *tag.Hello, t *tag.Tag) {
+	r.Kind, r.Peer, r.Sent = abi.Read, from.Process, t.Seq
+	r.Flags |= abi.Tagged
+	if epoch := d.epoch(); epoch == 0 || epoch != t.Epoch || fenced(from.Host) {
+		r.Flags |= abi.Kept
+	}
+	if t.Time >= d.log.time && t.Time-d.clock.fleet() > host().MaxAhead {
+		var cause kernel.Text
+		cause.Add("a tag came from too far in the future; the clock of process ")
+		cause.AddHex(from.Process, 16)
+		cause.Add(" is wrong")
+		d.lose(&cause)
+		return
+	}
+	d.log.time = max(d.log.time, t.Time+1)
+}
+
+func fenced(id uint64) bool {
+	for _, f := range &host().Fenced {
+		if f == 0 || f == id {
+			return f != 0
+		}
+	}
+	return false
+}
+
+func (d *driver) hello(s *socket) tag.Hello {
+	h := host()
+	return tag.Hello{Secret: h.Secret, Process: d.log.process, Host: h.ID, Conn: s.conn, Port: s.port, Cluster: uint8(h.Cluster)}
+}
+
+func countTag(size int) {
+	ring().TagBytes += uint64(size)
+	ring().TaggedWrites++
+}

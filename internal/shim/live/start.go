@@ -1,0 +1,119 @@
+package live
+
+import (
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/port"
+)
+
+// open takes all that recording needs, before the runtime has started. If anything is missing
+// it says so, and the service runs as stock Go: an outside peer to everyone else.
+func (d *driver) open(setup *port.Setup) int64 {
+	d.setup = *setup
+	d.clock.vdso = setup.Clock
+	why := d.openHost()
+	switch {
+	case why != "":
+	case !mapAside(workersAt, maxWorkers*workerSize) || !mapAside(socketsAt, maxSockets*buffersSize):
+		why = "there is not enough address space"
+	case !d.poller.open():
+		why = "epoll is not available"
+	case !d.log.create(d.folder, setup):
+		why = "no ring can be made there"
+	default:
+		d.clock.read()
+		return 0
+	}
+	var t kernel.Text
+	t.Add("reprise: not recording to ")
+	t.AddBytes(kernel.CString(setup.Host))
+	t.Add(": ")
+	t.Add(why)
+	t.Add("\n")
+	kernel.WriteAll(2, t.Bytes())
+	return -1
+}
+
+func (d *driver) openHost() (why string) {
+	d.folder = kernel.Call3(kernel.SysOpen, d.setup.Host, kernel.OCloexec, 0)
+	fd := kernel.Open(d.folder, "host", 0)
+	if d.folder < 0 || fd < 0 {
+		return "no agent has run there, or it may not be read"
+	}
+	var stat kernel.Stat
+	kernel.Call3(kernel.SysFstat, uintptr(fd), kernel.Addr(&stat), 0)
+	at := kernel.Call(kernel.SysMmap, hostAt, abi.HostSize, kernel.ProtRead, kernel.MapShared|kernel.MapFixed, uintptr(fd), 0)
+	kernel.Close(fd)
+	if h := host(); stat.Size < abi.HostSize || at != hostAt || h.Magic != abi.HostMagic ||
+		h.Epoch <= 0 || h.RingSize < abi.MinRingSize || h.RingSize%abi.RingBlock != 0 {
+		return "its agent is of another version; build the service again"
+	}
+	return ""
+}
+
+// mapAside maps memory that forks do not inherit.
+func mapAside(addr, size uintptr) bool {
+	return kernel.MapZeros(addr, size) && kernel.Call3(kernel.SysMadvise, addr, size, kernel.MadvDontFork) == 0
+}
+
+// begin starts the log. The next question takes the first checkpoint.
+func (d *driver) begin() {
+	kernel.SetSignalMask(port.AsyncSignals)
+	if d.begun = d.log.publish(d.folder); !d.begun {
+		return
+	}
+	d.clock.read()
+	d.commit(&abi.Record{Kind: abi.Start}, kernel.CString(d.setup.Name))
+	d.clock.startSlice()
+}
+
+// exit records the last event, and ends the process as the runtime asked.
+func (d *driver) exit(x *exchange) {
+	d.sockets.drain(&d.clock)
+	if d.log.lost && d.log.room(abi.RingBlock/2) {
+		d.endHole()
+	}
+	code := int64(x.call.Args[0])
+	x.record.Kind, x.record.Result = abi.Exit, code
+	d.record(x)
+	die(code)
+}
+
+func die(code int64) {
+	if code < 0 {
+		signal := uintptr(-code)
+		kernel.SetSignalHandler(signal, 0)
+		kernel.SetSignalMask(^(uint64(1) << (signal - 1)))
+		kernel.Call3(kernel.SysKill, uintptr(kernel.Call3(kernel.SysGetpid, 0, 0, 0)), signal, 0)
+		code = 2
+	}
+	kernel.Exit(uintptr(code))
+}
+
+// fork starts a child for os/exec. Go would lend the child its memory, and the child's
+// footprints would be missing from a replay; so the child gets a copy.
+func (d *driver) fork(x *exchange) {
+	st := &d.stage
+	st.Args[0] &^= kernel.CloneVM | kernel.CloneVfork
+	d.run(x)
+	if x.record.Result == 0 {
+		d.forked, x.recorded = true, true
+	}
+}
+
+// passOn makes a call as it stands, on Go's own memory.
+func passOn(c *port.Call) int64 {
+	a := &c.Args
+	switch {
+	case c.Op == abi.OpExit:
+		die(int64(a[0]))
+	case c.Op >= abi.OpClock:
+		return 0
+	case c.Op == kernel.SysExecve:
+		kernel.SetSignalMask(0) // the new program would inherit our mask
+		result := kernel.Call3(kernel.SysExecve, a[0], a[1], a[2])
+		kernel.SetSignalMask(port.AsyncSignals)
+		return result
+	}
+	return kernel.Call(uintptr(c.Op), a[0], a[1], a[2], a[3], a[4], a[5])
+}

@@ -1,0 +1,229 @@
+package live
+
+import (
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/port"
+)
+
+const maxFiles = 1 << 20
+
+// A file is what the driver has learnt about one descriptor.
+type file struct {
+	socket uint16 // its number among the sockets, or 0
+	manner manner
+	failed bool // a write that was recorded as done was not, so the next must tell the truth
+}
+
+// A manner says whether reading or writing a descriptor may take long.
+type manner uint8
+
+const (
+	unknown     manner = iota
+	cached             // a regular file: the page cache answers
+	synchronous        // a regular file whose writes wait for the disk
+	nonblocking
+	blocking // a terminal, or a pipe or socket that waits
+)
+
+func (d *driver) mannerOf(fd int32) manner {
+	if uint32(fd) >= maxFiles {
+		return nonblocking
+	}
+	f := &d.files[fd]
+	if f.manner != unknown {
+		return f.manner
+	}
+	var stat kernel.Stat
+	if kernel.Call3(kernel.SysFstat, uintptr(fd), kernel.Addr(&stat), 0) < 0 {
+		return nonblocking
+	}
+	flags := kernel.Call3(kernel.SysFcntl, uintptr(fd), kernel.FGetFlags, 0)
+	switch regular := stat.Mode&kernel.ModeFormat == kernel.ModeRegular; {
+	case regular && flags&(kernel.ODataSync|kernel.ODirect) != 0:
+		f.manner = synchronous
+	case regular:
+		f.manner = cached
+	case flags&kernel.ONonblock != 0:
+		f.manner = nonblocking
+	default:
+		f.manner = blocking
+	}
+	return f.manner
+}
+
+func (d *driver) syscall(x *exchange) {
+	c, r := x.call, &x.record
+	switch {
+	case x.shape.Traits&port.Modelled == 0:
+		d.unmodelled(x)
+		return
+	case c.Flags&abi.Collect != 0:
+		st, result := d.workers.collect(c.Result)
+		d.took(x, st, result)
+		return
+	}
+
+	d.stage.Load(c, &x.shape)
+	switch c.Op {
+	case kernel.SysSendfile, kernel.SysSplice, kernel.SysCopyFileRange:
+		// These would move bytes past the port. Refused, Go copies them itself.
+		r.Result = -kernel.EINVAL
+	case kernel.SysClone:
+		d.fork(x)
+	case kernel.SysClose:
+		d.forget(r.FD)
+		d.run(x)
+	case kernel.SysDup, kernel.SysDup2, kernel.SysDup3, kernel.SysFcntl:
+		d.duplicate(x)
+	case kernel.SysSocket:
+		d.newSocket(x)
+	case kernel.SysEpollCreate, kernel.SysEpollCreate1:
+		d.ownPoller = true
+		d.run(x)
+	case kernel.SysEpollCtl:
+		if s := d.socketOf(int32(c.Args[2])); s != nil {
+			d.withdraw(s)
+		}
+		d.run(x)
+	default:
+		if s := d.socketOf(r.FD); s != nil && x.shape.Traits&port.OnFD != 0 {
+			d.socketCall(x, s)
+		} else if isOutput(x) {
+			d.output(x)
+		} else if !d.mayWait(x) || !d.offload(x) {
+			d.run(x)
+		}
+	}
+	if x.shape.Traits&port.Identity != 0 {
+		d.workers.retire()
+	}
+}
+
+// run makes the staged call here and now.
+func (d *driver) run(x *exchange) {
+	d.stage.LoadPayload(&x.shape)
+	d.took(x, &d.stage, d.stage.Run())
+}
+
+// took makes a staged call's outcome the answer.
+func (d *driver) took(x *exchange, st *port.Stage, result int64) {
+	d.clock.read()
+	x.record.Result = result
+	if result < 0 {
+		return
+	}
+	x.payload, x.pieces = spanOf(st.Taken(&x.shape, result)), spanOf(st.Pieces(&x.shape, d.pieces[:]))
+	if isOutput(x) && result > 0 {
+		x.record.Kind = abi.Output
+	}
+}
+
+func (d *driver) offload(x *exchange) bool {
+	return x.call.MayPark && d.workers.start(x, d.poller.bell)
+}
+
+func (d *driver) mayWait(x *exchange) bool {
+	// Beyond this, even copying to or from the page cache would use up a slice.
+	const long = 256 << 10
+	traits := x.shape.Traits
+	if traits&port.WaitsOnFD == 0 {
+		return traits&port.Waits != 0
+	}
+	switch d.mannerOf(x.record.FD) {
+	case cached:
+		return x.shape.Room > long
+	case nonblocking:
+		return false
+	}
+	return true
+}
+
+func isOutput(x *exchange) bool {
+	r := &x.record
+	return (r.Op == kernel.SysWrite || r.Op == kernel.SysWritev) && (r.FD == 1 || r.FD == 2)
+}
+
+// output writes to stdout or stderr. It records first where the write is sure to be quick and
+// whole, so that a process killed as the write returns has still recorded what it printed.
+func (d *driver) output(x *exchange) {
+	const atomic = 4096 // what a pipe that is ready takes without waiting
+	r := &x.record
+	f, size := &d.files[r.FD], x.shape.Room
+	sure := !f.failed && size > 0 && (d.mannerOf(r.FD) == cached ||
+		size <= atomic && kernel.Poll(int64(r.FD), kernel.PollOut, 0) == kernel.PollOut)
+	if sure {
+		r.Kind, r.Result = abi.Output, int64(size)
+		d.record(x)
+		f.failed = !kernel.WriteAll(int64(r.FD), x.shape.Gather(d.stage.Payload[:size]))
+	} else if !d.mayWait(x) || !d.offload(x) {
+		d.run(x)
+		f.failed = r.Result < 0
+	}
+}
+
+// unmodelled lets a call through unrecorded. A replay could not know what it wrote to memory.
+func (d *driver) unmodelled(x *exchange) {
+	c, k := x.call, &d.checkpoints
+	var cause kernel.Text
+	switch c.Op {
+	case kernel.SysExecve:
+		cause.Add("the process replaced its program (execve)")
+	case kernel.SysMmap:
+		cause.Add("the process made a mapping that cannot be followed (mmap)")
+	default:
+		cause.Add("system call ")
+		cause.AddDecimal(uint64(c.Op))
+		cause.Add(" is not modelled")
+	}
+	d.lose(&cause)
+	if c.Op == kernel.SysClone3 {
+		*kernel.At[uint64](c.Args[0]) &^= kernel.CloneVM | kernel.CloneVfork
+	}
+	result := passOn(c)
+	x.record.Result = result
+	switch {
+	case c.Op == kernel.SysClone3 && result == 0:
+		d.forked, x.recorded = true, true
+	case (c.Op == kernel.SysMmap || c.Op == sysShmat) && result > 0:
+		k.unshared++
+	case (c.Op == kernel.SysMunmap || c.Op == sysShmdt) && result == 0 && k.unshared > 0:
+		k.unshared--
+	}
+}
+
+const sysShmat, sysShmdt = 30, 67
+
+// duplicate keeps the table of files true through dup and fcntl.
+func (d *driver) duplicate(x *exchange) {
+	c, from := x.call, x.record.FD
+	if c.Op == kernel.SysFcntl {
+		if command := c.Args[1]; command != kernel.FDupFD && command != kernel.FDupFDCloexec {
+			if command == kernel.FSetFlags && uint32(from) < maxFiles {
+				d.files[from].manner = unknown
+			}
+			if !d.mayWait(x) || !d.offload(x) {
+				d.run(x)
+			}
+			return
+		}
+	} else if to := int32(c.Args[1]); c.Op != kernel.SysDup && to != from {
+		d.forget(to)
+	}
+	d.run(x)
+	if to, s := x.record.Result, d.socketOf(from); s != nil && to >= 0 && to < maxFiles && to != int64(from) {
+		d.files[to] = file{socket: s.number}
+		s.descriptors++
+	}
+}
+
+// forget is told of a descriptor just before it closes.
+func (d *driver) forget(fd int32) {
+	if uint32(fd) >= maxFiles {
+		return
+	}
+	if s := d.socketOf(fd); s != nil {
+		d.closeSocket(s, fd)
+	}
+	d.files[fd] = file{}
+}

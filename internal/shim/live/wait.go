@@ -1,0 +1,167 @@
+package live
+
+import (
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/port"
+)
+
+// A poller turns the kernel's readiness into Wakeups. Most of what epoll reports is the
+// driver's own business, and only what lets the process do something is recorded.
+type poller struct {
+	epoll   int64
+	signals int64 // a signalfd
+	bell    int64 // an eventfd that workers ring
+
+	signalled bool
+	coarse    bool // the kernel has no epoll_pwait2, so timeouts are in milliseconds
+	events    [maxEvents]kernel.EpollEvent
+	count     int
+	wakeups   [abi.MaxWakeups]abi.Wakeup
+}
+
+// The rest of a Poll's room is left for jobs and held frames.
+const maxEvents = abi.MaxWakeups / 2
+
+// What an epoll event comes from.
+const (
+	fromFile = iota
+	fromCompanion
+	fromSignals
+	fromWorkers
+)
+
+func (p *poller) open() bool {
+	mask := port.AsyncSignals
+	p.epoll = kernel.Call3(kernel.SysEpollCreate1, kernel.OCloexec, 0, 0)
+	p.signals = kernel.Call(kernel.SysSignalfd, ^uintptr(0), kernel.Addr(&mask), 8, kernel.OCloexec|kernel.ONonblock, 0, 0)
+	p.bell = kernel.Call3(kernel.SysEventfd, 0, kernel.OCloexec|kernel.ONonblock, 0)
+	return p.add(p.signals, kernel.EpollEvent{Events: kernel.PollIn, Source: fromSignals}) == 0 &&
+		p.add(p.bell, kernel.EpollEvent{Events: kernel.PollIn | kernel.EpollEdge, Source: fromWorkers}) == 0
+}
+
+func (p *poller) add(fd int64, event kernel.EpollEvent) int64 {
+	return kernel.Call(kernel.SysEpollCtl, uintptr(p.epoll), kernel.EpollAdd, uintptr(fd), kernel.Addr(&event), 0, 0)
+}
+
+func (p *poller) remove(fd int64) int64 {
+	return kernel.Call(kernel.SysEpollCtl, uintptr(p.epoll), kernel.EpollDelete, uintptr(fd), 0, 0, 0)
+}
+
+func (p *poller) addFile(fd int32) int64 {
+	const all = kernel.PollIn | kernel.PollOut | kernel.PollReadHup | kernel.EpollEdge
+	return p.add(int64(fd), kernel.EpollEvent{Events: all, FD: fd, Source: fromFile})
+}
+
+func (p *poller) full() bool { return p.count == len(p.wakeups) }
+
+func (p *poller) wake(n int32, bits abi.Wakeup) {
+	if bits != 0 {
+		p.wakeups[p.count] = abi.Wakeup(n)<<abi.WakeupShift | bits
+		p.count++
+	}
+}
+
+// sleep waits for events, for at most some µs.
+func (p *poller) sleep(micros int64) []kernel.EpollEvent {
+	epoll, events := uintptr(p.epoll), kernel.Addr(&p.events)
+	var n int64
+	if !p.coarse {
+		timeout := kernel.Timespec{Sec: micros / 1e6, Nsec: micros % 1e6 * 1000}
+		n = kernel.Call(kernel.SysEpollPwait2, epoll, events, maxEvents, kernel.Addr(&timeout), 0, 0)
+		p.coarse = n == -kernel.ENOSYS || n == -kernel.EPERM
+	} else {
+		n = kernel.Call(kernel.SysEpollWait, epoll, events, maxEvents, uintptr((micros+999)/1000), 0, 0)
+	}
+	return p.events[:max(n, 0)]
+}
+
+func (d *driver) watch(fd int32) int64 {
+	result := d.poller.addFile(fd)
+	if s := d.adopt(fd); result == 0 && s != nil {
+		s.fd, s.watched, s.more = fd, true, true
+	}
+	return result
+}
+
+func (d *driver) unwatch(fd int32) int64 {
+	if s := d.socketOf(fd); s != nil && s.fd == fd {
+		s.watched = false
+	}
+	return d.poller.remove(int64(fd))
+}
+
+// wait answers OpWait and OpPreempt.
+func (d *driver) wait(x *exchange) {
+	p, r := &d.poller, &x.record
+	if r.Op == abi.OpPreempt {
+		r.Checks = port.TheControl().Checks
+	}
+	end := int64(1<<63 - 1)
+	if timeout := int64(x.call.Args[0]); timeout >= 0 {
+		end = d.clock.mono + (timeout+999)/1000
+	}
+
+	p.count = 0
+	for looked := false; !d.takeSignal(r); looked = true {
+		if looked {
+			// An idle process takes its checkpoints here, and a paused one before it does anything.
+			d.keepCheckpoints(x.call)
+			if p.count > 0 || d.clock.mono >= end {
+				r.Kind, x.payload = abi.Poll, span{kernel.Addr(&p.wakeups), uintptr(4 * p.count)}
+				break
+			}
+		}
+		events := p.sleep(max(0, min(end-d.clock.mono, d.untilCheckpoint(), d.untilRelease(), d.workers.untilDone())))
+		d.clock.read()
+		for _, e := range events {
+			d.notice(e)
+		}
+		d.workers.finish(p)
+		d.release()
+	}
+	d.clock.startSlice()
+}
+
+// takeSignal makes r a Signal, if one has come and no Wakeups are ahead of it.
+func (d *driver) takeSignal(r *abi.Record) bool {
+	p := &d.poller
+	if !p.signalled || p.count > 0 {
+		return false
+	}
+	p.signalled = false
+	var info [32]uint32
+	if kernel.Read(p.signals, kernel.BytesOf(&info)) <= 0 {
+		return false
+	}
+	r.Kind, r.Result = abi.Signal, int64(info[0])
+	return true
+}
+
+func (d *driver) notice(e kernel.EpollEvent) {
+	switch e.Source {
+	case fromSignals:
+		d.poller.signalled = true
+	case fromWorkers:
+		d.workers.rung = true
+	case fromCompanion:
+		if s := d.sockets.at(e.FD); s.watched {
+			d.poller.wake(s.fd, abi.Readable)
+		}
+	case fromFile:
+		var bits abi.Wakeup
+		if e.Events&(kernel.PollIn|kernel.PollReadHup|kernel.PollHup|kernel.PollErr) != 0 {
+			bits |= abi.Readable
+		}
+		if e.Events&(kernel.PollOut|kernel.PollHup|kernel.PollErr) != 0 {
+			bits |= abi.Writable
+		}
+		if e.Events == kernel.PollErr {
+			bits |= abi.Broken
+		}
+		if s := d.socketOf(e.FD); s != nil && s.kind == stream {
+			bits = d.noticeStream(s, e, bits)
+		}
+		d.poller.wake(e.FD, bits)
+	}
+}

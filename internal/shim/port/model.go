@@ -1,0 +1,280 @@
+package port
+
+import (
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+)
+
+// A model says which of a call's arguments point at memory, and how much. A call that has no
+// model still runs, and makes a hole. To teach the shim a system call, add a line below.
+type model struct {
+	traits Traits
+	params [4]param
+}
+
+type param struct {
+	form    form
+	arg, by uint8
+	in, out bool
+	size    uint16
+}
+
+type form uint8
+
+const (
+	absent  form = iota
+	fixed        // size bytes
+	text         // a C string
+	counted      // as many items of size bytes as argument by says
+	bounded      // as many bytes as the 32 bits that argument by points at
+	payload      // like counted, but the result says how many were used
+)
+
+func path(arg uint8) param               { return param{form: text, arg: arg, in: true} }
+func in(arg uint8, size uint16) param    { return param{form: fixed, arg: arg, in: true, size: size} }
+func out(arg uint8, size uint16) param   { return param{form: fixed, arg: arg, out: true, size: size} }
+func inOut(arg uint8, size uint16) param { return param{fixed, arg, 0, true, true, size} }
+func inBy(arg, by uint8) param           { return param{counted, arg, by, true, false, 1} }
+func outBy(arg, by uint8) param          { return param{counted, arg, by, false, true, 1} }
+func outUpTo(arg, by uint8) param        { return param{form: bounded, arg: arg, by: by, out: true} }
+func data(arg, by uint8) param           { return param{form: payload, arg: arg, by: by, size: 1} }
+
+func with(traits Traits, params ...param) (m model) {
+	m.traits = traits | Modelled
+	copy(m.params[:], params)
+	return m
+}
+
+// Sizes of the kernel's structures.
+const (
+	stat     = 144
+	statfs   = 120
+	rusage   = 144
+	timespec = 16
+	rlimit   = 16
+	fdSet    = 128
+)
+
+func modelOf(c *Call) model {
+	const reads, writes = OnFD | Takes | WaitsOnFD, OnFD | Gives | WaitsOnFD
+	switch c.Op {
+	case abi.OpClock, abi.OpTimer, abi.OpExit:
+		return model{traits: Modelled}
+	case abi.OpWait, abi.OpPreempt:
+		return with(Takes, data(1, 2))
+	case abi.OpWatch, abi.OpUnwatch, abi.OpSend, abi.OpDeliver:
+		return with(OnFD)
+	case abi.OpInstruction:
+		return with(0, out(3, 16))
+
+	// Reading and writing.
+	case kernel.SysRead, kernel.SysPread:
+		return with(reads, data(1, 2))
+	case kernel.SysWrite, kernel.SysPwrite:
+		return with(writes, data(1, 2))
+	case kernel.SysReadv, kernel.SysPreadv, 327: // preadv2
+		return with(reads|vectored, data(1, 2))
+	case kernel.SysWritev, kernel.SysPwritev, 328: // pwritev2
+		return with(writes|vectored, data(1, 2))
+	case kernel.SysRecvfrom:
+		return with(reads, data(1, 2), outUpTo(4, 5), inOut(5, 4))
+	case kernel.SysSendto:
+		return with(writes, data(1, 2), inBy(4, 5))
+	case kernel.SysRecvmsg:
+		return with(reads | message)
+	case kernel.SysSendmsg:
+		return with(writes | message)
+	case kernel.SysSendfile, kernel.SysSplice, kernel.SysCopyFileRange: // always refused; see the live driver
+		return with(OnFD)
+
+	// Sockets.
+	case kernel.SysSocket:
+		return with(0)
+	case kernel.SysConnect:
+		return with(OnFD|WaitsOnFD, inBy(1, 2))
+	case kernel.SysBind:
+		return with(OnFD, inBy(1, 2))
+	case kernel.SysAccept, kernel.SysAccept4:
+		return with(OnFD|WaitsOnFD, outUpTo(1, 2), inOut(2, 4))
+	case kernel.SysGetsockname, kernel.SysGetpeername:
+		return with(OnFD, outUpTo(1, 2), inOut(2, 4))
+	case kernel.SysSetsockopt:
+		return with(OnFD, inBy(3, 4))
+	case kernel.SysGetsockopt:
+		return with(OnFD, outUpTo(3, 4), inOut(4, 4))
+	case kernel.SysListen, kernel.SysShutdown:
+		return with(OnFD)
+	case 53: // socketpair
+		return with(0, out(3, 8))
+
+	// Descriptors.
+	case kernel.SysClose, kernel.SysLseek, kernel.SysDup, kernel.SysDup2, kernel.SysDup3,
+		81, 91, 93, 221, 255: // fchdir, fchmod, fchown, fadvise, inotify_rm_watch
+		return with(OnFD)
+	case kernel.SysFlock, kernel.SysFtruncate, kernel.SysFallocate,
+		74, 75, 277, 306: // fsync, fdatasync, sync_file_range, syncfs
+		return with(OnFD | Waits)
+	case kernel.SysFstat:
+		return with(OnFD, out(1, stat))
+	case 138: // fstatfs
+		return with(OnFD, out(1, statfs))
+	case 78, 217: // getdents, getdents64
+		return with(OnFD|Takes, data(1, 2))
+	case 22, 293: // pipe, pipe2
+		return with(0, out(0, 8))
+	case kernel.SysFcntl:
+		return fcntl(c.Args[1])
+	case kernel.SysIoctl:
+		return ioctl(c.Args[1])
+	case kernel.SysEventfd, kernel.SysEpollCreate, kernel.SysEpollCreate1,
+		253, 283, 294: // inotify_init, timerfd_create, inotify_init1
+		return with(0)
+	case 286: // timerfd_settime
+		return with(OnFD, in(2, 2*timespec), out(3, 2*timespec))
+	case kernel.SysEpollCtl:
+		return with(OnFD, in(3, 12))
+
+	// Waiting.
+	case kernel.SysPoll:
+		return with(waitsUnless(int32(c.Args[2]) == 0), param{counted, 0, 1, true, true, 8})
+	case 271: // ppoll
+		at := c.Args[2]
+		return with(waitsUnless(at != 0 && *kernel.At[kernel.Timespec](at) == kernel.Timespec{}),
+			param{counted, 0, 1, true, true, 8}, inOut(2, timespec), in(3, 8))
+	case 23, 270: // select, pselect6
+		if c.Args[0] <= 8*fdSet && c.Args[5] == 0 {
+			return with(Waits, inOut(1, fdSet), inOut(2, fdSet), inOut(3, fdSet), inOut(4, timespec))
+		}
+	case kernel.SysEpollWait, 281: // epoll_pwait
+		return with(OnFD|Takes|waitsUnless(int32(c.Args[3]) == 0), param{payload, 1, 2, false, true, 12}, in(4, 8))
+	case kernel.SysNanosleep:
+		return with(Waits, in(0, timespec), out(1, timespec))
+	case 230: // clock_nanosleep
+		return with(Waits, in(2, timespec), out(3, timespec))
+
+	// Paths.
+	case kernel.SysOpen:
+		return with(waitsUnless(c.Args[1]&(kernel.OCreate|kernel.OTruncate) == 0), path(0))
+	case kernel.SysOpenat:
+		return with(waitsUnless(c.Args[2]&(kernel.OCreate|kernel.OTruncate) == 0), path(1))
+	case 437: // openat2
+		return with(0, path(1), inBy(2, 3))
+	case kernel.SysStat, 6: // lstat
+		return with(0, path(0), out(1, stat))
+	case 262: // fstatat
+		return with(0, path(1), out(2, stat))
+	case 332: // statx
+		return with(0, path(1), out(4, 256))
+	case 137: // statfs
+		return with(0, path(0), out(1, statfs))
+	case 21, 80, 90, 92, 94, 319: // access, chdir, chmod, chown, lchown, memfd_create
+		return with(0, path(0))
+	case 76, 83, 84, 87: // truncate, mkdir, rmdir, unlink
+		return with(Waits, path(0))
+	case kernel.SysFaccessat, 254, 260, 268, 439, 452: // inotify_add_watch, fchownat, fchmodat, and the "2" forms
+		return with(0, path(1))
+	case kernel.SysUnlinkat, 258, 259: // mkdirat, mknodat
+		return with(Waits, path(1))
+	case 82, 86, 88: // rename, link, symlink
+		return with(Waits, path(0), path(1))
+	case kernel.SysRenameat, 265, 316: // linkat, renameat2
+		return with(Waits, path(1), path(3))
+	case 266: // symlinkat
+		return with(Waits, path(0), path(2))
+	case 89: // readlink
+		return with(Takes, path(0), data(1, 2))
+	case 267: // readlinkat
+		return with(Takes, path(1), data(2, 3))
+	case 280: // utimensat
+		return with(0, path(1), in(2, 2*timespec))
+	case 79, kernel.SysGetrandom: // getcwd
+		return with(Takes, data(0, 1))
+
+	// The process and the machine.
+	case kernel.SysGetpid, kernel.SysKill, kernel.SysSetpgid,
+		24, 95, 102, 104, 107, 108, // sched_yield, umask, getuid, getgid, geteuid, getegid
+		110, 111, 112, 121, 124, // getppid, getpgrp, setsid, getpgid, getsid
+		140, 141, 186, 234, 434: // getpriority, setpriority, gettid, tgkill, pidfd_open
+		return with(0)
+	case 105, 106, 113, 114, 117, 119: // setuid, setgid and their kin
+		return with(Identity)
+	case 116: // setgroups
+		return with(Identity, param{counted, 1, 0, true, false, 4})
+	case 115: // getgroups
+		return with(0, param{counted, 1, 0, false, true, 4})
+	case 26, 162: // msync, sync
+		return with(Waits)
+	case 149, 150, 151, 152: // mlock, munlock, mlockall, munlockall
+		return with(0)
+	case 63: // uname
+		return with(0, out(0, 390))
+	case 99: // sysinfo
+		return with(0, out(0, 112))
+	case 100: // times
+		return with(0, out(0, 32))
+	case 98: // getrusage
+		return with(0, out(1, rusage))
+	case 97: // getrlimit
+		return with(0, out(1, rlimit))
+	case 160: // setrlimit
+		return with(0, in(1, rlimit))
+	case 302: // prlimit
+		return with(0, in(2, rlimit), out(3, rlimit))
+	case 204: // sched_getaffinity
+		return with(0, outBy(2, 1))
+	case kernel.SysGettimeofday:
+		return with(0, out(0, timespec), out(1, 8))
+	case kernel.SysClockGettime, 229: // clock_getres
+		return with(0, out(1, timespec))
+
+	// Children.
+	case kernel.SysClone:
+		if c.Args[0]&kernel.ClonePidfd != 0 {
+			return with(0, out(2, 4))
+		}
+		return with(0)
+	case kernel.SysWait4:
+		return with(Waits, out(1, 4), out(3, rusage))
+	case 247: // waitid
+		return with(Waits, out(2, 128), out(4, rusage))
+	case 424: // pidfd_send_signal
+		return with(OnFD, in(2, 128))
+	}
+	return model{}
+}
+
+func waitsUnless(quick bool) Traits {
+	if quick {
+		return 0
+	}
+	return Waits
+}
+
+func fcntl(command uintptr) model {
+	const lock = 32
+	switch command {
+	case kernel.FDupFD, kernel.FDupFDCloexec, kernel.FGetFlags, kernel.FSetFlags,
+		1, 2, 1031, 1032, 1033, 1034: // close-on-exec, a pipe's size, seals
+		return with(OnFD)
+	case 5, 6, 36, 37: // test and try a lock
+		return with(OnFD, inOut(2, lock))
+	case 7, 38: // wait for one
+		return with(OnFD|Waits, in(2, lock))
+	}
+	return model{}
+}
+
+func ioctl(request uintptr) model {
+	const termios = 36
+	switch request {
+	case 0x5401: // TCGETS
+		return with(OnFD, out(2, termios))
+	case 0x5402, 0x5403, 0x5404: // TCSETS
+		return with(OnFD, in(2, termios))
+	case 0x5413: // TIOCGWINSZ
+		return with(OnFD, out(2, 8))
+	case 0x540f, 0x5411, 0x541b: // TIOCGPGRP, TIOCOUTQ, FIONREAD
+		return with(OnFD, out(2, 4))
+	}
+	return model{}
+}

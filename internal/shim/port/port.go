@@ -1,0 +1,198 @@
+// Package port is the one door between Go's memory and everything else: what a question looks
+// like, which memory each one reads, and how an answer is written back.
+//
+// A driver never writes to Go's memory. It produces a record, and Call.Accept applies it. Since
+// every driver ends in that same function, a log holds all that ever entered the process.
+package port
+
+import (
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+)
+
+// A Call is one question, with room for its answer. It lives on the asker's stack.
+type Call struct {
+	Op      abi.Op
+	Flags   abi.Flags // asking: Collect, Carrier and Reply; answered: Dry
+	MayPark bool      // the asker can wait for a job, so Pending is an acceptable answer
+	Kind    abi.Kind  // of the answer
+	Args    [6]uintptr
+
+	Result     int64 // also the job, when asking with Collect
+	Mono, Wall int64
+}
+
+// The questions that set a driver going. They are never recorded.
+const (
+	OpOpen  abi.Op = 2048 + iota // a Setup; the result is 0 if the process can be recorded
+	OpBegin                      // the runtime is ready: record from here on
+)
+
+// The instructions that OpInstruction stands in for.
+const (
+	CPUID = iota
+	XGETBV
+	RDTSC
+)
+
+// A Setup is what the live driver must know of the runtime above it. All are addresses.
+type Setup struct {
+	Host, Name, Service uintptr // C strings
+	Memory              uintptr // an abi.Memory
+	Clock               uintptr // the vDSO's clock_gettime, or 0
+	TLS                 uintptr
+	FaultHandler        uintptr
+}
+
+// Control is the first page of the drivers' memory, shared with the gate's assembly.
+type Control struct {
+	// The asker is preempted when Checks reaches Limit, or the time-stamp counter reaches
+	// Deadline, if there is one. Live the clock decides, and the count is recorded; on a tape
+	// the count decides.
+	Checks, Limit, Deadline uint64
+
+	SP, BP, G, Call uintptr // the asker
+	Driver          uint64
+
+	TLS   uintptr     // holds FakeG's address while a tape replaces the real thread-local slot
+	FakeG [64]uintptr // a goroutine in name only, so that ordinary Go functions pass their stack checks
+}
+
+// The drivers.
+const (
+	Live = iota
+	Tape
+)
+
+// The plan of the drivers' memory.
+const (
+	SignalStack     = abi.DriverBase + 1<<20 // the kernel's signal frames differ between processors
+	SignalStackSize = 64 << 10
+	StackTop        = abi.DriverBase + 1<<20
+	State           = abi.DriverBase + 2<<20 // the driver's own
+	Size            = 64 << 20
+)
+
+// TheControl is the process's Control.
+func TheControl() *Control { return kernel.At[Control](abi.DriverBase) }
+
+// AsyncSignals are those that reach the process as events, and so are blocked in the kernel.
+// Faults are left out since they repeat by themselves, and job control since it changes nothing.
+const AsyncSignals = ^uint64(1<<(4-1) | 1<<(5-1) | 1<<(7-1) | 1<<(8-1) | 1<<(11-1) | 1<<(20-1) | 1<<(21-1) | 1<<(22-1))
+
+// TextStart is where the binary's first page is mapped.
+const TextStart = 0x400000
+
+// TextSum identifies the running binary by its first page, which holds the build id.
+func TextSum() uint64 { return uint64(kernel.CRC(0, kernel.Bytes(TextStart, abi.PageSize))) }
+
+// Features is the part of the baseline that this processor has.
+func Features() abi.Features {
+	_, _, ecx, _ := kernel.CPUID(1, 0)
+	_, ebx, _, _ := kernel.CPUID(7, 0)
+	return (abi.Features(ecx) | abi.Features(ebx)<<32) & abi.Baseline
+}
+
+// Question is the part of c's record that is known before the answer, but for its Digest.
+func (c *Call) Question(s *Shape) abi.Record {
+	r := abi.Record{Op: c.Op, Flags: c.Flags}
+	if s.Traits&OnFD != 0 {
+		r.FD = int32(c.Args[0])
+	}
+	if c.Op == abi.OpSend || c.Op == abi.OpDeliver {
+		r.Stream = uint64(c.Args[1])
+	}
+	return r
+}
+
+// Digest sums up what the process put into the question that r answers.
+func (c *Call) Digest(s *Shape, r *abi.Record) (sum uint32) {
+	switch {
+	case s.Traits&Gives != 0:
+		if r.Kind == abi.Pending || r.Result <= 0 {
+			return 0
+		}
+		left := uintptr(r.Result)
+		for i := uintptr(0); i < s.parts() && left > 0; i++ {
+			part := s.part(i)
+			part = part[:min(uintptr(len(part)), left)]
+			sum = kernel.CRC(sum, part)
+			left -= uintptr(len(part))
+		}
+	case s.Traits&Takes != 0 && s.Traits&OnFD != 0, c.Op >= abi.OpClock:
+		// These are most events, and their questions say nothing that is worth four bytes.
+	default:
+		scalars := c.Args
+		if s.Traits&Takes != 0 {
+			scalars[s.payloadArg] = 0
+		}
+		for _, b := range s.Buffers() {
+			if b.place < len(scalars) {
+				scalars[b.place] = 0
+			}
+			if b.In {
+				sum = kernel.CRC(sum, b.Bytes())
+			}
+		}
+		sum = kernel.CRC(sum, kernel.BytesOf(&scalars))
+	}
+	return sum
+}
+
+// Fits reports whether an answer's payload and remaining pieces are what the call has room for.
+func (s *Shape) Fits(payload, pieces []byte) bool {
+	if uintptr(len(payload)) > s.Room {
+		return false
+	}
+	for _, b := range s.Buffers() {
+		if b.Out {
+			piece, rest, ok := abi.NextPiece(pieces)
+			if !ok || uintptr(len(piece)) > b.Size {
+				return false
+			}
+			pieces = rest
+		}
+	}
+	return len(pieces) == 0
+}
+
+// Accept gives the process its answer, which must fit.
+func (c *Call) Accept(s *Shape, r *abi.Record, payload, pieces []byte) {
+	for i := uintptr(0); len(payload) > 0; i++ {
+		payload = payload[copy(s.part(i), payload):]
+	}
+	for _, b := range s.Buffers() {
+		if b.Out {
+			var piece []byte
+			piece, pieces, _ = abi.NextPiece(pieces)
+			copy(b.Bytes(), piece)
+		}
+	}
+	c.Kind, c.Flags, c.Result, c.Mono, c.Wall = r.Kind, r.Flags&abi.Dry, r.Result, r.Mono, r.Wall
+	TheControl().Checks = 0
+}
+
+// Method is that of the RPC message that c announces.
+func (c *Call) Method() []byte { return kernel.Bytes(c.Args[2], min(c.Args[3], 1<<10)) }
+
+// Body is as much of the RPC message that c announces as a record can show.
+func (c *Call) Body() []byte { return kernel.Bytes(c.Args[4], min(c.Args[5], MaxPayload)) }
+
+// DataSegment finds the binary's writable pages, and the end of those that its file fills.
+func DataSegment() (pages abi.Span, fromFile uint64) {
+	type programHeader struct {
+		kind, flags                         uint32
+		_, addr, _, fileSize, memorySize, _ uint64
+	}
+	const load, writable, page = 1, 2, abi.PageSize - 1
+	table, count := *kernel.At[uintptr](TextStart + 32), *kernel.At[uint16](TextStart + 56)
+	for i := range uintptr(count) {
+		if h := kernel.At[programHeader](TextStart + table + 56*i); h.kind == load && h.flags&writable != 0 {
+			if pages.Start == 0 {
+				pages.Start = h.addr &^ page
+			}
+			pages.End, fromFile = (h.addr+h.memorySize+page)&^page, h.addr+h.fileSize
+		}
+	}
+	return pages, fromFile
+}
