@@ -1,4 +1,140 @@
 package edits
 
+import "slices"
+
 // Runtime makes the runtime, and the packages that enter the kernel, go through the port.
-var Runtime = []Edit{}
+// What the hooks call is in internal/shim/guest/runtime.
+var Runtime = slices.Concat(lifetime, oneThread, scheduler, clocks, memory, signals, syscalls)
+
+// after puts code on the line of its anchor, just behind it.
+func after(file, anchor, code, why string) Edit {
+	return Edit{File: file, Why: why, Old: anchor, New: anchor + " " + code}
+}
+
+// divert has an assembly function jump to a Go one while the process is recorded.
+func divert(file, text, to, why string) Edit {
+	return after(file, text, "; CMPB runtime·repriseOn(SB), $0; JEQ 2(PC); JMP ·"+to+"(SB)", why)
+}
+
+const (
+	proc       = "runtime/proc.go"
+	osLinux    = "runtime/os_linux.go"
+	sysLinux   = "runtime/sys_linux_amd64.s"
+	signalUnix = "runtime/signal_unix.go"
+	epoll      = "runtime/netpoll_epoll.go"
+	skip       = "if repriseOn { return };"
+)
+
+var lifetime = []Edit{
+	after(osLinux, "func osinit() {", "repriseOpen();",
+		"the driver is chosen before the runtime maps any memory"),
+	{File: proc, Why: "recording begins where sysmon's thread would",
+		Old: "\tif haveSysmon {", New: "\tif repriseOn { repriseBegin() } else if haveSysmon {"},
+	divert(sysLinux, "TEXT runtime·exit(SB),NOSPLIT,$0-4", "repriseExit",
+		"an exit is the last event"),
+}
+
+var oneThread = []Edit{
+	{File: proc, Why: "one P, so that goroutines take turns in an order that follows from the inputs",
+		Old: "\tif procresize(procs) != nil {", New: "\tif repriseOn { procs = 1 }; if procresize(procs) != nil {"},
+	after("runtime/debug.go", "func GOMAXPROCS(n int) int {", "if repriseOn { return 1 };",
+		"the service may not ask for more"),
+	after("runtime/debug.go", "func SetDefaultGOMAXPROCS() {", skip,
+		"nor have the runtime choose more"),
+	after(proc, "func LockOSThread() {", skip,
+		"every goroutine is already on the one thread, and none may have it to itself"),
+	after(proc, "func lockOSThread() {", skip, "as LockOSThread"),
+	after(proc, "func unlockOSThread() {", skip, "as LockOSThread"),
+	after("runtime/lock_futex.go", "func notetsleepg(n *note, ns int64) bool {", "if repriseOn { return repriseAwaitNote(n, ns) };",
+		"a goroutine that waits for a note may not take the thread with it"),
+}
+
+var scheduler = []Edit{
+	{File: proc, Why: "a scheduler that is never idle must still hear of input",
+		Old: "\tnow, pollUntil, _ := pp.timers.check(0, nil)", New: "\trepriseSliceOver(); now, pollUntil, _ := pp.timers.check(0, nil)"},
+	{File: proc, Why: "there is no other P to steal from",
+		Old: "\tif mp.spinning || 2*sched.nmspinning.Load() < gomaxprocs-sched.npidle.Load() {",
+		New: "\tif !repriseOn && (mp.spinning || 2*sched.nmspinning.Load() < gomaxprocs-sched.npidle.Load()) {"},
+	{File: proc, Why: "an idle process waits at the port, and keeps its P",
+		Old: "\tgp, otherReady := beforeIdle(now, pollUntil)",
+		New: "\tif repriseOn { repriseIdle(pollUntil); goto top }; gp, otherReady := beforeIdle(now, pollUntil)"},
+	after(proc, "func pollWork() bool {", "if repriseSliceOver() { return true };",
+		"the collector's idle worker gives way at the end of a slice"),
+	after("runtime/mgc.go", "func pollFractionalWorkerExit() bool {", "if repriseSliceOver() { return true };",
+		"and so does its fractional worker"),
+	after(epoll, "func netpollinit() {", skip,
+		"the driver owns epoll; without one, the runtime's netpoll finds nothing"),
+	after(epoll, "func netpollopen(fd uintptr, pd *pollDesc) uintptr {", "if repriseOn { return repriseWatch(fd, pd) };",
+		"descriptors are watched through the port"),
+	after(epoll, "func netpollclose(fd uintptr) uintptr {", "if repriseOn { return repriseUnwatch(fd) };",
+		"descriptors are watched through the port"),
+	after(epoll, "func netpollIsPollDescriptor(fd uintptr) bool {", "if repriseOn { return false };",
+		"the runtime has no descriptors of its own"),
+}
+
+var clocks = []Edit{
+	after("runtime/time_nofake.go", "func nanotime() int64 {", "if repriseOn { return repriseNanotime() };",
+		"the runtime's clock is the time of the last answer"),
+	{File: "runtime/time_linux_amd64.s", Why: "the stock wall clock is kept, under another name",
+		Old: "TEXT time·now<ABIInternal>(SB)", New: "TEXT runtime·repriseStockTimeNow<ABIInternal>(SB)"},
+	after("runtime/timeasm.go", "func time_now() (sec int64, nsec int32, mono int64)",
+		"{ if repriseOn { return repriseTimeNow() }; return repriseStockTimeNow() }",
+		"time.Now is an event"),
+	after("runtime/time.go", "func time_runtimeNano() int64 {", "repriseReadClock();",
+		"so are time.Since and the setting of a timer"),
+	after("runtime/time.go", "func timeSleep(ns int64) {", "repriseReadClock();",
+		"a sleep that counted from the last answer could end early"),
+	after("runtime/time.go", "func (t *timer) unlockAndRun(now int64, bubble *synctestBubble) {", "repriseTimerFires();",
+		"a timer's firing is an event that can be stepped to"),
+	divert("runtime/asm_amd64.s", "TEXT runtime·cputicks(SB),NOSPLIT,$0-0", "repriseNanotime",
+		"profiles and traces count in recorded time"),
+}
+
+var memory = []Edit{
+	after("runtime/cgo_mmap.go", "func mmap(addr unsafe.Pointer, n uintptr, prot, flags, fd int32, off uint32) (unsafe.Pointer, int) {",
+		"if repriseOn { addr, flags = reprisePlace(addr, n, flags) };",
+		"the kernel never chooses an address"),
+	{File: "runtime/malloc.go", Why: "the heap stays within its part of the address space",
+		Old: "\t\t\tcase randomizeHeapBase:", New: "\t\t\tcase randomizeHeapBase && !repriseOn:"},
+}
+
+var signals = []Edit{
+	after(signalUnix, "func sigenable(sig uint32) {", skip, "signals are always blocked, and arrive as events"),
+	after(signalUnix, "func sigdisable(sig uint32) {", skip, "as sigenable"),
+	after(signalUnix, "func sigignore(sig uint32) {", skip, "as sigenable"),
+	after(signalUnix, "func dieFromSignal(sig uint32) {", "if repriseOn { repriseDie(sig) };",
+		"death by a signal is the last event"),
+	after(signalUnix, "func setProcessCPUProfilerTimer(hz int32) {", skip,
+		"SIGPROF lands at a place that no replay could find; the profile samples at preemption checks"),
+	after(osLinux, "func setThreadCPUProfiler(hz int32) {", skip, "as setProcessCPUProfilerTimer"),
+}
+
+const (
+	syscallLinux = "syscall/syscall_linux.go"
+	syscallAsm   = "syscall/asm_linux_amd64.s"
+)
+
+var syscalls = []Edit{
+	after(syscallLinux, "func Syscall(trap, a1, a2, a3 uintptr) (r1, r2 uintptr, err Errno) {",
+		"if repriseOn { return repriseSplit(repriseSyscall(trap, a1, a2, a3, 0, 0, 0, true)) };",
+		"a system call is a question, and its goroutine can wait for the answer"),
+	after(syscallLinux, "func Syscall6(trap, a1, a2, a3, a4, a5, a6 uintptr) (r1, r2 uintptr, err Errno) {",
+		"if repriseOn { return repriseSplit(repriseSyscall(trap, a1, a2, a3, a4, a5, a6, true)) };",
+		"as Syscall"),
+	after(syscallLinux, "func RawSyscall6(trap, a1, a2, a3, a4, a5, a6 uintptr) (r1, r2 uintptr, err Errno) {",
+		"if repriseOn { return repriseSplit(repriseSyscall(trap, a1, a2, a3, a4, a5, a6, false)) };",
+		"a raw one is a question that is answered at once"),
+	divert(syscallAsm, "TEXT ·rawVforkSyscall(SB),NOSPLIT|NOFRAME,$0-48", "repriseVfork", "as RawSyscall6"),
+	divert(syscallAsm, "TEXT ·rawSyscallNoError(SB),NOSPLIT,$0-48", "repriseNoError", "as RawSyscall6"),
+	after("syscall/syscall_linux_amd64.go", "func Gettimeofday(tv *Timeval) (err error) {", "if repriseOn { return repriseGettimeofday(tv) };",
+		"the vDSO would tell the time behind the port's back"),
+	after("syscall/syscall_linux_amd64.go", "func Time(t *Time_t) (tt Time_t, err error) {", "if repriseOn { return repriseTime(t) };",
+		"as Gettimeofday"),
+	after(osLinux, "func syscall_runtime_doAllThreadsSyscall(trap, a1, a2, a3, a4, a5, a6 uintptr) (r1, r2, err uintptr) {",
+		"if repriseOn { return repriseAllThreads(trap, a1, a2, a3, a4, a5, a6) };",
+		"there is one thread, as far as Go knows"),
+	{File: "runtime/time_nofake.go", Why: "what print and panic write is output",
+		Old: "\treturn write1(fd, p, n)", New: "\tif repriseOn { return repriseWrite(fd, p, n) }; return write1(fd, p, n)"},
+	{File: osLinux, Why: "crypto/rand must use the system call, and not the vDSO",
+		Old: "\tvgetrandomInit()", New: "\tif !repriseOn { vgetrandomInit() }"},
+}

@@ -187,6 +187,19 @@ func repriseRawSyscall(nr, a1, a2, a3, a4, a5, a6 uintptr) int64 {
 	return repriseAsk(&c)
 }
 
+//go:nosplit
+func repriseWrite(fd uintptr, p unsafe.Pointer, n int32) int32 {
+	return int32(repriseRawSyscall(kernel.SysWrite, fd, uintptr(p), uintptr(n), 0, 0, 0))
+}
+
+func repriseAllThreads(nr, a1, a2, a3, a4, a5, a6 uintptr) (r1, r2, errno uintptr) {
+	result := repriseRawSyscall(nr, a1, a2, a3, a4, a5, a6)
+	if result < 0 {
+		return ^uintptr(0), 0, uintptr(-result)
+	}
+	return uintptr(result), 0, 0
+}
+
 // repriseInstruction asks what an instruction that depends on the machine would put in
 // AX, BX, CX and DX.
 //

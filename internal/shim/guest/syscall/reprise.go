@@ -20,7 +20,7 @@ func repriseSplit(result int64) (r1, r2 uintptr, err Errno) {
 	return uintptr(result), 0, 0
 }
 
-// These stand in for the package's assembly, which jumps to them.
+// These stand in for the package's assembly.
 
 //go:nosplit
 func repriseVfork(trap, a1, a2, a3 uintptr) (r1 uintptr, err Errno) {
@@ -33,7 +33,16 @@ func repriseNoError(trap, a1, a2, a3 uintptr) (r1, r2 uintptr) {
 	return uintptr(repriseSyscall(trap, a1, a2, a3, 0, 0, 0, false)), 0
 }
 
-func repriseGettimeofday(tv *Timeval) Errno {
-	_, _, err := RawSyscall(SYS_GETTIMEOFDAY, uintptr(unsafe.Pointer(tv)), 0, 0)
-	return err
+func repriseGettimeofday(tv *Timeval) error {
+	_, _, errno := RawSyscall(SYS_GETTIMEOFDAY, uintptr(unsafe.Pointer(tv)), 0, 0)
+	return errnoErr(errno)
+}
+
+func repriseTime(t *Time_t) (Time_t, error) {
+	var tv Timeval
+	err := repriseGettimeofday(&tv)
+	if t != nil {
+		*t = Time_t(tv.Sec)
+	}
+	return Time_t(tv.Sec), err
 }
