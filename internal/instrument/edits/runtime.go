@@ -133,6 +133,8 @@ var syscalls = []Edit{
 	after(osLinux, "func syscall_runtime_doAllThreadsSyscall(trap, a1, a2, a3, a4, a5, a6 uintptr) (r1, r2, err uintptr) {",
 		"if repriseOn { return repriseAllThreads(trap, a1, a2, a3, a4, a5, a6) };",
 		"there is one thread, as far as Go knows"),
+	after(osLinux, "func fcntl(fd, cmd, arg int32) (ret int32, errno int32) {", "if repriseOn { return repriseFcntl(fd, cmd, arg) };",
+		"package os borrows the runtime's fcntl"),
 	{File: "runtime/time_nofake.go", Why: "what print and panic write is output",
 		Old: "\treturn write1(fd, p, n)", New: "\tif repriseOn { return repriseWrite(fd, p, n) }; return write1(fd, p, n)"},
 	{File: osLinux, Why: "crypto/rand must use the system call, and not the vDSO",

@@ -192,6 +192,12 @@ func repriseWrite(fd uintptr, p unsafe.Pointer, n int32) int32 {
 	return int32(repriseRawSyscall(kernel.SysWrite, fd, uintptr(p), uintptr(n), 0, 0, 0))
 }
 
+//go:nosplit
+func repriseFcntl(fd, cmd, arg int32) (ret, errno int32) {
+	result := int32(repriseRawSyscall(kernel.SysFcntl, uintptr(fd), uintptr(cmd), uintptr(arg), 0, 0, 0))
+	return max(result, -1), max(-result, 0)
+}
+
 func repriseAllThreads(nr, a1, a2, a3, a4, a5, a6 uintptr) (r1, r2, errno uintptr) {
 	result := repriseRawSyscall(nr, a1, a2, a3, a4, a5, a6)
 	if result < 0 {
