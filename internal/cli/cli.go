@@ -38,6 +38,8 @@ var commands = []func(*app) *cobra.Command{
 	replayCommand,
 	eventsCommand,
 	whyCommand,
+	agentCommand,
+	recorderCommand,
 	upCommand,
 	psCommand,
 	linkCommand,

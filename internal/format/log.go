@@ -141,6 +141,9 @@ func PayloadBytes(chunk []byte) (int, error) {
 	return len(parts[1+payloadColumn]), err
 }
 
+// IsLog reports whether a chunk says that it is a log, and not a piece.
+func IsLog(chunk []byte) bool { return len(chunk) >= 2 && chunk[1] == logLetter }
+
 // ParseLog decodes what LogWriter.Finish returned.
 func ParseLog(chunk []byte) (*Log, error) {
 	parts, err := frames(chunk)

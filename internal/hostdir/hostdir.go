@@ -50,6 +50,9 @@ type Config struct {
 	RingSize                 uint64
 	FirstPort, LastPort      uint64
 
+	// ClockOffset is that of a new folder. By default it gives the wall clock.
+	ClockOffset int64
+
 	// Listeners, if set, is a listeners folder to share with other hosts on this network stack.
 	Listeners string
 }
@@ -127,7 +130,7 @@ func (d *Dir) open(c Config) (err error) {
 	if len(old) != abi.HostSize || binary.LittleEndian.Uint64(old) == 0 {
 		page := make([]byte, abi.HostSize)
 		h := (*abi.Host)(unsafe.Pointer(&page[0]))
-		h.Magic, h.ClockOffset = abi.HostMagic, time.Now().UnixMicro()-monotonic()
+		h.Magic, h.ClockOffset = abi.HostMagic, cmp.Or(c.ClockOffset, time.Now().UnixMicro()-monotonic())
 		configure(h, c)
 		if err := replace(d.file(hostFile), page); err != nil {
 			return err

@@ -9,11 +9,14 @@ import (
 )
 
 // Listeners returns the entries of the listeners folder that count, by their files' names: those
-// that an agent wrote, and those whose process is alive.
-func (d *Dir) Listeners() (map[string]abi.Listener, error) {
+// that an agent wrote, and those whose process is alive. It opens only those wanted.
+func (d *Dir) Listeners(wanted func(name string) bool) (map[string]abi.Listener, error) {
 	entries, err := os.ReadDir(d.file(listenersFolder))
 	listeners := map[string]abi.Listener{}
 	for _, e := range entries {
+		if !wanted(e.Name()) {
+			continue
+		}
 		if l, ok := d.listener(e.Name()); ok {
 			listeners[e.Name()] = l
 		}

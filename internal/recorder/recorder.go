@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -40,8 +41,9 @@ type Options struct {
 	Dir      string
 	WallSkew time.Duration
 	Log      *slog.Logger
-	// Ready, if not nil, is called once the recorder knows the time and can change the roster.
-	Ready func()
+	// Serve is called once the recorder is ready: it knows the time, and can change the roster.
+	// It is given the recorder's cluster and its place there, and must return when ctx ends.
+	Serve func(ctx context.Context, cluster *client.Cluster, place int)
 }
 
 type recorder struct {
@@ -157,7 +159,7 @@ func (r *recorder) embedEtcd(cluster *config.Cluster) {
 	r.kv = r.member.KV
 }
 
-// announce calls Ready when it is time.
+// announce calls Serve when it is time.
 func (r *recorder) announce(ctx context.Context) {
 	for poll := time.Tick(20 * time.Millisecond); ; {
 		if _, err := r.kv(); err == nil && r.clock.Now() != 0 {
@@ -170,9 +172,7 @@ func (r *recorder) announce(ctx context.Context) {
 		}
 	}
 	r.Log.Info("ready")
-	if r.Ready != nil {
-		r.Ready()
-	}
+	r.Serve(ctx, r.cluster, slices.IndexFunc(r.cluster.Recorders, func(c *client.Recorder) bool { return c.Name == r.Name }))
 }
 
 // serve answers calls until ctx ends, and returns once none is using the disk.

@@ -50,7 +50,8 @@ type Cluster struct {
 type Recorder struct {
 	Name string
 	api.RecorderClient
-	slow atomic.Bool // it outlasted our patience and has not answered since, so nobody waits for it
+	slow     atomic.Bool // it outlasted our patience and has not answered since, so nobody waits for it
+	inFlight atomic.Int64
 }
 
 // Dial prepares to call the fleet in a role, from one of its clusters.

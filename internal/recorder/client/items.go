@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
 	"reprise.dev/reprise/internal/recorder/api"
 )
@@ -35,17 +36,39 @@ var (
 	ErrUnknown = errors.New("no recorder has a sound copy, and some may have lost theirs")
 )
 
-// Put returns once the items are on a quorum of distinct disks.
+// maxInFlight bounds the bytes that are on their way to one recorder, each call counting for
+// callWeight at least. A recorder that is so far behind is sent no more, and later fetches what
+// it missed from its peers.
+const (
+	maxInFlight = 24 << 20
+	callWeight  = 512 << 10
+)
+
+var errBehind = errors.New("it is too far behind")
+
+// Put returns once the items are on a quorum of distinct disks. The last copy is made afterwards.
 func (c *Cluster) Put(ctx context.Context, items ...Item) error {
-	request := &api.PutRequest{}
-	for _, it := range items {
-		stored, err := c.Wrap(it)
-		if err != nil {
+	wrapped := make([]*api.Item, len(items))
+	for i, it := range items {
+		var err error
+		if wrapped[i], err = c.Wrap(it); err != nil {
 			return err
 		}
-		request.Items = append(request.Items, stored)
 	}
-	replies := ask(ctx, c, func(ctx context.Context, r *Recorder) (*api.PutResponse, error) { return r.Put(ctx, request) })
+	return c.PutWrapped(ctx, wrapped...)
+}
+
+// PutWrapped is Put for items that Wrap has made ready.
+func (c *Cluster) PutWrapped(ctx context.Context, items ...*api.Item) error {
+	request := &api.PutRequest{Items: items}
+	weight := int64(max(callWeight, proto.Size(request)))
+	replies := ask(ctx, c, func(ctx context.Context, r *Recorder) (*api.PutResponse, error) {
+		defer r.inFlight.Add(-weight)
+		if r.inFlight.Add(weight)-weight > maxInFlight {
+			return nil, errBehind
+		}
+		return r.Put(ctx, request)
+	})
 	var disks []string
 	var failures []error
 	for range c.Recorders {
@@ -108,7 +131,13 @@ func (c *Cluster) Item(ctx context.Context, id ID) (Item, error) {
 
 // Copies counts, for each item, the distinct disks that are seen to hold it.
 func (c *Cluster) Copies(ctx context.Context, ids []ID) ([]int, error) {
-	counts := make([]int, 0, len(ids))
+	counts, _, err := c.Census(ctx, ids)
+	return counts, err
+}
+
+// Census is Copies, and also says how many recorders answered.
+func (c *Cluster) Census(ctx context.Context, ids []ID) (counts []int, answered int, err error) {
+	answered = len(c.Recorders)
 	for batch := range slices.Chunk(ids, 50_000) {
 		request := &api.HasRequest{}
 		for _, id := range batch {
@@ -116,8 +145,9 @@ func (c *Cluster) Copies(ctx context.Context, ids []ID) ([]int, error) {
 		}
 		answers, err := gather(ctx, c, func(ctx context.Context, r *Recorder) (*api.HasResponse, error) { return r.Has(ctx, request) })
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
+		answered = min(answered, len(answers))
 		for i := range batch {
 			var disks []string
 			for _, a := range answers {
@@ -128,5 +158,5 @@ func (c *Cluster) Copies(ctx context.Context, ids []ID) ([]int, error) {
 			counts = append(counts, len(disks))
 		}
 	}
-	return counts, nil
+	return counts, answered, nil
 }

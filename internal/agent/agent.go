@@ -1,0 +1,245 @@
+// Package agent is the node that runs on every host. It tells the host's services the fleet's
+// time, and carries what they record to the cluster's recorders.
+//
+//	rings and images -> collector -> sink -> spool -> three lanes -> a quorum of recorders
+//
+// Each arrow may stall without harm to the one before, until the spool and then the rings are
+// full; then services make holes, and carry on. Nothing is freed until the next step has it
+// safe, so the agent may be killed at any instant.
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"reprise.dev/reprise/internal/agent/spool"
+	"reprise.dev/reprise/internal/collect"
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/fleettime"
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/hostdir"
+	"reprise.dev/reprise/internal/recorder/board"
+	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/recorder/pack"
+)
+
+// farewell is how long an agent that is told to stop goes on shipping. What is left then stays
+// in the spool for the next one.
+const farewell = 10 * time.Second
+
+// Options describe one agent.
+type Options struct {
+	Config        *config.Config
+	Host, Cluster string
+	Dir           string // for the spool
+	HostDir       string
+	Log           *slog.Logger
+	// Ready, if not nil, is called once the host's services can be recorded.
+	Ready func()
+
+	// Only the stand-in sets these.
+	WallSkew time.Duration
+	Links    string // the path of a links file
+}
+
+type agent struct {
+	Options
+	cluster  *client.Cluster
+	clock    *fleettime.Clock
+	board    *board.Board
+	spool    *spool.Spool
+	sink     *sink
+	troubles troubles
+
+	lost       string        // a loss that the next summary to be shipped must own up to
+	chunksLost chan struct{} // tells the collector that what it stored before cannot be relied on
+}
+
+// Run runs an agent until ctx ends or its disk fails.
+func Run(ctx context.Context, o Options) (err error) {
+	if _, _, err := o.Config.Cluster(o.Cluster); err != nil {
+		return err
+	}
+	fleet, err := client.Dial(o.Config, config.RoleAgent, o.Cluster)
+	if err != nil {
+		return err
+	}
+	defer fleet.Close()
+	a := &agent{Options: o, cluster: fleet.Cluster(o.Cluster), troubles: troubles{log: o.Log}, chunksLost: make(chan struct{}, 1)}
+	if err := pack.MakeFolder(vfs.Default, o.Dir); err != nil {
+		return err
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(o.Dir, "lock"))
+	if err != nil {
+		return fmt.Errorf("%s is in use; is another agent running there? %w", o.Dir, err)
+	}
+	defer lock.Close()
+	if err := a.openSpool(); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, a.spool.Close()) }()
+
+	clock := fleettime.Config{WallSkew: o.WallSkew, File: filepath.Join(o.Dir, "clock")}
+	for _, r := range a.cluster.Recorders {
+		clock.Sources = append(clock.Sources, r.ReadClock)
+	}
+	a.clock = fleettime.New(clock)
+	a.board = board.New(a.clock.Now)
+
+	// These outlast ctx, to see the last flush off. None of them waits for the roster.
+	defer together(ctx,
+		a.clock.Run, a.watchBoard, a.report,
+		func(ctx context.Context) { a.ship(ctx, spool.Logs, "shipping logs", a.sendLogs) },
+		func(ctx context.Context) { a.ship(ctx, spool.Pieces, "shipping checkpoints", a.sendPieces) },
+		func(ctx context.Context) { a.ship(ctx, spool.Summaries, "shipping summaries", a.sendSummaries) },
+	)()
+	if joined, ok := a.enlist(ctx); ok {
+		return a.record(ctx, joined)
+	}
+	return nil
+}
+
+// together starts tasks, which run until stop is called, even if ctx ends first.
+func together(ctx context.Context, tasks ...func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	var running sync.WaitGroup
+	for _, task := range tasks {
+		running.Go(func() { task(ctx) })
+	}
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+func (a *agent) openSpool() error {
+	hashKey, err := a.Config.Keys.HashKey()
+	if err != nil {
+		return err
+	}
+	s, latest, err := spool.Open(vfs.Default, filepath.Join(a.Dir, "spool"), int64(a.Config.SpoolSize))
+	if err != nil {
+		return err
+	}
+	a.spool, a.sink = s, &sink{spool: s, cluster: a.cluster, hashKey: hashKey}
+	if latest == nil {
+		return nil
+	}
+	last, err := format.ParseSummary(latest.Summary)
+	if err != nil {
+		return err
+	}
+	if last.Host != a.Host || last.Cluster != a.Cluster {
+		return fmt.Errorf("%s is the data folder of host %s in cluster %s; give this agent one of its own", a.Dir, last.Host, last.Cluster)
+	}
+	a.sink.latest = last
+	return nil
+}
+
+// record runs the host folder until ctx ends.
+func (a *agent) record(ctx context.Context, joined int64) error {
+	dir, err := a.openHostDir()
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	a.tendPage(dir)
+	defer together(ctx,
+		a.stayOnRoster,
+		func(ctx context.Context) { every(ctx, config.LinksPoll, func() { a.tendPage(dir) }) },
+		func(ctx context.Context) { a.spreadListeners(ctx, dir) },
+	)()
+
+	ready := sync.OnceFunc(func() {
+		a.Log.Info("ready", "host_dir", a.HostDir)
+		if a.Ready != nil {
+			a.Ready()
+		}
+	})
+	for ; ctx.Err() == nil; joined = 0 {
+		c, err := collect.New(dir, a.sink, collect.Config{
+			Host: a.Host, Cluster: a.Cluster, Every: a.Config.CutEvery, Last: a.sink.restart(), Joined: joined,
+		})
+		if err != nil {
+			return err
+		}
+		ready()
+		if err := errors.Join(a.collect(ctx, c), c.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// collect runs a collector until ctx ends, or until it must be replaced by one that will store
+// its binaries and pieces afresh.
+func (a *agent) collect(ctx context.Context, c *collect.Collector) error {
+	running, replace := context.WithCancel(ctx)
+	defer replace()
+	go func() {
+		select {
+		case <-a.chunksLost:
+			replace()
+		case <-running.Done():
+		}
+	}()
+	for running.Err() == nil {
+		// A run that lasts a while without an error has put the last one behind it.
+		mended := time.AfterFunc(3*a.Config.CutEvery, func() { a.troubles.note("collecting", nil) })
+		err := c.Run(running)
+		mended.Stop()
+		if errors.Is(err, pack.ErrSync) {
+			return fmt.Errorf("%w; start the agent again, on another disk if this recurs", err)
+		}
+		a.troubles.note("collecting", err)
+		client.Pause(running)
+	}
+	if ctx.Err() == nil {
+		return nil
+	}
+
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), farewell)
+	defer cancel()
+	_, err := c.Drain(ctx)
+	if err := errors.Join(err, a.spool.AwaitEmpty(ctx)); err != nil {
+		_, unshipped := a.spool.Size()
+		a.Log.Warn("stopping with work left for the next start", "unshipped_bytes", unshipped, "error", err)
+	}
+	return nil
+}
+
+func (a *agent) openHostDir() (*hostdir.Dir, error) {
+	secret, err := a.Config.Keys.Secret()
+	if err != nil {
+		return nil, err
+	}
+	_, place, err := a.Config.Cluster(a.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	return hostdir.Open(a.HostDir, hostdir.Config{
+		Name: a.Host, Secret: secret, Cluster: uint64(place), ClockOffset: a.clock.Offset(),
+		Epoch: a.Config.CheckpointEvery, Stagger: a.Config.Stagger(), MaxAhead: fleettime.MaxAhead,
+		RingSize:  uint64(a.Config.RingSize),
+		FirstPort: uint64(a.Config.CompanionPorts.First), LastPort: uint64(a.Config.CompanionPorts.Last),
+	})
+}
+
+// every calls f at intervals until ctx ends.
+func every(ctx context.Context, interval time.Duration, f func()) {
+	for tick := time.Tick(interval); ; {
+		select {
+		case <-tick:
+			f()
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,164 @@
+package agent
+
+import (
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"reprise.dev/reprise/internal/hostdir"
+	"reprise.dev/reprise/internal/recorder/api"
+	"reprise.dev/reprise/internal/recorder/board"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+const (
+	listenersPoll = 500 * time.Millisecond
+	// A listener is spoken of for this long after it was last seen, so that other machines know
+	// of it at once when its service restarts. A notice is repeated this often too.
+	listenersLinger = time.Minute
+	// noticeLife outlasts several repeats, and so a cut link.
+	noticeLife = 10 * time.Minute
+)
+
+// listeners holds entries of a listeners folder, by their names.
+type listeners = map[string]abi.Listener
+
+// A directory spreads TCP listeners between machines. A client that does not know of one yet
+// treats it as an outside peer, which costs stored bytes and never a wrong answer.
+type directory struct {
+	*agent
+	dir     *hostdir.Dir
+	started time.Time
+
+	ours   listeners // under the names that other machines dial
+	seen   map[string]time.Time
+	posted listeners
+	due    time.Time
+}
+
+func (a *agent) spreadListeners(ctx context.Context, dir *hostdir.Dir) {
+	d := &directory{agent: a, dir: dir, started: time.Now(), ours: listeners{}, seen: map[string]time.Time{}}
+	every(ctx, listenersPoll, func() {
+		if err := d.turn(ctx); ctx.Err() == nil {
+			a.troubles.note("spreading listeners", err)
+		}
+	})
+}
+
+func (d *directory) turn(ctx context.Context) error {
+	// On a stand-in nearly all are on loopback addresses, and are not even opened.
+	present, err := d.dir.Listeners(func(name string) bool {
+		ip, _, ok := parseListener(name)
+		return ok && !ip.IsLoopback()
+	})
+	if err != nil {
+		return err
+	}
+	machine, err := machineAddresses()
+	if err != nil {
+		return err
+	}
+
+	wanted := listeners{}
+	for _, notice := range d.board.Read(board.Listeners) {
+		var theirs listeners
+		if json.Unmarshal(notice, &theirs) == nil {
+			maps.Copy(wanted, theirs)
+		}
+	}
+	// Many machines have some addresses in common, a container bridge's for one. Here they are ours.
+	maps.DeleteFunc(wanted, func(name string, _ abi.Listener) bool {
+		ip, _, ok := parseListener(name)
+		return !ok || !ip.IsValid() || ip.IsLoopback() || slices.Contains(machine, ip)
+	})
+	for name, l := range present {
+		if l.Remote != 0 {
+			continue
+		}
+		for _, dialled := range dialledAs(name, l, machine) {
+			d.ours[dialled], d.seen[dialled] = l, time.Now()
+			if dialled != name {
+				wanted[dialled] = l
+			}
+		}
+	}
+	maps.DeleteFunc(d.seen, func(_ string, at time.Time) bool { return time.Since(at) > listenersLinger })
+	maps.DeleteFunc(d.ours, func(name string, _ abi.Listener) bool { return d.seen[name].IsZero() })
+
+	var errs []error
+	for name, l := range wanted {
+		if l.Remote = 1; present[name] != l {
+			errs = append(errs, d.dir.PutListener(name, l))
+		}
+	}
+	for name, l := range present {
+		// An agent that has just started may not have heard the board yet.
+		if _, keep := wanted[name]; l.Remote != 0 && !keep && d.seen[name].IsZero() && time.Since(d.started) > listenersLinger {
+			errs = append(errs, d.dir.RemoveListener(name))
+		}
+	}
+	return errors.Join(append(errs, d.post(ctx))...)
+}
+
+func (d *directory) post(ctx context.Context) error {
+	if maps.Equal(d.ours, d.posted) && (len(d.ours) == 0 || time.Now().Before(d.due)) {
+		return nil
+	}
+	value, err := json.Marshal(d.ours)
+	if err != nil {
+		return err
+	}
+	now := d.clock.Now()
+	notice := &api.Notice{Key: board.Listeners + d.Host, Value: value, Posted: now, Expires: now + noticeLife.Microseconds()}
+	if err := d.cluster.Post(ctx, notice); err != nil {
+		return err
+	}
+	d.posted, d.due = maps.Clone(d.ours), time.Now().Add(listenersLinger)
+	return nil
+}
+
+// parseListener takes apart the name of a TCP listener. For "any", the address is not valid.
+func parseListener(name string) (ip netip.Addr, port string, ok bool) {
+	parts := strings.Split(name, "-")
+	if len(parts) != 3 || parts[0] != "tcp" {
+		return ip, "", false
+	}
+	if parts[1] == "any" {
+		return ip, parts[2], true
+	}
+	b, err := hex.DecodeString(parts[1])
+	ip, ok = netip.AddrFromSlice(b)
+	return ip.Unmap(), parts[2], ok && err == nil
+}
+
+// dialledAs returns the names by which a local listener is reached from other machines.
+func dialledAs(name string, l abi.Listener, machine []netip.Addr) (names []string) {
+	ip, port, _ := parseListener(name)
+	if ip.IsValid() {
+		return []string{name}
+	}
+	for _, ip := range machine {
+		if b := ip.As16(); ip.Is4() && l.Families&1 != 0 || ip.Is6() && l.Families&2 != 0 {
+			names = append(names, "tcp-"+hex.EncodeToString(b[:])+"-"+port)
+		}
+	}
+	return names
+}
+
+// machineAddresses returns this machine's addresses, but for those that lead nowhere else.
+func machineAddresses() (ips []netip.Addr, err error) {
+	addresses, err := net.InterfaceAddrs()
+	for _, address := range addresses {
+		if prefix, err := netip.ParsePrefix(address.String()); err == nil && prefix.Addr().IsGlobalUnicast() {
+			ips = append(ips, prefix.Addr().Unmap())
+		}
+	}
+	return ips, err
+}

@@ -1,0 +1,183 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"reprise.dev/reprise/internal/agent/spool"
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/recorder/api"
+	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/recorder/pack"
+)
+
+// The causes of holes that only the agent can know of.
+const (
+	lostToDamage = "part of the spool of the host's agent was damaged"
+	lostChunk    = "a chunk is neither in the spool of the host's agent nor on its recorders"
+)
+
+// batchItems bounds the items that are shipped in one call.
+const batchItems = 256
+
+// ship empties one lane of the spool, batch by batch, until ctx ends. It never gives up on one.
+// A call to send returns how many of the entries it has dealt with.
+func (a *agent) ship(ctx context.Context, lane spool.Lane, what string, send func(context.Context, []*spool.Entry) (int, error)) {
+	for {
+		batch, err := a.spool.Next(ctx, lane, batchItems)
+		sent := 0
+		if err == nil {
+			sent, err = send(ctx, batch)
+		}
+		if err == nil {
+			err = a.spool.Shipped(batch[:sent])
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		if a.troubles.note(what, err); err != nil {
+			client.Pause(ctx)
+		}
+	}
+}
+
+// sendLogs stores chunks on a quorum. One that is damaged is passed over: the summary that names
+// it finds that out for itself.
+func (a *agent) sendLogs(ctx context.Context, batch []*spool.Entry) (int, error) {
+	var items []*api.Item
+	for _, e := range batch {
+		it, err := a.spool.Read(e)
+		if errors.Is(err, pack.ErrDamaged) {
+			a.Log.Error("a chunk in the spool is damaged", "error", err)
+			continue
+		} else if err != nil {
+			return 0, err
+		}
+		items = append(items, it)
+	}
+	if len(items) == 0 {
+		return len(batch), nil
+	}
+	return len(batch), a.cluster.PutWrapped(ctx, items...)
+}
+
+// sendPieces asks before it sends, since other hosts run the same binaries.
+func (a *agent) sendPieces(ctx context.Context, batch []*spool.Entry) (int, error) {
+	ids := make([]api.ID, len(batch))
+	for i, e := range batch {
+		ids[i] = e.ID
+	}
+	copies, err := a.cluster.Copies(ctx, ids)
+	if err != nil {
+		return 0, err
+	}
+	var needed []*spool.Entry
+	for i, e := range batch {
+		if copies[i] < a.cluster.Quorum() {
+			needed = append(needed, e)
+		}
+	}
+	_, err = a.sendLogs(ctx, needed)
+	return len(batch), err
+}
+
+// sendSummaries stores summaries in order, each only once every chunk that it names is seen on a
+// quorum. So a host's latest summary on a quorum vouches for all that the host said before it.
+func (a *agent) sendSummaries(ctx context.Context, batch []*spool.Entry) (int, error) {
+	var summaries []*format.Summary // nil for one that cannot be read
+	var named []api.ID
+	for i, e := range batch {
+		s, err := a.readSummary(e)
+		if err != nil {
+			return 0, err
+		}
+		ids := chunksOf(s)
+		if i > 0 && a.spool.Waiting(ids) {
+			break
+		}
+		if err := a.spool.AwaitShipped(ctx, ids); err != nil {
+			return 0, err
+		}
+		summaries, named = append(summaries, s), append(named, ids...)
+	}
+	missing, err := a.missing(ctx, named)
+	if err != nil {
+		return 0, err
+	}
+
+	var items []client.Item
+	lost := a.lost
+	for i, s := range summaries {
+		if s == nil || batch[i].AfterDamage {
+			lost = lostToDamage
+		}
+		if s != nil && missing[s.Log] {
+			lost = lostChunk
+		} else if s != nil {
+			s.Lost, lost = cmp.Or(s.Lost, lost), ""
+			items = append(items, summaryItem(without(s, missing)))
+		}
+	}
+	if err := a.cluster.Put(ctx, items...); err != nil {
+		return 0, err
+	}
+	if a.lost = lost; len(missing) > 0 {
+		a.Log.Error("chunks are lost, and were reported so", "chunks", len(missing))
+		select {
+		case a.chunksLost <- struct{}{}:
+		default:
+		}
+	}
+	return len(summaries), nil
+}
+
+// readSummary returns nil for a summary that is damaged.
+func (a *agent) readSummary(e *spool.Entry) (*format.Summary, error) {
+	it, err := a.spool.Read(e)
+	if errors.Is(err, pack.ErrDamaged) {
+		a.Log.Error("a summary in the spool is damaged", "error", err)
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return format.ParseSummary(it.Label.Summary)
+}
+
+func chunksOf(s *format.Summary) (ids []api.ID) {
+	if s != nil {
+		for _, name := range s.Chunks() {
+			ids = append(ids, name)
+		}
+	}
+	return ids
+}
+
+// missing returns those of some chunks, all gone from the spool, that no recorder has. It fails
+// while any is short of a quorum and may yet reach one, as the recorders repair themselves.
+func (a *agent) missing(ctx context.Context, ids []api.ID) (map[format.Hash]bool, error) {
+	copies, answered, err := a.cluster.Census(ctx, ids)
+	missing := map[format.Hash]bool{}
+	for i, n := range copies {
+		if n == 0 && answered >= a.cluster.Quorum() {
+			missing[ids[i]] = true
+		} else if n < a.cluster.Quorum() {
+			return nil, fmt.Errorf("chunk %x is on %d of the %d recorders that answer", ids[i], n, answered)
+		}
+	}
+	return missing, err
+}
+
+// without marks as lost the images of s that need a missing chunk, and returns s.
+func without(s *format.Summary, missing map[format.Hash]bool) *format.Summary {
+	for _, r := range s.Reports {
+		for i, image := range r.Images {
+			if slices.ContainsFunc(slices.Concat(image.Pieces, image.Binary), func(h format.Hash) bool { return missing[h] }) {
+				r.Images[i] = format.Image{Seq: image.Seq, Lost: lostChunk}
+			}
+		}
+	}
+	return s
+}

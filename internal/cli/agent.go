@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"reprise.dev/reprise/internal/agent"
+	"reprise.dev/reprise/internal/config"
+)
+
+func agentCommand(a *app) *cobra.Command {
+	var n node
+	var o agent.Options
+	cmd := &cobra.Command{
+		Use:   "agent --host NAME --cluster NAME --data-dir FOLDER --host-dir FOLDER",
+		Short: "Carry what one host's services record to its cluster's recorders",
+		Long: `Carry what one host's services record to its cluster's recorders.
+
+Start services once the agent is ready, with REPRISE_HOST set to the host folder. From then on
+either may be stopped or killed without the other. On SIGTERM the agent ships what it has.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if o.Config, err = config.Load(a.config); err != nil {
+				return err
+			}
+			return n.run(a, "host", o.Host, func(log *slog.Logger, ready func()) error {
+				o.Dir, o.WallSkew, o.Log, o.Ready = n.dir, n.wallSkew, log, ready
+				return agent.Run(cmd.Context(), o)
+			})
+		},
+	}
+	n.addFlags(cmd)
+	cmd.Flags().StringVar(&o.Host, "host", "", "the host's `name`, unique in the fleet")
+	cmd.Flags().StringVar(&o.Cluster, "cluster", "", "the `name` of its cluster in the config")
+	cmd.Flags().StringVar(&o.HostDir, "host-dir", "", "the `folder` that it shares with its services, best on tmpfs")
+	cmd.Flags().StringVar(&o.Links, "links", "", "`file` of simulated links between clusters (for the stand-in)")
+	for _, flag := range []string{"host", "cluster", "host-dir"} {
+		cobra.CheckErr(cmd.MarkFlagRequired(flag))
+	}
+	return cmd
+}

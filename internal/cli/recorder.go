@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"reprise.dev/reprise/internal/catalog"
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/recorder"
+	"reprise.dev/reprise/internal/recorder/client"
+)
+
+func recorderCommand(a *app) *cobra.Command {
+	var n node
+	var o recorder.Options
+	cmd := &cobra.Command{
+		Use:   "recorder --name NAME --data-dir FOLDER",
+		Short: "Store what a cluster's agents ship, and publish its cuts",
+		Long: `Store what a cluster's agents ship, and publish its cuts.
+
+All of a new cluster's recorders must be up together once. After that a majority is enough. To
+replace a disk, start the recorder on an empty folder: it fetches everything from its peers.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if o.Config, err = config.Load(a.config); err != nil {
+				return err
+			}
+			return n.run(a, "recorder", o.Name, func(log *slog.Logger, ready func()) error {
+				o.Dir, o.WallSkew, o.Log = n.dir, n.wallSkew, log
+				o.Serve = func(ctx context.Context, cluster *client.Cluster, place int) {
+					ready()
+					catalog.Publish(ctx, cluster, place, o.Config.Recording, log)
+				}
+				return recorder.Run(cmd.Context(), o)
+			})
+		},
+	}
+	n.addFlags(cmd)
+	cmd.Flags().StringVar(&o.Name, "name", "", "the recorder's `name` in the config")
+	cobra.CheckErr(cmd.MarkFlagRequired("name"))
+	return cmd
+}
