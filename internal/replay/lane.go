@@ -169,6 +169,9 @@ func (l *lane) queue(s *step) {
 		l.owe(1)
 	}
 	r.Checks = checksBefore(&l.next)
+	if l.parts != nil {
+		r.Flags |= abi.ShowParts
+	}
 	l.puppet.Queue(&r)
 }
 
@@ -209,6 +212,9 @@ var errOutOfTurn = &puppet.Failure{What: "the process spoke out of turn"}
 
 // receive takes one record from the process. It confirms every event before its own.
 func (l *lane) receive(r *abi.Record) error {
+	if r.Op == abi.OpBody && l.parts != nil {
+		return l.parts(l.segment, r.Seq, r.Data)
+	}
 	for ; l.landed < len(l.flight) && l.flight[l.landed].Seq < r.Seq && !l.flight[l.landed].show; l.landed++ {
 		if err := l.land(&l.flight[l.landed], nil); err != nil {
 			return err

@@ -87,7 +87,7 @@ func (p *part) run(ctx context.Context, j job) (err error) {
 			j.begin(l)
 		}
 		if len(p.lockstep) > 0 {
-			l.observer = nil // it has heard these events, and the job can only fail
+			l.observer, l.parts = nil, nil // it has heard these events, and the job can only fail
 		}
 		defer l.close()
 	}

@@ -35,6 +35,9 @@ type Options struct {
 	// Only, if set, chooses the segments to replay. Others run, unobserved, as far as those need.
 	Only    func(*window.Segment) bool
 	Observe Observer
+	// Parts, if set, hears the rest of an RPC message's body, in order and after Observe has
+	// heard its start. The event is its Send or Deliver, which may be in an earlier segment.
+	Parts func(s *window.Segment, event uint64, part []byte) error
 	// Logs, if set, is a folder for the regenerated NAME.out and NAME.err. They cover the window
 	// from its From to its To and leave out the run-up, which may have gaps; so each file is one
 	// unbroken stretch of what that name's lives wrote.
@@ -83,7 +86,7 @@ func Run(ctx context.Context, w *window.Window, o Options) (*Report, error) {
 				return nil
 			}
 			err := s.run(ctx, job{goals: goals, end: s.verify, begin: func(l *lane) {
-				l.outcome = &outcome{observer: o.Observe, logging: logs != nil}
+				l.outcome = &outcome{observer: o.Observe, parts: o.Parts, logging: logs != nil}
 				mu.Lock()
 				defer mu.Unlock()
 				outcomes[l.segment] = l.outcome

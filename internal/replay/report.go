@@ -69,6 +69,7 @@ func (d Digest) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
 // An outcome is what is gathered from one segment as it replays.
 type outcome struct {
 	observer Observer
+	parts    func(s *window.Segment, event uint64, part []byte) error
 	logging  bool
 
 	Counts

@@ -20,7 +20,17 @@ type Edit struct {
 }
 
 // All returns every edit.
-func All() []Edit { return slices.Concat(Runtime) }
+func All() []Edit { return slices.Concat(Runtime, HTTP, GRPC) }
+
+// before puts code on the line of its anchor, just ahead of it.
+func before(file, anchor, code, why string) Edit {
+	return Edit{File: file, Why: why, Old: anchor, New: code + anchor}
+}
+
+// field adds fields to a struct. They go first, where the anchor is surest.
+func field(file, structName, fields string) Edit {
+	return after(file, "\ntype "+structName+" struct {", fields, "keep the hooks' state")
+}
 
 // Apply returns src with the edit made.
 func (e Edit) Apply(src []byte) ([]byte, error) {

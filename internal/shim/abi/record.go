@@ -79,6 +79,7 @@ const (
 	// Deliver is an RPC message reaching the application. Data is its method.
 	Deliver
 	// Fault is an injected fault firing. It answers a question in place of the usual kind.
+	// For OpDeliver it holds the message for Result ns, and the process asks again with Collect.
 	Fault
 )
 
@@ -94,9 +95,10 @@ const (
 	Collect                   // the question is the second asking of a Pending one
 	Reply                     // an RPC message goes from the server to the client
 
-	Show     // to the process: send back the bytes of this question
-	Mismatch // from the process: this question is not the one that the tape answered
-	MayPark  // from the process: Pending is an acceptable answer to this question
+	Show      // to the process: send back the bytes of this question
+	Mismatch  // from the process: this question is not the one that the tape answered
+	MayPark   // from the process: Pending is an acceptable answer to this question
+	ShowParts // to the process: send back the parts of bodies, until the next answer
 )
 
 // An Op is a question: a Linux amd64 system call's number, or one of these.
@@ -115,6 +117,7 @@ const (
 	OpSend                         // fd, stream, method and its length, body and its length
 	OpDeliver                      // as OpSend
 	OpAsk                          // only on a tape: see tape.go
+	OpBody                         // as OpSend, with an event for the fd: more of that message's body; no event, and never answered
 )
 
 // A Wakeup is one thing that a waiting process may now do: a descriptor or a job's number,

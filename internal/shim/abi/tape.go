@@ -17,6 +17,8 @@ package abi
 //
 //   - For an answer with Show: the same Kind, Op, FD and Stream, and as Data the plain bytes
 //     written (Write, Output, a file's write) or the message's body (Send, Deliver).
+//   - After an answer with ShowParts: for each further part of a message's body, a record with
+//     OpBody, the part as Data, and the Seq of that message's Send or Deliver, however old.
 //   - For a record whose Op is OpAsk, which answers nothing: a question. The process then
 //     waits at the port, and its memory is its state at that event.
 //   - For a record that does not fit: a question with Mismatch. The process then ignores

@@ -63,6 +63,8 @@ func (s span) bytes() []byte { return kernel.Bytes(s.addr, s.size) }
 func Answer(c *port.Call) {
 	d := kernel.At[driver](port.State)
 	switch {
+	case c.Op == abi.OpBody:
+		return
 	case d.forked:
 		c.Result = passOn(c)
 		return
@@ -165,6 +167,9 @@ func (d *driver) message(x *exchange) {
 	}
 	if s := d.socketOf(r.FD); s != nil {
 		s.describe(r)
+	} else {
+		m := x.call.Message()
+		r.Peer, r.Conn = m.Peer, m.Conn
 	}
 }
 

@@ -22,6 +22,18 @@ type Call struct {
 	Mono, Wall int64
 }
 
+// A Message is the Call that asks OpSend or OpDeliver.
+type Message struct {
+	Call
+	Seq uint64 // of the answer
+	// These are the answer's too. They go into the next question, since a message can be
+	// delivered after its socket has closed, when the driver no longer knows them.
+	Peer, Conn uint64
+}
+
+// Message returns the Message that c is part of.
+func (c *Call) Message() *Message { return kernel.At[Message](kernel.Addr(c)) }
+
 // The questions that set a driver going. They are never recorded.
 const (
 	OpOpen  abi.Op = 2048 + iota // a Setup; the result is 0 if the process can be recorded
@@ -169,6 +181,10 @@ func (c *Call) Accept(s *Shape, r *abi.Record, payload, pieces []byte) {
 		}
 	}
 	c.Kind, c.Flags, c.Result, c.Mono, c.Wall = r.Kind, r.Flags&abi.Dry, r.Result, r.Mono, r.Wall
+	if c.Op == abi.OpSend || c.Op == abi.OpDeliver {
+		m := c.Message()
+		m.Seq, m.Peer, m.Conn = r.Seq, r.Peer, r.Conn
+	}
 	TheControl().Checks = 0
 }
 

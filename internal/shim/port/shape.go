@@ -26,13 +26,13 @@ type Traits uint16
 
 // The traits.
 const (
-	Modelled Traits = 1 << iota // its Shape is complete, so it can be replayed
-	OnFD                        // its first argument is a descriptor
-	Takes                       // it brings a payload in
-	Gives                       // it sends a payload out
-	Waits                       // it may take long
-	WaitsOnFD                   // it may take long if its descriptor blocks
-	Identity                    // it changes who the calling thread is
+	Modelled  Traits = 1 << iota // its Shape is complete, so it can be replayed
+	OnFD                         // its first argument is a descriptor
+	Takes                        // it brings a payload in
+	Gives                        // it sends a payload out
+	Waits                        // it may take long
+	WaitsOnFD                    // it may take long if its descriptor blocks
+	Identity                     // it changes who the calling thread is
 	vectored
 	message
 )

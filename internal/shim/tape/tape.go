@@ -12,6 +12,7 @@ const maxRecord = abi.MaxOverhead + abi.MaxData
 
 type driver struct {
 	derailed   bool // an answer did not fit, so those after it are ignored
+	showParts  bool // the last answer asked for the parts of bodies
 	start, end int  // the unread part of in
 	held       int  // the unsent part of out
 	in, out    [2 * maxRecord]byte
@@ -23,6 +24,12 @@ func Answer(c *port.Call) {
 	d := kernel.At[driver](port.State)
 	if c.Op == port.OpOpen {
 		c = restore()
+	}
+	if c.Op == abi.OpBody {
+		if d.showParts {
+			d.send(&abi.Record{Op: abi.OpBody, Seq: uint64(c.Args[0]), Data: c.Body()})
+		}
+		return
 	}
 	var s port.Shape
 	s.Describe(c)
@@ -49,6 +56,7 @@ func Answer(c *port.Call) {
 			continue
 		}
 		c.Accept(&s, &r, payload, pieces)
+		d.showParts = r.Flags&abi.ShowParts != 0
 		port.TheControl().Limit = abi.Runaway
 		if r.Checks != 0 {
 			port.TheControl().Limit = r.Checks

@@ -1,0 +1,47 @@
+package edits
+
+const (
+	grpcUtil      = "google.golang.org/grpc/rpc_util.go"
+	grpcTransport = "google.golang.org/grpc/internal/transport/"
+	grpcClient    = grpcTransport + "http2_client.go"
+	grpcServer    = grpcTransport + "http2_server.go"
+)
+
+// GRPC tells the port of each message that passes through grpc-go. The hooks are at the few
+// places that every kind of call goes through, which change less often than the rest.
+var GRPC = []Edit{
+	field(grpcTransport+"transport.go", "Stream", "reprise *repriseStream"),
+	field(grpcTransport+"client_stream.go", "ClientStream", "repriseStatus *status.Status"),
+
+	field(grpcClient, "http2Client", "reprise *repriseSocket"),
+	before(grpcClient, "transportCreds := opts.TransportCredentials", "reprise := repriseCarry(conn); ",
+		"mark the socket before the TLS handshake"),
+	after(grpcClient, "t := &http2Client{", "reprise: reprise,",
+		"keep the socket"),
+	after(grpcClient, "s.id = hdr.streamID", "; s.reprise = t.reprise.GRPC(repriseClient, s.id, s.method)",
+		"begin a call"),
+	before(grpcTransport+"client_stream.go", "return s.ct.write(s, hdr, data, opts)", "s.repriseSend(hdr, data); ",
+		"send a request"),
+	before(grpcClient, "t.closeStream(s, io.EOF, rstStream, http2.ErrCodeNo, status, mdata, true)", "s.repriseStatus = status; ",
+		"know a status that came from the server"),
+
+	field(grpcServer, "http2Server", "reprise *repriseSocket"),
+	after(grpcServer, "rawConn := conn", "; reprise := repriseCarry(conn)",
+		"mark the socket before the TLS handshake"),
+	after(grpcServer, "t := &http2Server{", "reprise: reprise,",
+		"keep the socket"),
+	after(grpcServer, "t.activeStreams[streamID] = s", "; s.reprise = t.reprise.GRPC(repriseServer, s.id, s.method)",
+		"begin a call"),
+	before(grpcTransport+"server_stream.go", "return s.st.write(s, hdr, data, opts)", "s.repriseSend(hdr, data); ",
+		"send a reply"),
+	before(grpcServer, "t.finishStream(s, rst, http2.ErrCodeNo, trailingHeader, true)",
+		"s.reprise.SendStatus(st.Code().String(), st.Message()); ",
+		"send the status"),
+
+	after(grpcUtil, "payload = compData", "; hdr = transport.RepriseHeader(hdr, data)",
+		"keep the plain bytes of a compressed message"),
+	after(grpcUtil, "pf, compressed, err := p.recvMsg(maxReceiveMessageSize)", "; err = repriseEnd(s, err)",
+		"deliver the status"),
+	before(grpcUtil, "if payInfo != nil {\n\t\tpayInfo.compressedLength", "if out, err = repriseDeliver(s, out); err != nil { return nil, err }; ",
+		"deliver a message"),
+}

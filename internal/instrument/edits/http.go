@@ -1,0 +1,99 @@
+package edits
+
+import "slices"
+
+// HTTP tells the port of each request and reply that passes through net/http.
+var HTTP = slices.Concat(
+	http1Server,
+	http1Client,
+	http2("go1.26", "net/http/h2_bundle.go", "net/http/h2_bundle.go", "http2", "http2noBody"),
+	http2("go1.27", "net/http/internal/http2/server.go", "net/http/internal/http2/transport.go", "", "NoBody"),
+)
+
+const (
+	httpServer    = "net/http/server.go"
+	httpTransport = "net/http/transport.go"
+	httpTransfer  = "net/http/transfer.go"
+	httpRequest   = "net/http/request.go"
+)
+
+var http1Server = []Edit{
+	field(httpServer, "conn", "reprise *RepriseSocket"),
+	field(httpServer, "response", "reprise *RepriseStream; repriseSent RepriseMessage"),
+	field(httpTransfer, "body", "reprise RepriseMessage"),
+	before(httpServer, "var inFlightResponse *response", "c.reprise = RepriseCarry(c.rwc); ",
+		"mark the socket before the TLS handshake"),
+	before(httpServer, "fn(c.server, tlsConn, h)", "c.reprise.Release(); ",
+		"the next protocol may have no hooks"),
+	after(httpServer, "c.hijackedv = true", "; c.reprise.Release()",
+		"a hijacked connection no longer speaks HTTP"),
+	after(httpServer, "inFlightResponse = w\n", "w.repriseDeliver(); ",
+		"deliver the request"),
+	after(httpTransfer, "n, err = b.src.Read(p)", "; b.reprise.Show(p[:n])",
+		"show the request's body"),
+	before(httpServer, "writeStatusLine(w.conn.bufw, w.req.ProtoAtLeast(1, 1), code, w.statusBuf[:])\n\tcw.header.WriteSubset",
+		"w.repriseSent = w.reprise.SendReply(code, header); ",
+		"send the reply"),
+	before(httpServer, "n, err = cw.res.conn.bufw.Write(p)", "cw.res.repriseSent.Show(p); ",
+		"show the reply's body"),
+	{File: httpServer, Old: "rf.ReadFrom(src)", New: "rf.ReadFrom(w.repriseSent.Tee(src))",
+		Why: "show a body that is copied straight to the socket"},
+}
+
+var http1Client = []Edit{
+	field(httpTransport, "persistConn", "reprise *RepriseSocket"),
+	field(httpTransport, "transportRequest", "reprise *RepriseStream; repriseSent RepriseMessage"),
+	{File: httpRequest, Old: "\totherValues map[string]string", New: "\trepriseShown RepriseMessage; otherValues map[string]string",
+		Why: "keep the hooks' state"},
+	after(httpTransport, "pconn.conn = conn\n", "pconn.reprise = RepriseCarry(conn); ",
+		"mark the socket before the TLS handshake"),
+	before(httpTransport, "if next, ok := t.TLSNextProto[s.NegotiatedProtocol];", `if s.NegotiatedProtocol != "http/1.1" { pconn.reprise.Release() }; `,
+		"the next protocol may have no hooks"),
+	before(httpTransport, "pconn.br = bufio.NewReaderSize(", "if pconn.reprise == nil { pconn.reprise = RepriseCarry(pconn.conn) }; ",
+		"mark a socket that came from the service's own TLS dialer"),
+	before(httpTransport, "pc.writech <- writeRequest{", "pc.repriseSend(req); ",
+		"send the request"),
+	{File: httpTransport, Old: "wr.req.Request.write(", New: "wr.req.repriseRequest().write(",
+		Why: "bring the message to where the body is written"},
+	before(httpRequest, "err = tw.writeBody(w)", "tw.Body = r.repriseShown.Tee(tw.Body); ",
+		"show the request's body, once its type has decided how it is written"),
+	{File: httpTransport, Old: "return re.res, nil", New: "return pc.repriseDeliver(req, re.res)",
+		Why: "deliver the reply"},
+}
+
+// http2 returns the edits for one release. Go 1.27 moved this code, and took a prefix off its names.
+func http2(release, server, client, prefix, noBody string) []Edit {
+	edits := []Edit{
+		field(server, prefix+"serverConn", "reprise *RepriseSocket"),
+		field(server, prefix+"responseWriterState", "reprise *RepriseStream; repriseSent RepriseMessage"),
+		after(server, "sc := &"+prefix+"serverConn{", "reprise: RepriseCarry(c),",
+			"mark the socket"),
+		before(server, "handler(rw, req)\n\tdidPanic = false",
+			"rw.rws.reprise = sc.reprise.HTTP2(RepriseServer, rw.rws.stream.id, req.Method, req.URL); "+
+				"req.Body = rw.rws.reprise.DeliverRequest(req.URL, req.Header).TeeBody(req.Body); ",
+			"deliver the request"),
+		after(server, "rws.sentHeader = true", "; rws.repriseSent = rws.reprise.SendReply(rws.status, rws.snapHeader)",
+			"send the reply"),
+		before(server, "if err := rws.conn.writeDataFromHandler(rws.stream, p, endStream)", "rws.repriseSent.Show(p); ",
+			"show the reply's body"),
+
+		field(client, prefix+"ClientConn", "reprise *RepriseSocket"),
+		field(client, prefix+"clientStream", "reprise *RepriseStream; repriseSent RepriseMessage"),
+		after(client, "cc := &"+prefix+"ClientConn{", "reprise: RepriseCarry(c),",
+			"mark the socket"),
+		before(client, "err = cs.encodeAndWriteHeaders(req)",
+			"cs.reprise = cc.reprise.HTTP2(RepriseClient, cs.ID, req.Method, req.URL); "+
+				"cs.repriseSent = cs.reprise.SendRequest(req.URL, req.Header); ",
+			"send the request"),
+		{File: client, Old: "body := cs.reqBody\n\tsentEnd", New: "body := cs.repriseSent.Tee(cs.reqBody)\n\tsentEnd",
+			Why: "show the request's body"},
+		after(client, "res.TLS = cc.tlsState",
+			"; if m, err := cs.reprise.DeliverReply(ctx, res.StatusCode, res.Header); err != nil { res.Body.Close(); return nil, err } "+
+				"else if res.Body != "+noBody+" { res.Body = m.TeeBody(res.Body) }",
+			"deliver the reply"),
+	}
+	for i := range edits {
+		edits[i].Only = release
+	}
+	return edits
+}

@@ -1,0 +1,25 @@
+//go:build reprise && go1.27
+
+package http2
+
+import (
+	"net"
+
+	"reprise.dev/reprise/internal/shim/rpc"
+)
+
+// The same names as in net/http, where HTTP/2 lived until Go 1.27, so that one set of edits fits both.
+type (
+	RepriseSocket  = rpc.Socket
+	RepriseStream  = rpc.Stream
+	RepriseMessage = rpc.Message
+)
+
+// The sides of an RPC.
+const (
+	RepriseClient = rpc.Client
+	RepriseServer = rpc.Server
+)
+
+// RepriseCarry is rpc.Carry.
+func RepriseCarry(c net.Conn) *RepriseSocket { return rpc.Carry(c) }

@@ -1,0 +1,80 @@
+//go:build reprise
+
+package http
+
+import (
+	"context"
+	"io"
+	"net"
+
+	"reprise.dev/reprise/internal/shim/rpc"
+)
+
+// These are exported for the hooks in grpc-go, which can import only what grpc-go does.
+type (
+	RepriseSocket  = rpc.Socket
+	RepriseStream  = rpc.Stream
+	RepriseMessage = rpc.Message
+)
+
+// The sides of an RPC.
+const (
+	RepriseClient = rpc.Client
+	RepriseServer = rpc.Server
+)
+
+// RepriseCarry is rpc.Carry.
+func RepriseCarry(c net.Conn) *RepriseSocket { return rpc.Carry(c) }
+
+// RepriseRecorded is rpc.Recorded.
+func RepriseRecorded() bool { return rpc.Recorded() }
+
+// repriseDeliver hands an HTTP/1 request to the application.
+func (w *response) repriseDeliver() {
+	if w.conn.reprise == nil {
+		return
+	}
+	w.reprise = w.conn.reprise.HTTP1(rpc.Server, w.req.Method, w.req.URL)
+	request := w.reprise.DeliverRequest(w.req.URL, w.req.Header)
+	// The server asks what type the body has, so it cannot be wrapped; what it reads from can.
+	if b, ok := any(w.reqBody).(*body); ok && b != nil {
+		b.reprise = request
+	}
+}
+
+// repriseSend notes an HTTP/1 request.
+func (pc *persistConn) repriseSend(req *transportRequest) {
+	req.reprise = pc.reprise.HTTP1(rpc.Client, req.Method, req.URL)
+	req.repriseSent = req.reprise.SendRequest(req.URL, req.Header)
+}
+
+// repriseRequest returns a request that shows its body as it is written. It is a copy, since
+// the caller may be reading the original.
+func (req *transportRequest) repriseRequest() *Request {
+	if req.repriseSent == 0 || req.Body == nil {
+		return req.Request
+	}
+	shown := *req.Request
+	shown.repriseShown = req.repriseSent
+	return &shown
+}
+
+// repriseDeliver hands an HTTP/1 reply to the application.
+func (pc *persistConn) repriseDeliver(req *transportRequest, res *Response) (*Response, error) {
+	if req.reprise == nil {
+		return res, nil
+	}
+	// The transport ends req.ctx as soon as it is done with a reply, so wait on the caller's.
+	ctx := req.Request.Context()
+	reply, err := req.reprise.DeliverReply(ctx, res.StatusCode, res.Header)
+	if err != nil {
+		res.Body.Close()
+		return nil, context.Cause(ctx)
+	}
+	if _, upgraded := res.Body.(io.Writer); upgraded {
+		pc.reprise.Release()
+	} else if res.Body != NoBody {
+		res.Body = reply.TeeBody(res.Body)
+	}
+	return res, nil
+}

@@ -1,0 +1,38 @@
+//go:build reprise
+
+package runtime
+
+import (
+	"unsafe"
+
+	shim "reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/gate"
+	"reprise.dev/reprise/internal/shim/port"
+)
+
+// These are how package rpc reaches the port.
+
+//go:linkname repriseCarry
+func repriseCarry(fd uintptr, carrier bool) {
+	f := repriseFileOf(fd)
+	if f.flags &^= shim.Carrier; carrier {
+		f.flags |= shim.Carrier
+	}
+}
+
+// repriseTell asks OpSend or OpDeliver, and returns m with its answer.
+//
+//go:linkname repriseTell
+func repriseTell(m port.Message, method string, body []byte) port.Message {
+	m.Args[2], m.Args[3] = uintptr(unsafe.Pointer(unsafe.StringData(method))), uintptr(len(method))
+	m.Args[4], m.Args[5] = uintptr(unsafe.Pointer(unsafe.SliceData(body))), uintptr(len(body))
+	repriseAsk(&m.Call)
+	return m
+}
+
+//go:linkname repriseShow
+func repriseShow(event uint64, part []byte) {
+	c := port.Call{Op: shim.OpBody}
+	c.Args[0], c.Args[4], c.Args[5] = uintptr(event), uintptr(unsafe.Pointer(unsafe.SliceData(part))), uintptr(len(part))
+	gate.Ask(&c) // there is no answer, and so no time in it
+}

@@ -1,0 +1,72 @@
+package rpc
+
+import (
+	"time"
+	_ "unsafe" // for linkname
+
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/port"
+)
+
+// The runtime's side of these is in guest/runtime/reprise_rpc.go.
+
+//go:linkname recorded runtime.repriseOn
+var recorded bool
+
+//go:linkname carry runtime.repriseCarry
+func carry(fd uintptr, carrier bool)
+
+//go:linkname runtimeTell runtime.repriseTell
+func runtimeTell(m port.Message, method string, body []byte) port.Message
+
+//go:linkname show runtime.repriseShow
+func show(event uint64, part []byte)
+
+// tell is a variable so that a test can play a fault.
+var tell = runtimeTell
+
+// Recorded reports whether the process is being recorded, or replayed.
+func Recorded() bool { return recorded }
+
+// A message is a question for the port.
+type message struct {
+	op     abi.Op
+	flags  abi.Flags
+	stream uint64
+	method string
+	body   []byte
+}
+
+// tell returns the event that m became, or else how long a fault holds it.
+func (s *Socket) tell(m message) (event Message, hold time.Duration) {
+	const closed = ^uintptr(0)
+	head := m.body[:min(len(m.body), port.MaxPayload)]
+	q := port.Message{Call: port.Call{Op: m.op, Flags: m.flags}, Peer: s.peer, Conn: s.conn}
+	ask := func(fd uintptr) {
+		q.Args[0], q.Args[1] = fd, uintptr(m.stream)
+		q = tell(q, m.method, head)
+	}
+	// The number of a closed socket may already be another's.
+	if s.raw.Control(ask) != nil {
+		ask(closed)
+	}
+	if q.Kind == abi.Fault {
+		return 0, time.Duration(q.Result)
+	}
+	s.peer, s.conn = q.Peer, q.Conn
+	Message(q.Seq).Show(m.body[len(head):])
+	return Message(q.Seq), 0
+}
+
+// A Message is the number of a Send or Deliver event.
+type Message uint64
+
+// Show offers the next part of the message's body to whoever is searching a replay. This is not
+// an event and keeps nothing, so a body can be of any length and go at its own pace.
+func (m Message) Show(part []byte) {
+	for m != 0 && len(part) > 0 {
+		n := min(len(part), port.MaxPayload)
+		show(uint64(m), part[:n])
+		part = part[n:]
+	}
+}

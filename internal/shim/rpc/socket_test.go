@@ -1,0 +1,56 @@
+package rpc
+
+import (
+	"crypto/tls"
+	"net"
+	"reflect"
+	"testing"
+)
+
+type embedded struct{ net.Conn }
+
+type private struct {
+	net.Conn // left nil
+	inner    *net.TCPConn
+}
+
+// A muxed connection shares its session's socket with others.
+type muxed struct {
+	net.Conn
+	session *struct{ socket net.Conn }
+}
+
+func TestUnwrap(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	socket, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	pipe, _ := net.Pipe()
+	loop := &embedded{}
+	loop.Conn = loop
+
+	for _, c := range []struct {
+		name  string
+		conn  net.Conn
+		found bool
+	}{
+		{"bare", socket, true},
+		{"wrapped, under TLS", tls.Client(embedded{&embedded{socket}}, nil), true},
+		{"in a private field", &private{inner: socket.(*net.TCPConn)}, true},
+		{"multiplexed", muxed{session: &struct{ socket net.Conn }{socket}}, false},
+		{"in memory", pipe, false},
+		{"a loop", loop, false},
+		{"nil within", &private{}, false},
+		{"nil", nil, false},
+	} {
+		if found := unwrap(reflect.ValueOf(c.conn), maxWrappers) != nil; found != c.found {
+			t.Errorf("%s: found a socket: %v", c.name, found)
+		}
+	}
+}
