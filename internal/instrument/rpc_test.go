@@ -1,0 +1,151 @@
+package instrument
+
+import (
+	"bytes"
+	goflag "flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"reprise.dev/reprise/internal/record"
+	"reprise.dev/reprise/internal/replay"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+var rewriteGolden = goflag.Bool("rewrite", false, "rewrite testdata/rpcs.txt")
+
+// The program calls itself, so one log holds both ends of every message. testdata/rpcs.txt has
+// what it prints, and then its messages as a replay shows them.
+func TestRPCHooks(t *testing.T) {
+	for _, c := range []struct{ toolchain, grpc string }{
+		{toolchains[0], "v1.85.0"},
+		{toolchains[0], "v1.84.0"},
+		{toolchains[1], "v1.85.0"},
+	} {
+		t.Run(c.toolchain+"-"+c.grpc, func(t *testing.T) {
+			t.Parallel()
+			dir, env := t.TempDir(), "GOTOOLCHAIN="+c.toolchain
+			if err := os.CopyFS(dir, os.DirFS("testdata/programs")); err != nil {
+				t.Fatal(err)
+			}
+			run(t, dir, "go", "get", "google.golang.org/grpc@"+c.grpc, "./rpcs")
+			goroot := strings.TrimSpace(run(t, dir, "env", env, "go", "env", "GOROOT"))
+			hold, _ := filepath.Abs("testdata/hold.go")
+			overlay := fmt.Sprintf(`{"Replace": {%q: %q}}`, filepath.Join(goroot, "src", addedPrefix, "rpc/hold.go"), hold)
+			if err := writeFile(filepath.Join(dir, "hold.json"), []byte(overlay)); err != nil {
+				t.Fatal(err)
+			}
+			if out, err := goWithShim(t, dir, []string{env}, "build", "-overlay=hold.json", "-o=program", "./rpcs"); err != nil {
+				t.Fatalf("%v\n%s", err, out)
+			}
+
+			var got bytes.Buffer
+			cmd := exec.CommandContext(t.Context(), filepath.Join(dir, "program"))
+			cmd.Stdout, cmd.Stderr = &got, &got
+			o := record.Options{Window: filepath.Join(dir, "window"), CheckpointEvery: time.Hour}
+			if result, err := record.Run(cmd, o); err != nil || result.ExitCode != 0 {
+				t.Fatalf("exit code %d, %v\n%s", result.ExitCode, err, &got)
+			}
+			got.WriteString("\n" + transcribe(t, replayMessages(t, o.Window)))
+
+			const golden = "testdata/rpcs.txt"
+			if *rewriteGolden {
+				if err := writeFile(golden, got.Bytes()); err != nil {
+					t.Fatal(err)
+				}
+			}
+			diff := exec.Command("diff", golden, "-")
+			diff.Stdin = &got
+			if out, err := diff.CombinedOutput(); err != nil {
+				t.Errorf("%v\n%s", err, out)
+			}
+		})
+	}
+}
+
+// A message is a Send or a Deliver, or a Write on a connection that carries no RPCs.
+type message struct {
+	abi.Record
+	method, body string
+}
+
+func replayMessages(t *testing.T, path string) (messages []*message) {
+	w, err := window.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer w.Close()
+	bySeq := map[uint64]*message{}
+	_, err = replay.Run(t.Context(), w, replay.Options{
+		Epochs: 1,
+		Observe: func(_ *window.Segment, r *abi.Record, shown []byte) error {
+			if r.Kind == abi.Send || r.Kind == abi.Deliver || r.Kind == abi.Write && r.Flags&abi.Carrier == 0 {
+				bySeq[r.Seq] = &message{*r, string(r.Data), string(shown)}
+				messages = append(messages, bySeq[r.Seq])
+			}
+			return nil
+		},
+		Parts: func(_ *window.Segment, event uint64, part []byte) error {
+			bySeq[event].body += string(part)
+			return nil
+		},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	slices.SortFunc(messages, func(a, b *message) int { return int(a.Seq) - int(b.Seq) })
+	return messages
+}
+
+// transcribe matches each Deliver with its Send, and returns a line for each message. Requests
+// come before replies, since the two directions of a stream race.
+func transcribe(t *testing.T, messages []*message) string {
+	type key struct {
+		conn, stream uint64
+		reply        abi.Flags
+	}
+	keyOf := func(m *message) key { return key{m.Conn, m.Stream, m.Flags & abi.Reply} }
+	sends, fates := map[key]*message{}, map[key]string{}
+	for _, m := range messages {
+		switch k := keyOf(m); {
+		case m.Kind == abi.Send && sends[k] == nil && m.Conn != 0:
+			sends[k], fates[k] = m, "never delivered"
+		case m.Kind == abi.Deliver && fates[k] == "never delivered" && m.method == sends[k].method && gist(m) == gist(sends[k]):
+			fates[k] = "delivered"
+			if m.Flags&abi.Collect != 0 {
+				fates[k] = "delivered late"
+			}
+		case m.Kind != abi.Write:
+			t.Errorf("event %d, %s %s, fits no other: %+v", m.Seq, m.method, gist(m), k)
+		}
+	}
+	var requests, replies, raw string
+	for _, m := range messages {
+		line := fmt.Sprintf("%s #%d: %s, %s\n", m.method, int32(m.Stream), gist(m), fates[keyOf(m)])
+		switch {
+		case m.Kind == abi.Write:
+			raw += fmt.Sprintf("raw %q\n", m.body)
+		case m.Kind == abi.Send && m.Flags&abi.Reply == 0:
+			requests += "> " + line
+		case m.Kind == abi.Send:
+			replies += "< " + line
+		}
+	}
+	return requests + "\n" + replies + "\n" + raw
+}
+
+// gist is a body in brief. HTTP's headers are left out, as each end sees some that the other does not.
+func gist(m *message) string {
+	first, body := "", m.body
+	if !strings.HasPrefix(m.method, "/") {
+		first, _, _ = strings.Cut(body, "\n")
+		_, body, _ = strings.Cut(body, "\n\n")
+	}
+	return fmt.Sprintf("%q in %d bytes", strings.Join(strings.Fields(first+" "+body), " "), len(body))
+}
