@@ -19,7 +19,7 @@ type Position struct {
 // Add moves p past r, and extends runs to describe it. If r cannot come next in a log, Add says
 // why and changes nothing.
 func (p *Position) Add(runs []Run, r *abi.Record) ([]Run, error) {
-	if err := p.admits(r); err != nil {
+	if err := p.Admits(r); err != nil {
 		return runs, err
 	}
 	run := Run{First: p.Next, From: r.Time}
@@ -44,7 +44,8 @@ func (p *Position) Add(runs []Run, r *abi.Record) ([]Run, error) {
 	return runs, nil
 }
 
-func (p *Position) admits(r *abi.Record) error {
+// Admits says why r cannot come next in a log, if it cannot.
+func (p *Position) Admits(r *abi.Record) error {
 	first := r.Seq
 	if r.Kind == abi.Hole {
 		first = r.Sent
