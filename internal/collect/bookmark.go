@@ -24,13 +24,17 @@ type mark struct {
 	Pending []uint64     // checkpoints whose fate is not committed; never changed in place
 	Gap     *format.Hole // open
 	Damaged bool         // the ring is of no more use, so the Gap lasts until the process dies
-	Unborn  bool         // the process died before its first event
+	Unborn  bool         // the process died before its first event, and so did nothing
 
 	TagBytes, TaggedWrites uint64 // the ring's counts, as far as they were reported
 }
 
-// done reports whether there is no more to say of the process.
-func (m *mark) done() bool { return m.Exited && len(m.Pending) == 0 }
+// done reports whether there is no more to learn of the process.
+func (m *mark) done() bool { return m.Unborn || m.Exited && len(m.Pending) == 0 }
+
+// past reports whether promises from a time on can leave the process out. That it is done is not
+// enough: its end may have gone in a summary that promised nothing, or be stamped ahead of the clock.
+func (m *mark) past(promised int64) bool { return m.done() && m.Time <= promised }
 
 // damage gives up on a process's ring. Events before promised are known to be committed.
 func (m *mark) damage(promised int64, cause string) {

@@ -200,8 +200,7 @@ func (c *Collector) free() error {
 	var binaries []string
 	for id, ring := range c.rings {
 		m := c.saved.Marks[id]
-		// A process that died before its first event did nothing.
-		if (m.done() || m.Unborn) && !ring.Alive() {
+		if m.done() && !ring.Alive() {
 			errs = append(errs, ring.Remove())
 			delete(c.rings, id)
 			continue
@@ -210,7 +209,9 @@ func (c *Collector) free() error {
 		binaries = append(binaries, ring.Binary)
 	}
 	// A mark outlives its ring, or the next collector would take the ring for a new one.
-	maps.DeleteFunc(c.saved.Marks, func(id format.ProcessID, m mark) bool { return c.rings[id] == nil && (m.done() || m.Unborn) })
+	maps.DeleteFunc(c.saved.Marks, func(id format.ProcessID, m mark) bool {
+		return c.rings[id] == nil && m.past(c.saved.Promised)
+	})
 
 	// A process that is born during a listing may show its image there, but not its ring. So the
 	// rings are listed afterwards.

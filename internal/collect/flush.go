@@ -161,7 +161,7 @@ func (f *flush) commit(ctx context.Context, through int64) error {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(f.marks)) {
-		if m := f.marks[id]; !m.done() && (m.Next > 0 || m.Gap != nil) || len(f.runs[id]) > 0 {
+		if m := f.marks[id]; !m.past(s.Since) && (m.Next > 0 || m.Gap != nil) || len(f.runs[id]) > 0 {
 			s.Reports = append(s.Reports, f.report(id))
 		}
 	}

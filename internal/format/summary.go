@@ -26,7 +26,7 @@ type Summary struct {
 }
 
 // A Report is what a summary says of one process. A process has a report in every summary from
-// the one with its first event until it has exited and none of its images is Pending.
+// the one with its first event until a promise has covered its exit and none of its images is Pending.
 type Report struct {
 	Process
 
