@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -21,13 +20,8 @@ func checkCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			told := time.Now()
-			report, err := check.Window(cmd.Context(), w, func(done, epochs int) {
-				if time.Since(told) > 2*time.Second {
-					told = time.Now()
-					fmt.Fprintf(a.stderr, "checked %d of %d epochs\n", done, epochs)
-				}
-			})
+			progress := a.progress()
+			report, err := check.Window(cmd.Context(), w, func(done, epochs int) { progress("checked %d of %d epochs", done, epochs) })
 			if err != nil {
 				return err
 			}
@@ -45,7 +39,7 @@ func (a *app) printCheck(r *check.Report) {
 		fmt.Fprintf(a.stdout, "%-12s"+text+"\n", append([]any{label}, args...)...)
 	}
 	fmt.Fprintln(a.stdout, "The window is intact, closed and in causal order.")
-	line("span", "%s to %s", r.From.Format(time.RFC3339Nano), r.To.Format(time.RFC3339Nano))
+	line("span", "%s to %s", showTime(r.From.UnixMicro()), showTime(r.To.UnixMicro()))
 	if r.Derived != "" {
 		line("derived", "%s", r.Derived)
 	}
@@ -56,9 +50,9 @@ func (a *app) printCheck(r *check.Report) {
 	line("epochs", "%d", r.Epochs)
 	line("events", "%d", r.Events)
 	line("deliveries", "%d; wall clocks put %d of them before their send", r.Deliveries, r.Inversions)
-	line("tags", "%d bytes, %.1f a write", r.TagBytes, float64(r.TagBytes)/float64(max(r.TaggedWrites, 1)))
-	line("log", "%d bytes, %.1f a delivery", r.Log, float64(r.Log)/float64(max(r.Deliveries, 1)))
-	line("payloads", "%d bytes", r.Payload)
-	line("checkpoints", "%d bytes", r.Checkpoint)
-	line("binaries", "%d bytes", r.Binary)
+	line("tags", "%s, %.1f bytes a write", showBytes(int64(r.TagBytes)), float64(r.TagBytes)/float64(max(r.TaggedWrites, 1)))
+	line("log", "%s, %.1f bytes a delivery", showBytes(r.Log), float64(r.Log)/float64(max(r.Deliveries, 1)))
+	line("payloads", "%s", showBytes(r.Payload))
+	line("checkpoints", "%s", showBytes(r.Checkpoint))
+	line("binaries", "%s", showBytes(r.Binary))
 }
