@@ -73,6 +73,9 @@ func Poll(fd int64, events uint16, ms int64) uint16 {
 	return p.got
 }
 
+// Sleep stops the thread for less than a second, given in µs.
+func Sleep(micros int64) { Call3(SysNanosleep, Addr(&Timespec{Nsec: 1000 * micros}), 0, 0) }
+
 // MapZeros maps fresh memory at an address, which costs nothing until it is touched.
 func MapZeros(addr, size uintptr) bool {
 	const flags = MapPrivate | MapAnonymous | MapFixed | MapNoReserve

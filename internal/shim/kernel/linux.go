@@ -61,6 +61,7 @@ const (
 	SysEpollWait     = 232
 	SysEpollCtl      = 233
 	SysOpenat        = 257
+	SysFstatat       = 262
 	SysUnlinkat      = 263
 	SysRenameat      = 264
 	SysFaccessat     = 269
@@ -100,8 +101,6 @@ const (
 
 // Flags and commands, under the names that the manual gives them.
 const (
-	AtCwd = ^uintptr(99)
-
 	OWriteOnly = 0x1
 	OReadWrite = 0x2
 	OCreate    = 0x40
@@ -151,7 +150,7 @@ const (
 	EpollDelete  = 2
 	ModeFormat   = 0xf000
 	ModeRegular  = 0x8000
-	ModeDir      = 0x4000
+	ModeFIFO     = 0x1000
 	FamilyUnix   = 1
 	FamilyInet   = 2
 	FamilyInet6  = 10

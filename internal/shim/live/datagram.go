@@ -3,12 +3,13 @@ package live
 import (
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/port"
 	"reprise.dev/reprise/internal/shim/tag"
 )
 
-// A UDP datagram is tagged when the directory shows a live recorded process at its destination,
+// A datagram is tagged when the directory shows a live recorded process at its destination,
 // and the receiver knows a tag by the fleet's secret. Only this machine's entries are exact
-// enough for that: to another machine, and on Unix datagram sockets, the peer is outside.
+// enough for that: a datagram to another machine goes as to an outside peer.
 
 const maxDatagram = 65507
 
@@ -18,9 +19,9 @@ func (d *driver) bind(x *exchange, s *socket) {
 	}
 }
 
-// invite lists a UDP socket, so that datagrams to it are tagged.
+// invite lists a socket, so that datagrams to it are tagged.
 func (d *driver) invite(s *socket) {
-	if a := localAddress(s.fd); a.internet() && a.port() != 0 {
+	if a := localAddress(s.fd); a.named() {
 		if _, ok := d.claim(s, &a); ok {
 			d.announce(s, &a, 0)
 		}
@@ -29,6 +30,10 @@ func (d *driver) invite(s *socket) {
 
 func (d *driver) writeDatagram(x *exchange, s *socket) {
 	st, r, to := &d.stage, &x.record, s.target
+	if !s.flush() {
+		r.Result, s.out.wanted = -kernel.EAGAIN, true
+		return
+	}
 	if x.call.Op == kernel.SysSendto && st.Args[4] != 0 {
 		to = addressAt(st.Args[4], st.Args[5])
 	} else if x.call.Op == kernel.SysSendmsg && st.Msg.Name != 0 {
@@ -36,7 +41,7 @@ func (d *driver) writeDatagram(x *exchange, s *socket) {
 	}
 	size := int(x.shape.Room)
 	// A control message may ask the kernel to split the bytes, which would leave parts with no tag.
-	plain := to.internet() && size > 0 && size+tag.Overhead <= maxDatagram && flagsOf(x) == 0 &&
+	plain := to.named() && size > 0 && size+tag.Overhead <= maxDatagram && flagsOf(x) == 0 &&
 		(x.call.Op != kernel.SysSendmsg || st.Msg.ControlLen == 0)
 	var entry abi.Listener
 	if plain {
@@ -58,24 +63,38 @@ func (d *driver) writeDatagram(x *exchange, s *socket) {
 	n += t.Put(st.Payload[n:], &tag.Tag{})
 	countTag(n)
 	x.shape.Gather(st.Payload[n:][:size])
-	st.SetPayload(&x.shape, st.Payload[:n+size])
-	// An error is either this datagram's loss or news of an earlier one's, which spares this one.
-	if st.Run() == -kernel.ECONNREFUSED {
-		st.Run()
+	if s.out.to = to; !s.sendDatagram(st.Payload[:n+size]) {
+		s.out.keep(s.buffers(), st.Payload[:n+size])
+		d.holdUntil(s, d.clock.fleet()+resend)
 	}
+}
+
+// resend is how often a datagram is offered to a receiver whose queue is full, in µs. The
+// kernel gives no sign of room to a socket that is not connected.
+const resend = 500
+
+// sendDatagram reports false if the receiver has no room for b yet.
+func (s *socket) sendDatagram(b []byte) bool {
+	result := int64(-kernel.ECONNREFUSED)
+	// A refusal may be news of an earlier datagram. Any other error is this one's loss.
+	for try := 0; try < 2 && result == -kernel.ECONNREFUSED; try++ {
+		to := &s.out.to
+		addr, size := kernel.Addr(&to.bytes), uintptr(to.size)
+		if *to == s.target {
+			addr, size = 0, 0
+		}
+		result = kernel.Call(kernel.SysSendto, uintptr(s.fd), kernel.Base(b), uintptr(len(b)), kernel.MsgDontWait, addr, size)
+	}
+	return result != -kernel.EAGAIN
 }
 
 func (d *driver) readDatagram(x *exchange, s *socket) {
 	st, r := &d.stage, &x.record
-	if s.entry == 0 {
-		d.readOutside(x, s)
-		return
-	}
 	if d.heldDatagram(s) {
 		r.Result = -kernel.EAGAIN
 		return
 	}
-	st.SetPayload(&x.shape, st.Payload[:1<<16])
+	st.SetPayload(&x.shape, st.Payload[:min(x.shape.Room+tag.Overhead, port.MaxPayload)])
 	if r.Result = st.Run(); r.Result < 0 {
 		return
 	}

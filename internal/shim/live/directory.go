@@ -31,6 +31,11 @@ func (a *address) internet() bool {
 	return a.family() == kernel.FamilyInet || a.family() == kernel.FamilyInet6
 }
 
+// named reports whether others can send to the address.
+func (a *address) named() bool {
+	return a.internet() && a.port() != 0 || a.family() == kernel.FamilyUnix && a.size > 2
+}
+
 // ip is the address in two halves, with IPv4 mapped into IPv6.
 func (a *address) ip() (high, low uint64) {
 	b := a.bytes[8:24]
@@ -147,7 +152,7 @@ func (d *driver) claim(s *socket, a *address) (last abi.Listener, ok bool) {
 			kernel.Close(fd)
 			return last, false
 		}
-		kernel.Call3(kernel.SysNanosleep, kernel.Addr(&kernel.Timespec{Nsec: 100_000}), 0, 0)
+		kernel.Sleep(100)
 	}
 	s.entry = fd
 	kernel.ReadAt(fd, kernel.BytesOf(&last), 0)

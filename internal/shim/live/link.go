@@ -14,17 +14,22 @@ func (d *driver) hold(s *socket, from *tag.Hello, t *tag.Tag) bool {
 	link, now := host().Links[from.Cluster%abi.MaxClusters], d.clock.fleet()
 	switch {
 	case link.Cut != 0:
-		s.heldTil = now + recheck
+		d.holdUntil(s, now+recheck)
 	case link.Delay > 0 && now < t.Time+link.Delay && t.Time-now <= host().MaxAhead:
-		s.heldTil = t.Time + link.Delay
+		d.holdUntil(s, t.Time+link.Delay)
 	default:
 		return false
 	}
+	return true
+}
+
+// holdUntil has s looked at again no later than a time.
+func (d *driver) holdUntil(s *socket, time int64) {
 	if ss := &d.sockets; !s.held {
-		s.held, ss.held[ss.heldSize] = true, s.number
+		s.held, s.heldTil, ss.held[ss.heldSize] = true, time, s.number
 		ss.heldSize++
 	}
-	return true
+	s.heldTil = min(s.heldTil, time)
 }
 
 // untilRelease is how long until a held frame arrives, in µs.
@@ -36,7 +41,7 @@ func (d *driver) untilRelease() int64 {
 	return wait
 }
 
-// release wakes the readers of frames that have arrived.
+// release acts for the sockets whose time has come.
 func (d *driver) release() {
 	ss := &d.sockets
 	for i := ss.heldSize - 1; i >= 0 && !d.poller.full(); i-- {
@@ -46,8 +51,16 @@ func (d *driver) release() {
 		}
 		ss.heldSize--
 		s.held, ss.held[i] = false, ss.held[ss.heldSize]
-		if s.watched && (s.kind == datagram || s.tagged && d.advance(s)) {
-			d.poller.wake(s.fd, abi.Readable)
+		var bits abi.Wakeup
+		if s.kind == datagram {
+			if bits = abi.Readable | d.retry(s); s.out.waiting() {
+				d.holdUntil(s, d.clock.fleet()+resend)
+			}
+		} else if s.watched && s.tagged && d.advance(s) {
+			bits = abi.Readable
+		}
+		if s.watched {
+			d.poller.wake(s.fd, bits)
 		}
 	}
 }

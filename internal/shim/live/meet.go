@@ -20,7 +20,7 @@ import (
 func (d *driver) listen(x *exchange, s *socket) {
 	// The companion opens first, so that no client can find the port open and the entry missing.
 	a := localAddress(s.fd)
-	if s.kind == stream && (s.family == kernel.FamilyUnix || a.internet() && a.port() != 0) {
+	if s.kind == stream && a.named() {
 		if last, ok := d.claim(s, &a); ok && s.family == kernel.FamilyUnix {
 			d.announce(s, &a, 0)
 		} else if ok {

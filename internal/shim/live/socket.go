@@ -46,6 +46,7 @@ const (
 	stream socketKind = iota + 1
 	listener
 	datagram
+	other // never tagged
 )
 
 const maxSockets = 1 << 16
@@ -55,7 +56,7 @@ type sockets struct {
 	free     uint16
 	conns    uint64
 	heldSize int
-	held     [maxSockets]uint16 // those whose next frame is still crossing a simulated link
+	held     [maxSockets]uint16 // those that wait for a time, and not for the kernel
 	all      [maxSockets]socket // 0 is not used
 }
 
@@ -94,10 +95,13 @@ func (d *driver) addSocket(fd int64, family uint16, kind socketKind) *socket {
 }
 
 func kindOf(socketType int64) socketKind {
-	if socketType&0xf == kernel.SockStream {
+	switch socketType & 0xf {
+	case kernel.SockStream:
 		return stream
+	case kernel.SockDatagram:
+		return datagram
 	}
-	return datagram
+	return other
 }
 
 func (d *driver) newSocket(x *exchange) {
@@ -164,14 +168,16 @@ func (d *driver) socketCall(x *exchange, s *socket) {
 		s.out.shutdown = int64(x.call.Args[1])
 	case traits&port.Takes != 0 && s.tagged && s.kind == stream:
 		d.readFrame(x, s)
-	case traits&port.Takes != 0 && s.kind == datagram && s.family != kernel.FamilyUnix:
+	case traits&port.Takes != 0 && s.kind == datagram && s.entry != 0:
 		d.readDatagram(x, s)
 	case traits&port.Takes != 0:
 		d.readOutside(x, s)
 	case traits&port.Gives != 0 && s.kind == stream:
 		d.writeStream(x, s)
-	case traits&port.Gives != 0:
+	case traits&port.Gives != 0 && s.kind == datagram:
 		d.writeDatagram(x, s)
+	case traits&port.Gives != 0:
+		d.writeOutside(x, s)
 	case !d.mayWait(x) || !d.offload(x):
 		d.run(x)
 	}

@@ -44,6 +44,7 @@ type outbound struct {
 	greeted    bool
 	tag        tag.Tag
 	start, end int
+	to         address // of a datagram
 	used       bool
 	wanted     bool  // the process was refused, and waits to be told that it may write
 	shutdown   int64 // one that is put off until the bytes have left
@@ -53,6 +54,10 @@ type outbound struct {
 
 func (o *outbound) waiting() bool { return o.start < o.end }
 
+func (o *outbound) keep(b *buffers, rest []byte) {
+	o.start, o.end, o.used = 0, copy(b.out[:], rest), true
+}
+
 // noticeStream acts on an epoll event, and returns the Wakeup that the process should get.
 func (d *driver) noticeStream(s *socket, e kernel.EpollEvent, bits abi.Wakeup) abi.Wakeup {
 	if s.dialling {
@@ -61,19 +66,11 @@ func (d *driver) noticeStream(s *socket, e kernel.EpollEvent, bits abi.Wakeup) a
 	if e.Events&(kernel.PollReadHup|kernel.PollHup|kernel.PollErr) != 0 {
 		s.hungUp = true
 	}
-	if bits&abi.Writable != 0 && s.connected {
-		if s.flush() && s.out.wanted {
-			s.out.wanted = false
-		} else {
-			bits &^= abi.Writable
-		}
+	lingering := s.out.lingering
+	if bits&abi.Writable != 0 && (s.connected || lingering) {
+		bits = bits&^abi.Writable | d.retry(s)
 	}
-	if s.out.lingering {
-		if fd := s.fd; !s.out.waiting() {
-			d.poller.remove(int64(fd))
-			d.forget(fd)
-			kernel.Close(int64(fd))
-		}
+	if lingering {
 		return 0
 	}
 	if bits&abi.Readable != 0 && s.tagged {
@@ -82,6 +79,21 @@ func (d *driver) noticeStream(s *socket, e kernel.EpollEvent, bits abi.Wakeup) a
 		}
 	}
 	return bits
+}
+
+// retry sends the bytes that are waiting, and returns the Wakeup that this earns.
+func (d *driver) retry(s *socket) abi.Wakeup {
+	switch fd := s.fd; {
+	case !s.flush():
+	case s.out.lingering:
+		d.poller.remove(int64(fd))
+		d.forget(fd)
+		kernel.Close(int64(fd))
+	case s.out.wanted:
+		s.out.wanted = false
+		return abi.Writable
+	}
+	return 0
 }
 
 // advance reads until the process has something to be given: payload, an error or the end.
@@ -259,7 +271,7 @@ func (d *driver) writeStream(x *exchange, s *socket) {
 		frame = s.send(frame)
 	}
 	if len(frame) > 0 {
-		out.start, out.end, out.used = 0, copy(s.buffers().out[:], frame), true
+		out.keep(s.buffers(), frame)
 	}
 }
 
@@ -291,7 +303,12 @@ func (s *socket) flush() bool {
 	if !out.waiting() {
 		return true
 	}
-	if out.start = out.end - len(s.send(s.buffers().out[out.start:out.end])); out.waiting() {
+	if rest := s.buffers().out[out.start:out.end]; s.kind == stream {
+		out.start = out.end - len(s.send(rest))
+	} else if s.sendDatagram(rest) {
+		out.start = out.end
+	}
+	if out.waiting() {
 		return false
 	}
 	if out.shutdown != 0 {
@@ -321,8 +338,8 @@ func (ss *sockets) drain(c *clock) {
 	const patience = 5e6 // µs
 	end := c.mono + patience
 	for i := range ss.all[:ss.count+1] {
-		for s := &ss.all[i]; s.kind == stream && !s.flush() && c.mono < end; c.read() {
-			kernel.Poll(int64(s.fd), kernel.PollOut, 100)
+		for s := &ss.all[i]; s.kind != 0 && !s.flush() && c.mono < end; c.read() {
+			kernel.Sleep(resend)
 		}
 	}
 }

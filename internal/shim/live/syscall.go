@@ -128,7 +128,7 @@ func (d *driver) mayWait(x *exchange) bool {
 	const long = 256 << 10
 	traits := x.shape.Traits
 	if traits&port.WaitsOnFD == 0 {
-		return traits&port.Waits != 0
+		return traits&port.Waits != 0 || opensFIFO(x.call)
 	}
 	switch d.mannerOf(x.record.FD) {
 	case cached:
@@ -137,6 +137,14 @@ func (d *driver) mayWait(x *exchange) bool {
 		return false
 	}
 	return true
+}
+
+// opensFIFO reports whether c opens a named pipe, and so waits for its other end.
+func opensFIFO(c *port.Call) bool {
+	var stat kernel.Stat
+	return c.Op == kernel.SysOpenat && c.Args[2]&kernel.ONonblock == 0 &&
+		kernel.Call(kernel.SysFstatat, c.Args[0], c.Args[1], kernel.Addr(&stat), 0, 0, 0) == 0 &&
+		stat.Mode&kernel.ModeFormat == kernel.ModeFIFO
 }
 
 func isOutput(x *exchange) bool {

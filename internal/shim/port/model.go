@@ -161,7 +161,7 @@ func modelOf(c *Call) model {
 		return with(0, path(1), inBy(2, 3))
 	case kernel.SysStat, 6: // lstat
 		return with(0, path(0), out(1, stat))
-	case 262: // fstatat
+	case kernel.SysFstatat:
 		return with(0, path(1), out(2, stat))
 	case 332: // statx
 		return with(0, path(1), out(4, 256))

@@ -119,7 +119,9 @@ func repriseMap(size, prot, flags, fd, offset uintptr) (result int64, ok bool) {
 	}
 	m.end = m.start + size
 	if ok = kernel.MapZeros(m.start, size); ok {
-		repriseInsertMapping(i, m)
+		listed := m
+		listed.mirror = m.mirror && prot == kernel.ProtRead // the service's own stores must stand
+		repriseInsertMapping(i, listed)
 		extent := &repriseMemory[shim.Mappings]
 		extent.End = max(extent.End, uint64(m.end))
 	}
