@@ -134,6 +134,9 @@ func (m *Member) Run(ctx context.Context) {
 		now.lasted = time.Since(since)
 
 		pause := 100 * time.Millisecond
+		if now.own == serving {
+			pause = time.Second
+		}
 		if a := now.decide(); a != wait && ctx.Err() == nil {
 			m.Log.Info("etcd member acts", "action", a, "state", now.own.String())
 			if err := m.act(ctx, a); err != nil {
@@ -222,6 +225,7 @@ func (m *Member) start(clusterState string) (err error) {
 	c.StrictReconfigCheck = false // Admit makes its own check, which need not wait five seconds
 	c.SnapshotCount, c.SnapshotCatchUpEntries = 500, 100
 	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModeRevision, "100"
+	c.BackendBatchInterval = time.Second // the log is what is synced; fewer commits mean fewer wakings
 	c.EnableGRPCGateway = false
 
 	// etcd meets damaged data with a panic or a fatal message, neither of which need end a recorder.

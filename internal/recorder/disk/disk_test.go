@@ -1,0 +1,270 @@
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"reprise.dev/reprise/internal/recorder/api"
+	"reprise.dev/reprise/internal/recorder/pack"
+	"reprise.dev/reprise/internal/recorder/pack/packtest"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func open(t testing.TB, fsys vfs.FS, path string) *Disk {
+	t.Helper()
+	d, err := Open(fsys, path, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return d
+}
+
+func store(t testing.TB, d *Disk, items ...*api.Item) {
+	t.Helper()
+	if err := d.Put(items...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func shut(t testing.TB, d *Disk) {
+	t.Helper()
+	if err := d.Close(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func holds(d *Disk, it *api.Item) error {
+	got, err := d.Get(api.ID(it.Label.Id))
+	if err == nil && !bytes.Equal(got.Body, it.Body) {
+		return errors.New("it came back changed")
+	}
+	return err
+}
+
+// The power fails while several writers are in the middle of commits, three times over, and
+// keeps some random part of what was not synced.
+func TestPowerFailureLosesNothingAcknowledged(t *testing.T) {
+	for seed := range uint64(40) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		memory := vfs.NewCrashableMem()
+		var saved []*api.Item
+		identity := ""
+		for range 3 {
+			var mu sync.Mutex
+			var acknowledged []*api.Item
+			var after *vfs.MemFS
+			var countdown atomic.Int64
+			fail := sync.OnceFunc(func() {
+				mu.Lock()
+				defer mu.Unlock()
+				saved = append(saved, acknowledged...)
+				after = memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: rng.IntN(101), RNG: rng})
+			})
+			d := open(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(errorfs.Op) error {
+				if countdown.Add(-1) == 0 {
+					fail()
+				}
+				return nil
+			})), "/data/disk")
+			if identity != "" && d.ID() != identity {
+				t.Fatalf("seed %d: the disk changed its identity", seed)
+			}
+			identity = d.ID()
+			for _, it := range saved {
+				if err := holds(d, it); err != nil {
+					t.Fatalf("seed %d: an acknowledged item was lost: %v", seed, err)
+				}
+			}
+
+			countdown.Store(1 + rng.Int64N(150))
+			var writers sync.WaitGroup
+			for range 4 {
+				writers.Go(func() {
+					for range 15 {
+						it := packtest.Item("t", 0, rand.IntN(20_000))
+						if err := d.Put(it); err != nil {
+							t.Error(err)
+						}
+						mu.Lock()
+						acknowledged = append(acknowledged, it)
+						mu.Unlock()
+					}
+				})
+			}
+			writers.Wait()
+			fail()
+			shut(t, d)
+			memory = after
+		}
+	}
+}
+
+// A recorder that is killed leaves bytes in the kernel's cache. The next must not vouch for them
+// until they are on the disk.
+func TestWhatAKilledWriterLeftIsSyncedBeforeItCounts(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	it := packtest.Item("t", 0, 100)
+	must(must(pack.Open(memory, "/disk/packs")).Append(it))
+	d := open(t, memory, "/disk")
+	defer shut(t, d)
+	if err := holds(d, it); err != nil {
+		t.Fatal(err)
+	}
+	after := open(t, memory.CrashClone(vfs.CrashCloneCfg{}), "/disk")
+	defer shut(t, after)
+	if err := holds(after, it); err != nil {
+		t.Fatalf("the item was vouched for, and then lost: %v", err)
+	}
+}
+
+func TestAFailedSyncTakesTheDiskOutAndAFailedWriteDoesNot(t *testing.T) {
+	var failing atomic.Value
+	failing.Store(errorfs.OpKind(-1))
+	d := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == failing.Load() && filepath.Ext(op.Path) == ".pack" {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})), "/disk")
+	defer d.Close()
+	for _, kind := range []errorfs.OpKind{errorfs.OpFileWriteAt, errorfs.OpFileSyncData} {
+		store(t, d, packtest.Item("", 0, 10))
+		failing.Store(kind)
+		it := packtest.Item("", 0, 10)
+		if d.Put(it) == nil || must(d.Has(api.ID(it.Label.Id))) {
+			t.Fatalf("an item was taken though %v failed", kind)
+		}
+		failing.Store(errorfs.OpKind(-1))
+	}
+	if err := d.Put(packtest.Item("", 0, 10)); !errors.Is(err, pack.ErrSync) || d.Err() == nil {
+		t.Fatalf("after a failed sync: %v", err)
+	}
+}
+
+func TestDamageCostsOnlyWhatItTouches(t *testing.T) {
+	for _, keepIndex := range []bool{true, false} {
+		dir := t.TempDir()
+		d := open(t, vfs.Default, dir)
+		items := []*api.Item{packtest.Item("t", 1, 500), packtest.Item("t", 2, 500), packtest.Item("t", 3, 500)}
+		store(t, d, items...)
+		shut(t, d)
+		path := must(filepath.Glob(dir + "/packs/*"))[0]
+		text := must(os.ReadFile(path))
+		text[len(text)/2] ^= 1
+		err := os.WriteFile(path, text, 0o600)
+		if !keepIndex {
+			err = errors.Join(err, os.RemoveAll(dir+"/index"))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+
+		d = open(t, vfs.Default, dir)
+		if err := errors.Join(holds(d, items[0]), holds(d, items[2])); err != nil {
+			t.Errorf("its neighbours: %v", err)
+		}
+		if holds(d, items[1]) == nil || must(d.Has(api.ID(items[1].Label.Id))) {
+			t.Error("the damaged item still counts")
+		}
+		if listed := must(d.List(&api.ListRequest{Topic: "t", To: 9})).Labels; len(listed) != 2 {
+			t.Errorf("listed %d", len(listed))
+		}
+		if wanted := must(d.Wanted(9)); keepIndex && len(wanted) != 1 {
+			t.Errorf("wanted %d", len(wanted))
+		}
+		store(t, d, items[1])
+		if err := holds(d, items[1]); err != nil || len(must(d.Wanted(9))) != 0 {
+			t.Errorf("after repair: %v", err)
+		}
+		shut(t, d)
+		if !bytes.Equal(must(os.ReadFile(path)), text) {
+			t.Error("the damaged pack was changed")
+		}
+	}
+}
+
+func TestPagesMissNothingAndRepeatNothing(t *testing.T) {
+	d := open(t, vfs.NewMem(), "/disk")
+	defer shut(t, d)
+	var items []*api.Item
+	for i := range pageLabels + 500 {
+		items = append(items, packtest.Item("t", int64(i%3-1), 0))
+	}
+	store(t, d, append(items, items[0], packtest.Item("tt", 0, 0), packtest.Item("", 0, 0))...)
+
+	listed, fed := map[string]int{}, map[string]int{}
+	for r := (&api.ListRequest{Topic: "t", From: math.MinInt64, To: math.MaxInt64}); ; {
+		page := must(d.List(r))
+		for _, l := range page.Labels {
+			listed[string(l.Id)]++
+			r.From, r.After = l.Time, l.Id
+		}
+		if !page.More {
+			break
+		}
+	}
+	r := &api.FeedRequest{Topic: "t"}
+	for more := true; more; {
+		page := must(d.Feed(r))
+		for _, l := range page.Labels {
+			fed[string(l.Id)]++
+		}
+		r.After, more = page.Next, page.More
+	}
+	for _, it := range items {
+		if id := string(it.Label.Id); listed[id] != 1 || fed[id] != 1 || len(listed) != len(items) || len(fed) != len(items) {
+			t.Fatalf("an item was listed %d times among %d, and fed %d times among %d", listed[id], len(listed), fed[id], len(fed))
+		}
+	}
+	r.After.Id = items[0].Label.Id
+	if !must(d.Feed(r)).Lost {
+		t.Error("a cursor from another history was honoured")
+	}
+}
+
+func BenchmarkPut(b *testing.B) {
+	for _, c := range []struct {
+		name          string
+		size, writers int
+	}{{"1KiB/alone", 1 << 10, 1}, {"1KiB/64writers", 1 << 10, 64}, {"1MiB/alone", 1 << 20, 1}} {
+		b.Run(c.name, func(b *testing.B) {
+			d := open(b, vfs.Default, b.TempDir())
+			defer shut(b, d)
+			like := packtest.Item("t", 0, c.size)
+			var left atomic.Int64
+			left.Store(int64(b.N))
+			b.SetBytes(int64(c.size))
+			b.ResetTimer()
+			var writers sync.WaitGroup
+			for range c.writers {
+				writers.Go(func() {
+					for left.Add(-1) >= 0 {
+						it := packtest.Item("t", 0, 0)
+						it.Body, it.Label.BodySize, it.Label.BodyHash = like.Body, like.Label.BodySize, like.Label.BodyHash
+						if err := d.Put(it); err != nil {
+							b.Error(err)
+						}
+					}
+				})
+			}
+			writers.Wait()
+		})
+	}
+}

@@ -1,0 +1,37 @@
+package etcd
+
+import (
+	"testing"
+	"time"
+)
+
+func TestDecide(t *testing.T) {
+	const soon, late = time.Second, time.Minute
+	for _, c := range []struct {
+		story   string
+		own     State
+		running bool
+		peers   []State
+		lasted  time.Duration
+		want    action
+	}{
+		{"all are new", fresh, false, []State{fresh, fresh}, soon, found},
+		{"a lone recorder is new", fresh, false, nil, soon, found},
+		{"a lone recorder restarts", stopped, false, nil, soon, resume},
+		{"one that cannot be heard may have the data", fresh, false, []State{fresh, unreachable}, late, wait},
+		{"an emptied disk beside a working pair", fresh, false, []State{serving, serving}, soon, rejoin},
+		{"an emptied disk must not make a majority with one that lags", fresh, false, []State{waiting, unreachable}, late, wait},
+		{"a disk that may be rolled back is not used if it need not be", stopped, false, []State{serving, serving}, soon, rejoin},
+		{"nor while the others are electing", stopped, false, []State{waiting, waiting}, soon, wait},
+		{"but it is if another is gone", stopped, false, []State{waiting, unreachable}, soon, resume},
+		{"or all restart together", stopped, false, []State{stopped, stopped}, soon, resume},
+		{"the others went on without us", waiting, true, []State{serving, serving}, late, giveUp},
+		{"two were emptied", waiting, true, []State{fresh, fresh}, soon, forget},
+		{"all are up and nothing works", waiting, true, []State{waiting, fresh}, late, forget},
+		{"nothing is forgotten while one is away", waiting, true, []State{fresh, unreachable}, late, wait},
+	} {
+		if got := (situation{c.own, c.running, c.peers, c.lasted}).decide(); got != c.want {
+			t.Errorf("%s: got %q, want %q", c.story, got, c.want)
+		}
+	}
+}
