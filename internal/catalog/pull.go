@@ -60,11 +60,8 @@ func (c *Catalog) Pull(ctx context.Context, r Request) (*window.Manifest, int64,
 	if err != nil {
 		return nil, 0, err
 	}
-	closure, summaries := verdict.Closure(span.From, span.To), verdict.Summaries()
-	m := window.Plan(summaries, window.Span{From: span.From, To: span.To, Holds: func(p format.ProcessID, checkpoint uint64) bool {
-		return closure[seal.SegmentID{Process: p, Checkpoint: checkpoint}]
-	}})
-	m.Absent = span.Absent
+	summaries, closure := verdict.Summaries(), verdict.Closure(span.From, span.To)
+	m := window.Plan(summaries, window.Span{From: span.From, To: span.To, Absent: span.Absent, Holds: closure.Holds})
 	// Planning walks the logs in its own way, and so is a second opinion.
 	if err := m.Whole(); err != nil {
 		return nil, 0, err

@@ -67,6 +67,11 @@ func (in *Inspector) Why(a, b Event, uncertainty time.Duration) (*Explanation, e
 	return x, err
 }
 
+func (in *Inspector) holds(id causal.ID) bool {
+	p := in.Process(format.ProcessID(id.Process))
+	return p != nil && p.Segment(id.Seq) != nil
+}
+
 func (in *Inspector) at(id causal.ID) (*Event, error) {
 	e, err := in.Event(in.Process(format.ProcessID(id.Process)).Event(id.Seq))
 	return &e, err
@@ -84,7 +89,7 @@ func (in *Inspector) chain(a, b Event, proof []causal.Step) ([]Event, error) {
 	chain := []Event{a}
 	for _, hop := range proof {
 		for _, id := range []causal.ID{hop.From, hop.ID} {
-			if id == a.Stamp().ID || id == b.Stamp().ID {
+			if id == a.Stamp().ID || id == b.Stamp().ID || !in.holds(id) {
 				continue
 			}
 			e, err := in.at(id)
@@ -157,10 +162,12 @@ func (in *Inspector) passage(s *window.Segment, r *abi.Record) passage {
 			return returns
 		}
 	case abi.Read:
-		if sender := in.Process(format.ProcessID(r.Peer)); tagged && sender != nil && sender.Segment(r.Sent) != nil {
-			return hears
+		if !tagged {
+			return returns
+		} else if !in.holds(causal.ID{Process: r.Peer, Seq: r.Sent}) {
+			return hears | returns
 		}
-		return returns
+		return hears
 	case abi.Write:
 		if !tagged {
 			return leaves

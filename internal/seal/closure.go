@@ -6,20 +6,27 @@ import (
 	"reprise.dev/reprise/internal/format"
 )
 
-// A SegmentID names a segment by its checkpoint's event.
-type SegmentID struct {
-	Process    format.ProcessID
-	Checkpoint uint64
+// A Closure is a set of segments that need no others.
+type Closure map[segmentID]bool
+
+type segmentID struct {
+	process    format.ProcessID
+	checkpoint uint64
+}
+
+// Holds reports whether c holds the segment that begins at a process's Checkpoint event.
+func (c Closure) Holds(process format.ProcessID, checkpoint uint64) bool {
+	return c[segmentID{process, checkpoint}]
 }
 
 // Closure returns the segments of the window from one time through another, which must be
 // Sealed or Partial. Each can be replayed up to its end or to the cut, from these alone.
-func (v *Verdict) Closure(from, to int64) map[SegmentID]bool {
-	held := map[SegmentID]bool{}
+func (v *Verdict) Closure(from, to int64) Closure {
+	held := Closure{}
 	oldest := int64(never)
 	var hold func(s *segment)
 	hold = func(s *segment) {
-		id := SegmentID{s.log.ID, s.checkpoint}
+		id := segmentID{s.log.ID, s.checkpoint}
 		if held[id] {
 			return
 		}
@@ -40,7 +47,7 @@ func (v *Verdict) Closure(from, to int64) map[SegmentID]bool {
 		}
 	}
 	// The rest of the run-up's epochs hold the checkpoints that close its segments, so that a
-	// replay can verify their state, and they leave no gap in any process's output.
+	// replay can verify their state, and they leave no gap in any process's history.
 	for first := int64(never); first != oldest; {
 		first = oldest
 		for _, s := range v.segments {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sort"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/roster"
@@ -33,7 +34,9 @@ func (v *Verdict) gatherHosts(e Evidence) {
 		}
 	}
 	for _, s := range e.Summaries {
-		if key := s.Cluster + "/" + s.Host; v.hosts[key] != nil && s.Time <= stored[key] {
+		// Summaries that relieve a backlog repeat the Time of the last promise, and come after it.
+		key := s.Cluster + "/" + s.Host
+		if v.hosts[key] != nil && s.Time <= stored[key] && s.Since < stored[key] {
 			v.hosts[key].summaries = append(v.hosts[key].summaries, s)
 		}
 	}
@@ -78,6 +81,15 @@ func (h *host) lossAfter(t int64) *format.Summary {
 		}
 	}
 	return nil
+}
+
+// notAfter bounds the times of the events that a summary counts. Its own Time does not: events
+// go on during a flush, and a backlog is shipped under an old promise.
+func (h *host) notAfter(s *format.Summary) int64 {
+	if i := sort.Search(len(h.summaries), func(i int) bool { return h.summaries[i].Time > s.Time }); i < len(h.summaries) {
+		return h.summaries[i].Time
+	}
+	return never
 }
 
 // fenced reports whether the host is off the roster now.

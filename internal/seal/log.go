@@ -100,7 +100,11 @@ func (v *Verdict) divide(l *log) {
 	slices.SortStableFunc(runs, func(a, b *format.Run) int { return cmp.Compare(a.First, b.First) })
 
 	if known > 0 {
-		v.addHead(l, known-1)
+		to := l.host.notAfter(l.reports[0].in)
+		if len(runs) > 0 {
+			to = min(to, runs[0].From)
+		}
+		v.addHead(l, known-1, to)
 	}
 	next, now := known, int64(forever)
 	for _, run := range runs {
@@ -114,20 +118,15 @@ func (v *Verdict) divide(l *log) {
 	}
 	if numbered > next {
 		i := slices.IndexFunc(l.reports, func(r report) bool { return r.Next == numbered })
-		v.addMissing(l, next, numbered-1, now, l.reports[i].in.Time)
+		v.addMissing(l, next, numbered-1, now, l.host.notAfter(l.reports[i].in))
 		next = numbered
 	}
 	v.addTail(l, next, now)
 }
 
 // addHead accounts for the events before the first that the evidence speaks of.
-func (v *Verdict) addHead(l *log, last uint64) {
-	r := l.reports[0]
-	to := r.in.Time
-	if len(r.Runs) > 0 {
-		to = r.Runs[0].From
-	}
-	if i := slices.Index(l.host.summaries, r.in); i > 0 { // then it was born since the one before
+func (v *Verdict) addHead(l *log, last uint64, to int64) {
+	if i := slices.Index(l.host.summaries, l.reports[0].in); i > 0 { // then it was born since the one before
 		v.addMissing(l, 0, last, l.host.summaries[i-1].Time+1, to)
 		return
 	}

@@ -158,9 +158,13 @@ func (s *Span) tidy() {
 		return cmp.Or(cmp.Compare(a.rank(), b.rank()), cmp.Compare(a.From, b.From), cmp.Compare(a.Process.ID, b.Process.ID))
 	})
 	slices.SortFunc(s.Waits, func(a, b Wait) int {
-		return cmp.Or(cmp.Compare(a.Process, b.Process), cmp.Compare(a.Cluster, b.Cluster),
-			cmp.Compare(a.Host, b.Host), cmp.Compare(a.For, b.For))
+		return cmp.Or(cmp.Compare(a.Process, b.Process), cmp.Compare(a.Host, b.Host),
+			cmp.Compare(a.Cluster, b.Cluster), cmp.Compare(a.For, b.For))
 	})
+	// A sender is unknown because its host or its cluster is awaited, if any is.
+	if slices.ContainsFunc(s.Waits, func(w Wait) bool { return w.Process == "" }) {
+		s.Waits = slices.DeleteFunc(s.Waits, func(w Wait) bool { return w.Cluster == "" })
+	}
 	slices.Sort(s.Absent)
 	s.Holes, s.Waits, s.Absent = slices.Compact(s.Holes), slices.Compact(s.Waits), slices.Compact(s.Absent)
 }

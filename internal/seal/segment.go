@@ -22,7 +22,7 @@ type segment struct {
 	epoch      int64
 	runs       []*format.Run
 	from       int64 // the time of its first known event
-	to         int64 // the last instant before whatever follows it
+	to         int64 // the last instant at which it is known to have been its process's segment
 
 	needs, neededBy []need
 	// spoiled holds, for Open and for Broken, from when the segment is at least that bad.
@@ -57,14 +57,17 @@ func (v *Verdict) findSegments(l *log) {
 			continue
 		}
 		if s == nil {
-			s = &segment{log: l, checkpoint: p.run.Segment, epoch: p.run.Epoch, from: p.from, to: never}
+			s = &segment{log: l, checkpoint: p.run.Segment, epoch: p.run.Epoch, from: p.from}
 			s.spoiled[Open].since, s.spoiled[Broken].since = never, never
 			v.segments = append(v.segments, s)
 		}
 		p.segment, s.runs = s, append(s.runs, p.run)
 	}
-	if s != nil && (l.parts[len(l.parts)-1].from == never || l.abandoned != nil) {
+	if s != nil {
 		s.to = s.runs[len(s.runs)-1].To
+		if tail := l.parts[len(l.parts)-1]; tail.from != never {
+			s.to = max(s.to, tail.from-1)
+		}
 	}
 }
 
@@ -73,7 +76,7 @@ func (v *Verdict) findSegments(l *log) {
 func (v *Verdict) spoil() {
 	settled := int64(never) // every host has accounted for the time before this
 	for _, o := range v.obstacles {
-		if o.state == Open {
+		if o.state == Open && !o.earlier {
 			settled = min(settled, o.from)
 		}
 	}

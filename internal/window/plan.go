@@ -10,6 +10,8 @@ import (
 // A Span says which part of a recording a window is to hold.
 type Span struct {
 	From, To int64
+	// Absent names the fenced hosts that the window does without. What they lost is no hole.
+	Absent []string
 
 	// Holds chooses the segments, the run-up's included, by the numbers of their Checkpoint events.
 	// Nil chooses all. One whose checkpoint has no image continues the one before it.
@@ -25,7 +27,7 @@ type Span struct {
 // The manifest names chunks as the summaries do, and a segment may still run past To. Write puts
 // both right.
 func Plan(summaries []*format.Summary, span Span) *Manifest {
-	m := &Manifest{Version: format.Version, From: span.From, To: span.To}
+	m := &Manifest{Version: format.Version, From: span.From, To: span.To, Absent: span.Absent}
 	all := histories(summaries)
 	var continued []continuation
 	for _, h := range all {
@@ -49,9 +51,10 @@ type history struct {
 	format.Process
 	runs   []storedRun // in order of First
 	images map[uint64]format.Image
-	latest *format.Report // the one that knows of the most events
-	heard  int64          // the Time of its summary
-	lost   string         // why its host lost summaries, if it said so
+	latest *format.Report   // the one that knows of the most events
+	heard  int64            // the Time of its summary
+	quiet  map[uint64]int64 // by event: the latest time by which its host promised that it had not happened
+	lost   string           // why its host lost summaries, if it said so
 }
 
 type storedRun struct {
@@ -68,13 +71,16 @@ func histories(summaries []*format.Summary) []*history {
 			r := &s.Reports[i]
 			h := byID[r.ID]
 			if h == nil {
-				h = &history{Process: r.Process, images: map[uint64]format.Image{}, latest: r, heard: s.Time}
+				h = &history{Process: r.Process, images: map[uint64]format.Image{}, quiet: map[uint64]int64{}, latest: r, heard: s.Time}
 				byID[r.ID], all = h, append(all, h)
 			}
 			if cmp.Or(cmp.Compare(r.Next, h.latest.Next), cmp.Compare(s.Time, h.heard)) > 0 {
 				h.latest, h.heard = r, s.Time
 			}
 			h.lost = max(h.lost, s.Lost)
+			if r.Gap == nil {
+				h.quiet[r.Next] = max(h.quiet[r.Next], s.Time)
+			}
 			for j := range r.Runs {
 				h.runs = append(h.runs, storedRun{Run: &r.Runs[j], chunk: s.Log})
 			}
@@ -123,7 +129,9 @@ func (p *planner) plan() {
 		}
 		if i > 0 && run.First > p.next {
 			p.open, p.start, p.why = nil, nil, cmp.Or(p.lost, "their log is not stored")
-			p.hole(format.Hole{First: p.next, Last: run.First - 1, From: p.time, To: run.From, Cause: p.why})
+			if !slices.Contains(p.span.Absent, p.Host) {
+				p.hole(format.Hole{First: p.next, Last: run.First - 1, From: max(p.time, p.quiet[p.next]+1), To: run.From, Cause: p.why})
+			}
 		}
 		if run.From > p.span.To {
 			return
@@ -132,7 +140,7 @@ func (p *planner) plan() {
 		p.next, p.time = run.Last+1, run.To
 	}
 	if gap := p.latest.Gap; gap != nil {
-		p.hole(format.Hole{First: gap.First, Last: gap.First, From: gap.From, To: max(gap.From, p.span.To), Cause: gap.Cause})
+		p.hole(format.Hole{First: gap.First, Last: gap.First, From: gap.From, To: max(gap.From, p.heard), Cause: gap.Cause})
 	}
 }
 
