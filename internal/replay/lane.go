@@ -36,7 +36,6 @@ type lane struct {
 	landed  int
 	unasked int // events fed since the last OpAsk
 	owed    int // records that the process has yet to send back
-	scratch []byte
 
 	held      map[uint64]*write
 	heldBytes int
@@ -45,7 +44,6 @@ type lane struct {
 
 	ready, writable, over bool // in the part's queue; polled for room; no longer polled
 
-	question abi.Record // what the process asks after the last event
 	*outcome
 }
 
@@ -153,11 +151,7 @@ func (l *lane) queue(s *step) {
 	if !isAnswer(&s.Record) {
 		return
 	}
-	r := s.Record
-	if needsWrite(&r) {
-		l.scratch = appendFilled(l.scratch[:0], r.Data, s.payload)
-		r.Data = l.scratch
-	}
+	r := answer(&s.Record, s.payload, &l.next, &l.part.scratch)
 	switch r.Kind {
 	case abi.Write, abi.Output:
 		s.show = true
@@ -168,32 +162,10 @@ func (l *lane) queue(s *step) {
 		r.Flags |= abi.Show
 		l.owe(1)
 	}
-	r.Checks = checksBefore(&l.next)
 	if l.parts != nil {
 		r.Flags |= abi.ShowParts
 	}
 	l.puppet.Queue(&r)
-}
-
-// isAnswer reports whether a record answers a question, or only marks a place in the log.
-func isAnswer(r *abi.Record) bool {
-	return r.Kind != abi.Start && r.Kind != abi.Checkpoint && r.Kind != abi.Hole && (r.Kind != abi.Exit || r.Op == abi.OpExit)
-}
-
-// checksBefore is how many preemption checks lead up to an event, or 0 if the process gets
-// there by itself. A log holds this on the event, and a tape on the answer before.
-func checksBefore(r *abi.Record) uint64 {
-	if r.Op == abi.OpPreempt || r.Kind == abi.Checkpoint {
-		return r.Checks
-	}
-	return 0
-}
-
-// appendFilled appends a read's Data, with payload as its first piece.
-func appendFilled(b, data, payload []byte) []byte {
-	_, rest, _ := abi.NextPiece(data)
-	b = slices.Grow(b, abi.PieceOverhead+len(payload))
-	return append(b[:len(b)+abi.PutPiece(b[len(b):cap(b)], payload)], rest...)
 }
 
 // ask has the process confirm every event so far.
@@ -231,10 +203,6 @@ func (l *lane) receive(r *abi.Record) error {
 		return errOutOfTurn
 	}
 	l.owe(-1)
-	if r.Kind == 0 && l.fed && l.owed == 0 {
-		l.question = *r
-		l.question.Data = slices.Clone(r.Data)
-	}
 	if s != nil {
 		if err := l.land(s, r.Data); err != nil {
 			return err

@@ -22,6 +22,7 @@ type part struct {
 	bySegment map[*window.Segment]*lane
 	lockstep  map[*window.Segment]bool // those that must confirm each event before the next
 	poller    int
+	scratch   []byte
 
 	queue []*lane     // lanes that may be able to feed
 	owed  int         // the sum of the lanes'
@@ -34,7 +35,7 @@ type part struct {
 type job struct {
 	goals []goal
 	// begin prepares the lane of one of those goals. End is called, on another goroutine, when
-	// it has got there; if it leaves the puppet in the lane, that is closed.
+	// it has got there.
 	begin func(*lane)
 	end   func(*lane) error
 }

@@ -19,11 +19,6 @@ type goal struct {
 	wanted []uint64
 }
 
-// needsWrite reports whether a record's payload must come from the replay of its sender.
-func needsWrite(r *abi.Record) bool {
-	return r.Kind == abi.Read && r.Flags&abi.Kept == 0 && r.Result > 0
-}
-
 // plan adds to goals the past that they depend on: whatever must run to regenerate the bytes
 // that they read, and so on. The segments of an epoch need only each other, so it usually adds
 // nothing to those; but a segment that runs on past a lost image may belong to two epochs.

@@ -19,7 +19,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -161,32 +160,4 @@ func (s *session) verify(l *lane) (err error) {
 		l.state, err = l.puppet.Digest()
 	}
 	return err
-}
-
-// Hold replays the causal past of an event, as far back as its epoch's checkpoints, and returns
-// the process as it asks the question that the event answers. The caller must close it.
-func Hold(ctx context.Context, w *window.Window, event format.EventID, o Options) (*Held, error) {
-	segment, err := w.Locate(event)
-	if err != nil {
-		return nil, err
-	}
-	s, err := newSession(w, o)
-	if err != nil {
-		return nil, err
-	}
-	h := &Held{stage: s.Stage}
-	err = s.run(ctx, job{
-		goals: []goal{{segment: segment, through: max(event.Seq, segment.Checkpoint+1) - 1}},
-		begin: func(l *lane) { l.outcome = &outcome{observer: o.Observe} },
-		end: func(l *lane) (err error) {
-			h.Binary, err = s.Binary(segment.Process)
-			h.Puppet, h.Question, l.puppet = l.puppet, l.question, nil
-			return err
-		},
-	})
-	if err != nil {
-		h.Close()
-		return nil, err
-	}
-	return h, nil
 }

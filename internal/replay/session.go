@@ -101,19 +101,3 @@ func (s *Stage) Close() {
 		}
 	}
 }
-
-// A Held is a process that waits at an event.
-type Held struct {
-	*puppet.Puppet
-	Question abi.Record
-	Binary   *puppet.Binary
-	stage    *Stage
-}
-
-// Close ends the process.
-func (h *Held) Close() {
-	if h.Puppet != nil {
-		h.Puppet.Close()
-	}
-	h.stage.Close()
-}

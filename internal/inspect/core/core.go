@@ -1,0 +1,208 @@
+// Package core looks inside a replayed process: its goroutines, their stacks, and the value of a
+// Go expression. It copies the process to a core file and has Delve read that, so nothing that
+// is asked here can change a replay.
+package core
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"go/constant"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/go-delve/delve/pkg/proc"
+	delve "github.com/go-delve/delve/pkg/proc/core"
+	"github.com/go-delve/delve/service/api"
+	"golang.org/x/sys/unix"
+)
+
+// A Core is a process, frozen.
+type Core struct {
+	file   *os.File
+	target *proc.Target
+}
+
+// Open freezes p, whose executable is at a path.
+func Open(p Process, executable string) (c *Core, err error) {
+	fd, err := unix.MemfdCreate("core", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	file := os.NewFile(uintptr(fd), "core")
+	defer func() {
+		if err != nil {
+			_ = file.Close()
+		}
+	}()
+	defer survive(&err)
+	if err := Write(file, p); err != nil {
+		return nil, err
+	}
+	group, err := delve.OpenCore(fmt.Sprintf("/proc/self/fd/%d", fd), executable, nil)
+	if err != nil {
+		return nil, fmt.Errorf("reading the binary's debugging information (it must be built without -ldflags=-s or -w): %w", err)
+	}
+	return &Core{file: file, target: group.Selected}, nil
+}
+
+// Close frees the copy.
+func (c *Core) Close() {
+	_ = c.target.BinInfo().Close()
+	_ = c.file.Truncate(0) // Delve never closes the file, and that would keep its pages
+	_ = c.file.Close()
+}
+
+// survive turns a panic into an error. Delve trusts the memory that it reads, and we do not.
+func survive(err *error) {
+	if r := recover(); r != nil {
+		*err = fmt.Errorf("the process's memory could not be made sense of: %v", r)
+	}
+}
+
+// A Goroutine is one that had not ended.
+type Goroutine struct {
+	ID      int64   `json:"id"`
+	State   string  `json:"state"`             // "running" for the one that caused the event, if any did
+	Runtime bool    `json:"runtime,omitempty"` // it is one of the runtime's own
+	Stack   []Frame `json:"stack"`             // innermost first
+}
+
+// A Frame is a call in progress.
+type Frame struct {
+	Function string `json:"function"`
+	File     string `json:"file"`
+	Line     int    `json:"line"`
+}
+
+const maxDepth = 100
+
+// Goroutines lists the goroutines: the running one, and then the rest from the newest.
+func (c *Core) Goroutines() (list []Goroutine, err error) {
+	defer survive(&err)
+	all, err := c.goroutines()
+	if err != nil {
+		return nil, err
+	}
+	reasons := c.waitReasons()
+	for _, g := range all {
+		frames, err := proc.GoroutineStacktrace(c.target, g, maxDepth, 0)
+		if err != nil {
+			return nil, fmt.Errorf("goroutine %d: %w", g.ID, err)
+		}
+		entry := Goroutine{ID: g.ID, State: "runnable", Runtime: g.System(c.target), Stack: []Frame{}}
+		switch {
+		case g.Thread != nil:
+			entry.State = "running"
+		case g.Status == proc.Gwaiting && g.WaitReason > 0 && g.WaitReason < int64(len(reasons)):
+			entry.State = constant.StringVal(reasons[g.WaitReason].Value)
+		case g.Status != proc.Grunnable:
+			entry.State = "waiting"
+		}
+		for _, f := range frames {
+			if f.Call.Fn != nil {
+				entry.Stack = append(entry.Stack, Frame{f.Call.Fn.Name, f.Call.File, f.Call.Line})
+			}
+		}
+		list = append(list, entry)
+	}
+	return list, nil
+}
+
+func (c *Core) goroutines() ([]*proc.G, error) {
+	all, _, err := proc.GoroutinesInfo(c.target, 0, 0)
+	all = slices.DeleteFunc(slices.Clone(all), func(g *proc.G) bool { return g.Unreadable != nil })
+	rank := func(g *proc.G) int64 {
+		if g.Thread != nil {
+			return 1 << 62
+		}
+		return g.ID
+	}
+	slices.SortFunc(all, func(a, b *proc.G) int { return cmp.Compare(rank(b), rank(a)) })
+	return all, err
+}
+
+// waitReasons is the runtime's own table of why goroutines wait, which changes with each release.
+func (c *Core) waitReasons() []proc.Variable {
+	scope, err := proc.ThreadScope(c.target, c.target.CurrentThread())
+	if err != nil {
+		return nil
+	}
+	table, err := scope.EvalExpression("runtime.waitReasonStrings", limits)
+	if err != nil {
+		return nil
+	}
+	return table.Children
+}
+
+var limits = proc.LoadConfig{FollowPointers: true, MaxVariableRecurse: 3, MaxStringLen: 1024, MaxArrayValues: 100, MaxStructFields: -1}
+
+// A Value is what an expression came to.
+type Value struct {
+	Expression string `json:"expression"`
+	Type       string `json:"type"`
+	Value      string `json:"value"`
+	Goroutine  int64  `json:"goroutine,omitempty"` // with Function, where its local variables were found
+	Function   string `json:"function,omitempty"`
+}
+
+// Evaluate returns the value of a Go expression. Names are sought in the innermost frame that has
+// them all, outside the runtime, trying goroutines in the order of Goroutines; or only in one
+// goroutine, if that is not 0. So a package's variable, such as main.orders, always works.
+func (c *Core) Evaluate(expression string, goroutine int64) (v Value, err error) {
+	defer survive(&err)
+	all, err := c.goroutines()
+	if err != nil {
+		return v, err
+	}
+	// What holds in the runtime's frame at the port, with no local variables, holds anywhere.
+	scope, err := proc.ThreadScope(c.target, c.target.CurrentThread())
+	if err != nil {
+		return v, err
+	}
+	scope.Fn = nil
+	if v, err = evaluate(scope, expression); err == nil {
+		return v, nil
+	}
+	if goroutine != 0 {
+		if all = slices.DeleteFunc(all, func(g *proc.G) bool { return g.ID != goroutine }); len(all) == 0 {
+			return v, fmt.Errorf("there is no goroutine %d at this event", goroutine)
+		}
+	}
+	for _, g := range all {
+		frames, _ := proc.GoroutineStacktrace(c.target, g, maxDepth, 0) // the next may be readable
+		for i, f := range frames {
+			if f.Call.Fn == nil || isPlumbing(f.Call.Fn.Name) {
+				continue
+			}
+			v, local := evaluate(proc.FrameToScope(c.target, c.target.Memory(), g, 0, frames[i:]...), expression)
+			if local == nil {
+				v.Goroutine, v.Function = g.ID, f.Call.Fn.Name
+				return v, nil
+			}
+			if isUnknown(err) && !isUnknown(local) { // the names were found here, so this says more
+				err = fmt.Errorf("in %s: %w", f.Call.Fn.Name, local)
+			}
+		}
+	}
+	return v, fmt.Errorf("cannot evaluate %s: %w", expression, err)
+}
+
+func isPlumbing(function string) bool {
+	return strings.HasPrefix(function, "runtime.") || strings.HasPrefix(function, "internal/") || strings.HasPrefix(function, "syscall.")
+}
+
+func isUnknown(err error) bool { return strings.Contains(err.Error(), "could not find symbol") }
+
+func evaluate(scope *proc.EvalScope, expression string) (Value, error) {
+	v, err := scope.EvalExpression(expression, limits)
+	if err != nil {
+		return Value{}, err
+	}
+	if v.Unreadable != nil {
+		return Value{}, errors.Join(v.Unreadable, errors.New("the compiler may have optimised it away"))
+	}
+	shown := api.ConvertVar(v)
+	return Value{Expression: expression, Type: shown.Type, Value: shown.SinglelineString()}, nil
+}
