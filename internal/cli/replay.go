@@ -48,7 +48,7 @@ from the checkpoints before it. The lives of one name follow each other in the s
 	return cmd
 }
 
-// replayProgress says how far a replay has got.
+// replayProgress says now and then how far a replay has got.
 func (a *app) replayProgress() func(done, total uint64) {
 	say := a.progress()
 	return func(done, total uint64) { say("replaying: %d%% of %d events", 100*done/max(total, 1), total) }

@@ -93,7 +93,8 @@ func ParseKind(name string) (Kind, error) {
 // An Inspector answers questions about one window. It is safe for concurrent use.
 type Inspector struct {
 	*window.Window
-	ends func() map[uint64][]format.ProcessID // of each tagged connection
+	ends    func() map[uint64][]format.ProcessID // of each tagged connection
+	schemas sync.Map                             // for each binary, a function that scans it once
 }
 
 // New returns an Inspector, which is good for as long as the window is open.

@@ -28,7 +28,8 @@ type Player struct {
 // A line is an event, and what an Observer is given with it.
 type line struct {
 	abi.Record
-	bytes []byte
+	bytes    []byte
+	diverges bool
 }
 
 // maxScripts bounds the scripts that a Player keeps.
@@ -43,11 +44,12 @@ func NewPlayer(w *window.Window, o Options) (*Player, error) {
 // A Moment is a process asking the question that an event answers. So its memory holds all that
 // came before the event, and nothing of the answer. It is valid until the Player next moves.
 type Moment struct {
-	Segment *window.Segment
-	Record  abi.Record
-	Bytes   []byte // as for an Observer; nil if the replay diverges at this very event
-	Puppet  *puppet.Puppet
-	Binary  *puppet.Binary
+	Segment  *window.Segment
+	Record   abi.Record
+	Bytes    []byte // as for an Observer
+	Diverges bool   // the replay leaves the recording at this very event, which so has no Bytes
+	Puppet   *puppet.Puppet
+	Binary   *puppet.Binary
 }
 
 // Seek goes to an event.
@@ -66,7 +68,10 @@ func (p *Player) Seek(ctx context.Context, event format.EventID) (*Moment, error
 		return nil, err
 	}
 	binary, err := p.session.Binary(segment.Process)
-	return &Moment{Segment: segment, Record: script[at].Record, Bytes: script[at].bytes, Puppet: p.puppet, Binary: binary}, err
+	return &Moment{
+		Segment: segment, Record: script[at].Record, Bytes: script[at].bytes, Diverges: script[at].diverges,
+		Puppet: p.puppet, Binary: binary,
+	}, err
 }
 
 // script returns a segment's script, as far as line at or further.
@@ -81,10 +86,9 @@ func (p *Player) script(ctx context.Context, segment *window.Segment, at int) ([
 	}
 	var script []line
 	keep := func(_ *window.Segment, r *abi.Record, bytes []byte) error {
-		script = append(script, line{*r, slices.Clone(bytes)})
+		script = append(script, line{Record: *r, bytes: slices.Clone(bytes)})
 		return nil
 	}
-	p.session.total = 0
 	err := p.session.run(ctx, job{goals: []goal{g}, begin: func(l *lane) { l.observer = keep }, end: func(*lane) error { return nil }})
 
 	// The way to a divergence is open, since that is where one most wants to look.
@@ -94,7 +98,7 @@ func (p *Player) script(ctx context.Context, segment *window.Segment, at int) ([
 	if len(script) == at {
 		records := p.session.window.RecordsFrom(segment, segment.First+uint64(at))
 		records.Next()
-		return append(script, line{Record: records.Record}), records.Err()
+		return append(script, line{Record: records.Record, diverges: true}), records.Err()
 	}
 	if len(p.scripts) == maxScripts {
 		clear(p.scripts)

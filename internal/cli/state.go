@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/inspect/core"
+)
+
+func stateCommand(a *app) *cobra.Command {
+	var (
+		expression string
+		goroutine  int64
+	)
+	cmd := &cobra.Command{
+		Use:   "state WINDOW EVENT",
+		Short: "Show a process as it was at an event",
+		Long: `State replays an event's causal past, and stops its process as it reaches the event: all that
+came before has happened, and the event itself has not. It shows the digest of the process's memory,
+and its goroutines with their stacks.
+
+--print takes a Go expression, as Delve does: main.orders["a"].Total, or len(s.queue). Local variables
+are taken from the innermost frame that has them, in the running goroutine if possible.`,
+		Args: cobra.ExactArgs(2),
+		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
+			id, err := format.ParseEventID(args[0])
+			if err != nil {
+				return err
+			}
+			stepper, err := in.NewStepper()
+			if err != nil {
+				return err
+			}
+			defer stepper.Close()
+			var report struct {
+				*inspect.State
+				Goroutines []core.Goroutine `json:"goroutines"`
+				*core.Value
+			}
+			if report.State, err = stepper.Go(cmd.Context(), id); err != nil {
+				return err
+			}
+			process, err := stepper.Core()
+			if err != nil {
+				return err
+			}
+			if report.Goroutines, err = process.Goroutines(); err != nil {
+				return err
+			}
+			if expression != "" {
+				value, err := process.Evaluate(expression, goroutine)
+				if err != nil {
+					return err
+				}
+				report.Value = &value
+			}
+			if a.label(in.Manifest); a.json {
+				return a.printJSON(report)
+			}
+			if a.printState(report.State); report.Value != nil {
+				a.printValue(*report.Value)
+			} else {
+				a.printGoroutines(report.Goroutines)
+			}
+			return nil
+		}),
+	}
+	cmd.Flags().StringVar(&expression, "print", "", "show the value of this Go `expression`")
+	cmd.Flags().Int64Var(&goroutine, "goroutine", 0, "take the expression's local variables from the goroutine with this `id`")
+	return cmd
+}
+
+func (a *app) printState(s *inspect.State) {
+	printMessage(a.stdout, s.Event, "")
+	fmt.Fprintln(a.stdout, "    state", s.Digest)
+}
+
+func (a *app) printValue(v core.Value) {
+	fmt.Fprintf(a.stdout, "%s = %s\n", v.Expression, v.Value)
+	if v.Function != "" {
+		fmt.Fprintf(a.stdout, "    in %s, goroutine %d\n", v.Function, v.Goroutine)
+	}
+}
+
+// printGoroutines writes stacks much as a panic does, without the runtime's idle ones.
+func (a *app) printGoroutines(all []core.Goroutine) {
+	shown := slices.DeleteFunc(slices.Clone(all), func(g core.Goroutine) bool { return g.Runtime && g.State != "running" })
+	for _, g := range shown {
+		fmt.Fprintf(a.stdout, "\ngoroutine %d [%s]:\n", g.ID, g.State)
+		for _, f := range g.Stack {
+			fmt.Fprintf(a.stdout, "%s\n\t%s:%d\n", f.Function, f.File, f.Line)
+		}
+	}
+	fmt.Fprintf(a.stdout, "\n%d goroutines, and %d of the runtime's own.\n", len(shown), len(all)-len(shown))
+}

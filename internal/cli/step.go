@@ -1,0 +1,196 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/inspect"
+)
+
+const stepHelp = `  n, next [N]       go forward in this process       N, Next [N]   in any process
+  b, back [N]       go back in this process          B, Back [N]   in any process
+  f, follow         go to this message's receiver, or its sender
+  r, reply          go to this request's reply, or this reply's request
+  g, go EVENT       go to an event
+  p, print EXPR     show the value of a Go expression
+  s, stacks         show the goroutines
+  q, quit           an empty line repeats the last command`
+
+func stepCommand(a *app) *cobra.Command {
+	var all bool
+	cmd := &cobra.Command{
+		Use:   "step WINDOW [EVENT]",
+		Short: "Walk through a window, forwards and backwards, with the real processes to look at",
+		Long: `Step starts at EVENT, or at the window's first event, and reads commands from its input.
+An event has the same state whichever way it is reached. With --json, each answer is one line.
+
+` + stepHelp,
+		Args: cobra.RangeArgs(1, 2),
+		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) (err error) {
+			w := &walk{app: a, in: in, kinds: inspect.UsualKinds}
+			if all {
+				w.kinds = nil
+			}
+			if w.stepper, err = in.NewStepper(); err != nil {
+				return err
+			}
+			defer w.stepper.Close()
+			a.label(in.Manifest)
+			if err := w.begin(cmd.Context(), args); err != nil {
+				return err
+			}
+			return w.converse(cmd.Context(), cmd.InOrStdin())
+		}),
+	}
+	cmd.Flags().BoolVar(&all, "all", false, "stop at every kind of event: clock readings, system calls and the rest")
+	return cmd
+}
+
+// A walk is one conversation with the step command.
+type walk struct {
+	*app
+	in      *inspect.Inspector
+	stepper *inspect.Stepper
+	kinds   []inspect.Kind
+	at      inspect.Event
+}
+
+func (w *walk) begin(ctx context.Context, args []string) error {
+	if len(args) > 0 {
+		return w.do(ctx, "go", args[0])
+	}
+	scan := inspect.Scan{Window: w.in.Window, Processes: w.in.Processes}
+	for s, r := range scan.Records(w.in.From, w.in.To) {
+		return w.move(ctx, s.Process.Event(r.Seq))
+	}
+	return cmp.Or(scan.Err, errors.New("the window has no events"))
+}
+
+func (w *walk) converse(ctx context.Context, input io.Reader) error {
+	// Reading apart lets an interrupt end the wait for a line.
+	lines := make(chan string)
+	go func() {
+		defer close(lines)
+		for s := bufio.NewScanner(input); s.Scan(); {
+			select {
+			case lines <- strings.TrimSpace(s.Text()):
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	for last := "next"; ; {
+		fmt.Fprint(w.stderr, "(step) ")
+		select {
+		case <-ctx.Done():
+			return nil
+		case line, ok := <-lines:
+			if !ok || line == "q" || line == "quit" {
+				return nil
+			}
+			last = cmp.Or(line, last)
+		}
+		command, argument, _ := strings.Cut(last, " ")
+		if err := w.do(ctx, command, strings.TrimSpace(argument)); err != nil && w.json {
+			if err := w.printJSON(map[string]string{"error": err.Error()}); err != nil {
+				return err
+			}
+		} else if err != nil {
+			fmt.Fprintln(w.stderr, err)
+		}
+	}
+}
+
+func (w *walk) do(ctx context.Context, command, argument string) error {
+	var to format.EventID
+	var err error
+	switch command {
+	case "n", "next", "N", "Next", "b", "back", "B", "Back":
+		to, err = w.step(command[0], argument)
+	case "f", "follow", "r", "reply":
+		to, err = w.link(command[0] == 'r')
+	case "g", "go":
+		to, err = format.ParseEventID(argument)
+	case "p", "print", "s", "stacks":
+		return w.look(command[0] == 'p', argument)
+	default:
+		return errors.New("the commands are:\n" + stepHelp)
+	}
+	if err != nil {
+		return err
+	}
+	return w.move(ctx, to)
+}
+
+func (w *walk) step(letter byte, argument string) (format.EventID, error) {
+	count, err := strconv.Atoi(cmp.Or(argument, "1"))
+	if err != nil || count < 1 {
+		return format.EventID{}, fmt.Errorf("%q is not a number of events", argument)
+	}
+	if letter == 'b' || letter == 'B' {
+		count = -count
+	}
+	return w.in.From(w.at, inspect.Step{Count: count, Across: letter == 'N' || letter == 'B', Kinds: w.kinds})
+}
+
+func (w *walk) link(reply bool) (format.EventID, error) {
+	links, err := w.in.Link([]inspect.Event{w.at})
+	if err != nil {
+		return format.EventID{}, err
+	}
+	to, what := cmp.Or(links[0].SentAt, links[0].DeliveredAt), "other end"
+	if reply {
+		to, what = cmp.Or(links[0].RepliedAt, links[0].RequestedAt), "reply or request"
+	}
+	switch {
+	case to != nil:
+		return *to, nil
+	case w.at.Peer == "":
+		return format.EventID{}, fmt.Errorf("%v is not a message: its kind is %s", w.at.ID, w.at.Kind)
+	}
+	return format.EventID{}, fmt.Errorf("the window has no %s for this message, whose peer is %s", what, w.at.Peer)
+}
+
+func (w *walk) move(ctx context.Context, to format.EventID) error {
+	state, err := w.stepper.Go(ctx, to)
+	if err != nil {
+		return err
+	}
+	if w.at = state.Event.Event; w.json {
+		return w.printJSON(state)
+	}
+	w.printState(state)
+	return nil
+}
+
+func (w *walk) look(evaluate bool, expression string) error {
+	process, err := w.stepper.Core()
+	if err != nil {
+		return err
+	}
+	if evaluate {
+		value, err := process.Evaluate(expression, 0)
+		if err == nil && w.json {
+			return w.printJSON(value)
+		} else if err == nil {
+			w.printValue(value)
+		}
+		return err
+	}
+	goroutines, err := process.Goroutines()
+	if err == nil && w.json {
+		return w.printJSON(map[string]any{"goroutines": goroutines})
+	} else if err == nil {
+		w.printGoroutines(goroutines)
+	}
+	return err
+}

@@ -1,0 +1,117 @@
+package inspect
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"reprise.dev/reprise/internal/causal"
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// Links lead from a message to the events that belong with it. Each is nil if there is none in
+// the window: the peer may be outside, or the message may never have arrived or been answered.
+type Links struct {
+	SentAt      *format.EventID `json:"sent_at,omitempty"`      // of a delivery
+	DeliveredAt *format.EventID `json:"delivered_at,omitempty"` // of a send
+	RepliedAt   *format.EventID `json:"replied_at,omitempty"`   // of a request: the first reply, in the same process
+	RequestedAt *format.EventID `json:"requested_at,omitempty"` // of a reply: the first request, in the same process
+}
+
+// reach is how far from a message its links are sought.
+const reach = 2 * time.Minute
+
+// An end names one end of a message. An RPC's is named by its connection and place in a stream.
+// Plain bytes go by the process and number of their write.
+type end struct {
+	conn, stream uint64
+	reply        bool
+	kind         abi.Kind
+}
+
+func endOf(s *window.Segment, r *abi.Record) end {
+	switch {
+	case r.Kind == abi.Write:
+		return end{conn: uint64(s.Process.ID), stream: r.Seq, kind: abi.Write}
+	case r.Kind == abi.Read:
+		return end{conn: r.Peer, stream: r.Sent, kind: abi.Read}
+	case r.Conn == 0: // it has no number that a peer shares
+		return end{uint64(s.Process.ID) + uint64(r.FD), r.Stream, r.Flags&abi.Reply != 0, r.Kind}
+	}
+	return end{r.Conn, r.Stream, r.Flags&abi.Reply != 0, r.Kind}
+}
+
+var opposite = map[abi.Kind]abi.Kind{abi.Send: abi.Deliver, abi.Deliver: abi.Send, abi.Write: abi.Read, abi.Read: abi.Write}
+
+// Link returns the links of each event, in one pass over the logs of their processes and peers.
+func (in *Inspector) Link(events []Event) ([]Links, error) {
+	type seeker struct {
+		link  **format.EventID
+		from  causal.Stamp
+		ahead bool // it wants the nearest match after from, rather than before
+	}
+	links := make([]Links, len(events))
+	seekers := map[end][]seeker{}
+	involved := map[format.ProcessID]*window.Process{}
+	from, to := in.To, int64(0)
+	for i := range events {
+		e, l, r := &events[i], &links[i], &events[i].Record
+		if opposite[r.Kind] == 0 {
+			continue
+		}
+		from, to = min(from, r.Time), max(to, r.Time)
+		for _, id := range append([]format.ProcessID{e.Segment.Process.ID}, in.peers(r)...) {
+			if p := in.Process(id); p != nil {
+				involved[id] = p
+			}
+		}
+		seek := func(at end, link **format.EventID, ahead bool) {
+			seekers[at] = append(seekers[at], seeker{link, e.Stamp(), ahead})
+		}
+		other := endOf(e.Segment, r)
+		other.kind = opposite[r.Kind]
+		if r.Kind == abi.Send || r.Kind == abi.Write {
+			seek(other, &l.DeliveredAt, true)
+		} else {
+			seek(other, &l.SentAt, false)
+		}
+		if r.Kind == abi.Send || r.Kind == abi.Deliver {
+			if other.reply, other.stream = !other.reply, other.stream>>32<<32; other.reply {
+				seek(other, &l.RepliedAt, true)
+			} else {
+				seek(other, &l.RequestedAt, false)
+			}
+		}
+	}
+
+	scan := Scan{Window: in.Window, Processes: slices.Collect(maps.Values(involved)), Keep: func(s *window.Segment, r *abi.Record) bool {
+		return opposite[r.Kind] != 0 && seekers[endOf(s, r)] != nil
+	}}
+	for s, r := range scan.Records(from-reach.Microseconds(), to+reach.Microseconds()) {
+		for _, k := range seekers[endOf(s, r)] {
+			if ahead := causal.Compare(stamp(s, r), k.from) > 0; ahead == k.ahead && (!ahead || *k.link == nil) {
+				*k.link = new(s.Process.Event(r.Seq))
+			}
+		}
+	}
+	return links, scan.Err
+}
+
+// peers returns the processes that may be at the other end of a record's socket.
+func (in *Inspector) peers(r *abi.Record) []format.ProcessID {
+	switch {
+	case r.Peer != 0:
+		return []format.ProcessID{format.ProcessID(r.Peer)}
+	case r.Flags&abi.Tagged == 0:
+		return nil
+	case r.Conn != 0:
+		return in.ends()[r.Conn]
+	}
+	var all []format.ProcessID // a datagram may have gone to anyone
+	for _, p := range in.Processes {
+		all = append(all, p.ID)
+	}
+	return all
+}
