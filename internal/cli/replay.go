@@ -32,6 +32,7 @@ from the checkpoints before it. The lives of one name follow each other in the s
 			if err := w.Verify(cmd.Context()); err != nil {
 				return err
 			}
+			a.label(w.Manifest)
 			options.Progress = a.replayProgress()
 			report, err := replay.Run(cmd.Context(), w, options)
 			if err != nil {
@@ -61,12 +62,6 @@ func (a *app) printReplay(r *replay.Report) error {
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%.16s\t%.16s\n", p.Name, p.Events, p.Deliveries, p.Checkpoints, p.MessageDigest, p.StateDigest)
 	}
 	err := table.Flush()
-	if r.Derived != "" {
-		fmt.Fprintf(a.stdout, "This window is derived, and did not happen live: %s.\n", r.Derived)
-	}
-	if len(r.Absent) > 0 {
-		fmt.Fprintf(a.stdout, "This window is partial: it lacks %v.\n", r.Absent)
-	}
 	_, last := fmt.Fprintf(a.stdout, "Exact: %d events, %d deliveries and %d checkpoints' memory matched, in %.1f s (%.1f s of CPU).\n",
 		r.Events, r.Deliveries, r.Checkpoints, r.Seconds, r.CPUSeconds)
 	return errors.Join(err, last)

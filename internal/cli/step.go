@@ -139,7 +139,7 @@ func (w *walk) step(letter byte, argument string) (format.EventID, error) {
 	if letter == 'b' || letter == 'B' {
 		count = -count
 	}
-	return w.in.From(w.at, inspect.Step{Count: count, Across: letter == 'N' || letter == 'B', Kinds: w.kinds})
+	return w.in.Neighbour(w.at, inspect.Step{Count: count, Across: letter == 'N' || letter == 'B', Kinds: w.kinds})
 }
 
 func (w *walk) link(reply bool) (format.EventID, error) {

@@ -15,7 +15,7 @@ import (
 // body puts the bytes of a message or an output in words: protobuf as JSON, by the descriptors in
 // the process's own binary, and anything else as it is.
 func (in *Inspector) body(s *window.Segment, r *abi.Record, bytes []byte) (string, error) {
-	if (r.Kind == abi.Send || r.Kind == abi.Deliver) && strings.HasPrefix(string(r.Data), "/") {
+	if isGRPC(r) {
 		types, err := in.schema(s.Process)
 		if err != nil {
 			return "", err
@@ -25,6 +25,11 @@ func (in *Inspector) body(s *window.Segment, r *abi.Record, bytes []byte) (strin
 		}
 	}
 	return readable(bytes), nil
+}
+
+// isGRPC tells by the method: that of an HTTP message begins with a verb.
+func isGRPC(r *abi.Record) bool {
+	return (r.Kind == abi.Send || r.Kind == abi.Deliver) && len(r.Data) > 0 && r.Data[0] == '/'
 }
 
 func (in *Inspector) schema(p *window.Process) (*schema.Schema, error) {

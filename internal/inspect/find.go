@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -41,21 +42,25 @@ func (in *Inspector) Find(ctx context.Context, q Search) ([]Message, error) {
 	_, err = replay.Run(ctx, in.Window, replay.Options{
 		Only:     func(s *window.Segment) bool { return slices.Contains(processes, s.Process) },
 		Observe:  f.observe,
+		Parts:    f.part,
 		Progress: q.Progress,
 	})
 	if err != nil {
 		return nil, err
 	}
-	slices.SortFunc(f.found, func(a, b Message) int { return causal.Compare(a.Stamp(), b.Stamp()) })
-	events := make([]Event, len(f.found))
-	for i := range f.found {
-		events[i] = f.found[i].Event
+	found, err := f.messages()
+	if err != nil {
+		return nil, err
+	}
+	events := make([]Event, len(found))
+	for i := range found {
+		events[i] = found[i].Event
 	}
 	links, err := in.Link(events)
 	for i := range links {
-		f.found[i].Links = links[i]
+		found[i].Links = links[i]
 	}
-	return f.found, err
+	return found, err
 }
 
 // A finder watches a replay for text.
@@ -64,22 +69,123 @@ type finder struct {
 	text    []byte
 	decoded bool
 
-	mu    sync.Mutex
-	found []Message
+	recent sync.Map // for each segment under way, its *recent
+	mu     sync.Mutex
+	found  []*utterance
 }
 
-func (f *finder) observe(s *window.Segment, r *abi.Record, said []byte) error {
-	holds := bytes.Contains(said, f.text)
-	if !speaks(r) || !holds && !f.decoded {
-		return nil
+// An utterance is an event that speaks, and as much as has been heard of what it said.
+type utterance struct {
+	segment *window.Segment
+	record  abi.Record
+	said    []byte
+	found   bool
+}
+
+// recent is a segment's latest utterances. The body of an RPC message may come in parts, long
+// after its start and with no mark at its end, and the text may lie across two of them.
+type recent struct {
+	ring  [64]*utterance
+	next  int
+	found map[uint64]*utterance // these stay, to be heard out
+}
+
+// maxBody bounds what is kept of a body. All of it is searched.
+const maxBody = 4 << 20
+
+func (f *finder) recentOf(s *window.Segment) *recent {
+	r, ok := f.recent.Load(s)
+	if !ok {
+		r, _ = f.recent.LoadOrStore(s, &recent{found: map[uint64]*utterance{}})
 	}
-	m, err := f.in.message(s, r, said)
-	if err == nil && (holds || strings.Contains(*m.Body, string(f.text))) {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		f.found = append(f.found, m)
+	return r.(*recent)
+}
+
+func (r *recent) add(s *window.Segment, record *abi.Record) *utterance {
+	r.next = (r.next + 1) % len(r.ring)
+	if u := r.ring[r.next]; u == nil || u.found {
+		r.ring[r.next] = new(utterance)
+	}
+	u := r.ring[r.next]
+	*u = utterance{segment: s, record: *record, said: u.said[:0]}
+	return u
+}
+
+func (f *finder) observe(s *window.Segment, r *abi.Record, said []byte) (err error) {
+	if speaks(r) {
+		recent := f.recentOf(s)
+		err = f.hear(recent, recent.add(s, r), said)
+	}
+	if r.Seq == s.Last {
+		f.recent.Delete(s)
 	}
 	return err
+}
+
+func (f *finder) part(s *window.Segment, event uint64, part []byte) error {
+	recent := f.recentOf(s)
+	if u := recent.found[event]; u != nil {
+		return f.hear(recent, u, part)
+	}
+	for i := range recent.ring {
+		if u := recent.ring[(recent.next+len(recent.ring)-i)%len(recent.ring)]; u != nil && u.record.Seq == event {
+			return f.hear(recent, u, part)
+		}
+	}
+	// Its start is forgotten, or in an earlier segment, or before the window.
+	if s.Process.Segment(event) == nil {
+		return nil
+	}
+	e, err := f.in.Event(s.Process.Event(event))
+	if err != nil {
+		return err
+	}
+	return f.hear(recent, recent.add(e.Segment, &e.Record), append([]byte("..."), part...))
+}
+
+// hear adds to an utterance, and notes it if it now holds the text.
+func (f *finder) hear(recent *recent, u *utterance, more []byte) error {
+	if len(u.said) > maxBody {
+		if u.found {
+			return nil
+		}
+		u.said = append([]byte("..."), u.said[max(len(u.said)-len(f.text), 0):]...)
+	}
+	from := max(len(u.said)-len(f.text), 0)
+	if u.said = append(u.said, more...); u.found {
+		return nil
+	}
+	if u.found = bytes.Contains(u.said[from:], f.text); !u.found && f.decoded && isGRPC(&u.record) {
+		body, err := f.in.body(u.segment, &u.record, u.said)
+		if err != nil {
+			return err
+		}
+		u.found = strings.Contains(body, string(f.text))
+	}
+	if u.found {
+		recent.found[u.record.Seq] = u
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.found = append(f.found, u)
+	}
+	return nil
+}
+
+// messages returns what was found, in order. One that ran on through several epochs may have been
+// found in each, and is listed once.
+func (f *finder) messages() (found []Message, err error) {
+	order := func(a, b *utterance) int {
+		return causal.Compare(stamp(a.segment, &a.record), stamp(b.segment, &b.record))
+	}
+	slices.SortFunc(f.found, func(a, b *utterance) int { return cmp.Or(order(a, b), bytes.Compare(b.said, a.said)) })
+	for _, u := range slices.CompactFunc(f.found, func(a, b *utterance) bool { return order(a, b) == 0 }) {
+		m, err := f.in.message(u.segment, &u.record, u.said)
+		if err != nil {
+			return nil, err
+		}
+		found = append(found, m)
+	}
+	return found, nil
 }
 
 // speaks reports whether an event has a body: it is a message or an output.

@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -79,6 +80,8 @@ func (in *Inspector) Link(events []Event) ([]Links, error) {
 		}
 		if r.Kind == abi.Send || r.Kind == abi.Deliver {
 			if other.reply, other.stream = !other.reply, other.stream>>32<<32; other.reply {
+				seek(other, &l.RepliedAt, true)
+				other.stream |= math.MaxUint32 // the place of a gRPC status, which may be the only reply
 				seek(other, &l.RepliedAt, true)
 			} else {
 				seek(other, &l.RequestedAt, false)

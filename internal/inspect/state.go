@@ -90,8 +90,8 @@ type Step struct {
 	Kinds  []Kind // count only these, if there are any
 }
 
-// From returns the event that a step leads to. It reads logs, and replays nothing.
-func (in *Inspector) From(e Event, step Step) (format.EventID, error) {
+// Neighbour returns the event that a step leads to. It reads logs, and replays nothing.
+func (in *Inspector) Neighbour(e Event, step Step) (format.EventID, error) {
 	scan := Scan{Window: in.Window, Processes: []*window.Process{e.Segment.Process}, Keep: func(s *window.Segment, r *abi.Record) bool {
 		return causal.Compare(stamp(s, r), e.Stamp())*step.Count > 0 && (len(step.Kinds) == 0 || slices.Contains(step.Kinds, KindOf(r)))
 	}}

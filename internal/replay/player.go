@@ -46,7 +46,7 @@ func NewPlayer(w *window.Window, o Options) (*Player, error) {
 type Moment struct {
 	Segment  *window.Segment
 	Record   abi.Record
-	Bytes    []byte // as for an Observer
+	Bytes    []byte // as for an Observer, with the parts of a message's body that follow soon
 	Diverges bool   // the replay leaves the recording at this very event, which so has no Bytes
 	Puppet   *puppet.Puppet
 	Binary   *puppet.Binary
@@ -80,16 +80,25 @@ func (p *Player) script(ctx context.Context, segment *window.Segment, at int) ([
 	if at < known {
 		return p.scripts[segment], nil
 	}
-	g := goal{segment: segment, through: segment.First + uint64(at)}
-	if known > 0 { // whoever comes back for more is stepping
-		g.through = min(g.through+16*stride, segment.Last)
+	ahead := uint64(256) // the rest of a message's body passes during the events after it
+	if known > 0 {       // whoever comes back for more is stepping
+		ahead = 16 * stride
 	}
+	g := goal{segment: segment, through: min(segment.First+uint64(at)+ahead, segment.Last)}
 	var script []line
 	keep := func(_ *window.Segment, r *abi.Record, bytes []byte) error {
 		script = append(script, line{Record: *r, bytes: slices.Clone(bytes)})
 		return nil
 	}
-	err := p.session.run(ctx, job{goals: []goal{g}, begin: func(l *lane) { l.observer = keep }, end: func(*lane) error { return nil }})
+	join := func(_ *window.Segment, event uint64, part []byte) error {
+		if i := event - segment.First; i < uint64(len(script)) && len(script[i].bytes) < abi.MaxData {
+			script[i].bytes = append(script[i].bytes, part...)
+		}
+		return nil
+	}
+	err := p.session.run(ctx, job{
+		goals: []goal{g}, begin: func(l *lane) { l.observer, l.parts = keep, join }, end: func(*lane) error { return nil },
+	})
 
 	// The way to a divergence is open, since that is where one most wants to look.
 	if _, diverged := errors.AsType[*Divergence](err); err != nil && (!diverged || len(script) < at) {

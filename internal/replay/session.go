@@ -76,7 +76,7 @@ func (s *Stage) Restore(ctx context.Context, segment *window.Segment) (*puppet.P
 func (s *Stage) Binary(p *window.Process) (*puppet.Binary, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	key := fmt.Sprint(p.Executable)
+	key := binaryKey(p)
 	if b := s.binaries[key]; b != nil {
 		return b, nil
 	}
@@ -92,6 +92,8 @@ func (s *Stage) Binary(p *window.Process) (*puppet.Binary, error) {
 	s.binaries[key], err = puppet.Load(f)
 	return s.binaries[key], err
 }
+
+func binaryKey(p *window.Process) string { return fmt.Sprint(p.Executable) }
 
 // Close frees the binaries. The puppets are the caller's to close.
 func (s *Stage) Close() {

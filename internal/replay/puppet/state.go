@@ -8,6 +8,7 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/port"
 )
 
 // Digest returns the digest of the process's state, as format.StateDigest would of its image.
@@ -24,12 +25,12 @@ func (p *Puppet) Digest() (format.Hash, error) {
 
 // Header returns the header that an image of the process would have now, but for its Seq.
 func (p *Puppet) Header() (h abi.Image, err error) {
-	var registers [4]uint64
-	if _, err := p.ReadAt(unsafe.Slice((*byte)(unsafe.Pointer(&registers)), unsafe.Sizeof(registers)), abi.DriverBase+3*8); err != nil {
+	var c port.Control
+	if _, err := p.ReadAt(unsafe.Slice((*byte)(unsafe.Pointer(&c)), unsafe.Sizeof(c)), abi.DriverBase); err != nil {
 		return h, err
 	}
 	h = p.header
-	h.SP, h.BP, h.G, h.Call = registers[0], registers[1], registers[2], registers[3]
+	h.SP, h.BP, h.G, h.Call = uint64(c.SP), uint64(c.BP), uint64(c.G), uint64(c.Call)
 	h.Extents, err = p.Extents()
 	return h, err
 }

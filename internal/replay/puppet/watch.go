@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/shim/abi"
 )
 
 // A Failure is a process doing what no recorded process does: dying, spinning or babbling.
@@ -66,7 +68,7 @@ func (p *Puppet) died() error {
 		}
 	}
 	switch {
-	case status.ExitStatus() == 97:
+	case status.ExitStatus() == abi.BadTape:
 		p.ended = &Failure{"the process found its tape malformed"}
 	case status.Exited():
 		p.ended = &Failure{fmt.Sprintf("the process exited with code %d", status.ExitStatus())}
