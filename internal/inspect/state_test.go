@@ -109,7 +109,7 @@ func TestStateShowsTheRealProcess(t *testing.T) {
 		t.Errorf("the first goroutine is %+v", g)
 	}
 	words := strings.Fields(line)
-	for expression, want := range map[string]string{`main.seen["small"]`: words[1], "parts[1]": `"` + words[4] + `"`, "len(main.seen) * 2": "6"} {
+	for expression, want := range map[string]string{`main.seen["small"]`: words[1], "mark": `"` + words[8] + `"`, "len(main.seen) * 2": "6"} {
 		if v, err := process.Evaluate(expression, 0); err != nil || v.Value != want {
 			t.Errorf("%s = %+v, %v; want %s", expression, v, err, want)
 		}
