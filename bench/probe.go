@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -54,18 +55,12 @@ func cpuDuring(work func() error, groups ...[]int) ([]time.Duration, error) {
 	return used, sample(+1)
 }
 
-// childOf finds a process's child.
-func childOf(pid int) (int, error) {
-	all, err := procfs.AllProcs()
+func readPid(path string) (int, error) {
+	text, err := os.ReadFile(path)
 	if err != nil {
 		return 0, err
 	}
-	for _, p := range all {
-		if stat, err := p.Stat(); err == nil && stat.PPID == pid {
-			return p.PID, nil
-		}
-	}
-	return 0, fmt.Errorf("process %d has no child", pid)
+	return strconv.Atoi(strings.TrimSpace(string(text)))
 }
 
 // lastPause reads from a recorded process's ring how long its latest checkpoint stopped it, in ms.

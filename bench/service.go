@@ -89,10 +89,10 @@ type serving struct {
 
 // serve runs a desk under load: a stock one, or a recorded one if a window is named.
 func (b *serviceBench) serve(ctx context.Context, env, window string) (s serving, err error) {
-	address := loopback() + ":7000"
+	address, pidFile := loopback()+":7000", window+".pid"
 	args := []string{b.stock, "desk", "-listen", address, "-heap", strconv.Itoa(b.heapMB)}
 	if window != "" {
-		args = slices.Concat([]string{b.reprise, "record", "-o", window, "--checkpoint-every", b.epoch.String(), "--", b.recorded[0]}, args[1:])
+		args = slices.Concat([]string{b.reprise, "record", "-o", window, "--pid-file", pidFile, "--checkpoint-every", b.epoch.String(), "--", b.recorded[0]}, args[1:])
 	}
 	alive, stop := context.WithCancel(ctx)
 	cmd := command(alive, args[0], args[1:]...)
@@ -116,7 +116,7 @@ func (b *serviceBench) serve(ctx context.Context, env, window string) (s serving
 	desk, collector := []int{cmd.Process.Pid}, []int(nil)
 	if window != "" {
 		collector = []int{cmd.Process.Pid}
-		if desk[0], err = childOf(cmd.Process.Pid); err != nil {
+		if desk[0], err = readPid(pidFile); err != nil {
 			return s, err
 		}
 		finish := sampleEvery(ctx, b.epoch, func() (float64, error) { return lastPause(desk[0]) })
