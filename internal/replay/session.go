@@ -66,6 +66,10 @@ func (s *Stage) Restore(ctx context.Context, segment *window.Segment) (*puppet.P
 	if err == nil {
 		p, question, err = puppet.Start(ctx, b, s.window.Image(segment))
 	}
+	if err == nil && !p.Began(uint64(segment.Process.ID), segment.Checkpoint) {
+		p.Close()
+		p, err = nil, fmt.Errorf("%w: it has the image of another", puppet.ErrUnfit)
+	}
 	if errors.Is(err, puppet.ErrUnfit) {
 		err = &window.Damaged{What: segment.Process.Event(segment.Checkpoint).String(), Why: "this checkpoint " + err.Error()}
 	}

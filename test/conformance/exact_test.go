@@ -35,6 +35,7 @@ var programs = []program{
 	{name: "timers", from: plain, racy: true},
 	{name: "contexts", from: plain, racy: true},
 	{name: "lockosthread", from: plain, racy: true},
+	{name: "spins", from: plain, racy: true},
 	{name: "maps", from: plain, racy: true},
 	{name: "pool", from: plain, racy: true},
 	{name: "finalizers", from: plain, racy: true},
@@ -58,6 +59,8 @@ var programs = []program{
 
 	{name: "recover", from: plain},
 	{name: "panic", from: plain, status: 2},
+	{name: "overflow", from: plain, status: 2},
+	{name: "quit", from: plain, status: 2},
 	{name: "exit", from: plain, status: 7},
 	{name: "signaled", from: plain, status: -int(syscall.SIGTERM)},
 	{name: "signals", from: plain, pair: true},
@@ -65,6 +68,8 @@ var programs = []program{
 	{name: "tcp", from: plain, pair: true},
 	{name: "tls", from: plain, pair: true},
 	{name: "unix", from: plain, pair: true},
+	{name: "descriptors", from: plain, pair: true},
+	{name: "crowd", from: plain, pair: true},
 	{name: "greeting", from: plain, pair: true},
 	{name: "halfclose", from: plain, pair: true},
 	{name: "reset", from: plain, pair: true},
@@ -189,20 +194,59 @@ func TestHoles(t *testing.T) {
 		if !strings.Contains(read(t, r.in(p.name+".out")), "done it") {
 			t.Fatal("the program never came to what makes its hole")
 		}
-		if len(w.Holes) == 0 || !strings.Contains(w.Holes[0].Cause, p.hole) {
-			t.Fatalf("want a hole that names %q, got %v", p.hole, w.Holes)
-		}
-		reprise(t, "replay", w.Dir()).expect(t, 3, p.hole)
-
-		// Recording begins again afterwards.
-		r.compare(rewritten(t, w, func(m *window.Manifest) {
-			process := m.Processes[0]
-			for len(process.Segments) > 0 && process.Segments[0].First <= m.Holes[len(m.Holes)-1].Last {
-				process.Segments = process.Segments[1:]
-			}
-			m.Holes = nil
-		}), p.roles(), strings.HasSuffix)
+		r.recoversFromHole(w, p.name, p.hole)
 	})
+}
+
+// recoversFromHole requires a hole that names its cause, that replay refuses the window for it,
+// and that all which follows the hole replays.
+func (r *recording) recoversFromHole(w *window.Window, name, cause string) {
+	r.t.Helper()
+	if len(w.Holes) == 0 || !strings.Contains(w.Holes[0].Cause, cause) {
+		r.t.Fatalf("want a hole that names %q, got %v", cause, w.Holes)
+	}
+	reprise(r.t, "replay", w.Dir()).expect(r.t, 3, cause)
+	r.compare(rewritten(r.t, w, func(m *window.Manifest) {
+		p, end := m.Processes[0], m.Holes[len(m.Holes)-1].Last
+		p.Segments = slices.DeleteFunc(p.Segments, func(s *window.Segment) bool { return s.First <= end })
+		m.Holes = nil
+	}), []string{name}, strings.HasSuffix)
+}
+
+// With nothing draining its ring, a service must carry on and lose events, and not wait.
+func TestAFullRingMakesAHole(t *testing.T) {
+	t.Parallel()
+	p := named("blocking") // each line that it prints follows 100 kB of input
+	p.from.build(t)
+	r := record(t, pace{length: time.Hour, epoch: usual.epoch}, "--ring-size", strconv.Itoa(abi.MinRingSize))
+	p.launch(r.stage, "")
+	r.awaitLines(p.name, 1)
+	must(t, r.recorder.Process.Signal(syscall.SIGSTOP))
+	r.awaitLines(p.name, 2*abi.MinRingSize/100_000)
+	must(t, r.processes[p.name].Process.Signal(syscall.SIGTERM))
+	r.wait(-int(syscall.SIGTERM))
+	must(t, r.recorder.Process.Signal(syscall.SIGCONT))
+
+	const cause = "the ring overflowed"
+	reprise(t, "replay", r.finish().Dir()).expect(t, 3, cause)
+}
+
+// A process that sleeps through whole epochs wakes in another than the one its input was sent in.
+func TestPausedProcessesReplay(t *testing.T) {
+	t.Parallel()
+	p := named("http2")
+	p.from.build(t)
+	r := record(t, pace{length: 2 * usual.length, epoch: usual.epoch / 2})
+	p.launch(r.stage, "")
+	r.awaitLines("client", 1)
+	for _, role := range slices.Repeat(p.roles(), 2) {
+		_ = r.processes[role].Process.Signal(syscall.SIGSTOP) // on a slow machine it may be over
+		time.Sleep(rand.N(2 * usual.epoch))
+		_ = r.processes[role].Process.Signal(syscall.SIGCONT)
+		time.Sleep(rand.N(usual.epoch / 2))
+	}
+	r.wait(0)
+	r.replays(r.finish(), p.roles()...)
 }
 
 // The victim is in the midst of whatever it does; its peer's reads must all have their writes.
@@ -210,27 +254,31 @@ func TestSIGKILLAtAnyInstant(t *testing.T) {
 	victims := map[string]bool{"tcp": true, "http2": true, "bulk": true, "udp": true, "wal": true, "collector": true}
 	each(t, func(p program) bool { return victims[p.name] }, func(t *testing.T, p program) {
 		for _, within := range []time.Duration{20 * time.Millisecond, 200 * time.Millisecond, time.Second} {
-			p.from.build(t)
-			r := record(t, pace{length: time.Hour, epoch: 100 * time.Millisecond})
-			p.launch(r.stage, "")
-			roles := p.roles()
-			rand.Shuffle(len(roles), func(i, j int) { roles[i], roles[j] = roles[j], roles[i] })
-			for _, role := range roles {
-				after := rand.N(within)
-				t.Logf("killing %s after %v", role, after)
-				time.Sleep(after)
-				_ = r.processes[role].Process.Kill() // it may have missed its peer, and gone
-				_ = r.processes[role].Wait()
-			}
-			again := map[string]string{}
-			for _, p := range replay(t, r.finish().Dir()) {
-				again[p.Name] = p.stdout
-			}
-			for _, role := range roles {
-				requireAllButOneLine(t, read(t, r.in(role+".out")), again[role])
-			}
+			t.Run(within.String(), func(t *testing.T) { killAndReplay(t, p, within) })
 		}
 	})
+}
+
+func killAndReplay(t *testing.T, p program, within time.Duration) {
+	p.from.build(t)
+	r := record(t, pace{length: time.Hour, epoch: 100 * time.Millisecond})
+	p.launch(r.stage, "")
+	roles := p.roles()
+	rand.Shuffle(len(roles), func(i, j int) { roles[i], roles[j] = roles[j], roles[i] })
+	for _, role := range roles {
+		after := rand.N(within)
+		t.Logf("killing %s after %v", role, after)
+		time.Sleep(after)
+		_ = r.processes[role].Process.Kill() // it may have missed its peer, and gone
+		_ = r.processes[role].Wait()
+	}
+	again := map[string]string{}
+	for _, p := range replay(t, r.finish().Dir()) {
+		again[p.Name] = p.stdout
+	}
+	for _, role := range roles {
+		requireAllButOneLine(t, read(t, r.in(role+".out")), again[role])
+	}
 }
 
 // requireAllButOneLine allows for a kill that falls between a write and its record.

@@ -64,6 +64,17 @@ func (s *stage) start(name, path string, args ...string) {
 	s.processes[name] = c
 }
 
+// awaitLines waits for a process to print n more lines.
+func (s *stage) awaitLines(name string, n int) {
+	s.t.Helper()
+	printed := func() int { return strings.Count(read(s.t, s.in(name+".out")), "\n") }
+	for start, want := time.Now(), printed()+n; printed() < want; time.Sleep(10 * time.Millisecond) {
+		if time.Since(start) > patience {
+			s.t.Fatalf("%s has stopped printing:\n%s", name, read(s.t, s.in(name+".err")))
+		}
+	}
+}
+
 // wait requires that every process ends with one status: an exit code, or a negated signal.
 func (s *stage) wait(want int) {
 	s.t.Helper()
@@ -106,11 +117,12 @@ type recording struct {
 
 // record starts a recording. The command that it records only tells where the host folder is,
 // and then waits: the test starts the programs itself, so as to signal them and see how they end.
-func record(t *testing.T, p pace) *recording {
+func record(t *testing.T, p pace, flags ...string) *recording {
 	r := &recording{stage: newStage(t, p)}
 	r.window = r.in("window")
-	r.recorder = command(t, repriseTool.path(t), "record", "-o", r.window, "--checkpoint-every", p.epoch.String(),
-		"--", "sh", "-c", "echo $"+abi.EnvHost+"; exec cat")
+	r.recorder = command(t, repriseTool.path(t), slices.Concat(
+		[]string{"record", "-o", r.window, "--checkpoint-every", p.epoch.String()}, flags,
+		[]string{"--", "sh", "-c", "echo $" + abi.EnvHost + "; exec cat"})...)
 	r.recorder.Stderr = &r.said
 	told, err := r.recorder.StdoutPipe()
 	must(t, err)

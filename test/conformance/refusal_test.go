@@ -66,7 +66,7 @@ func TestMisfitsAreRefused(t *testing.T) {
 		"half a binary": {code: 5, word: "binary", change: func(p, _ *window.Process) {
 			p.Executable = p.Executable[:len(p.Executable)/2]
 		}},
-		"half a checkpoint": {code: 5, word: "cut short", change: func(p, _ *window.Process) {
+		"half a checkpoint": {code: 5, word: "checkpoint cannot be restored", change: func(p, _ *window.Process) {
 			s := p.Segments[0]
 			s.Image = s.Image[:len(s.Image)/2]
 		}},

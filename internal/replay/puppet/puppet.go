@@ -73,6 +73,11 @@ func Start(ctx context.Context, b *Binary, image io.Reader) (*Puppet, abi.Record
 	return p, question, nil
 }
 
+// Began reports whether the process was made from the image of a given checkpoint.
+func (p *Puppet) Began(process, seq uint64) bool {
+	return p.header.Process == process && p.header.Seq == seq
+}
+
 func (p *Puppet) fits(b *Binary) error {
 	switch {
 	case p.header.Magic != abi.ImageMagic:

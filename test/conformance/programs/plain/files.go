@@ -142,18 +142,20 @@ func standardStreams(ctx context.Context) {
 	})
 }
 
-// privateMappings maps anonymous memory, and a file that it goes on changing with writes.
+// privateMappings maps anonymous memory, and a file that it goes on changing with writes,
+// through the mapped descriptor and through another.
 func privateMappings(ctx context.Context) {
 	const size = 1 << 16
 	f := Must(os.Create("mapped"))
 	Check(f.Truncate(size))
 	Check(syscall.Flock(int(f.Fd()), syscall.LOCK_EX))
 	view := Must(syscall.Mmap(int(f.Fd()), 0, size, syscall.PROT_READ, syscall.MAP_SHARED))
-	Repeat(ctx, func(int) {
+	writers := []*os.File{f, Must(os.OpenFile("mapped", os.O_WRONLY, 0))}
+	Repeat(ctx, func(i int) {
 		scratch := Must(syscall.Mmap(-1, 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_ANON))
 		data, at := Noise(300), rand.N(size-300)
 		copy(scratch[at:], data)
-		Must(f.WriteAt(scratch[at:at+300], int64(at)))
+		Must(writers[i%2].WriteAt(scratch[at:at+300], int64(at)))
 		Assert(bytes.Equal(view[at:at+300], data), "a mapping does not show a write")
 		fmt.Printf("%p %s\n", scratch, sum(view))
 		Check(syscall.Munmap(scratch))

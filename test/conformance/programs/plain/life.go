@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"runtime"
+	"runtime/debug"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -68,6 +69,16 @@ func panics(ctx context.Context) {
 	Together(1, func(int) { panic(fmt.Sprint("gave up at ", time.Now())) })
 }
 
+// overflows meets an error that the runtime does not let it recover from.
+func overflows(ctx context.Context) {
+	goroutines(ctx)
+	debug.SetMaxStack(1 << 20)
+	fmt.Println(descend(1 << 20))
+}
+
+// quits has the runtime print every goroutine's stack, as an operator's SIGQUIT does.
+func quits(ctx context.Context) { signalSelf(ctx, syscall.SIGQUIT) }
+
 func exits(ctx context.Context) {
 	go goroutines(context.Background())
 	<-ctx.Done()
@@ -75,9 +86,11 @@ func exits(ctx context.Context) {
 }
 
 // diesOfSignal is ended by a signal that it does not handle.
-func diesOfSignal(ctx context.Context) {
+func diesOfSignal(ctx context.Context) { signalSelf(ctx, syscall.SIGTERM) }
+
+func signalSelf(ctx context.Context, s syscall.Signal) {
 	goroutines(ctx)
-	Check(syscall.Kill(os.Getpid(), syscall.SIGTERM))
+	Check(syscall.Kill(os.Getpid(), s))
 	time.Sleep(time.Hour)
 }
 

@@ -11,6 +11,7 @@ func main() {
 		"mutexes":      mutexes,
 		"timers":       timers,
 		"contexts":     contexts,
+		"spins":        spins,
 		"lockosthread": lockOSThread,
 
 		"maps":       mapOrder,
@@ -37,6 +38,8 @@ func main() {
 
 		"recover":  recovers,
 		"panic":    panics,
+		"overflow": overflows,
+		"quit":     quits,
 		"exit":     exits,
 		"signaled": diesOfSignal,
 
@@ -44,15 +47,17 @@ func main() {
 		"unmodelled": unmodelledCall,
 		"motto":      motto,
 	}, map[string]Pair{
-		"tcp":       {Server: echoServer, Client: echoClient},
-		"tls":       {Server: tlsServer, Client: tlsClient},
-		"unix":      {Server: unixServer, Client: unixClient},
-		"greeting":  {Server: greetingServer, Client: greetingClient},
-		"halfclose": {Server: halfCloseServer, Client: halfCloseClient},
-		"reset":     {Server: resetServer, Client: resetClient},
-		"deadlines": {Server: slowServer, Client: impatientClient},
-		"bulk":      {Server: bulkServer, Client: bulkClient},
-		"splice":    {Server: proxyServer, Client: echoClient},
+		"tcp":         {Server: echoServer, Client: echoClient},
+		"tls":         {Server: tlsServer, Client: tlsClient},
+		"unix":        {Server: unixServer, Client: unixClient},
+		"descriptors": {Server: descriptorServer, Client: descriptorClient},
+		"crowd":       {Server: echoServer, Client: crowdClient},
+		"greeting":    {Server: greetingServer, Client: greetingClient},
+		"halfclose":   {Server: halfCloseServer, Client: halfCloseClient},
+		"reset":       {Server: resetServer, Client: resetClient},
+		"deadlines":   {Server: slowServer, Client: impatientClient},
+		"bulk":        {Server: bulkServer, Client: bulkClient},
+		"splice":      {Server: proxyServer, Client: echoClient},
 
 		"udp":      {Server: udpServer, Client: udpClient},
 		"unixgram": {Server: unixgramServer, Client: unixgramClient},

@@ -213,5 +213,55 @@ func lockOSThread(ctx context.Context) {
 	})
 }
 
+// spins waits for a timer in each of the ways that never block.
+func spins(ctx context.Context) {
+	Repeat(ctx, func(i int) {
+		var flag atomic.Bool
+		var mu sync.Mutex
+		closed := make(chan struct{})
+		mu.Lock()
+		time.AfterFunc(200*time.Microsecond, func() {
+			flag.Store(true)
+			mu.Unlock()
+			close(closed)
+		})
+		n := 0
+		switch i % 5 {
+		case 0:
+		again:
+			if n++; !flag.Load() {
+				goto again
+			}
+		case 1:
+			for ; !flag.Load(); n++ {
+				runtime.Gosched()
+			}
+		case 2:
+			for !mu.TryLock() {
+				n++
+			}
+		case 3:
+			for waiting := true; waiting; n++ {
+				select {
+				case <-closed:
+					waiting = false
+				default:
+				}
+			}
+		case 4:
+			n = branch(&flag, 60)
+		}
+		fmt.Println(i%5, n)
+	})
+}
+
+// branch has no loop, and would take centuries if the flag were never set.
+func branch(flag *atomic.Bool, depth int) int {
+	if depth == 0 || flag.Load() {
+		return 1
+	}
+	return branch(flag, depth-1) + branch(flag, depth-1)
+}
+
 // sum abbreviates bytes for printing.
 func sum(b []byte) string { return fmt.Sprintf("%d:%08x", len(b), crc32.ChecksumIEEE(b)) }

@@ -96,6 +96,69 @@ func unixClient(ctx context.Context) {
 	converse(ctx, func() net.Conn { return Must(net.Dial("unix", Address())) })
 }
 
+// descriptorServer is handed pipes over a Unix socket, and answers through them. It uses copies
+// of its sockets' descriptors, as a service that inherits its listener does.
+func descriptorServer(ctx context.Context) {
+	original := Must(net.ListenUnix("unix", &net.UnixAddr{Name: "socket"}))
+	original.SetUnlinkOnClose(false)
+	file := Must(original.File())
+	l := Must(net.FileListener(file))
+	Check(errors.Join(file.Close(), original.Close()))
+	Announce("socket")
+	accept(ctx, l, func(first net.Conn) {
+		file := Must(first.(*net.UnixConn).File())
+		c := Must(net.FileConn(file)).(*net.UnixConn)
+		defer c.Close()
+		Check(errors.Join(file.Close(), first.Close()))
+		for text, control := make([]byte, 100), make([]byte, 100); ; {
+			n, controlSize, _, _, err := c.ReadMsgUnix(text, control)
+			if errors.Is(err, io.EOF) {
+				return
+			}
+			Check(err)
+			fd := Must(syscall.ParseUnixRights(&Must(syscall.ParseSocketControlMessage(control[:controlSize]))[0]))[0]
+			Must(syscall.Write(fd, text[:n]))
+			Check(syscall.Close(fd))
+			fmt.Println(fd, sum(text[:n]))
+		}
+	})
+}
+
+func descriptorClient(ctx context.Context) {
+	Together(4, func(id int) {
+		c := Must(net.DialUnix("unix", nil, &net.UnixAddr{Name: Address()}))
+		defer c.Close()
+		Repeat(ctx, func(int) {
+			r, w, err := os.Pipe()
+			Check(err)
+			sent := Noise(50)
+			_, _, err = c.WriteMsgUnix(sent, syscall.UnixRights(int(w.Fd())), nil)
+			Check(errors.Join(err, w.Close()))
+			Assert(bytes.Equal(Must(io.ReadAll(r)), sent), "the wrong bytes came through a pipe")
+			Check(r.Close())
+			fmt.Println(id, sum(sent))
+		})
+	})
+}
+
+// crowdClient has many more connections ready at once than one look at them can report.
+func crowdClient(ctx context.Context) {
+	crowd := make([]net.Conn, 900)
+	for i := range crowd {
+		crowd[i] = dial()
+	}
+	Repeat(ctx, func(int) {
+		Together(len(crowd), func(id int) {
+			sent, got := Noise(20), make([]byte, 20)
+			Must(crowd[id].Write(sent))
+			Must(io.ReadFull(crowd[id], got))
+			Assert(bytes.Equal(got, sent), "sent %s and got %s", sum(sent), sum(got))
+			fmt.Println(id)
+		})
+		time.Sleep(50 * time.Millisecond)
+	})
+}
+
 // proxyServer copies between sockets, which Go does with splice, to an echo server of its own.
 func proxyServer(ctx context.Context) {
 	behind := Must(net.Listen("tcp", "127.0.0.1:0"))
