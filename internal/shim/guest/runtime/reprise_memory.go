@@ -51,7 +51,7 @@ func reprisePlace(hint unsafe.Pointer, size uintptr, flags int32) (unsafe.Pointe
 }
 
 // A repriseMapped is one of the service's own mappings. One of a file is a mirror: a copy,
-// read through the port, that follows the writes made through its descriptor.
+// read through the port, that follows the process's writes to the file while its descriptor is open.
 type repriseMapped struct {
 	start, end uintptr
 	mirror     bool
@@ -179,9 +179,15 @@ func (m *repriseMapped) load(from, to uintptr) {
 
 // repriseMirror applies a call that has succeeded to the mirrors of its file.
 func repriseMirror(r *repriseRequest) {
+	fd := r.Args[0]
+	switch r.Op {
+	case kernel.SysPwrite, kernel.SysPwritev, kernel.SysWrite, kernel.SysWritev, kernel.SysFtruncate, kernel.SysClose:
+	default:
+		return
+	}
 	for i := 0; i < len(repriseMappings); i++ {
 		m := repriseMappings[i]
-		if !m.mirror || m.fd != r.Args[0] {
+		if !m.mirror || m.fd != fd && (r.Op == kernel.SysClose || !repriseSameFile(m.fd, fd)) {
 			continue
 		}
 		switch written := uintptr(r.Result); r.Op {
@@ -194,7 +200,7 @@ func repriseMirror(r *repriseRequest) {
 			m.load(r.Args[3], r.Args[3]+written)
 		case kernel.SysWrite, kernel.SysWritev:
 			const current = 1
-			end := uintptr(repriseSyscall(kernel.SysLseek, m.fd, 0, current, 0, 0, 0, false))
+			end := uintptr(repriseSyscall(kernel.SysLseek, fd, 0, current, 0, 0, 0, false))
 			m.load(end-written, end)
 		case kernel.SysFtruncate:
 			addr, size := m.window(r.Args[1], ^uintptr(0))
@@ -205,4 +211,19 @@ func repriseMirror(r *repriseRequest) {
 			repriseMappings[i].fd = ^uintptr(0)
 		}
 	}
+}
+
+// repriseSameFile reports whether two descriptors are of one file. Sockets and pipes never are.
+func repriseSameFile(a, b uintptr) bool {
+	return a < repriseMaxFiles && repriseFileOf(b).watcher == 0 && repriseInodeOf(a) == repriseInodeOf(b)
+}
+
+func repriseInodeOf(fd uintptr) repriseInode {
+	f := repriseFileOf(fd)
+	if f.inode == (repriseInode{}) {
+		var stat kernel.Stat
+		repriseSyscall(kernel.SysFstat, fd, uintptr(unsafe.Pointer(&stat)), 0, 0, 0, 0, false)
+		f.inode = repriseInode{stat.Dev, stat.Inode}
+	}
+	return f.inode
 }

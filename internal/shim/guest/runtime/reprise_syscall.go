@@ -15,7 +15,10 @@ type repriseFile struct {
 	watcher taggedPointer // its pollDesc, if it is watched
 	flags   shim.Flags    // Dry and Carrier
 	locked  bool          // by flock
+	inode   repriseInode  // once a mirror has needed to know
 }
+
+type repriseInode struct{ device, number uint64 }
 
 const repriseMaxFiles = 1 << 20
 
@@ -86,9 +89,10 @@ func repriseSyscall(nr, a1, a2, a3, a4, a5, a6 uintptr, mayPark bool) int64 {
 	case kernel.SysWrite, kernel.SysWritev:
 		r.Flags = f.flags & shim.Carrier
 	case kernel.SysClose:
-		f.flags, f.locked = 0, false
+		f.flags, f.locked, f.inode = 0, false, repriseInode{}
 	case kernel.SysDup2, kernel.SysDup3:
-		repriseFileOf(a2).flags = 0
+		to := repriseFileOf(a2)
+		to.flags, to.inode = 0, repriseInode{}
 	case kernel.SysExitGroup:
 		repriseExit(int32(a1))
 	}
