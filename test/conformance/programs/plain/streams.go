@@ -96,7 +96,7 @@ func unixClient(ctx context.Context) {
 	converse(ctx, func() net.Conn { return Must(net.Dial("unix", Address())) })
 }
 
-// descriptorServer is handed pipes over a Unix socket, and answers through them. It uses copies
+// descriptorServer is handed pipes over a Unix socket, and echoes through them. It uses copies
 // of its sockets' descriptors, as a service that inherits its listener does.
 func descriptorServer(ctx context.Context) {
 	original := Must(net.ListenUnix("unix", &net.UnixAddr{Name: "socket"}))
@@ -119,6 +119,7 @@ func descriptorServer(ctx context.Context) {
 			fd := Must(syscall.ParseUnixRights(&Must(syscall.ParseSocketControlMessage(control[:controlSize]))[0]))[0]
 			Must(syscall.Write(fd, text[:n]))
 			Check(syscall.Close(fd))
+			Must(c.Write(text[:1]))
 			fmt.Println(fd, sum(text[:n]))
 		}
 	})
@@ -136,6 +137,7 @@ func descriptorClient(ctx context.Context) {
 			Check(errors.Join(err, w.Close()))
 			Assert(bytes.Equal(Must(io.ReadAll(r)), sent), "the wrong bytes came through a pipe")
 			Check(r.Close())
+			Must(c.Read(make([]byte, 1)))
 			fmt.Println(id, sum(sent))
 		})
 	})
