@@ -74,8 +74,13 @@ func TestMisfitsAreRefused(t *testing.T) {
 		"a later checkpoint": {code: 5, word: "image", change: func(p, _ *window.Process) {
 			p.Segments[0].Image = p.Segments[1].Image
 		}},
-		"another's log": {code: 5, word: "damaged", change: func(p, other *window.Process) {
-			p.Segments[1].Logs[0].Chunk = other.Segments[1].Logs[0].Chunk
+		"a log that ends early": {code: 5, word: "damaged", change: func(p, _ *window.Process) {
+			s := p.Segments[len(p.Segments)-1]
+			s.Last++
+			s.Logs[len(s.Logs)-1].Last++
+		}},
+		"a log that is no log": {code: 5, word: "damaged", change: func(p, _ *window.Process) {
+			p.Segments[1].Logs[0].Chunk = p.Executable[0]
 		}},
 		"a processor that lacks a feature": {code: 1, word: "processor lacks", change: func(p, _ *window.Process) {
 			p.Features |= 1 << 16 // reserved, so no processor has it
