@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"sort"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/roster"
@@ -36,7 +35,7 @@ func (v *Verdict) gatherHosts(e Evidence) {
 	for _, s := range e.Summaries {
 		// Summaries that relieve a backlog repeat the Time of the last promise, and come after it.
 		key := s.Cluster + "/" + s.Host
-		if v.hosts[key] != nil && s.Time <= stored[key] && s.Since < stored[key] {
+		if v.hosts[key] != nil && s.Time <= stored[key] && s.Since < stored[key] && sensible(s) {
 			v.hosts[key].summaries = append(v.hosts[key].summaries, s)
 		}
 	}
@@ -46,6 +45,19 @@ func (v *Verdict) gatherHosts(e Evidence) {
 		})
 		v.tile(h)
 	}
+}
+
+// sensible reports whether a summary's numbers could be those of a log. One that is not sensible
+// is no evidence, and leaves a gap.
+func sensible(s *format.Summary) bool {
+	for _, r := range s.Reports {
+		for _, run := range r.Runs {
+			if run.Segment > run.First || run.First > run.Last || run.Last >= r.Next || run.From > run.To || run.To >= never {
+				return false
+			}
+		}
+	}
+	return s.Since <= s.Time
 }
 
 // tile blocks whatever part of a host's time its promises do not cover.
@@ -81,15 +93,6 @@ func (h *host) lossAfter(t int64) *format.Summary {
 		}
 	}
 	return nil
-}
-
-// notAfter bounds the times of the events that a summary counts. Its own Time does not: events
-// go on during a flush, and a backlog is shipped under an old promise.
-func (h *host) notAfter(s *format.Summary) int64 {
-	if i := sort.Search(len(h.summaries), func(i int) bool { return h.summaries[i].Time > s.Time }); i < len(h.summaries) {
-		return h.summaries[i].Time
-	}
-	return never
 }
 
 // fenced reports whether the host is off the roster now.

@@ -100,7 +100,7 @@ func (v *Verdict) divide(l *log) {
 	slices.SortStableFunc(runs, func(a, b *format.Run) int { return cmp.Compare(a.First, b.First) })
 
 	if known > 0 {
-		to := l.host.notAfter(l.reports[0].in)
+		to := l.notAfter(known - 1)
 		if len(runs) > 0 {
 			to = min(to, runs[0].From)
 		}
@@ -109,7 +109,7 @@ func (v *Verdict) divide(l *log) {
 	next, now := known, int64(forever)
 	for _, run := range runs {
 		if run.First > next {
-			v.addMissing(l, next, run.First-1, now, run.From)
+			v.addMissing(l, next, run.First-1, now, min(run.From, l.notAfter(run.First-1)))
 		}
 		if run.Last >= next {
 			l.parts = append(l.parts, part{first: max(next, run.First), last: run.Last, from: run.From, run: run})
@@ -117,8 +117,7 @@ func (v *Verdict) divide(l *log) {
 		}
 	}
 	if numbered > next {
-		i := slices.IndexFunc(l.reports, func(r report) bool { return r.Next == numbered })
-		v.addMissing(l, next, numbered-1, now, l.host.notAfter(l.reports[i].in))
+		v.addMissing(l, next, numbered-1, now, l.notAfter(numbered-1))
 		next = numbered
 	}
 	v.addTail(l, next, now)
@@ -178,6 +177,19 @@ func (l *log) notBefore(seq uint64, bound int64) int64 {
 		}
 	}
 	return bound
+}
+
+// notAfter bounds the time of an event by the promise after the first summary that counts it. That
+// summary's own Time will not do: events go on during a flush, and a backlog bears an old time.
+func (l *log) notAfter(seq uint64) int64 {
+	if i := slices.IndexFunc(l.reports, func(r report) bool { return r.Next > seq }); i >= 0 {
+		for _, s := range l.host.summaries {
+			if s.Time > l.reports[i].in.Time {
+				return s.Time
+			}
+		}
+	}
+	return never
 }
 
 func (l *log) lost(first, last uint64, from, to int64, cause string) obstacle {

@@ -47,26 +47,17 @@ func (v *Verdict) findSegments(l *log) {
 	var s *segment
 	for i := range l.parts {
 		p := &l.parts[i]
-		if p.run == nil {
+		if p.run == nil || p.run.Segment == 0 {
 			continue
 		}
-		if s != nil && s.checkpoint != p.run.Segment {
-			s.to, s = p.from-1, nil
-		}
-		if p.run.Segment == 0 {
-			continue
-		}
-		if s == nil {
+		if s == nil || s.checkpoint != p.run.Segment {
 			s = &segment{log: l, checkpoint: p.run.Segment, epoch: p.run.Epoch, from: p.from}
 			s.spoiled[Open].since, s.spoiled[Broken].since = never, never
 			v.segments = append(v.segments, s)
 		}
-		p.segment, s.runs = s, append(s.runs, p.run)
-	}
-	if s != nil {
-		s.to = s.runs[len(s.runs)-1].To
-		if tail := l.parts[len(l.parts)-1]; tail.from != never {
-			s.to = max(s.to, tail.from-1)
+		p.segment, s.runs, s.to = s, append(s.runs, p.run), p.run.To
+		if next := l.parts[i+1].from; next != never {
+			s.to = max(s.to, next-1)
 		}
 	}
 }
@@ -217,7 +208,7 @@ func (v *Verdict) blockSpoiled(s *segment) {
 			if run.To < since {
 				continue
 			}
-			h := format.Hole{First: run.First, Last: run.Last, From: max(run.From, since), To: max(run.To, min(run.To+linger, s.to))}
+			h := format.Hole{First: run.First, Last: run.Last, From: max(run.From, since), To: min(run.To+linger, max(run.To, s.to))}
 			if n := len(stretches); n > 0 && h.From <= stretches[n-1].To+1 {
 				h.First, h.From, stretches = stretches[n-1].First, stretches[n-1].From, stretches[:n-1]
 			}
