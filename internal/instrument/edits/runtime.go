@@ -137,6 +137,10 @@ var syscalls = []Edit{
 		"package os borrows the runtime's fcntl"),
 	{File: "runtime/time_nofake.go", Why: "what print and panic write is output",
 		Old: "\treturn write1(fd, p, n)", New: "\tif repriseOn { return repriseWrite(fd, p, n) }; return write1(fd, p, n)"},
+	after("runtime/runtime2.go", "\tvalgrindStackID uintptr", "; repriseServing int32",
+		"a goroutine remembers the connection that it last read or dialled"),
+	after(proc, "\tnewg.parentGoid = callergp.goid", "; newg.repriseServing = callergp.repriseServing",
+		"and so do those that it starts"),
 	{File: osLinux, Why: "crypto/rand must use the system call, and not the vDSO",
 		Old: "\tvgetrandomInit()", New: "\tif !repriseOn { vgetrandomInit() }"},
 }

@@ -34,7 +34,7 @@ type Record struct {
 
 	// Data is what the answer wrote into the process, as pieces (see NextPiece), one for each
 	// output of the call in order. A read's first piece is its payload, empty unless Kept.
-	// Start, Hole, Poll, Send and Deliver hold plain bytes instead, as their comments say.
+	// Start, Checkpoint, Hole, Poll, Send and Deliver differ, as their comments say.
 	Data []byte
 }
 
@@ -47,6 +47,7 @@ const (
 	Start Kind = iota + 1
 	// Checkpoint marks the memory as it is on entering the next call. Result is its epoch.
 	// Checks is that of the next call, which lets a replay find the place without reading on.
+	// Data lists the open Descriptors.
 	Checkpoint
 	// Hole ends a gap. Events Sent through Seq, inclusive, cannot be replayed, and the first of
 	// them happened at time Result. Data is the cause, in words. A Checkpoint or an Exit follows.

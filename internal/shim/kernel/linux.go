@@ -105,6 +105,7 @@ const (
 	OReadWrite = 0x2
 	OCreate    = 0x40
 	OTruncate  = 0x200
+	OAppend    = 0x400
 	ONonblock  = 0x800
 	ODataSync  = 0x1000
 	ODirect    = 0x4000

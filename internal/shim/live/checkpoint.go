@@ -43,10 +43,9 @@ func (d *driver) keepCheckpoints(c *port.Call) {
 	if k.unshared > 0 || d.backlogged() {
 		return
 	}
-	if d.log.lost && d.log.free() < d.log.size/2 || !d.log.room(2*(abi.MaxOverhead+uint64(len(d.log.cause)))) {
-		return
+	if !d.log.lost || d.log.free() >= d.log.size/2 {
+		d.checkpoint(c)
 	}
-	d.checkpoint(c)
 }
 
 // nextCheckpoint is when to try for one, in the fleet's time.
@@ -93,6 +92,10 @@ func (d *driver) imageName(seq uint64, suffix string) kernel.Text {
 
 func (d *driver) checkpoint(c *port.Call) {
 	k, began := &d.checkpoints, kernel.Now(d.clock.vdso, kernel.ClockMonotonic)
+	descriptors := d.descriptors()
+	if !d.log.room(uint64(2*abi.MaxOverhead + len(d.log.cause) + len(descriptors))) {
+		return
+	}
 	seq := d.log.seq
 	if d.log.lost {
 		seq++
@@ -112,7 +115,7 @@ func (d *driver) checkpoint(c *port.Call) {
 	if c.Op == abi.OpPreempt {
 		r.Checks = port.TheControl().Checks
 	}
-	d.commit(&r, nil)
+	d.commit(&r, descriptors)
 	k.taken, k.safe, k.epoch = true, false, r.Result
 	k.due = (k.epoch+1)*host().Epoch + int64(d.log.process>>1)%max(host().Stagger, 1)
 	copy(k.recent[:], k.recent[1:])

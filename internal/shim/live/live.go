@@ -35,6 +35,7 @@ type driver struct {
 	workers     workers
 	sockets     sockets
 	files       [maxFiles]file
+	highest     int32 // no higher descriptor has been open
 
 	stage  port.Stage
 	pieces [abi.MaxData - port.MaxPayload - abi.PieceOverhead]byte

@@ -89,6 +89,8 @@ func (d *driver) accept(x *exchange, l *socket) {
 				s.disguise(st, true)
 			}
 		}
+		s.target = d.stagedAddress()
+		s.describe(&x.record)
 	} else if result >= 0 && viaCompanion {
 		kernel.Close(result)
 		result = -kernel.ENOMEM
@@ -149,6 +151,7 @@ func (d *driver) connect(x *exchange, s *socket) {
 	s.connected, s.dialling = r.Result == 0, r.Result == -kernel.EINPROGRESS
 	s.dialled = s.connected || s.dialling
 	s.tagged = s.tagged && s.dialled
+	s.describe(r)
 	d.clock.read()
 }
 

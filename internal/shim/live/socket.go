@@ -9,14 +9,14 @@ import (
 
 // A socket is one that never blocks, as all of package net's are. Others are treated as files.
 type socket struct {
-	number      uint16
-	nextFree    uint16
-	descriptors int32
-	fd          int32 // the descriptor that Wakeups are for
-	watched     bool
-	kind        socketKind
-	family      uint16
-	target      address // where it was asked to connect
+	number        uint16
+	nextFree      uint16
+	descriptors   int32
+	fd            int32 // the descriptor that Wakeups are for
+	watched       bool
+	kind          socketKind
+	family        uint16
+	local, target address // its own and its peer's, as the process was told them
 
 	// A stream or a listener may be tagged; datagrams are judged one by one.
 	tagged    bool
@@ -87,6 +87,7 @@ func (d *driver) addSocket(fd int64, family uint16, kind socketKind) *socket {
 	s := &ss.all[number]
 	*s = socket{number: number, descriptors: 1, fd: int32(fd), kind: kind, family: family, more: true, held: s.held}
 	d.files[fd] = file{socket: number}
+	d.opened(fd)
 	if kind == stream {
 		ss.conns++
 		s.conn = d.log.process + ss.conns
@@ -162,6 +163,9 @@ func (d *driver) socketCall(x *exchange, s *socket) {
 		result := d.stage.Run()
 		if s.tagged && s.kind == stream && result == 0 {
 			s.disguise(&d.stage, x.call.Op == kernel.SysGetpeername)
+		}
+		if result == 0 && x.call.Op == kernel.SysGetsockname {
+			s.local = d.stagedAddress()
 		}
 		d.took(x, &d.stage, result)
 	case x.call.Op == kernel.SysShutdown && x.call.Args[1] != kernel.ShutRead && s.out.waiting():

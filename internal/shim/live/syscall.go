@@ -11,6 +11,7 @@ const maxFiles = 1 << 20
 // A file is what the driver has learnt about one descriptor.
 type file struct {
 	socket uint16 // its number among the sockets, or 0
+	open   bool
 	manner manner
 	failed bool // a write that was recorded as done was not, so the next must tell the truth
 }
@@ -114,6 +115,12 @@ func (d *driver) took(x *exchange, st *port.Stage, result int64) {
 		return
 	}
 	x.payload, x.pieces = spanOf(st.Taken(&x.shape, result)), spanOf(st.Pieces(&x.shape, d.pieces[:]))
+	switch op := x.call.Op; {
+	case op == kernel.SysOpenat, op == kernel.SysOpen:
+		d.opened(result)
+	case x.shape.Traits&port.OnFD != 0 && op != kernel.SysClose:
+		d.opened(int64(x.record.FD))
+	}
 	if isOutput(x) && result > 0 {
 		x.record.Kind = abi.Output
 	}
@@ -222,6 +229,7 @@ func (d *driver) duplicate(x *exchange) {
 	if to, s := x.record.Result, d.socketOf(from); s != nil && to >= 0 && to < maxFiles && to != int64(from) {
 		d.files[to] = file{socket: s.number}
 		s.descriptors++
+		d.opened(to)
 	}
 }
 

@@ -109,6 +109,7 @@ func (d *driver) ask(c *port.Call, s *port.Shape, seq uint64, flags abi.Flags) {
 	n := abi.PutPiece(d.scratch[:], kernel.BytesOf(&c.Args))
 	switch {
 	case c.Op == abi.OpSend || c.Op == abi.OpDeliver:
+		q.Peer, q.Conn = c.Message().Peer, c.Message().Conn
 		n += abi.PutPiece(d.scratch[n:], c.Method())
 		n += abi.PutPiece(d.scratch[n:], c.Body())
 	case s.Traits&port.Gives != 0:

@@ -86,6 +86,15 @@ func repriseSyscall(nr, a1, a2, a3, a4, a5, a6 uintptr, mayPark bool) int64 {
 			return -kernel.EAGAIN
 		}
 		r.Flags = f.flags & shim.Carrier
+		if f.watcher != 0 {
+			gp.repriseServing = int32(a1)
+		}
+	case kernel.SysConnect:
+		gp.repriseServing = int32(a1)
+	case kernel.SysGetrandom:
+		// A rerun gives each connection the random bytes that it had live. A TLS handshake then
+		// arrives at the same keys, and what an outside peer really sent can still be decrypted.
+		r.Args[3] = uintptr(gp.repriseServing)
 	case kernel.SysWrite, kernel.SysWritev:
 		r.Flags = f.flags & shim.Carrier
 	case kernel.SysClose:

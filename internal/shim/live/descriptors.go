@@ -1,0 +1,76 @@
+package live
+
+import (
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+)
+
+// descriptors lists what is open, for a Checkpoint's Data. Sockets are told from memory, since
+// a server may have thousands and the process is standing still.
+func (d *driver) descriptors() []byte {
+	n := 0
+	for fd := int32(0); fd <= d.highest && n+abi.MaxDescriptor <= len(d.data); fd++ {
+		if s := d.socketOf(fd); s != nil && !s.out.lingering {
+			entry := s.descriptor(fd)
+			n += abi.PutDescriptor(d.data[n:], &entry, s.local.bytes[:s.local.size], s.target.bytes[:s.target.size])
+		} else if s == nil && d.files[fd].open {
+			entry := fileDescriptor(fd)
+			n += abi.PutDescriptor(d.data[n:], &entry, nil, nil)
+		}
+	}
+	return d.data[:n]
+}
+
+func (s *socket) descriptor(fd int32) abi.Descriptor {
+	entry := abi.Descriptor{
+		FD: fd, Family: s.family, Conn: s.conn, Peer: s.peer.Process,
+		Wrote: s.out.tag.Seq, Heard: s.in.tag.Seq, Offset: int64(s.in.tag.Size - s.in.left),
+	}
+	switch s.kind {
+	case stream:
+		entry.Type = abi.Stream
+	case listener:
+		entry.Type = abi.Listening
+	case datagram:
+		entry.Type = abi.Datagrams
+	}
+	if s.tagged {
+		entry.Traits |= abi.IsTagged
+	}
+	if s.dialled {
+		entry.Traits |= abi.IsDialled
+	}
+	if s.dialling {
+		entry.Traits |= abi.IsDialling
+	}
+	return entry
+}
+
+func fileDescriptor(fd int32) abi.Descriptor {
+	const current = 1
+	entry := abi.Descriptor{FD: fd}
+	var stat kernel.Stat
+	if kernel.Call3(kernel.SysFstat, uintptr(fd), kernel.Addr(&stat), 0) == 0 && stat.Mode&kernel.ModeFormat == kernel.ModeRegular {
+		entry.Type, entry.Size = abi.File, stat.Size
+		entry.Offset = kernel.Call3(kernel.SysLseek, uintptr(fd), 0, current)
+		if kernel.Call3(kernel.SysFcntl, uintptr(fd), kernel.FGetFlags, 0)&kernel.OAppend != 0 {
+			entry.Traits = abi.IsAppending
+		}
+	}
+	return entry
+}
+
+// opened notes a descriptor that the process has shown to be open.
+func (d *driver) opened(fd int64) {
+	if 0 <= fd && fd < maxFiles {
+		d.files[fd].open, d.highest = true, max(d.highest, int32(fd))
+	}
+}
+
+// stagedAddress is the one that a staged accept, getsockname or getpeername has returned.
+func (d *driver) stagedAddress() (a address) {
+	if st := &d.stage; st.Args[1] != 0 && st.Args[2] != 0 {
+		a = addressAt(st.Args[1], uintptr(*kernel.At[uint32](st.Args[2])))
+	}
+	return a
+}
