@@ -7,6 +7,8 @@
 package live
 
 import (
+	"unsafe"
+
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/shim/port"
@@ -41,6 +43,9 @@ type driver struct {
 	pieces [abi.MaxData - port.MaxPayload - abi.PieceOverhead]byte
 	data   [abi.MaxData]byte
 }
+
+// This fails to compile if the driver outgrows its memory.
+const _ = abi.DriverBase + port.Size - port.State - unsafe.Sizeof(driver{})
 
 func host() *abi.Host { return kernel.At[abi.Host](hostAt) }
 

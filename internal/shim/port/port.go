@@ -82,7 +82,7 @@ const (
 	SignalStackSize = 64 << 10
 	StackTop        = abi.DriverBase + 1<<20
 	State           = abi.DriverBase + 2<<20 // the driver's own
-	Size            = 64 << 20
+	Size            = 256 << 20
 )
 
 // TheControl is the process's Control.
