@@ -1,0 +1,257 @@
+package fleet
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+const (
+	epoch = 4 * time.Second
+	// patience bounds every wait. It is generous, since speed is for the benchmarks to judge.
+	patience = 2 * time.Minute
+	// blur is more than the hosts' wall clocks, the fleet's time and ours can differ.
+	blur = 500 * time.Millisecond
+)
+
+// A fleet is one test's stand-in. Its methods fail the test.
+type fleet struct {
+	*testing.T
+	dir string
+}
+
+// loopback picks the first three bytes of some addresses that no other test is likely to have.
+func loopback() string { return fmt.Sprintf("127.%d.%d", 16+rand.N(100), rand.N(256)) }
+
+// larkspur starts a Larkspur fleet. Settings are further lines for its topology.
+func larkspur(t *testing.T, processes int, settings ...string) *fleet {
+	f := &fleet{t, t.ArtifactDir()}
+	f.deploy("larkspur")
+	topology, err := exec.Command(program("larkspur-topology"), "-processes", fmt.Sprint(processes),
+		"-bin", f.dir, "-base", loopback()+".1", "-checkpoint-every", epoch.String()).Output()
+	f.must(err)
+	f.start(string(topology) + strings.Join(settings, "\n"))
+	return f
+}
+
+// deploy makes a program the one that Larkspur's processes run from their next start.
+func (f *fleet) deploy(name string) {
+	f.must(os.Symlink(program(name), f.path("next")))
+	f.must(os.Rename(f.path("next"), f.path("larkspur")))
+}
+
+func (f *fleet) start(topology string) {
+	f.must(os.WriteFile(f.path("topology.yaml"), []byte(topology), 0o644))
+	f.Cleanup(func() {
+		if f.Failed() {
+			f.Logf("status:\n%s\nwindows:\n%s", f.run("status").stdout, f.run("windows").stdout)
+		}
+		f.down()
+		if f.Failed() {
+			f.showErrors()
+		}
+	})
+	f.up()
+}
+
+func (f *fleet) up() { f.ok("up", f.path("topology.yaml"), "--dir", f.path("fleet")) }
+
+// down stops the fleet, and checks that nothing of it is left.
+func (f *fleet) down() {
+	f.Helper()
+	f.ok("down", "--dir", f.path("fleet"))
+	for _, n := range f.nodes("") {
+		if n.Running {
+			f.Errorf("%s outlived down", n.Name)
+		}
+		if _, err := os.Stat(n.HostDir); err == nil && strings.HasPrefix(n.HostDir, "/dev/shm") {
+			f.Errorf("%s outlived down", n.HostDir)
+		}
+	}
+}
+
+func (f *fleet) showErrors() {
+	for _, n := range f.nodes("") {
+		if lines := slices.Collect(strings.Lines(f.read(n.Stderr))); len(lines) > 0 {
+			f.Logf("%s's stderr ends:\n%s", n.Name, strings.Join(lines[max(0, len(lines)-4):], ""))
+		}
+	}
+}
+
+func (f *fleet) path(name string) string { return filepath.Join(f.dir, name) }
+
+func (f *fleet) must(err error) {
+	f.Helper()
+	if err != nil {
+		f.Fatal(err)
+	}
+}
+
+// read returns a file's text, which is empty if there is no such file.
+func (f *fleet) read(path string) string {
+	text, err := os.ReadFile(path)
+	if !os.IsNotExist(err) {
+		f.must(err)
+	}
+	return string(text)
+}
+
+func (f *fleet) eventually(what string, ok func() bool) {
+	f.Helper()
+	for deadline := time.Now().Add(patience); !ok(); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			f.Fatalf("waited %v until %s", patience, what)
+		}
+	}
+}
+
+// An answer is what one reprise command did.
+type answer struct {
+	args           []string
+	code           int
+	stdout, stderr string
+}
+
+func (a answer) String() string {
+	return fmt.Sprintf("reprise %s: exit %d\n%.3000s%.3000s", strings.Join(a.args, " "), a.code, a.stdout, a.stderr)
+}
+
+func (f *fleet) run(args ...string) answer {
+	var stdout, stderr bytes.Buffer
+	cmd := exec.Command(program("reprise"), args...)
+	cmd.Env = append(os.Environ(), "REPRISE_CONFIG="+f.path("fleet/config.yaml"))
+	cmd.Stdout, cmd.Stderr = &stdout, &stderr
+	if err := cmd.Run(); cmd.ProcessState == nil {
+		f.Fatal(err)
+	}
+	return answer{args, cmd.ProcessState.ExitCode(), stdout.String(), stderr.String()}
+}
+
+// exits runs a command with --json, and insists on its exit code.
+func (f *fleet) exits(code int, args ...string) answer {
+	f.Helper()
+	a := f.run(append(args, "--json")...)
+	if a.code != code {
+		f.Fatalf("want exit %d from %v", code, a)
+	}
+	return a
+}
+
+func (f *fleet) ok(args ...string) answer {
+	f.Helper()
+	return f.exits(0, args...)
+}
+
+// list decodes an answer of one object a line.
+func list[T any](f *fleet, a answer) (all []T) {
+	f.Helper()
+	for line := range strings.Lines(a.stdout) {
+		var v T
+		if err := json.Unmarshal([]byte(line), &v); err != nil {
+			f.Fatalf("%v in %v", err, a)
+		}
+		all = append(all, v)
+	}
+	return all
+}
+
+func one[T any](f *fleet, a answer) T {
+	f.Helper()
+	all := list[T](f, a)
+	if len(all) != 1 {
+		f.Fatalf("want one object from %v", a)
+	}
+	return all[0]
+}
+
+type node struct {
+	Name, Kind, Cluster, Host string
+	Pid                       int
+	Running                   bool
+	Stdout, Stderr            string
+	DataDir                   string `json:"data_dir"`
+	HostDir                   string `json:"host_dir"`
+}
+
+// nodes lists those whose names begin with a prefix.
+func (f *fleet) nodes(prefix string) []node {
+	f.Helper()
+	all := list[node](f, f.ok("ps", "--dir", f.path("fleet")))
+	return slices.DeleteFunc(all, func(n node) bool { return !strings.HasPrefix(n.Name, prefix) })
+}
+
+func (f *fleet) services() []node {
+	return slices.DeleteFunc(f.nodes(""), func(n node) bool { return n.Kind != "service" })
+}
+
+func (f *fleet) node(name string) node {
+	f.Helper()
+	for _, n := range f.nodes(name) {
+		if n.Name == name {
+			return n
+		}
+	}
+	f.Fatal("no node is named", name)
+	return node{}
+}
+
+func (f *fleet) signal(signal syscall.Signal, nodes ...node) {
+	f.Helper()
+	for _, n := range nodes {
+		if !n.Running {
+			f.Fatalf("%s is not running", n.Name)
+		}
+		f.must(syscall.Kill(n.Pid, signal))
+	}
+}
+
+// restart ends some nodes with a signal, and waits for their next lives.
+func (f *fleet) restart(signal syscall.Signal, nodes ...node) {
+	f.Helper()
+	f.signal(signal, nodes...)
+	for _, old := range nodes {
+		f.eventually(old.Name+" restarts", func() bool { n := f.node(old.Name); return n.Running && n.Pid != old.Pid })
+	}
+}
+
+// A report is what Larkspur's customers saw.
+type report struct {
+	Requests, Errors, Wrong int
+	DoubleBookings          []struct {
+		Shipment     string
+		First, Rival struct{ Sent, Answered time.Time }
+	} `json:"double_bookings"`
+}
+
+// load starts customers' traffic. The result waits for its report, ending it first if told to.
+func (f *fleet) load(args ...string) (finish func(early bool) report) {
+	var stdout, stderr bytes.Buffer
+	args = append([]string{"-topology", f.path("topology.yaml"), "-for", "10m"}, args...)
+	cmd := exec.CommandContext(f.Context(), program("larkspur-load"), args...)
+	cmd.Stdout, cmd.Stderr = &stdout, &stderr
+	f.must(cmd.Start())
+	return func(early bool) (r report) {
+		f.Helper()
+		if early {
+			f.must(cmd.Process.Signal(syscall.SIGTERM))
+		}
+		if err := cmd.Wait(); err != nil {
+			f.Fatalf("the load: %v\n%s%.3000s", err, &stderr, &stdout)
+		}
+		f.must(json.Unmarshal(stdout.Bytes(), &r))
+		if r.Requests == r.Errors {
+			f.Fatalf("no request was answered:\n%.3000s", &stdout)
+		}
+		f.Logf("load: %d requests, %d unanswered, %d double bookings", r.Requests, r.Errors, len(r.DoubleBookings))
+		return r
+	}
+}

@@ -1,0 +1,48 @@
+// Package fleet tests whole fleets from outside, as an operator would: through the reprise
+// binary, signals and files. With -artifacts, each test's folder is kept.
+package fleet
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+)
+
+// binaries is the folder of programs that TestMain builds.
+var binaries string
+
+func program(name string) string { return filepath.Join(binaries, name) }
+
+func TestMain(m *testing.M) {
+	var err error
+	if binaries, err = os.MkdirTemp("", "reprise-fleet-"); err == nil {
+		defer os.RemoveAll(binaries)
+		err = build()
+	}
+	if err != nil {
+		panic(err)
+	}
+	m.Run()
+}
+
+func build() error {
+	const root, larkspur = "../..", "../../examples/larkspur"
+	reprise := program("reprise")
+	for _, step := range [][]string{
+		{root, "go", "build", "-trimpath", "-o", reprise, "./cmd/reprise"},
+		{larkspur, "go", "build", "-o", binaries + "/", "./cmd/larkspur-load", "./cmd/larkspur-topology"},
+		{larkspur, reprise, "build", "-o", program("larkspur"), "./cmd/larkspur"},
+		{larkspur, reprise, "build", "-o", program("larkspur-v2"), "-ldflags", "-X main.version=v2", "./cmd/larkspur"},
+		{".", reprise, "build", "-o", program("peer"), "./peer"},
+		{".", "go", "build", "-o", program("peer-stock"), "./peer"},
+	} {
+		cmd := exec.Command(step[1], step[2:]...)
+		cmd.Dir, cmd.Env = step[0], append(os.Environ(), "CGO_ENABLED=0")
+		if out, err := cmd.CombinedOutput(); err != nil {
+			return fmt.Errorf("%v: %w\n%s", step[1:], err, out)
+		}
+	}
+	return nil
+}
