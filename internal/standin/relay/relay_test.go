@@ -26,7 +26,7 @@ type writerFunc func([]byte)
 
 func (f writerFunc) Write(p []byte) (int, error) { f(p); return len(p), nil }
 
-func listen(t *testing.T) net.Listener {
+func listen(t testing.TB) net.Listener {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -35,7 +35,7 @@ func listen(t *testing.T) net.Listener {
 	return l
 }
 
-func newLink(t *testing.T, delay time.Duration) *link {
+func newLink(t testing.TB, delay time.Duration) *link {
 	l, echo, front := new(link), listen(t), listen(t)
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
@@ -60,7 +60,7 @@ func newLink(t *testing.T, delay time.Duration) *link {
 	return l
 }
 
-func (l *link) say(t *testing.T) {
+func (l *link) say(t testing.TB) {
 	if _, err := l.Write([]byte{1}); err != nil {
 		t.Fatal(err)
 	}
@@ -116,5 +116,31 @@ func TestCutHoldsOneWayAndLosesNothing(t *testing.T) {
 	l.backCut.Store(false)
 	if err := l.hear(time.Minute); err != nil {
 		t.Fatalf("healed: %v", err)
+	}
+}
+
+// BenchmarkRoundTrip shows how far a relay overshoots a link of 40 ms each way.
+func BenchmarkRoundTrip(b *testing.B) {
+	l := newLink(b, 40*time.Millisecond)
+	l.say(b)
+	_ = l.hear(time.Minute) // this one pays for the handshake
+	for b.Loop() {
+		l.say(b)
+		if err := l.hear(time.Minute); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
+// BenchmarkStream shows what one connection carries over a link of 90 ms each way.
+func BenchmarkStream(b *testing.B) {
+	const size = 256 << 20
+	l := newLink(b, 90*time.Millisecond)
+	b.SetBytes(size)
+	for b.Loop() {
+		go func() { _, _ = l.Write(make([]byte, size)) }()
+		if _, err := io.CopyN(io.Discard, l, size); err != nil {
+			b.Fatal(err)
+		}
 	}
 }
