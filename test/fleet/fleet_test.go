@@ -52,7 +52,7 @@ func (f *fleet) deploy(name string) {
 func (f *fleet) start(topology string) {
 	f.must(os.WriteFile(f.path("topology.yaml"), []byte(topology), 0o644))
 	f.Cleanup(func() {
-		if f.Failed() {
+		if f.Failed() && f.nodes("recorder-")[0].Running {
 			f.Logf("status:\n%s\nwindows:\n%s", f.run("status").stdout, f.run("windows").stdout)
 		}
 		f.down()
@@ -81,7 +81,8 @@ func (f *fleet) down() {
 
 func (f *fleet) showErrors() {
 	for _, n := range f.nodes("") {
-		if lines := slices.Collect(strings.Lines(f.read(n.Stderr))); len(lines) > 0 {
+		lines := slices.Collect(strings.Lines(f.read(n.Stderr)))
+		if lines = slices.DeleteFunc(lines, func(l string) bool { return strings.Contains(l, "level=INFO") }); len(lines) > 0 {
 			f.Logf("%s's stderr ends:\n%s", n.Name, strings.Join(lines[max(0, len(lines)-4):], ""))
 		}
 	}
