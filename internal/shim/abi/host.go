@@ -2,6 +2,8 @@ package abi
 
 // A service and its agent never talk. They share a host folder, best kept on tmpfs, which
 // outlives both; so either may start, stop or die at any instant without the other.
+// Only a folder that no agent has yet made holds a service up: it waits ten seconds for one, and
+// then says so and runs as stock Go, an outside peer.
 //
 //	host                     a Host, written by the agent and mapped by every service
 //	processes/ID.ring        a Ring, then the ring's bytes; ID is 16 hex digits

@@ -86,6 +86,7 @@ const (
 // Error numbers.
 const (
 	EPERM        = 1
+	ENOENT       = 2
 	EINTR        = 4
 	EBADF        = 9
 	EAGAIN       = 11

@@ -34,10 +34,26 @@ func (d *driver) open(setup *port.Setup) int64 {
 	return -1
 }
 
+// awaitHost opens the host folder and its page. After a reboot a service may start before its
+// agent has made them, and recording cannot begin later in its life, so it waits a little.
+func (d *driver) awaitHost() (page int64) {
+	const patience, poll = 10_000_000, 20_000 // in µs
+	for waited := 0; ; waited += poll {
+		d.folder = kernel.Call3(kernel.SysOpen, d.setup.Host, kernel.OCloexec, 0)
+		if page = d.folder; d.folder >= 0 {
+			page = kernel.Open(d.folder, "host", 0)
+		}
+		if page != -kernel.ENOENT || waited >= patience {
+			return page
+		}
+		kernel.Close(d.folder)
+		kernel.Sleep(poll)
+	}
+}
+
 func (d *driver) openHost() (why string) {
-	d.folder = kernel.Call3(kernel.SysOpen, d.setup.Host, kernel.OCloexec, 0)
-	fd := kernel.Open(d.folder, "host", 0)
-	if d.folder < 0 || fd < 0 {
+	fd := d.awaitHost()
+	if fd < 0 {
 		return "no agent has run there, or it may not be read"
 	}
 	var stat kernel.Stat
