@@ -138,12 +138,20 @@ func TestTamperedWindowIsRefused(t *testing.T) {
 		mine, theirs := []byte(f.read(path)), []byte(f.read(other))
 		altered := bytes.Clone(mine)
 		altered[len(altered)/2] ^= 1
-		for how, tamper := range map[string]func(){
-			"removed": func() { f.must(os.Remove(path)) },
-			"altered": func() { write(path, altered) },
-			"swapped": func() { write(path, theirs); write(other, mine) },
-		} {
-			tamper()
+		// There are hundreds of chunks, so they take the three ways in turn.
+		for way, how := range []string{"removed", "altered", "swapped"} {
+			if isChunk := filepath.Dir(path) != w.path; isChunk && way != i%3 {
+				continue
+			}
+			switch how {
+			case "removed":
+				f.must(os.Remove(path))
+			case "altered":
+				write(path, altered)
+			case "swapped":
+				write(path, theirs)
+				write(other, mine)
+			}
 			for _, command := range []string{"check", "replay"} {
 				if a := f.run(command, w.path, "--json"); a.code != 5 || !strings.HasPrefix(a.stdout, "{") {
 					t.Fatalf("with %s %s, want exit 5 from %v", path, how, a)
