@@ -174,8 +174,9 @@ func (w *Window) cutSegment(s *Segment) error {
 	return nil
 }
 
-// fetchers is how many chunks Write asks for at once: enough to fill a long link.
-const fetchers = 32
+// fetchers is how many chunks Write asks for at once: enough to fill a long link, though a chunk
+// averages only 50 KB and costs a round trip.
+const fetchers = 256
 
 // Write makes a window in dir from a manifest that names chunks as a store does, and returns its
 // size. It calls fetch, concurrently, for the plain bytes of each chunk. It leaves m as stored.

@@ -89,7 +89,7 @@ func newTransport(tlsConfig *tls.Config) *http.Transport {
 		TLSClientConfig:     tlsConfig,
 		DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
 		TLSHandshakeTimeout: 5 * time.Second,
-		MaxIdleConnsPerHost: 32,
+		MaxIdleConnsPerHost: 128,
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
 	}
