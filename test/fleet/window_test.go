@@ -58,8 +58,10 @@ type window struct {
 // pull waits for a span to seal, and fetches it.
 func (f *fleet) pull(s span) window {
 	f.Helper()
-	path := f.path("window-" + time.Now().Format("150405.000"))
+	began := time.Now()
+	path := f.path("window-" + began.Format("150405.000"))
 	got := one[span](f, f.ok(s.pull(path, "--wait", patience.String())...))
+	f.Logf("pulled in %v", time.Since(began).Round(time.Millisecond))
 	if got.From.After(s.From) || got.To.Before(s.To.Truncate(time.Microsecond)) {
 		f.Fatalf("asked for %v, and got only %v", s, got)
 	}

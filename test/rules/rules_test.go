@@ -113,7 +113,7 @@ func TestPurePackagesDoNotAct(t *testing.T) {
 }
 
 func TestServicesKnowNothingOfReprise(t *testing.T) {
-	for _, folder := range []string{"examples", "test/conformance/programs"} {
+	for _, folder := range []string{"examples", "test/conformance/programs", "test/fleet"} {
 		eachImport(t, folder, func(file, imported string) {
 			if strings.HasPrefix(imported, internal) {
 				t.Errorf("%s/%s imports %s", folder, file, imported)
