@@ -45,7 +45,7 @@ const (
 	// glance is how often rings are checked for filling. That reads no records.
 	glance = 50 * time.Millisecond
 	// maxLog bounds a log chunk before compression, and with it the collector's memory.
-	maxLog = 4 << 20
+	maxLog = format.MaxLogSize / 4
 )
 
 // A Collector empties one host folder into a Sink.

@@ -211,7 +211,7 @@ func TestMachineRestarts(t *testing.T) {
 func TestBacklogGoesInBoundedChunks(t *testing.T) {
 	h := newHost(t)
 	var processes []*hostdirtest.Process
-	for range 8 {
+	for range 16 {
 		p := h.start("a")
 		for p.HasRoom(100_000) {
 			p.Add(abi.Record{Kind: abi.Read, Flags: abi.Kept, Data: make([]byte, 100_000)})
@@ -221,7 +221,7 @@ func TestBacklogGoesInBoundedChunks(t *testing.T) {
 	h.flush()
 	h.verify(processes...)
 	if len(h.summaries) < 4 {
-		t.Errorf("16 MB went in %d chunks", len(h.summaries))
+		t.Errorf("32 MB went in %d chunks", len(h.summaries))
 	}
 }
 

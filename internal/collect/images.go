@@ -168,7 +168,7 @@ func (i *imager) fate(c hostdir.Checkpoint) (format.Image, bool) {
 
 func (i *imager) close() {
 	if i.stop(); i.running != nil {
-		<-i.running
+		_ = <-i.running // it was told to stop, and the next collector does its work
 		i.running = nil
 	}
 }

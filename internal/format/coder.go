@@ -44,9 +44,20 @@ func (c *coder) uint(v uint64) uint64 {
 }
 
 // int is uint for a value whose size, and not its sign, should decide its length.
-func (c *coder) int(v int64) int64 {
-	u := c.uint(uint64(v<<1) ^ uint64(v>>63))
-	return int64(u>>1) ^ -int64(u&1)
+func (c *coder) int(v int64) int64 { return unzigzag(c.uint(zigzag(v))) }
+
+func zigzag(v int64) uint64   { return uint64(v<<1) ^ uint64(v>>63) }
+func unzigzag(u uint64) int64 { return int64(u>>1) ^ -int64(u&1) }
+
+// word is uint for a value that is as likely to be large as not.
+func (c *coder) word(v uint64) uint64 {
+	if !c.reading {
+		c.b = binary.LittleEndian.AppendUint64(c.b, v)
+		return v
+	}
+	var b [8]byte
+	copy(b[:], c.take(uint64(len(b))))
+	return binary.LittleEndian.Uint64(b[:])
 }
 
 // bytes is uint for a counted string of bytes. What it reads points into c.b.

@@ -1,48 +1,61 @@
 package format
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// A log chunk holds records of many processes, since one process says too little in a flush for
-// a compressor to learn from. Each field of a record goes to a column of its like, and only if it
-// differs from what was predicted (see model.go).
+// A log chunk holds records of many processes, since one process says too little in a flush to
+// learn its odds from. A model turns each record into a few numbers (model.go), and those are
+// coded by how likely they are (entropy.go). Bytes that are not numbers go to zstd.
 //
-//	| version | 'L' | directory | each column |      each part is a counted zstd frame
+//	| version | 'L' | directory | data | payloads | numbers |      each part is counted
 //
-//	directory: | the shapes | for each process: its id, its count of records, its share of each column |
+//	directory   the shapes, the odds, and each process's share of the other parts; a zstd frame
+//	data        methods, ids, and what system calls returned; a zstd frame
+//	payloads    the kept payloads; a zstd frame
+//	numbers     each process's in turn
 //
 // Every process starts each chunk from an empty model, so its records can be read without the
 // other processes', and without any other chunk.
+const (
+	dataPart = iota
+	payloadPart
+	numbersPart
+	parts
+)
+
+type directory struct {
+	shapes   []shape
+	censuses []census
+	shares   []share
+}
 
 // A share is one process's part of a chunk.
 type share struct {
 	process ProcessID
-	records uint64
-	lengths [columns]uint64
-}
-
-type directory struct {
-	shapes []shape
-	shares []share
+	tokens  uint64
+	lengths [parts]uint64
 }
 
 func (c *coder) directory(d *directory) {
 	list(c, &d.shapes, func(s *shape) { c.uints((*uint64)(s)) })
+	list(c, &d.censuses, func(s *census) { c.uints(&s.context) })
+	for i := range d.censuses {
+		d.censuses[i].steps = c.bytes(d.censuses[i].steps)
+	}
 	list(c, &d.shares, func(s *share) {
-		c.uints((*uint64)(&s.process), &s.records)
-		for i := range s.lengths {
-			c.uints(&s.lengths[i])
-		}
+		c.uints((*uint64)(&s.process), &s.tokens, &s.lengths[dataPart], &s.lengths[payloadPart], &s.lengths[numbersPart])
 	})
 }
 
-// MaxLogInput bounds LogWriter.Size. A reader refuses a chunk much larger.
-const MaxLogInput = maxDecoded / 2
+// MaxLogSize bounds LogWriter.Size. A reader refuses a chunk that is much larger.
+const MaxLogSize = maxDecoded / 2
+
+// tokenSize is the memory that a token takes.
+const tokenSize = 16
 
 // A LogWriter makes one log chunk. The zero LogWriter is empty and ready.
 type LogWriter struct {
@@ -62,20 +75,20 @@ func (w *LogWriter) Append(process ProcessID, r *abi.Record) {
 		m = new(model)
 		w.models[process] = m
 	}
+	// A record's shape comes first, but is known only once the rest has been coded.
+	first := len(m.tokens)
+	m.tokens = append(m.tokens, token{context: m.shapeContext()})
 	s := m.write(r)
 	i, known := w.index[s]
 	if !known {
 		i = uint64(len(w.shapes))
 		w.index[s], w.shapes = i, append(w.shapes, s)
 	}
-	m.columns[shapeColumn].uint(i)
-	w.size += recordCost + len(r.Data)
+	m.tokens[first].value = i
+	w.size += tokenSize*(len(m.tokens)-first) + len(r.Data)
 }
 
-// recordCost is what a record, less its Data, adds to Size: generous for all but random ones.
-const recordCost = 16
-
-// Size estimates how much memory the records take.
+// Size is about how much memory the records take.
 func (w *LogWriter) Size() int { return w.size }
 
 // Finish returns the chunk, or nil if there are no records, and leaves w empty.
@@ -83,145 +96,156 @@ func (w *LogWriter) Finish() []byte {
 	if w.size == 0 {
 		return nil
 	}
-	d := directory{shapes: w.shapes}
-	var joined [columns][]byte
+	var streams [][]token
+	for _, m := range w.models {
+		streams = append(streams, m.tokens)
+	}
+	d := directory{shapes: w.shapes, censuses: count(streams)}
+	odds, _ := newOdds(d.censuses)
+	var joined [parts][]byte
 	for _, id := range slices.Sorted(maps.Keys(w.models)) {
 		m := w.models[id]
-		s := share{process: id, records: m.records}
-		for i, c := range m.columns {
-			s.lengths[i] = uint64(len(c.b))
-			joined[i] = append(joined[i], c.b...)
+		s := share{process: id, tokens: uint64(len(m.tokens))}
+		for i, b := range [parts][]byte{m.data.b, m.payloads.b, odds.encode(m.tokens)} {
+			s.lengths[i], joined[i] = uint64(len(b)), append(joined[i], b...)
 		}
 		d.shares = append(d.shares, s)
 	}
 	var dir coder
 	dir.directory(&d)
 	chunk := coder{b: []byte{Version, logLetter}}
-	for _, part := range slices.Concat([][]byte{dir.b}, joined[:]) {
+	for _, part := range [][]byte{dir.b, joined[dataPart], joined[payloadPart]} {
 		if len(part) > 0 {
 			part = compress(nil, part)
 		}
 		chunk.bytes(part)
 	}
+	chunk.bytes(joined[numbersPart])
 	*w = LogWriter{}
 	return chunk.b
 }
 
-// A Log is a log chunk, decompressed. It never changes, so goroutines may share it.
+// A Log is a log chunk, ready to read. It never changes, so goroutines may share it.
 type Log struct {
 	shapes    []shape
-	processes map[ProcessID]*logPart
+	odds      odds
+	processes map[ProcessID]logShare
 	size      int
 }
 
-type logPart struct {
-	records uint64
-	columns [columns][]byte
+type logShare struct {
+	tokens uint64
+	parts  [parts][]byte
 }
 
-// frames splits a log chunk into its directory and its columns, still compressed.
-func frames(chunk []byte) (parts [1 + columns][]byte, err error) {
+// frames splits a log chunk into its directory and its parts, as they are stored.
+func frames(chunk []byte) (all [1 + parts][]byte, err error) {
 	body, err := open(chunk, logLetter, "log")
 	if err != nil {
-		return parts, err
+		return all, err
 	}
 	c := coder{b: body, reading: true}
-	for i := range parts {
-		parts[i] = c.bytes(nil)
+	for i := range all {
+		all[i] = c.bytes(nil)
 	}
 	if c.failed || len(c.b) != 0 {
-		return parts, malformed("log: its parts do not add up to its length")
+		return all, malformed("log: its parts do not add up to its length")
 	}
-	return parts, nil
+	return all, nil
 }
 
 // PayloadBytes returns how many of a log chunk's bytes hold kept payloads. The rest are order.
 func PayloadBytes(chunk []byte) (int, error) {
-	parts, err := frames(chunk)
-	return len(parts[1+payloadColumn]), err
+	all, err := frames(chunk)
+	return len(all[1+payloadPart]), err
 }
 
-// IsLog reports whether a chunk says that it is a log, and not a piece.
-func IsLog(chunk []byte) bool { return len(chunk) >= 2 && chunk[1] == logLetter }
-
-// ParseLog decodes what LogWriter.Finish returned.
+// ParseLog decodes what LogWriter.Finish returned. It keeps nothing of chunk.
 func ParseLog(chunk []byte) (*Log, error) {
-	parts, err := frames(chunk)
+	all, err := frames(chunk)
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{processes: map[ProcessID]*logPart{}}
-	for i, part := range parts {
-		if parts[i], err = decompress(part); err != nil {
+	l := &Log{processes: map[ProcessID]logShare{}}
+	for i, part := range all {
+		if i == 1+numbersPart {
+			all[i] = slices.Clone(part)
+		} else if all[i], err = decompress(part); err != nil {
 			return nil, malformed("log: %v", err)
 		}
-		if l.size += len(parts[i]); l.size > 2*maxDecoded {
-			return nil, malformed("log: it is too large")
-		}
+		l.size += len(all[i])
 	}
 	var d directory
-	c := coder{b: parts[0], reading: true}
-	if c.directory(&d); c.failed {
-		return nil, malformed("log: its directory is cut short")
+	c := coder{b: all[0], reading: true}
+	c.directory(&d)
+	var ok bool
+	if l.odds, ok = newOdds(d.censuses); !ok || c.failed {
+		return nil, malformed("log: its directory cannot be read")
 	}
-	l.shapes = d.shapes
+	l.shapes, l.size = d.shapes, l.size+8*len(all[0])
+
+	var rest [parts]coder
+	for i := range rest {
+		rest[i] = coder{b: all[1+i], reading: true}
+	}
+	budget := uint64(maxDecoded / tokenSize)
 	for _, s := range d.shares {
-		p := &logPart{records: s.records}
+		if s.tokens > budget {
+			return nil, malformed("log: it claims to be larger than any is")
+		}
+		budget -= s.tokens
+		p := logShare{tokens: s.tokens}
 		for i, n := range s.lengths {
-			column := parts[1+i]
-			if n > uint64(len(column)) {
-				return nil, malformed("log: a column is shorter than its directory says")
-			}
-			p.columns[i], parts[1+i] = column[:n:n], column[n:]
+			p.parts[i] = rest[i].take(n)
 		}
 		l.processes[s.process] = p
 	}
-	if len(bytes.Join(parts[1:], nil)) != 0 {
-		return nil, malformed("log: a column is longer than its directory says")
+	if slices.ContainsFunc(rest[:], func(c coder) bool { return c.failed || len(c.b) != 0 }) {
+		return nil, malformed("log: a part is not as long as its directory says")
 	}
 	return l, nil
 }
 
 // Size is about how much memory l takes.
-func (l *Log) Size() int { return l.size + len(l.processes)*(columns*24+64) }
+func (l *Log) Size() int { return l.size }
 
 // Processes lists the processes that l has records of, in order.
 func (l *Log) Processes() []ProcessID { return slices.Sorted(maps.Keys(l.processes)) }
 
 // Records returns a reader of one process's records. There are none if l does not know it.
 func (l *Log) Records(process ProcessID) *LogReader {
-	r := &LogReader{shapes: l.shapes}
-	if p := l.processes[process]; p != nil {
-		r.left = p.records
-		for i, b := range p.columns {
-			r.model.columns[i] = coder{b: b, reading: true}
-		}
-	}
-	return r
+	p := l.processes[process]
+	return &LogReader{shapes: l.shapes, model: model{
+		reading:  true,
+		numbers:  newTokenReader(l.odds, p.parts[numbersPart], p.tokens),
+		data:     coder{b: p.parts[dataPart], reading: true},
+		payloads: coder{b: p.parts[payloadPart], reading: true},
+	}}
 }
 
 // A LogReader reads one process's records from a Log.
 type LogReader struct {
 	shapes []shape
 	model  model
-	left   uint64
 	err    error
 }
 
-// Next decodes the next record into r, whose Data then points into the Log and must not be
-// changed. It returns false at the end, or after an error.
+// Next decodes the next record into r, whose Data stays valid and must not be changed. It returns
+// false at the end, or after an error.
 func (l *LogReader) Next(r *abi.Record) bool {
-	if l.left == 0 || l.err != nil {
+	numbers := &l.model.numbers
+	if numbers.left == 0 || l.err != nil {
 		return false
 	}
-	l.left--
-	shapes := &l.model.columns[shapeColumn]
-	i := shapes.uint(0)
-	if shapes.failed || i >= uint64(len(l.shapes)) || !l.model.read(l.shapes[i], r) {
-		l.err = malformed("log: its record %d cannot be read", l.model.records)
+	i := numbers.number(l.model.shapeContext())
+	if i >= uint64(len(l.shapes)) || !l.model.read(l.shapes[i], r) || numbers.left == 0 && !numbers.spent() {
+		l.err = malformed("log: a record cannot be read")
 	}
 	return l.err == nil
 }
 
 // Err returns the error that stopped Next, if any.
 func (l *LogReader) Err() error { return l.err }
+
+// IsLog reports whether a chunk says that it is a log, and not a piece.
+func IsLog(chunk []byte) bool { return len(chunk) >= 2 && chunk[1] == logLetter }

@@ -3,8 +3,11 @@ package format
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"math/rand/v2"
+	"os"
 	"reflect"
+	"slices"
 	"testing"
 
 	"reprise.dev/reprise/internal/shim/abi"
@@ -97,6 +100,69 @@ func TestLogCutShort(t *testing.T) {
 	}
 }
 
+// larkspur is a second of one host of a Larkspur fleet, as version 1 stored it, less its payloads.
+func larkspur(t testing.TB) (chunk []byte, logged map[ProcessID][]abi.Record) {
+	chunk, err := os.ReadFile("testdata/larkspur.v1.log")
+	if err == nil {
+		logged, err = readLog(chunk)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return chunk, logged
+}
+
+func writeLog(logged map[ProcessID][]abi.Record) []byte {
+	var w LogWriter
+	for _, id := range slices.Sorted(maps.Keys(logged)) {
+		for i := range logged[id] {
+			w.Append(id, &logged[id][i])
+		}
+	}
+	return w.Finish()
+}
+
+// TestRealLog fails when the model changes, which takes a new Version.
+func TestRealLog(t *testing.T) {
+	_, logged := larkspur(t)
+	var plain []byte
+	var deliveries int
+	for _, id := range slices.Sorted(maps.Keys(logged)) {
+		for _, r := range logged[id] {
+			b := make([]byte, abi.MaxOverhead+len(r.Data))
+			plain, deliveries = append(plain, b[:r.Put(b)]...), deliveries+int(bit(IsDelivery(&r)))
+		}
+	}
+	if got := Sum(plain).String(); got != "5853eccfc295625ec9b5d8bebe7c80bdbb49083f7bb1a4d871529f4d19ddf0b1" {
+		t.Errorf("the records have the hash %s", got)
+	}
+	if size := len(writeLog(logged)); size > 32*deliveries {
+		t.Errorf("%d deliveries take %d bytes, more than 32 each", deliveries, size)
+	}
+}
+
+func BenchmarkLog(b *testing.B) {
+	chunk, logged := larkspur(b)
+	records := len(slices.Concat(slices.Collect(maps.Values(logged))...))
+	perRecord := func(b *testing.B) { b.ReportMetric(float64(b.Elapsed())/float64(b.N*records), "ns/record") }
+	b.Run("write", func(b *testing.B) {
+		for b.Loop() {
+			writeLog(logged)
+		}
+		perRecord(b)
+	})
+	b.Run("read", func(b *testing.B) {
+		for b.Loop() {
+			log, r := must(ParseLog(chunk)), new(abi.Record)
+			for id := range logged {
+				for reader := log.Records(id); reader.Next(r); {
+				}
+			}
+		}
+		perRecord(b)
+	})
+}
+
 func FuzzLog(f *testing.F) {
 	chunk, _ := anyLog(rand.New(rand.NewPCG(1, 0)), 20)
 	f.Add(chunk)
@@ -106,15 +172,20 @@ func FuzzLog(f *testing.F) {
 // FuzzLogParts changes a chunk beneath its compression, where FuzzLog seldom gets.
 func FuzzLogParts(f *testing.F) {
 	chunk, _ := anyLog(rand.New(rand.NewPCG(1, 0)), 100)
-	parts := must(frames(chunk))
-	for i, part := range parts {
-		f.Add(uint8(i), must(decompress(part)))
+	all := must(frames(chunk))
+	for i, part := range all {
+		if i != 1+numbersPart {
+			part = must(decompress(part))
+		}
+		f.Add(uint8(i), part)
 	}
 	f.Fuzz(func(_ *testing.T, which uint8, plain []byte) {
 		changed := coder{b: []byte{Version, logLetter}}
-		for i, part := range parts {
-			if i == int(which)%len(parts) {
-				part = compress(nil, plain)
+		for i, part := range all {
+			if i == int(which)%len(all) {
+				if part = plain; i != 1+numbersPart {
+					part = compress(nil, plain)
+				}
 			}
 			changed.bytes(part)
 		}
