@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -171,7 +172,7 @@ func (b *faultsBench) judge(ctx context.Context, f *figures, start time.Time) er
 
 	outcomes := make([]error, b.windows)
 	var group errgroup.Group
-	group.SetLimit(4)
+	group.SetLimit(max(1, runtime.NumCPU()/4))
 	for i := range outcomes {
 		group.Go(func() error {
 			from := start.Add(time.Duration(i) * b.window())
