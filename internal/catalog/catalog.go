@@ -129,7 +129,15 @@ func (c *Catalog) judge(ctx context.Context, v *view, from, to int64) (*seal.Ver
 	}
 }
 
-func (v *view) unreachable() bool { return errors.Join(v.failures...) != nil }
+// unreachable reports whether some cluster cannot be read, and is still waited for.
+func (v *view) unreachable() bool {
+	for i, m := range v.manifests {
+		if v.failures[i] != nil && !seal.Sight(v.manifests, m.Cluster).IsFenced() {
+			return true
+		}
+	}
+	return false
+}
 
 // storedAfter reports whether any host that a span lacks has stored a summary after some time.
 func (v *view) storedAfter(s seal.Span, t int64) bool {

@@ -4,8 +4,10 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
+	"sync"
 	"time"
 
 	"reprise.dev/reprise/internal/config"
@@ -35,15 +37,26 @@ type publisher struct {
 	log      *slog.Logger
 
 	manifest seal.Manifest
-	// heard is when each host last made progress, or when this recorder last could not have
-	// known of it. Hosts are not blamed for the time that recorders were away.
-	heard map[string]time.Time
+	others   []*watch
+	// steady is since when this recorder has published without fail. Nobody is blamed for
+	// silence before that.
+	steady time.Time
+	heard  map[string]time.Time // when each host's last summary came
 }
 
 // Publish takes a recorder's turns at publishing its cluster's manifests, until ctx ends. Place is
-// the recorder's place in the cluster. Nothing that it does crosses to another cluster.
-func Publish(ctx context.Context, cluster *client.Cluster, place int, settings config.Recording, log *slog.Logger) {
-	p := &publisher{cluster: cluster, settings: settings, place: place, log: log, heard: map[string]time.Time{}}
+// the recorder's place in the cluster. No turn waits for another cluster.
+func Publish(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int, settings config.Recording, log *slog.Logger) {
+	p := &publisher{cluster: cluster, settings: settings, place: place, log: log, steady: time.Now(), heard: map[string]time.Time{}}
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	for _, other := range fleet.Clusters {
+		if other != cluster {
+			w := &watch{cluster: other}
+			p.others = append(p.others, w)
+			watching.Go(func() { w.run(ctx, min(settings.FenceAfter/4, watchEvery)) })
+		}
+	}
 	for {
 		var err error
 		if p.manifest, err = latestManifest(ctx, cluster); err == nil {
@@ -64,7 +77,7 @@ func Publish(ctx context.Context, cluster *client.Cluster, place int, settings c
 		}
 		err := p.publish(ctx, &offset)
 		if err != nil {
-			clear(p.heard)
+			p.steady = time.Now()
 		}
 		if err != nil && !failing && ctx.Err() == nil {
 			log.Warn("cannot publish manifests; still trying", "error", err)
@@ -120,33 +133,12 @@ func (p *publisher) publish(ctx context.Context, offset *time.Duration) error {
 		return err
 	}
 	p.manifest = p.manifest.Merge(others).Merge(seal.Manifest{Roster: closed})
+	p.sightOthers(now)
 	text := p.manifest.Encode()
 	if err := p.cluster.Put(ctx, client.Item{ID: format.Sum(text), Topic: topicManifests, Time: now, Summary: text}); err != nil {
 		return err
 	}
-	return p.fence(ctx, now)
-}
-
-// fence takes the hosts that have stayed silent off the roster, so that the others can have
-// partial windows. A host that was only slow loses nothing: its promises count whenever they come.
-func (p *publisher) fence(ctx context.Context, now int64) error {
-	for _, m := range p.manifest.Roster.Members {
-		if m.Until != 0 {
-			continue
-		}
-		if _, ok := p.heard[m.Host]; !ok {
-			p.heard[m.Host] = time.Now()
-		}
-		limit, last := p.settings.FenceAfter, p.manifest.Heard(m)
-		if time.Since(p.heard[m.Host]) < limit || now-last < limit.Microseconds() {
-			continue
-		}
-		p.log.Warn("fencing a silent host", "host", m.Host, "last_heard", time.UnixMicro(last).UTC())
-		if _, err := p.cluster.Fence(ctx, m.Host, last); err != nil {
-			return err
-		}
-	}
-	return nil
+	return errors.Join(p.fenceHosts(ctx, now), p.announceFences(ctx, now))
 }
 
 // latestManifest returns all that a cluster has published, which may be nothing yet.

@@ -18,8 +18,8 @@ const (
 	page = 10 * time.Minute
 	// maxSeals bounds the stretches that a stored seal lists. Older ones are judged afresh.
 	maxSeals = 1024
-	// overdue is how far a host or a cluster must lag before it is said to hold the seal back.
-	overdue = 6 * time.Second
+	// usualLag is how far a host or a cluster must lag before it is said to hold the seal back.
+	usualLag = 6 * time.Second
 )
 
 // Spans divides the last stretch of the recording by its state.
@@ -172,7 +172,7 @@ func (c *Catalog) Status(ctx context.Context) (*Status, error) {
 		}
 	}
 	// Everyone is awaited for the last few seconds, so those are judged apart.
-	if from, to := max(status.SealedThrough+1, spans[0].From), v.now-overdue.Microseconds(); from <= to || v.unreachable() {
+	if from, to := max(status.SealedThrough+1, spans[0].From), v.now-usualLag.Microseconds(); from <= to || v.unreachable() {
 		verdict, err := c.judge(ctx, v, min(from, to), to)
 		if err != nil {
 			return nil, err

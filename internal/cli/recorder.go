@@ -29,9 +29,9 @@ replace a disk, start the recorder on an empty folder: it fetches everything fro
 			}
 			return n.run(a, "recorder", o.Name, func(log *slog.Logger, ready func()) error {
 				o.Dir, o.WallSkew, o.Log = n.dir, n.wallSkew, log
-				o.Serve = func(ctx context.Context, cluster *client.Cluster, place int) {
+				o.Serve = func(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int) {
 					ready()
-					catalog.Publish(ctx, cluster, place, o.Config.Recording, log)
+					catalog.Publish(ctx, fleet, cluster, place, o.Config.Recording, log)
 				}
 				return recorder.Run(cmd.Context(), o)
 			})

@@ -43,11 +43,12 @@ type Options struct {
 	Log      *slog.Logger
 	// Serve is called once the recorder is ready: it knows the time, and can change the roster.
 	// It is given the recorder's cluster and its place there, and must return when ctx ends.
-	Serve func(ctx context.Context, cluster *client.Cluster, place int)
+	Serve func(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int)
 }
 
 type recorder struct {
 	Options
+	fleet   *client.Fleet
 	cluster *client.Cluster
 	peers   []*client.Recorder // the others of this cluster
 	disk    *disk.Disk
@@ -79,7 +80,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	}
 	defer fleet.Close()
 
-	r := &recorder{Options: o, cluster: fleet.Cluster(cluster.Name), turn: make(chan struct{}, 1)}
+	r := &recorder{Options: o, fleet: fleet, cluster: fleet.Cluster(cluster.Name), turn: make(chan struct{}, 1)}
 	if r.disk, err = disk.Open(vfs.Default, o.Dir, o.Log); err != nil {
 		return err
 	}
@@ -172,7 +173,7 @@ func (r *recorder) announce(ctx context.Context) {
 		}
 	}
 	r.Log.Info("ready")
-	r.Serve(ctx, r.cluster, slices.IndexFunc(r.cluster.Recorders, func(c *client.Recorder) bool { return c.Name == r.Name }))
+	r.Serve(ctx, r.fleet, r.cluster, slices.IndexFunc(r.cluster.Recorders, func(c *client.Recorder) bool { return c.Name == r.Name }))
 }
 
 // serve answers calls until ctx ends, and returns once none is using the disk.

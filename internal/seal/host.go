@@ -21,8 +21,12 @@ func (v *Verdict) gatherHosts(e Evidence) {
 	v.hosts = map[string]*host{}
 	stored := map[string]int64{}
 	for _, m := range e.Manifests {
-		v.block(m.Roster.Through+1, never, obstacle{state: Open, wait: Wait{Cluster: m.Cluster, For: "its manifest"}})
+		seen := Sight(e.Manifests, m.Cluster)
+		v.blockCluster(m, seen)
 		for _, member := range m.Roster.Members {
+			if seen.IsFenced() && member.Until == 0 {
+				member.Until = m.Heard(member)
+			}
 			key := m.Cluster + "/" + member.Host
 			if v.hosts[key] == nil {
 				v.hosts[key] = &host{name: member.Host, cluster: m.Cluster}
@@ -45,6 +49,21 @@ func (v *Verdict) gatherHosts(e Evidence) {
 		})
 		v.tile(h)
 	}
+}
+
+// blockCluster blocks the time after a cluster's cut, when it is not known which hosts it had.
+func (v *Verdict) blockCluster(m Manifest, seen Sighting) {
+	awaited := int64(never)
+	if seen.IsFenced() {
+		awaited = seen.Through
+		if len(seen.Hosts) == 0 { // none is known, so the cluster must be accepted by its own name
+			seen.Hosts = []string{m.Cluster}
+		}
+		for _, host := range seen.Hosts {
+			v.block(awaited+1, never, obstacle{state: Partial, wait: Wait{Host: host}})
+		}
+	}
+	v.block(m.Roster.Through+1, awaited, obstacle{state: Open, wait: Wait{Cluster: m.Cluster, For: "its manifest"}})
 }
 
 // sensible reports whether a summary's numbers could be those of a log. One that is not sensible

@@ -129,6 +129,10 @@ func (v *Verdict) addHead(l *log, last uint64, to int64) {
 		v.addMissing(l, 0, last, l.host.summaries[i-1].Time+1, to)
 		return
 	}
+	if joined := l.host.members[0].Since; v.horizon <= joined {
+		v.addMissing(l, 0, last, joined+1, to)
+		return
+	}
 	// These may be far later than the horizon, if an agent that was long down shipped them
 	// under its last promise.
 	o := obstacle{state: Open, earlier: true, wait: Wait{Cluster: l.Cluster, Host: l.Host, Process: l.Name, For: "its earlier log"}}

@@ -3,6 +3,7 @@ package seal
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/roster"
@@ -21,17 +22,61 @@ type Manifest struct {
 	// Stored holds, for each host, the Time of a summary that is on a quorum. A host ships in
 	// order, so its earlier summaries are too, and all the chunks that they name.
 	Stored map[string]int64 `json:"stored"`
+	// Others holds what this cluster last saw of each other one. It matters only if one falls silent.
+	Others map[string]Sighting `json:"others,omitempty"`
+}
+
+// A Sighting is what one cluster knows of another.
+type Sighting struct {
+	Through int64    `json:"through"` // its latest cut
+	Hosts   []string `json:"hosts"`
+	// Fenced is when it was last decided to do without the cluster. The decision stands until
+	// anyone sees a later cut, so one cut link is not enough to fence a cluster.
+	Fenced int64 `json:"fenced,omitempty"`
+}
+
+// Sighting is what another cluster learns from m.
+func (m Manifest) Sighting() Sighting {
+	s := Sighting{Through: m.Roster.Through}
+	for _, member := range m.Roster.Members {
+		s.Hosts = append(s.Hosts, member.Host)
+	}
+	s.Hosts = slices.Compact(s.Hosts)
+	return s
+}
+
+// Merge returns all that either sighting says.
+func (s Sighting) Merge(other Sighting) Sighting {
+	hosts := slices.Concat(s.Hosts, other.Hosts)
+	slices.Sort(hosts)
+	return Sighting{Through: max(s.Through, other.Through), Hosts: slices.Compact(hosts), Fenced: max(s.Fenced, other.Fenced)}
+}
+
+// IsFenced reports whether a decision to do without the cluster stands.
+func (s Sighting) IsFenced() bool { return s.Fenced > s.Through }
+
+// Sight returns all that the manifests of a fleet say of one of its clusters.
+func Sight(manifests []Manifest, cluster string) (s Sighting) {
+	for _, m := range manifests {
+		if s = s.Merge(m.Others[cluster]); m.Cluster == cluster {
+			s = s.Merge(m.Sighting())
+		}
+	}
+	return s
 }
 
 // Merge returns all that either of a cluster's manifests says.
 func (m Manifest) Merge(other Manifest) Manifest {
-	stored := map[string]int64{}
-	for _, from := range []map[string]int64{m.Stored, other.Stored} {
-		for host, t := range from {
+	stored, others := map[string]int64{}, map[string]Sighting{}
+	for _, from := range []Manifest{m, other} {
+		for host, t := range from.Stored {
 			stored[host] = max(stored[host], t)
 		}
+		for cluster, s := range from.Others {
+			others[cluster] = others[cluster].Merge(s)
+		}
 	}
-	m.Roster, m.Stored = m.Roster.Merge(other.Roster), stored
+	m.Roster, m.Stored, m.Others = m.Roster.Merge(other.Roster), stored, others
 	return m
 }
 

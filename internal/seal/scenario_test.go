@@ -87,6 +87,14 @@ func (s *story) do(command string, args []string) {
 		s.loseHost(s.host(args[0]))
 	case "fence": // HOST
 		s.fence(s.host(args[0]))
+	case "sight": // CLUSTER OTHER [fence]: one cluster reads another's manifest, or gives up on it
+		seen, m := s.manifest(args[1]).Sighting(), s.manifest(args[0])
+		if len(args) > 2 {
+			seen = seal.Sighting{Fenced: s.now}
+		}
+		*m = m.Merge(seal.Manifest{Others: map[string]seal.Sighting{args[1]: seen}})
+	case "unreachable": // [CLUSTER]: it cannot be read from now on
+		s.unreachable = strings.Join(args, "")
 	case "rejoin": // HOST
 		s.rejoin(s.host(args[0]))
 	case "forget": // HOST: a bug that leaves it off the roster

@@ -19,12 +19,13 @@ const (
 // A world is a fleet in miniature. It keeps the rules that the shim, the agents and the recorders
 // keep, and remembers every event that truly happened.
 type world struct {
-	now       int64
-	hosts     []*host
-	processes []*process
-	manifests []seal.Manifest
-	history   []*event          // the truth, in order of time
-	stored    []*format.Summary // on a quorum
+	now         int64
+	hosts       []*host
+	processes   []*process
+	manifests   []seal.Manifest
+	unreachable string            // a cluster
+	history     []*event          // the truth, in order of time
+	stored      []*format.Summary // on a quorum
 }
 
 type host struct {
@@ -103,6 +104,11 @@ func (w *world) rejoin(h *host) {
 
 func (w *world) evidence(horizon int64) seal.Evidence {
 	e := seal.Evidence{Manifests: slices.Clone(w.manifests), Horizon: horizon, RunUp: runUp}
+	for i, m := range e.Manifests {
+		if m.Cluster == w.unreachable {
+			e.Manifests[i] = seal.Manifest{Cluster: m.Cluster}
+		}
+	}
 	for _, s := range w.stored {
 		if s.Time >= horizon {
 			e.Summaries = append(e.Summaries, s)

@@ -80,7 +80,7 @@ func (f *Fleet) Start(name string) {
 		defer close(n.done)
 		log := slog.New(slog.NewTextHandler(f.t.Output(), nil)).With("recorder", name)
 		o := recorder.Options{Config: f.Config, Name: name, Dir: f.Dir(name), Log: log}
-		o.Serve = func(context.Context, *client.Cluster, int) { close(n.ready) }
+		o.Serve = func(context.Context, *client.Fleet, *client.Cluster, int) { close(n.ready) }
 		if err := recorder.Run(ctx, o); err != nil {
 			f.t.Errorf("recorder %s: %v", name, err)
 		}
