@@ -37,6 +37,7 @@ func build() error {
 		{larkspur, reprise, "build", "-o", program("larkspur-v2"), "-ldflags", "-X main.version=v2", "./cmd/larkspur"},
 		{".", reprise, "build", "-o", program("peer"), "./peer"},
 		{".", "go", "build", "-o", program("peer-stock"), "./peer"},
+		{".", reprise, "build", "-o", program("gossip"), "./gossip"},
 	} {
 		cmd := exec.Command(step[1], step[2:]...)
 		cmd.Dir, cmd.Env = step[0], append(os.Environ(), "CGO_ENABLED=0")

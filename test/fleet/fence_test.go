@@ -1,0 +1,72 @@
+package fleet
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// doesWithout freezes some nodes, among them all that would report on host ap-1. The others must
+// have partial windows meanwhile, and everything must be sealed once the nodes thaw.
+func doesWithout(t *testing.T, prefixes ...string) {
+	f, finish := busy(t, "fence_after: 10s")
+	from := time.Now()
+	var frozen []node
+	for _, prefix := range prefixes {
+		frozen = append(frozen, f.nodes(prefix)...)
+	}
+	f.signal(syscall.SIGSTOP, frozen...)
+
+	// Services that go on reading from the host keep its payloads, from their next checkpoints on.
+	var s span
+	f.eventually("a span is partial", func() bool {
+		s = next(epoch)
+		time.Sleep(epoch)
+		return slices.Equal(f.states(s), []string{"partial"})
+	})
+	for _, flags := range [][]string{nil, {"--accept-absent", "eu-1"}} {
+		r, a := f.refused(s, flags...)
+		if absent, _ := json.Marshal(r.Absent); string(absent) != `["ap-1"]` || !strings.Contains(a.stderr, "--accept-absent ap-1") {
+			t.Errorf("want ap-1 to be absent from %v", a)
+		}
+	}
+	partial := window{s, f.path("partial")}
+	if got := one[span](f, f.ok(s.pull(partial.path, "--accept-absent", "ap-1")...)); got.State != "partial" {
+		t.Errorf("the window is labelled %q", got.State)
+	}
+
+	f.signal(syscall.SIGCONT, frozen...)
+	all := since(from)
+	finish(true)
+	f.proves(all)
+	f.replaysExactly(partial, slices.DeleteFunc(f.services(), func(n node) bool { return n.Host == "ap-1" }))
+}
+
+func TestSilentHostIsFenced(t *testing.T) { doesWithout(t, "agent-ap-1") }
+
+func TestSilentClusterIsFenced(t *testing.T) { doesWithout(t, "recorder-ap-") }
+
+func TestSealingOutlastsAFrozenRecorderInEachCluster(t *testing.T) {
+	f, finish := busy(t)
+	f.signal(syscall.SIGSTOP, f.node("recorder-us-1"), f.node("recorder-eu-2"), f.node("recorder-ap-3"))
+	s := next(2 * epoch)
+	f.eventually("status shows the seal", func() bool { return f.status().SealedThrough.After(s.To) })
+	finish(true)
+	f.proves(s)
+}
+
+func TestSealIsRememberedAcrossACutLink(t *testing.T) {
+	f, finish := busy(t)
+	defer finish(true)
+	s := next(time.Second)
+	f.eventually("the span is sealed", func() bool { return f.status().SealedThrough.After(s.To) })
+	f.ok("link", "cut", "us", "eu", "--dir", f.path("fleet"))
+	time.Sleep(blur)
+	if states, through := f.states(s), f.status().SealedThrough; !slices.Equal(states, []string{"sealed"}) || through.Before(s.To) {
+		t.Errorf("a span that was sealed is now %v, and the fleet is sealed through %v", states, through)
+	}
+	f.refused(s) // its chunks are behind the cut
+}
