@@ -176,7 +176,7 @@ func one[T any](f *fleet, a answer) T {
 
 type node struct {
 	Name, Kind, Cluster, Host string
-	Pid                       int
+	Pid, Starts               int
 	Running                   bool
 	Stdout, Stderr            string
 	DataDir                   string `json:"data_dir"`
