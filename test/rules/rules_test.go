@@ -19,11 +19,11 @@ const internal = "reprise.dev/reprise/internal/"
 // A part is a folder of internal/, with everything below it that is not a part itself.
 // It may import only the parts of earlier layers.
 var layers = [][]string{
-	{"shim/abi", "yamlfile", "causal"},
+	{"shim/abi", "yamlfile", "causal", "fleettime"},
 	{"shim", "format", "fault", "config", "roster"},
 	{"instrument", "hostdir", "recorder/api", "window"},
-	{"collect", "recorder/client", "seal"},
-	{"recorder", "replay"},
+	{"collect", "recorder/client", "roster/etcd", "seal", "check"},
+	{"record", "recorder", "catalog", "replay"},
 	{"agent", "rerun"},
 	{"inspect", "standin"},
 	{"cli"},
@@ -31,8 +31,8 @@ var layers = [][]string{
 
 // A window replays with every node stopped, so the two sides know nothing of each other.
 var (
-	recording = []string{"hostdir", "collect", "agent", "recorder", "standin"}
-	replaying = []string{"replay", "rerun", "inspect"}
+	recording = []string{"hostdir", "collect", "record", "agent", "recorder", "catalog", "standin"}
+	replaying = []string{"check", "replay", "rerun", "inspect"}
 )
 
 // Pure packages decide, and leave acting to their callers.
