@@ -33,9 +33,10 @@ func Record(setup *port.Setup) bool {
 }
 
 // Follow starts the tape driver. It does not return: the process becomes the one in the image.
-func Follow() {
+// Once its memory is in place, tidy is called on the driver's stack, and may not change that memory.
+func Follow(tidy func()) {
 	if open(port.Tape) {
-		Ask(&port.Call{Op: port.OpOpen})
+		Ask(&port.Call{Op: port.OpOpen, Args: [6]uintptr{kernel.Addr(&tidy)}})
 	}
 	kernel.Exit(1)
 }

@@ -23,7 +23,9 @@ type driver struct {
 func Answer(c *port.Call) {
 	d := kernel.At[driver](port.State)
 	if c.Op == port.OpOpen {
+		tidy := *kernel.At[func()](c.Args[0])
 		c = restore()
+		tidy()
 	}
 	if c.Op == abi.OpBody {
 		if d.showParts {

@@ -30,7 +30,7 @@ var (
 // repriseOpen chooses the driver. Nothing of the runtime is ready yet, not even its heap.
 func repriseOpen() {
 	if repriseEnv(shim.EnvTape) != 0 {
-		gate.Follow()
+		gate.Follow(repriseUnmapGaps)
 	}
 	setup := port.Setup{
 		Host: repriseEnv(shim.EnvHost), Name: repriseEnv(shim.EnvProcess), Service: repriseEnv(shim.EnvService),

@@ -160,6 +160,17 @@ func repriseUnmap(start, end uintptr) {
 	releasem(mp)
 }
 
+// repriseUnmapGaps follows a restore, which maps each extent whole. A use of a mapping that the
+// service has given up must fault in a replay, as it did live.
+func repriseUnmapGaps() {
+	from := uintptr(shim.MappingsBase)
+	for _, m := range repriseMappings {
+		kernel.Call3(kernel.SysMunmap, from, m.start-from, 0)
+		from = m.end
+	}
+	kernel.Call3(kernel.SysMunmap, from, uintptr(repriseMemory[shim.Mappings].End)-from, 0)
+}
+
 // window is the part of the mirror that shows the file from one offset up to another.
 func (m *repriseMapped) window(from, to uintptr) (addr, size uintptr) {
 	from, to = max(from, m.offset), min(to, m.offset+m.end-m.start)

@@ -45,7 +45,11 @@ func children(ctx context.Context) {
 func recovers(ctx context.Context) {
 	var nothing *thing
 	var zero int
+	// Stock Go would put something else where a small mapping had been.
+	unmapped := Must(syscall.Mmap(-1, 0, 1<<30, syscall.PROT_READ, syscall.MAP_PRIVATE|syscall.MAP_ANON))
+	Check(syscall.Munmap(unmapped))
 	Load(ctx, func(id, _ int) {
+		debug.SetPanicOnFault(true)
 		defer func() {
 			r := recover()
 			_, ok := r.(runtime.Error)
@@ -53,11 +57,13 @@ func recovers(ctx context.Context) {
 			fmt.Println(id, r)
 		}()
 		dawdle()
-		switch rand.N(3) {
+		switch rand.N(4) {
 		case 0:
 			nothing.id++
 		case 1:
 			fmt.Println(id / zero)
+		case 2:
+			fmt.Println(unmapped[len(unmapped)/2])
 		default:
 			fmt.Println(Noise(id)[id])
 		}
