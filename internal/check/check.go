@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"maps"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -128,8 +129,12 @@ func (c *checker) scan(s *window.Segment) (*scan, error) {
 
 func (c *checker) epoch(ctx context.Context, epoch window.Epoch) (total Counts, err error) {
 	counts := make([]Counts, len(epoch.Segments))
-	// Scanning all first keeps the workers from waiting on each other's scans.
-	err = each(ctx, epoch.Segments, func(_ int, s *window.Segment) error {
+	// Scanning all first keeps the workers from waiting on each other's scans. Going host by host,
+	// they need each chunk for only a moment.
+	byHost := slices.SortedStableFunc(slices.Values(epoch.Segments), func(a, b *window.Segment) int {
+		return cmp.Compare(a.Process.Host, b.Process.Host)
+	})
+	err = each(ctx, byHost, func(_ int, s *window.Segment) error {
 		_, err := c.scan(s)
 		return err
 	})

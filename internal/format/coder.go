@@ -137,17 +137,23 @@ func optional[T any](c *coder, p **T, each func(*T)) {
 // all of a reader's memory.
 const maxDecoded = 64 << 20
 
-// Chunks are named by their hashes, so zstd's own checksum would add nothing. An agent
-// compresses a log and an image at once, and no more; each encoder holds a few megabytes.
+// An agent compresses one log and one image at a time. Images are most of its work, and the
+// quickest level makes them only 2% larger.
 var (
-	encoder = sync.OnceValue(func() *zstd.Encoder {
-		return must(zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(2),
-			zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true), zstd.WithAllLitEntropyCompression(true)))
-	})
-	decoder = sync.OnceValue(func() *zstd.Decoder {
+	encoder      = newEncoder(zstd.SpeedDefault)
+	pieceEncoder = newEncoder(zstd.SpeedFastest)
+	decoder      = sync.OnceValue(func() *zstd.Decoder {
 		return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxDecoded)))
 	})
 )
+
+func newEncoder(level zstd.EncoderLevel) func() *zstd.Encoder {
+	return sync.OnceValue(func() *zstd.Encoder {
+		// Chunks are named by their hashes, so zstd's own checksum would add nothing.
+		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderCRC(false),
+			zstd.WithEncoderConcurrency(2), zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true)))
+	})
+}
 
 func compress(dst, plain []byte) []byte { return encoder().EncodeAll(plain, dst) }
 

@@ -21,7 +21,9 @@ const (
 )
 
 // EncodePiece returns the chunk that holds plain.
-func EncodePiece(plain []byte) []byte { return compress([]byte{Version, pieceLetter}, plain) }
+func EncodePiece(plain []byte) []byte {
+	return pieceEncoder().EncodeAll(plain, []byte{Version, pieceLetter})
+}
 
 // ParsePiece returns the bytes that a piece holds.
 func ParsePiece(chunk []byte) ([]byte, error) {

@@ -84,8 +84,7 @@ func (w *Window) Log(h format.Hash) (*format.Log, error) {
 }
 
 // cacheBytes bounds the decoded chunks that a window keeps. All of a host's processes read the
-// same chunks, at different times. A Log takes about ten bytes a record, so this holds an epoch of
-// a fleet that makes two million events a second.
+// same chunks, at different times. A Log takes two bytes a record, and its payloads uncompressed.
 const cacheBytes = 2 << 30
 
 // A cache keeps the logs that were used last. Those who want a log that is being loaded wait for it.

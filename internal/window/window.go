@@ -55,8 +55,8 @@ type Window struct {
 
 // Open reads the manifest of the window in dir. Chunks are read, and checked, as they are needed.
 func Open(dir string) (*Window, error) {
-	text, err := os.ReadFile(filepath.Join(dir, manifestFile))
-	want, hashErr := os.ReadFile(filepath.Join(dir, hashFile))
+	text, err := readFile(dir, manifestFile)
+	want, hashErr := readFile(dir, hashFile)
 	if _, chunksErr := os.Stat(filepath.Join(dir, chunksFolder)); err != nil && hashErr != nil && chunksErr != nil {
 		return nil, fmt.Errorf("%s is not a window; `reprise pull` and `reprise record` make one: %w", dir, err)
 	}
@@ -92,6 +92,15 @@ func newWindow(dir string, m *Manifest) *Window {
 }
 
 func hashLine(h format.Hash) []byte { return []byte(h.String() + "\n") }
+
+// readFile reads one of a window's files. A pipe or a device in its place would never end.
+func readFile(dir, file string) ([]byte, error) {
+	path := filepath.Join(dir, file)
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return nil, damaged(file, "it is not an ordinary file")
+	}
+	return os.ReadFile(path)
+}
 
 // unreadable tells a file that is gone, which is damage, from a machine that is in trouble.
 func unreadable(file string, err error) error {
@@ -147,7 +156,7 @@ func (w *Window) Process(id format.ProcessID) *Process { return w.processes[id] 
 // Chunk returns the stored bytes of a chunk.
 func (w *Window) Chunk(h format.Hash) ([]byte, error) {
 	file := chunkFile(h)
-	chunk, err := os.ReadFile(filepath.Join(w.dir, file))
+	chunk, err := readFile(w.dir, file)
 	if err != nil {
 		return nil, unreadable(file, err)
 	}

@@ -161,11 +161,13 @@ func TestAnyChangeToAnyFileIsDamage(t *testing.T) {
 		flipped := bytes.Clone(honest)
 		flipped[len(flipped)/2] ^= 1
 		for change, contents := range map[string][]byte{
-			"removed": nil, "emptied": {}, "truncated": honest[:len(honest)-1], "altered": flipped, "swapped": other,
+			"removed": nil, "emptied": {}, "truncated": honest[:len(honest)-1], "altered": flipped, "swapped": other, "endless": nil,
 		} {
 			ok(t, os.Remove(file))
 			if contents != nil {
 				ok(t, os.WriteFile(file, contents, 0o600))
+			} else if change == "endless" {
+				ok(t, os.Symlink("/dev/zero", file))
 			}
 			w, verifying := window.Open(dir)
 			reading := verifying
@@ -179,7 +181,7 @@ func TestAnyChangeToAnyFileIsDamage(t *testing.T) {
 					t.Errorf("%s %s: got %v", file, change, err)
 				}
 			}
-			ok(t, os.WriteFile(file, honest, 0o600))
+			ok(t, errors.Join(os.RemoveAll(file), os.WriteFile(file, honest, 0o600)))
 		}
 	}
 	ok(t, windowtest.Open(t, dir).Verify(t.Context()))
