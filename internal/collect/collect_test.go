@@ -86,6 +86,20 @@ func TestBornUnseen(t *testing.T) {
 	}
 }
 
+func TestClockSetBack(t *testing.T) {
+	h := newHost(t)
+	old := h.start("old")
+	promised := h.drain().Time
+	h.dir.SetClockOffset(h.dir.ClockOffset() - time.Hour.Microseconds())
+	old.Add(tick)
+	young := h.start("young")
+	h.drain()
+	h.verify(old, young)
+	if first := min(old.Logged[2].Time, young.Logged[0].Time); first <= promised {
+		t.Errorf("an event was stamped %d µs before the last promise", promised-first)
+	}
+}
+
 func TestSilentDeath(t *testing.T) {
 	h := newHost(t)
 	p := h.start("a")
@@ -216,6 +230,8 @@ func TestBacklogGoesInBoundedChunks(t *testing.T) {
 		for p.HasRoom(100_000) {
 			p.Add(abi.Record{Kind: abi.Read, Flags: abi.Kept, Data: make([]byte, 100_000)})
 		}
+		// Most end in a summary that promises nothing, and must still be in the one that does.
+		p.Kill()
 		processes = append(processes, p)
 	}
 	h.flush()
