@@ -158,12 +158,16 @@ func chunksOf(s *format.Summary) (ids []api.ID) {
 // missing returns those of some chunks, all gone from the spool, that no recorder has. It fails
 // while any is short of a quorum and may yet reach one, as the recorders repair themselves.
 func (a *agent) missing(ctx context.Context, ids []api.ID) (map[format.Hash]bool, error) {
+	short := func(copies int) bool { return copies < a.cluster.Quorum() }
+	if copies, err := a.cluster.Copies(ctx, ids); err != nil || !slices.ContainsFunc(copies, short) {
+		return nil, err
+	}
 	copies, answered, err := a.cluster.Census(ctx, ids)
 	missing := map[format.Hash]bool{}
 	for i, n := range copies {
 		if n == 0 && answered >= a.cluster.Quorum() {
 			missing[ids[i]] = true
-		} else if n < a.cluster.Quorum() {
+		} else if short(n) {
 			return nil, fmt.Errorf("chunk %x is on %d of the %d recorders that answer", ids[i], n, answered)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/retention"
 	"reprise.dev/reprise/internal/seal"
 )
 
@@ -48,19 +49,24 @@ type view struct {
 	manifests []seal.Manifest // by cluster
 	failures  []error         // by cluster: why it could not be read
 	sealed    seal.Stretches  // what was found sealed before
+	expired   seal.Stretches  // what some cluster no longer keeps
 }
 
 // look reads every cluster's manifest. It fails only if no cluster answers.
 func (c *Catalog) look(ctx context.Context) (*view, error) {
 	n := len(c.fleet.Clusters)
 	v := &view{manifests: make([]seal.Manifest, n), failures: make([]error, n)}
-	nows, sealed := make([]int64, n), make([]seal.Stretches, n)
+	nows, sealed, gone := make([]int64, n), make([]seal.Stretches, n), make([]seal.Stretches, n)
 	c.eachCluster(func(i int, cluster *client.Cluster) {
 		reach, cancel := context.WithTimeout(ctx, reachTimeout)
 		defer cancel()
 		var wg sync.WaitGroup
 		wg.Go(func() { nows[i], _ = cluster.Now(reach) }) // any one cluster's will do
 		wg.Go(func() { sealed[i] = storedSeals(reach, cluster) })
+		wg.Go(func() {
+			kept, _ := retention.Read(reach, cluster) // failing that, what has expired shows as awaited
+			gone[i] = expired(kept)
+		})
 		v.manifests[i], v.failures[i] = latestManifest(reach, cluster)
 		if errors.Is(v.failures[i], context.DeadlineExceeded) {
 			v.failures[i] = fmt.Errorf("cluster %s: no recorder answered within %v", cluster.Name, reachTimeout)
@@ -71,6 +77,7 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 		return nil, fmt.Errorf("no cluster can be read: %w", errors.Join(v.failures...))
 	}
 	v.now, v.sealed = slices.Max(nows), seal.Stretches{}.With(slices.Concat(sealed...)...)
+	v.expired = seal.Stretches{}.With(slices.Concat(gone...)...)
 	for _, m := range v.manifests {
 		v.now = max(v.now, m.Roster.Through)
 	}
@@ -97,18 +104,12 @@ func (c *Catalog) eachCluster(do func(int, *client.Cluster)) {
 	wg.Wait()
 }
 
-// runUp bounds how far before a window its replay may start. It is long enough for a process
-// that was paused for minutes to wake in the segment that it slept in.
-func (c *Catalog) runUp() int64 {
-	return max(15*time.Minute, 8*c.settings.CheckpointEvery).Microseconds()
-}
-
 // judge returns a verdict on the time from through to. It reads the summaries of that time and
 // of the usual run-up, and looks further only while that could change the answer.
 func (c *Catalog) judge(ctx context.Context, v *view, from, to int64) (*seal.Verdict, error) {
 	back, ahead := (2*c.settings.CheckpointEvery + slack).Microseconds(), slack.Microseconds()
 	for {
-		evidence := seal.Evidence{Horizon: from - back, RunUp: c.runUp()}
+		evidence := seal.Evidence{Horizon: from - back, RunUp: c.settings.RunUp().Microseconds()}
 		var err error
 		if evidence.Summaries, err = c.summaries(ctx, v, evidence.Horizon, to+ahead); err != nil {
 			return nil, err

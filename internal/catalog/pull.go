@@ -107,6 +107,9 @@ func (c *Catalog) await(ctx context.Context, r Request) (*seal.Verdict, seal.Spa
 		if to == 0 {
 			from, to = r.Span(v.now)
 		}
+		if err := v.checkKept(from, to); err != nil {
+			return nil, seal.Span{}, err
+		}
 		verdict, err := c.judge(ctx, v, max(from, min(v.began, to)), to)
 		if err != nil {
 			return nil, seal.Span{}, err

@@ -32,15 +32,18 @@ func (c *Catalog) Spans(ctx context.Context, last time.Duration) ([]seal.Span, e
 }
 
 // spans judges whatever part of a time has not been found sealed before, and stores what it finds.
+// Time that has expired is left out.
 func (c *Catalog) spans(ctx context.Context, v *view, from, to int64) ([]seal.Span, error) {
 	from = max(from, v.began)
 	var spans []seal.Span
-	for _, s := range v.sealed {
-		if s.From <= to && s.To >= from {
-			spans = append(spans, seal.Span{From: max(s.From, from), To: min(s.To, to)})
+	for _, sealed := range v.sealed {
+		if sealed.From <= to && sealed.To >= from {
+			for _, s := range v.expired.Around(max(sealed.From, from), min(sealed.To, to)) {
+				spans = append(spans, seal.Span{From: s.From, To: s.To})
+			}
 		}
 	}
-	for rest := v.sealed.Around(from, to); len(rest) > 0; {
+	for rest := v.sealed.With(v.expired...).Around(from, to); len(rest) > 0; {
 		// One reading of the evidence serves all the stretches that fall within a page.
 		from, end := rest[0].From, rest[0].From+page.Microseconds()
 		var near seal.Stretches

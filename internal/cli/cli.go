@@ -34,6 +34,7 @@ var commands = []func(*app) *cobra.Command{
 	statusCommand,
 	windowsCommand,
 	pullCommand,
+	pinCommand,
 	recordCommand,
 	checkCommand,
 	replayCommand,

@@ -36,6 +36,8 @@ type Recording struct {
 	FenceAfter      time.Duration `yaml:"fence_after"`      // how long a host or cluster may stay silent
 	RingSize        Size          `yaml:"ring_size"`        // for each process
 	SpoolSize       Size          `yaml:"spool_size"`       // for each agent
+	KeepFor         time.Duration `yaml:"keep_for"`         // how long a window is kept, unless it is pinned
+	KeepSize        Size          `yaml:"keep_size"`        // for each recorder: beyond this, the oldest go sooner; 0 for no limit
 	CompanionPorts  PortRange     `yaml:"companion_ports,flow"`
 }
 
@@ -69,6 +71,7 @@ func DefaultRecording() Recording {
 		FenceAfter:      2 * time.Minute,
 		RingSize:        64 * MiB,
 		SpoolSize:       4 * GiB,
+		KeepFor:         72 * time.Hour,
 		CompanionPorts:  PortRange{61000, 65535}, // above Linux's ephemeral ports
 	}
 }
@@ -76,6 +79,10 @@ func DefaultRecording() Recording {
 // Stagger is the part of an epoch over which checkpoints are spread. Payloads between processes
 // on either side of their checkpoints are kept, and a twelfth holds those to about 1.4%.
 func (r Recording) Stagger() time.Duration { return r.CheckpointEvery / 12 }
+
+// RunUp bounds how far before a window its replay may start. It is long enough for a process
+// that was paused for minutes to wake in the segment that it slept in.
+func (r Recording) RunUp() time.Duration { return max(15*time.Minute, 8*r.CheckpointEvery) }
 
 // Load reads and checks a config file.
 func Load(path string) (*Config, error) {
@@ -136,6 +143,7 @@ func (r Recording) Check(p yamlfile.Place) {
 	}{
 		{"checkpoint_every", r.CheckpointEvery, 100 * time.Millisecond},
 		{"cut_every", r.CutEvery, 50 * time.Millisecond},
+		{"keep_for", r.KeepFor, time.Minute},
 		{"fence_after", r.FenceAfter, time.Second},
 	} {
 		if d.value < d.least {

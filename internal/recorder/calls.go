@@ -60,6 +60,9 @@ func (r *recorder) Has(_ context.Context, request *api.HasRequest) (*api.HasResp
 			return nil, errBadID
 		}
 		has, err := r.disk.Has(api.ID(id))
+		if err == nil && !has && request.Saved {
+			err = r.disk.Want(api.ID(id))
+		}
 		if err != nil {
 			return nil, unavailable(err)
 		}

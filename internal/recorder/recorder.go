@@ -114,6 +114,7 @@ func (r *recorder) run(ctx context.Context, listener net.Listener, others []*cli
 	tasks.Go(func() { r.clock.Run(ctx) })
 	tasks.Go(func() { r.fetchWanted(ctx) })
 	tasks.Go(func() { r.scrub(ctx) })
+	tasks.Go(func() { r.sweep(ctx) })
 	tasks.Go(func() { r.announce(ctx) })
 	if r.member != nil {
 		tasks.Go(func() { r.member.Run(ctx) })

@@ -3,6 +3,7 @@ package recorder
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -77,7 +78,7 @@ func (r *recorder) followPage(ctx context.Context, peer *client.Recorder, wait b
 		}
 		fetching.Go(func() error {
 			err := r.fetch(ctx, peer, id)
-			if code := connect.CodeOf(err); code == connect.CodeDataLoss || code == connect.CodeNotFound {
+			if lacks(err) {
 				return r.disk.Want(id) // the peer's copy is damaged too, so another must be asked
 			}
 			return err
@@ -109,18 +110,33 @@ func (r *recorder) fetch(ctx context.Context, peer *client.Recorder, id api.ID) 
 	return nil
 }
 
-// fetchWanted asks the peers for the items that were found damaged, until ctx ends.
+// fetchWanted asks the peers for the items that were found damaged or missing, until ctx ends.
+// One that every peer says it lacks has expired, or else is lost, and is not asked for again.
 func (r *recorder) fetchWanted(ctx context.Context) {
 	for sleep(ctx, time.Second) {
 		wanted, _ := r.disk.Wanted(10_000) // an index that cannot be read takes the disk out
+		lacking := map[api.ID]int{}
 		for _, peer := range r.peers {
 			for _, id := range wanted {
-				if code := connect.CodeOf(r.fetch(ctx, peer, id)); code == connect.CodeUnavailable || code == connect.CodeDeadlineExceeded {
+				if err := r.fetch(ctx, peer, id); lacks(err) {
+					lacking[id]++
+				} else if err != nil {
 					break
 				}
 			}
 		}
+		for _, id := range wanted {
+			if lacking[id] == len(r.peers) {
+				r.Log.Warn("no recorder has an item", "item", fmt.Sprintf("%x", id))
+				_ = r.disk.GiveUp(id) // failing that, it is asked for once more
+			}
+		}
 	}
+}
+
+// lacks reports whether an error is a peer's word that it has no sound copy.
+func lacks(err error) bool {
+	return connect.CodeOf(err) == connect.CodeDataLoss || connect.CodeOf(err) == connect.CodeNotFound
 }
 
 // scrub reads the whole disk, gently and over and over, so that damage is found while other

@@ -467,6 +467,7 @@ func (x *GetResponse) GetItem() *Item {
 type HasRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ids           [][]byte               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	Saved         bool                   `protobuf:"varint,2,opt,name=saved,proto3" json:"saved,omitempty"` // these were on a quorum once, so a recorder that lacks one should fetch it now
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -506,6 +507,13 @@ func (x *HasRequest) GetIds() [][]byte {
 		return x.Ids
 	}
 	return nil
+}
+
+func (x *HasRequest) GetSaved() bool {
+	if x != nil {
+		return x.Saved
+	}
+	return false
 }
 
 type HasResponse struct {
@@ -1794,10 +1802,11 @@ const file_recorder_proto_rawDesc = "" +
 	"GetRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\"<\n" +
 	"\vGetResponse\x12-\n" +
-	"\x04item\x18\x01 \x01(\v2\x19.reprise.recorder.v1.ItemR\x04item\"\x1e\n" +
+	"\x04item\x18\x01 \x01(\v2\x19.reprise.recorder.v1.ItemR\x04item\"4\n" +
 	"\n" +
 	"HasRequest\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\fR\x03ids\"3\n" +
+	"\x03ids\x18\x01 \x03(\fR\x03ids\x12\x14\n" +
+	"\x05saved\x18\x02 \x01(\bR\x05saved\"3\n" +
 	"\vHasResponse\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\tR\x04disk\x12\x10\n" +
 	"\x03has\x18\x02 \x03(\bR\x03has\"q\n" +

@@ -131,15 +131,20 @@ func (c *Cluster) Item(ctx context.Context, id ID) (Item, error) {
 
 // Copies counts, for each item, the distinct disks that are seen to hold it.
 func (c *Cluster) Copies(ctx context.Context, ids []ID) ([]int, error) {
-	counts, _, err := c.Census(ctx, ids)
+	counts, _, err := c.count(ctx, ids, false)
 	return counts, err
 }
 
-// Census is Copies, and also says how many recorders answered.
+// Census is Copies for items that were once on a quorum. It also says how many recorders
+// answered, and those that lack an item make haste to fetch it.
 func (c *Cluster) Census(ctx context.Context, ids []ID) (counts []int, answered int, err error) {
+	return c.count(ctx, ids, true)
+}
+
+func (c *Cluster) count(ctx context.Context, ids []ID, saved bool) (counts []int, answered int, err error) {
 	answered = len(c.Recorders)
 	for batch := range slices.Chunk(ids, 50_000) {
-		request := &api.HasRequest{}
+		request := &api.HasRequest{Saved: saved}
 		for _, id := range batch {
 			request.Ids = append(request.Ids, id[:])
 		}

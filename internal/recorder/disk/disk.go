@@ -49,7 +49,11 @@ type Disk struct {
 
 	queueing sync.Mutex
 	queue    []*put
-	writing  sync.Mutex // held by whoever changes the packs or the index
+	writing  sync.Mutex   // held by whoever changes the packs or the index
+	reading  sync.RWMutex // shared by readers, and taken before writing to drop a pack
+
+	asking sync.Mutex
+	asked  [2]map[api.ID]bool // the items that were asked after lately, and before that
 
 	arrived atomic.Pointer[chan struct{}] // closed and replaced as items arrive
 	bytes   atomic.Int64
@@ -63,13 +67,14 @@ type Disk struct {
 // A put is one caller's items, waiting for a commit.
 type put struct {
 	items []*api.Item
+	move  bool // write them again, though they are held
 	done  bool // these two are guarded by Disk.writing
 	err   error
 }
 
 // Open opens the disk in a folder, which may be new, or left as any crash left it.
 func Open(fsys vfs.FS, path string, log *slog.Logger) (_ *Disk, err error) {
-	d := &Disk{fs: fsys, path: path, log: log, failed: make(chan struct{})}
+	d := &Disk{fs: fsys, path: path, log: log, failed: make(chan struct{}), asked: [2]map[api.ID]bool{{}, {}}}
 	d.arrived.Store(new(make(chan struct{})))
 	if d.packs, err = pack.Open(fsys, fsys.PathJoin(path, "packs")); err != nil {
 		return nil, err
@@ -164,7 +169,13 @@ func (d *Disk) check(err error) error {
 // Put returns once the items, which the caller has checked, are synced. Callers that come while
 // a sync is under way share the next one: whichever gets its turn first commits for them all.
 func (d *Disk) Put(items ...*api.Item) error {
-	mine := &put{items: items}
+	if err := d.Writable(); err != nil {
+		return err
+	}
+	return d.put(&put{items: items})
+}
+
+func (d *Disk) put(mine *put) error {
 	d.queueing.Lock()
 	d.queue = append(d.queue, mine)
 	d.queueing.Unlock()
@@ -186,7 +197,7 @@ func (d *Disk) Put(items ...*api.Item) error {
 }
 
 func (d *Disk) commit(group []*put) error {
-	if err := d.Writable(); err != nil {
+	if err := d.Err(); err != nil {
 		return err
 	}
 	batch := d.index.NewIndexedBatch()
@@ -194,9 +205,10 @@ func (d *Disk) commit(group []*put) error {
 	var written int64
 	for _, p := range group {
 		for _, it := range p.items {
-			if _, err := locate(batch, api.ID(it.Label.Id)); err == nil {
+			if _, err := locate(batch, api.ID(it.Label.Id)); err == nil && !p.move {
+				d.touch(api.ID(it.Label.Id))
 				continue
-			} else if !errors.Is(err, ErrNotFound) {
+			} else if err != nil && !errors.Is(err, ErrNotFound) {
 				return err
 			}
 			place, err := d.packs.Append(it)
@@ -229,7 +241,7 @@ func (d *Disk) commit(group []*put) error {
 }
 
 // Writable says why the disk takes no items, or is nil. It is full while there is still room for
-// the index and for etcd to carry on, so that a full recorder can be read.
+// the index, for etcd and for dropping a pack, so that a full recorder can be read, and recover.
 func (d *Disk) Writable() error {
 	usage, err := d.fs.GetDiskUsage(d.path)
 	if err == nil && usage.AvailBytes < min(256<<20, usage.TotalBytes/20) {

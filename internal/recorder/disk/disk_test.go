@@ -229,8 +229,8 @@ func TestPagesMissNothingAndRepeatNothing(t *testing.T) {
 		r.After, more = page.Next, page.More
 	}
 	for _, it := range items {
-		if id := string(it.Label.Id); listed[id] != 1 || fed[id] != 1 || len(listed) != len(items) || len(fed) != len(items) {
-			t.Fatalf("an item was listed %d times among %d, and fed %d times among %d", listed[id], len(listed), fed[id], len(fed))
+		if l, f := listed[string(it.Label.Id)], fed[string(it.Label.Id)]; l != 1 || f != 1 || len(listed) != len(items) || len(fed) != len(items) {
+			t.Fatalf("an item was listed %d times among %d, and fed %d times among %d", l, len(listed), f, len(fed))
 		}
 	}
 	r.After.Id = items[0].Label.Id
@@ -266,5 +266,44 @@ func BenchmarkPut(b *testing.B) {
 			}
 			writers.Wait()
 		})
+	}
+}
+
+func TestPowerFailureWhileDroppingAPackLosesNoSurvivor(t *testing.T) {
+	for step := int64(1); ; step++ {
+		memory := vfs.NewCrashableMem()
+		d := open(t, memory, "/disk")
+		survivor, doomed := packtest.Item("t", 1, 100), packtest.Item("t", 2, 100)
+		store(t, d, doomed, survivor)
+		number, _ := d.packs.Writing()
+		shut(t, d)
+
+		var after atomic.Pointer[vfs.MemFS]
+		var countdown atomic.Int64
+		d = open(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(errorfs.Op) error {
+			if countdown.Add(-1) == 0 {
+				after.Store(memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(uint64(step), 0))}))
+			}
+			return nil
+		})), "/disk")
+		must(d.Has(api.ID(doomed.Label.Id)))
+		if step == 1 && !errors.Is(d.Drop(number, []*api.Label{doomed.Label}), ErrInUse) {
+			t.Fatal("an item was dropped just after a writer was told that it was there")
+		}
+		d.Age()
+		d.Age()
+		countdown.Store(step)
+		if err := errors.Join(d.Drop(number, []*api.Label{doomed.Label}), holds(d, survivor)); err != nil || holds(d, doomed) == nil {
+			t.Fatalf("dropping: %v", err)
+		}
+		shut(t, d)
+		if after.Load() == nil {
+			return
+		}
+		d = open(t, after.Load(), "/disk")
+		if err := holds(d, survivor); err != nil {
+			t.Fatalf("power failure at step %d: %v", step, err)
+		}
+		shut(t, d)
 	}
 }

@@ -17,10 +17,11 @@ import (
 // The index's keys begin with one of these. Numbers are big-endian, so that keys sort by them.
 const (
 	byID      = 'i' // id: place
-	byTime    = 't' // topic, 0, time, id: place
+	byTime    = 't' // topic, 0, time, id: nothing
 	byArrival = 'a' // place: id, topic
 	extent    = 'e' // pack: how much of it has been entered
 	wanted    = 'w' // id: nothing; an item that this disk should hold, and does not
+	needed    = 'n' // id: the latest time of anything that needs it
 	peer      = 'p' // name: the cursor in that peer's feed up to which all is held or wanted
 )
 
@@ -81,7 +82,7 @@ func enter(b *pebble.Batch, l *api.Label, p pack.Place) error {
 		err = errors.Join(err, b.Delete(idKey(wanted, id), nil))
 	}
 	if l.Topic != "" {
-		err = errors.Join(err, b.Set(timeKey(l.Topic, l.Time, l.Id), encodePlace(p), nil))
+		err = errors.Join(err, b.Set(timeKey(l.Topic, l.Time, l.Id), nil, nil))
 	}
 	return err
 }

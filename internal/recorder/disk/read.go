@@ -14,17 +14,23 @@ import (
 // pageLabels bounds the labels that one List or Feed looks at.
 const pageLabels = 10_000
 
-// Has reports whether an item is held, as far as is known without reading it.
+// Has reports whether an item is held, as far as is known without reading it. If it is, it stays
+// for a while even if it has expired.
 func (d *Disk) Has(id api.ID) (bool, error) {
+	d.reading.RLock()
+	defer d.reading.RUnlock()
 	_, err := locate(d.index, id)
 	if errors.Is(err, ErrNotFound) {
 		return false, nil
 	}
+	d.touch(id)
 	return err == nil, d.check(err)
 }
 
 // Get returns a sound item, or ErrNotFound, or pack.ErrDamaged. A damaged one becomes wanted.
 func (d *Disk) Get(id api.ID) (*api.Item, error) {
+	d.reading.RLock()
+	defer d.reading.RUnlock()
 	place, err := locate(d.index, id)
 	if err != nil {
 		return nil, d.check(err)
@@ -35,6 +41,8 @@ func (d *Disk) Get(id api.ID) (*api.Item, error) {
 
 // List answers a request but for the fields that say whose answer it is.
 func (d *Disk) List(r *api.ListRequest) (*api.ListResponse, error) {
+	d.reading.RLock()
+	defer d.reading.RUnlock()
 	head, err := d.head() // first, so that what arrives during the listing comes after it
 	if err != nil {
 		return nil, err
@@ -63,7 +71,7 @@ func (d *Disk) List(r *api.ListRequest) (*api.ListResponse, error) {
 		if answer.More = r.Last <= 0 && (size >= api.BatchBytes || len(answer.Labels) >= pageLabels); answer.More {
 			break
 		}
-		label, err := d.label(api.ID(it.Key()[len(it.Key())-len(api.ID{}):]), decodePlace(it.Value()))
+		label, err := d.label(api.ID(it.Key()[len(it.Key())-len(api.ID{}):]))
 		if err != nil {
 			return nil, errors.Join(err, it.Close())
 		} else if label != nil {
@@ -78,6 +86,8 @@ func (d *Disk) List(r *api.ListRequest) (*api.ListResponse, error) {
 
 // Feed answers a request at once, but for the field that says whose answer it is.
 func (d *Disk) Feed(r *api.FeedRequest) (*api.FeedResponse, error) {
+	d.reading.RLock()
+	defer d.reading.RUnlock()
 	it, err := d.index.NewIter(all(byArrival))
 	if err != nil {
 		return nil, d.check(err)
@@ -101,7 +111,7 @@ func (d *Disk) Feed(r *api.FeedRequest) (*api.FeedResponse, error) {
 		case "":
 			answer.Labels = append(answer.Labels, &api.Label{Id: answer.Next.Id})
 		case string(topic):
-			label, err := d.label(api.ID(answer.Next.Id), decodePlace(it.Key()[1:]))
+			label, err := d.label(api.ID(answer.Next.Id))
 			if err != nil {
 				return nil, errors.Join(err, it.Close())
 			} else if label != nil {
@@ -130,10 +140,13 @@ func cursorAt(arrival *pebble.Iterator) *api.Cursor {
 	return &api.Cursor{Pack: place.Pack, Offset: place.Offset, Id: bytes.Clone(arrival.Value()[:len(api.ID{})])}
 }
 
-// label reads the label at a place. It is nil if the item there is damaged, or was found to be.
-func (d *Disk) label(id api.ID, place pack.Place) (*api.Label, error) {
-	if held, err := locate(d.index, id); errors.Is(err, ErrNotFound) || (err == nil && held != place) {
+// label reads an item's label. It is nil if the item is damaged, or was found to be.
+func (d *Disk) label(id api.ID) (*api.Label, error) {
+	place, err := locate(d.index, id)
+	if errors.Is(err, ErrNotFound) {
 		return nil, nil
+	} else if err != nil {
+		return nil, d.check(err)
 	}
 	label, err := d.packs.ReadLabel(place)
 	if err = d.vet(id, place, label, err); errors.Is(err, pack.ErrDamaged) {

@@ -37,10 +37,15 @@ func (d *Disk) vet(id api.ID, place pack.Place, label *api.Label, err error) err
 func (d *Disk) Want(id api.ID) error {
 	d.writing.Lock()
 	defer d.writing.Unlock()
-	if has, err := d.Has(id); has || err != nil {
-		return err
+	if _, err := locate(d.index, id); !errors.Is(err, ErrNotFound) {
+		return d.check(err)
 	}
 	return d.check(d.index.Set(idKey(wanted, id), nil, pebble.NoSync))
+}
+
+// GiveUp notes that a wanted item is nowhere to be had.
+func (d *Disk) GiveUp(id api.ID) error {
+	return d.check(d.index.Delete(idKey(wanted, id), pebble.NoSync))
 }
 
 // Wanted lists up to limit of the items that this disk should hold, and does not.

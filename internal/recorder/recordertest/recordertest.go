@@ -47,11 +47,7 @@ func New(t testing.TB, clusters ...string) *Fleet {
 	f := &Fleet{Config: c, Path: filepath.Join(dir, "config.yaml"), t: t, running: map[string]*node{}}
 	f.must(c.Keys.Generate())
 	f.must(c.Save(f.Path))
-	t.Cleanup(func() {
-		for name := range f.running {
-			f.Stop(name)
-		}
-	})
+	t.Cleanup(f.StopAll)
 	return f
 }
 
@@ -59,13 +55,26 @@ func New(t testing.TB, clusters ...string) *Fleet {
 func Start(t testing.TB, clusters ...string) *Fleet {
 	t.Helper()
 	f := New(t, clusters...)
+	f.StartAll()
+	return f
+}
+
+// StartAll starts every recorder, and returns once all are ready.
+func (f *Fleet) StartAll() {
+	f.t.Helper()
 	for _, cluster := range f.Config.Clusters {
 		for _, r := range cluster.Recorders {
 			f.Start(r.Name)
 		}
 	}
 	f.AwaitReady()
-	return f
+}
+
+// StopAll stops every recorder that is running.
+func (f *Fleet) StopAll() {
+	for name := range f.running {
+		f.Stop(name)
+	}
 }
 
 // Dir is a recorder's data folder.

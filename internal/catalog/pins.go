@@ -1,0 +1,85 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/retention"
+	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/window"
+)
+
+// expired returns the instants that a cluster no longer keeps.
+func expired(k retention.Kept) seal.Stretches {
+	if k.Horizon == 0 {
+		return nil
+	}
+	var pinned seal.Stretches
+	for _, p := range k.Pins {
+		if p.State == retention.Held {
+			pinned = pinned.With(seal.Stretch{From: p.From, To: p.To})
+		}
+	}
+	return pinned.Around(0, k.Horizon-1)
+}
+
+// checkKept fails if any of the time from through to has expired.
+func (v *view) checkKept(from, to int64) error {
+	if !slices.ContainsFunc(v.expired, func(s seal.Stretch) bool { return s.From <= to && s.To >= from }) {
+		return nil
+	}
+	return fmt.Errorf("some of that time has expired: only pinned windows are kept up to %s; see keep_for and keep_size in the config",
+		window.Time(v.expired[len(v.expired)-1].To).Format(time.RFC3339Nano))
+}
+
+// Pin keeps a window in every cluster until it is unpinned. It is safe to repeat.
+func (c *Catalog) Pin(ctx context.Context, name string, from, to int64) error {
+	errs := make([]error, len(c.fleet.Clusters))
+	c.eachCluster(func(i int, cluster *client.Cluster) { errs[i] = retention.Add(ctx, cluster, name, from, to) })
+	return errors.Join(errs...)
+}
+
+// Unpin removes a pin from every cluster.
+func (c *Catalog) Unpin(ctx context.Context, name string) error {
+	found, errs := make([]bool, len(c.fleet.Clusters)), make([]error, len(c.fleet.Clusters))
+	c.eachCluster(func(i int, cluster *client.Cluster) { found[i], errs[i] = retention.Remove(ctx, cluster, name) })
+	if err := errors.Join(errs...); err != nil || slices.Contains(found, true) {
+		return err
+	}
+	return fmt.Errorf("there is no pin named %q; 'reprise pin list' shows those that there are", name)
+}
+
+// A Pin is a pinned window, and the clusters that hold it. It is whole only if all of them do.
+type Pin struct {
+	Name     string
+	From, To int64
+	Clusters []string
+}
+
+// Pins lists the pins.
+func (c *Catalog) Pins(ctx context.Context) ([]Pin, error) {
+	var pins []Pin
+	for _, cluster := range c.fleet.Clusters {
+		kept, err := retention.Read(ctx, cluster)
+		if err != nil {
+			return nil, err
+		}
+		for _, p := range kept.Pins {
+			if p.State == retention.Removed {
+				continue
+			}
+			i := slices.IndexFunc(pins, func(o Pin) bool { return o.Name == p.Name && o.From == p.From && o.To == p.To })
+			if i < 0 {
+				i, pins = len(pins), append(pins, Pin{Name: p.Name, From: p.From, To: p.To, Clusters: []string{}})
+			}
+			if p.State == retention.Held {
+				pins[i].Clusters = append(pins[i].Clusters, cluster.Name)
+			}
+		}
+	}
+	return pins, nil
+}

@@ -1,0 +1,195 @@
+package disk
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"reprise.dev/reprise/internal/recorder/api"
+	"reprise.dev/reprise/internal/recorder/pack"
+)
+
+// ErrInUse says that a pack was not dropped, because something in it was asked after lately.
+var ErrInUse = errors.New("the pack holds an item that is in use")
+
+// A Resident is an item in a pack.
+type Resident struct {
+	Label  *api.Label
+	Needed int64 // the latest time given to Need, or 0
+	Asked  bool  // a writer has lately been told that it is here, and may be about to rely on that
+}
+
+// Need notes that some items are needed by what happened at a time. Those that are not here
+// become wanted.
+func (d *Disk) Need(ids []api.ID, time int64) error {
+	d.writing.Lock()
+	defer d.writing.Unlock()
+	b := d.index.NewBatch()
+	defer b.Close()
+	for _, id := range ids {
+		before, err := d.needed(id)
+		if err == nil && before < time {
+			err = b.Set(idKey(needed, id), binary.BigEndian.AppendUint64(nil, uint64(time)), nil)
+		}
+		if err == nil {
+			_, err = locate(d.index, id)
+		}
+		if errors.Is(err, ErrNotFound) {
+			err = b.Set(idKey(wanted, id), nil, nil)
+		}
+		if err != nil {
+			return d.check(err)
+		}
+	}
+	return d.check(b.Commit(pebble.NoSync))
+}
+
+func (d *Disk) needed(id api.ID) (int64, error) {
+	value, err := get(d.index, idKey(needed, id))
+	if errors.Is(err, ErrNotFound) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return int64(binary.BigEndian.Uint64(value)), nil
+}
+
+// touch notes that an item was asked after.
+func (d *Disk) touch(id api.ID) {
+	d.asking.Lock()
+	defer d.asking.Unlock()
+	d.asked[0][id] = true
+}
+
+func (d *Disk) touched(id api.ID) bool {
+	d.asking.Lock()
+	defer d.asking.Unlock()
+	return d.asked[0][id] || d.asked[1][id]
+}
+
+// Age forgets the items that have not been asked after since the call before the last.
+func (d *Disk) Age() {
+	d.asking.Lock()
+	defer d.asking.Unlock()
+	d.asked = [2]map[api.ID]bool{{}, d.asked[0]}
+}
+
+// Finished returns the sizes of the packs that will not be written again, by their numbers.
+// A pack's number is about the wall clock's time, in µs, when it was begun.
+func (d *Disk) Finished() (map[uint64]int64, error) {
+	d.writing.Lock()
+	numbers, err := d.packs.Packs()
+	open, _ := d.packs.Writing()
+	d.writing.Unlock()
+	sizes := map[uint64]int64{}
+	for _, number := range numbers {
+		if number != open && err == nil {
+			sizes[number], err = d.packs.Size(number)
+		}
+	}
+	return sizes, err
+}
+
+// arrivals visits what was entered from one pack, and says whether it is still held there.
+func (d *Disk) arrivals(number uint64, visit func(id api.ID, place pack.Place, held bool) error) error {
+	it, err := d.index.NewIter(&pebble.IterOptions{LowerBound: arrivalKey(number, 0), UpperBound: arrivalKey(number+1, 0)})
+	if err != nil {
+		return d.check(err)
+	}
+	for it.First(); it.Valid() && err == nil; it.Next() {
+		id, place := api.ID(it.Value()), decodePlace(it.Key()[1:])
+		var now pack.Place
+		if now, err = locate(d.index, id); err == nil || errors.Is(err, ErrNotFound) {
+			err = visit(id, place, now == place)
+		}
+	}
+	return d.check(errors.Join(err, it.Close()))
+}
+
+// Residents lists the items that are held in a pack.
+func (d *Disk) Residents(number uint64) (residents []Resident, err error) {
+	err = d.arrivals(number, func(id api.ID, _ pack.Place, held bool) (err error) {
+		if !held {
+			return nil
+		}
+		r := Resident{Asked: d.touched(id)}
+		if r.Label, err = d.label(id); r.Label != nil {
+			r.Needed, err = d.needed(id)
+			residents = append(residents, r)
+		}
+		return err
+	})
+	return residents, err
+}
+
+// Drop deletes a finished pack, with the given items, once it has copied the others to a new
+// one. A crash at any point leaves every item that was to be kept.
+func (d *Disk) Drop(number uint64, doomed []*api.Label) error {
+	labels := map[api.ID]*api.Label{}
+	for _, l := range doomed {
+		labels[api.ID(l.Id)] = l
+	}
+	var survivors []api.ID
+	if err := d.arrivals(number, func(id api.ID, _ pack.Place, held bool) error {
+		if held && labels[id] == nil {
+			survivors = append(survivors, id)
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	for ids := range slices.Chunk(survivors, 64) {
+		move := &put{move: true}
+		for _, id := range ids {
+			if it, err := d.Get(id); err == nil {
+				move.items = append(move.items, it)
+			} else if !errors.Is(err, pack.ErrDamaged) && !errors.Is(err, ErrNotFound) { // those are wanted now
+				return err
+			}
+		}
+		if err := d.put(move); err != nil {
+			return err
+		}
+	}
+	size, err := d.packs.Size(number)
+	if err != nil {
+		return err
+	}
+	if err := d.unindex(number, labels); err != nil {
+		return err
+	}
+	if err := d.check(d.index.Flush()); err != nil { // or a restart would find the pack missing, and rebuild
+		return err
+	}
+	d.bytes.Add(-size)
+	return d.packs.Remove(number)
+}
+
+// unindex takes a pack out of the index, at a moment when nobody is reading or asking.
+func (d *Disk) unindex(number uint64, doomed map[api.ID]*api.Label) error {
+	d.reading.Lock()
+	defer d.reading.Unlock()
+	d.writing.Lock()
+	defer d.writing.Unlock()
+	if err := d.packs.Finish(); err != nil { // or the survivors could not expire until their new pack filled
+		return d.check(err)
+	}
+	b := d.index.NewBatch()
+	defer b.Close()
+	if err := d.arrivals(number, func(id api.ID, place pack.Place, held bool) error {
+		err := b.Delete(arrivalKey(number, place.Offset), nil)
+		if !held {
+			return err
+		}
+		l := doomed[id]
+		if l == nil || d.touched(id) {
+			return ErrInUse
+		}
+		return errors.Join(err, b.Delete(idKey(byID, id), nil), b.Delete(idKey(needed, id), nil), b.Delete(timeKey(l.Topic, l.Time, l.Id), nil))
+	}); err != nil {
+		return err
+	}
+	return d.check(errors.Join(b.Delete(extentKey(number), nil), b.Commit(pebble.NoSync)))
+}

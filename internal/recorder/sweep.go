@@ -1,0 +1,271 @@
+package recorder
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/recorder/api"
+	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/recorder/disk"
+	"reprise.dev/reprise/internal/retention"
+)
+
+const (
+	// cutsPerSweep spaces the sweeps: a minute apart, by default.
+	cutsPerSweep = 60
+	// latestKept is how many of each topic's latest items are kept, however old. A fleet that was
+	// off for a long time starts again from those.
+	latestKept = 16
+	// markCursor names the sweeper's place in its own disk's feed. No peer can have this name.
+	markCursor = " sweeper"
+	forever    = math.MaxInt64
+)
+
+// A sweeper deletes what no kept window needs.
+//
+// Equal chunks are stored once, so a chunk's age says nothing. It is needed for as long as the
+// latest summary that names it, and the sweeper reads each summary once to note that. A pack is
+// dropped when half of it is no longer needed, and the rest is copied forward.
+type sweeper struct {
+	*recorder
+	margin int64            // how far beyond a window, either way, lies what a pull of it may read
+	due    map[uint64]int64 // by pack: half of it is needed by nothing after this time
+
+	pins   []retention.Pin
+	pinned map[api.ID]bool
+	latest map[string]int64 // by topic: items from this time on are among its latest
+}
+
+func (r *recorder) sweep(ctx context.Context) {
+	s := &sweeper{recorder: r, due: map[uint64]int64{}, margin: (r.Config.RunUp() + 2*r.Config.CheckpointEvery).Microseconds()}
+	for failing := false; sleep(ctx, cutsPerSweep*r.Config.CutEvery); r.disk.Age() {
+		err := s.turn(ctx)
+		if err != nil && !failing && ctx.Err() == nil {
+			r.Log.Warn("cannot delete what has expired; still trying", "error", err)
+		}
+		failing = err != nil
+	}
+}
+
+func (s *sweeper) turn(ctx context.Context) error {
+	// A disk that lacks some summary cannot know what is needed.
+	now := s.clock.Now()
+	if now == 0 || !s.current() {
+		return nil
+	}
+	kept, err := retention.Read(ctx, s.cluster)
+	if err != nil {
+		return err
+	}
+	if pins := slices.DeleteFunc(kept.Pins, func(p retention.Pin) bool { return p.State == retention.Removed }); s.pinned == nil || !slices.Equal(pins, s.pins) {
+		s.pins = pins
+		clear(s.due)
+		if err := s.findPinned(); err != nil {
+			s.pinned = nil
+			return err
+		}
+	}
+	if err := s.mark(kept.Horizon - s.margin); err != nil {
+		return err
+	}
+	sizes, err := s.disk.Finished()
+	if err != nil {
+		return err
+	}
+	s.latest = map[string]int64{}
+	for number := range sizes {
+		if _, known := s.due[number]; !known {
+			if _, err := s.examine(number, 0); err != nil {
+				return err
+			}
+		}
+	}
+
+	order := slices.SortedFunc(maps.Keys(sizes), func(a, b uint64) int { return cmp.Compare(s.due[a], s.due[b]) })
+	horizon := max(kept.Horizon, now-s.Config.KeepFor.Microseconds())
+	for excess, i := s.disk.Bytes()-int64(s.Config.KeepSize), 0; s.Config.KeepSize > 0 && excess > 0 && i < len(order); i++ {
+		// However short of room it is, a recorder keeps the latest windows.
+		if due := s.due[order[i]]; due < now-2*s.margin {
+			horizon, excess = max(horizon, due+s.margin+1), excess-sizes[order[i]]
+		}
+	}
+	order = slices.DeleteFunc(order, func(number uint64) bool { return s.due[number] >= horizon-s.margin })
+	if len(order) == 0 {
+		return nil
+	}
+	return s.drop(ctx, order, horizon)
+}
+
+// drop moves the horizon, and drops those of some packs that prove to be half expired.
+func (s *sweeper) drop(ctx context.Context, packs []uint64, horizon int64) error {
+	pins, err := retention.Advance(ctx, s.cluster, horizon)
+	if err != nil || !slices.Equal(pins, s.pins) {
+		return err // the next turn begins with the new pins
+	}
+	for _, number := range packs {
+		expired, err := s.examine(number, horizon-s.margin)
+		if err != nil || ctx.Err() != nil {
+			return err
+		}
+		if s.due[number] >= horizon-s.margin {
+			continue
+		}
+		if err := s.disk.Drop(number, expired); errors.Is(err, disk.ErrInUse) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		delete(s.due, number)
+		s.Log.Info("deleted what had expired", "items", len(expired), "stored_bytes", s.disk.Bytes())
+	}
+	return nil
+}
+
+// mark notes what the summaries that have arrived since the last turn need. That is an audit too:
+// a chunk that one of them names, and that this disk lacks, is fetched from a peer.
+func (s *sweeper) mark(expiry int64) error {
+	cursor, err := s.disk.PeerCursor(markCursor)
+	if err != nil {
+		return err
+	}
+	cursor, err = s.eachSummary(cursor, func(id api.ID, summary *format.Summary) error {
+		s.notePinned(id, summary)
+		if _, to := extent(summary); to >= expiry || s.pinned[id] {
+			return s.disk.Need(chunkIDs(summary), to)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.disk.SetPeerCursor(markCursor, cursor)
+}
+
+// eachSummary visits the summaries that arrived after a cursor, and returns the next cursor.
+func (s *sweeper) eachSummary(cursor *api.Cursor, visit func(api.ID, *format.Summary) error) (*api.Cursor, error) {
+	damaged := s.disk.Damaged()
+	for more := true; more; {
+		page, err := s.disk.Feed(&api.FeedRequest{After: cursor, Topic: client.TopicSummaries})
+		if err != nil {
+			return nil, err
+		}
+		for _, label := range page.Labels {
+			summary, err := format.ParseSummary(label.Summary) // one of a later version may need anything
+			if err == nil {
+				err = visit(api.ID(label.Id), summary)
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+		cursor, more = page.Next, page.More || page.Lost
+	}
+	if s.disk.Damaged() != damaged {
+		return nil, errors.New("damage was found, and must be repaired first")
+	}
+	return cursor, nil
+}
+
+// extent returns the first and last time that a summary speaks of.
+func extent(s *format.Summary) (from, to int64) {
+	from, to = s.Since, s.Time
+	for _, r := range s.Reports {
+		for _, run := range r.Runs {
+			from, to = min(from, run.From), max(to, run.To)
+		}
+	}
+	return from, to
+}
+
+func chunkIDs(s *format.Summary) (ids []api.ID) {
+	for _, name := range s.Chunks() {
+		ids = append(ids, name)
+	}
+	return ids
+}
+
+// findPinned lists the summaries that a pull of a pinned window may read, and their chunks. A host
+// whose agent was away tells of a time long after it, so every summary is looked at; but only when
+// the pins change, since mark sees to those that arrive later.
+func (s *sweeper) findPinned() error {
+	s.pinned = map[api.ID]bool{}
+	if len(s.pins) == 0 {
+		return nil
+	}
+	_, err := s.eachSummary(nil, func(id api.ID, summary *format.Summary) error {
+		s.notePinned(id, summary)
+		return nil
+	})
+	return err
+}
+
+func (s *sweeper) notePinned(id api.ID, summary *format.Summary) {
+	from, to := extent(summary)
+	if slices.ContainsFunc(s.pins, func(p retention.Pin) bool { return to >= p.From-s.margin && from <= p.To+s.margin }) {
+		for _, id := range append(chunkIDs(summary), id) {
+			s.pinned[id] = true
+		}
+	}
+}
+
+// examine works out when a pack is due, and returns its items that nothing needs from a time on.
+func (s *sweeper) examine(number uint64, expiry int64) (expired []*api.Label, err error) {
+	residents, err := s.disk.Residents(number)
+	if err != nil {
+		return nil, err
+	}
+	bytes := map[int64]int64{} // by the time until which they are needed
+	var total int64
+	for _, r := range residents {
+		until, err := s.neededUntil(r, number)
+		if err != nil {
+			return nil, err
+		}
+		if until < expiry && !r.Asked {
+			expired = append(expired, r.Label)
+		}
+		size := r.Label.BodySize + int64(len(r.Label.Summary)+len(r.Label.Id))
+		bytes[until], total = bytes[until]+size, total+size
+	}
+	s.due[number] = 0
+	var before int64
+	for _, until := range slices.Sorted(maps.Keys(bytes)) {
+		if 2*before < total {
+			s.due[number], before = until, before+bytes[until]
+		}
+	}
+	return expired, nil
+}
+
+func (s *sweeper) neededUntil(r disk.Resident, pack uint64) (int64, error) {
+	l := r.Label
+	switch {
+	case s.pinned[api.ID(l.Id)] || l.Topic == retention.TopicPins:
+		return forever, nil
+	case l.Topic == "":
+		return cmp.Or(r.Needed, int64(pack)), nil // if no summary names it, one may be on its way
+	case l.Topic == client.TopicSummaries:
+		summary, err := format.ParseSummary(l.Summary)
+		if err != nil {
+			return 0, err
+		}
+		_, to := extent(summary)
+		return to, nil
+	}
+	if _, known := s.latest[l.Topic]; !known {
+		last, err := s.disk.List(&api.ListRequest{Topic: l.Topic, To: forever, Last: latestKept})
+		if err != nil || len(last.Labels) == 0 {
+			return forever, err
+		}
+		s.latest[l.Topic] = last.Labels[0].Time
+	}
+	if l.Time >= s.latest[l.Topic] {
+		return max(l.Time, s.clock.Now()), nil
+	}
+	return l.Time, nil
+}

@@ -1,0 +1,124 @@
+package recorder_test
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"testing"
+	"time"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/recorder/recordertest"
+	"reprise.dev/reprise/internal/retention"
+)
+
+// A past is a summary from each of the last ten days, with its log. The oldest and the newest
+// share a binary, as they would for a service that was never deployed again.
+type past struct {
+	t      *testing.T
+	f      *recordertest.Fleet
+	c      *client.Cluster
+	now    int64
+	days   [10][]client.Item // by how many days ago
+	binary client.Item
+}
+
+const day = int64(24 * time.Hour / time.Microsecond)
+
+func chunk(size int) client.Item {
+	body := make([]byte, size)
+	rand.Read(body)
+	return client.Item{ID: format.Sum(body), Body: body}
+}
+
+// newPast stores a past, two days to a pack, while the recorders keep everything.
+func newPast(t *testing.T) *past {
+	t.Parallel()
+	p := &past{t: t, f: recordertest.New(t, "us"), now: time.Now().UnixMicro(), binary: chunk(1000)}
+	p.f.Config.CutEvery = 5 * time.Millisecond
+	p.c = p.f.Dial(config.RoleClient).Cluster("us")
+	for ago := len(p.days) - 1; ago >= 0; ago-- {
+		if ago%2 == 1 {
+			p.restart(100*24*time.Hour, 0)
+		}
+		log, at := chunk(100_000), p.now-int64(ago)*day
+		s := &format.Summary{Host: "host", Since: at - 1, Time: at, Log: log.ID}
+		items := []client.Item{log}
+		if ago == 0 || ago == len(p.days)-1 {
+			s.Reports = []format.Report{{Images: []format.Image{{Binary: []format.Hash{p.binary.ID}}}}}
+			check(t, p.c.Put(t.Context(), p.binary))
+		}
+		p.days[ago] = append(items, client.Item{ID: format.Sum(s.Encode()), Topic: client.TopicSummaries, Time: at, Summary: s.Encode()})
+		check(t, p.c.Put(t.Context(), p.days[ago]...))
+		awaitWhole(t, p.c, p.days[ago])
+	}
+	return p
+}
+
+func (p *past) restart(keepFor time.Duration, keepSize config.Size) {
+	p.f.StopAll()
+	p.f.Config.KeepFor, p.f.Config.KeepSize = keepFor, keepSize
+	p.f.StartAll()
+}
+
+// awaitOnly waits until the days that are not listed are gone from every disk, and then checks
+// that those listed are on all three.
+func (p *past) awaitOnly(days ...int) {
+	p.t.Helper()
+	kept, gone := []client.Item{p.binary}, p.days
+	for _, ago := range days {
+		kept, gone[ago] = append(kept, p.days[ago]...), nil
+	}
+	eventually(p.t, "expiry", func() error {
+		for ago, items := range gone {
+			for _, it := range items {
+				if _, err := p.c.Get(p.t.Context(), it.ID); !errors.Is(err, client.ErrAbsent) {
+					return fmt.Errorf("an item from %d days ago: %v", ago, err)
+				}
+			}
+		}
+		return nil
+	})
+	awaitWhole(p.t, p.c, kept)
+	if listed := must(p.c.List(p.t.Context(), client.TopicSummaries, 0, math.MaxInt64)).Entries; len(listed) != len(days) {
+		p.t.Errorf("%d summaries are listed", len(listed))
+	}
+}
+
+func TestWhatHasExpiredGoesUnlessItIsPinnedOrNeeded(t *testing.T) {
+	p := newPast(t)
+	pin := func(name string, ago int64) error {
+		return retention.Add(t.Context(), p.c, name, p.now-ago*day-1e6, p.now-ago*day+1e6)
+	}
+	check(t, errors.Join(pin("incident", 6), pin("incident", 6), pin("older", 9), pin("older still", 8)))
+	if pin("incident", 5) == nil {
+		t.Error("one name pins two windows")
+	}
+	must(retention.Remove(t.Context(), p.c, "older"))
+	must(retention.Remove(t.Context(), p.c, "older still"))
+	check(t, pin("next day", 7))
+	p.restart(84*time.Hour, 0)
+	p.awaitOnly(0, 1, 2, 3, 6, 7)
+	if pin("too late", 4) == nil {
+		t.Error("a window was pinned after it had gone")
+	}
+
+	// A disk that is replaced gets all of that, and nothing that has gone.
+	p.f.Stop("us-2")
+	check(t, os.RemoveAll(p.f.Dir("us-2")))
+	p.f.Start("us-2")
+	p.awaitOnly(0, 1, 2, 3, 6, 7)
+}
+
+func TestTheOldestGoWhenRoomIsShort(t *testing.T) {
+	p := newPast(t)
+	p.restart(100*24*time.Hour, 450*config.KiB) // room for four days, and not for five
+	p.awaitOnly(0, 1, 2, 3)
+	if k := must(retention.Read(t.Context(), p.c)); k.Horizon <= p.now-4*day || k.Horizon > p.now-3*day {
+		t.Errorf("the horizon is %v ago", time.Duration(p.now-k.Horizon)*time.Microsecond)
+	}
+}
