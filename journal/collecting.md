@@ -40,7 +40,7 @@ parses. At most one flush is given up, next to a hole that was there anyway.
 ## What testing found
 
 `TestKilledAtAnyStep` plays processes that are born, pause between stamp and commit, checkpoint and die, while the collector is killed
-and its sink fails. Then it checks every promise against what the processes really did. Its first run failed on 15 of 40 seeds. A large
+and its sink fails. Then it checks every promise against what the processes really did. Its first run failed on 16 of 40 seeds. A large
 backlog goes out in summaries that promise nothing. A process that exited in one of those was dropped, and so was missing from the promise
 that covered its last events. Had that one summary been lost, the span would have sealed without it. A process is now reported until a
 promise has covered its exit.

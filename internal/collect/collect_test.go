@@ -226,18 +226,21 @@ func TestBacklogGoesInBoundedChunks(t *testing.T) {
 	h := newHost(t)
 	var processes []*hostdirtest.Process
 	for range 16 {
-		p := h.start("a")
+		processes = append(processes, h.start("a"))
+	}
+	h.drain() // or their pending images would keep them in every summary
+	before := len(h.summaries)
+	for _, p := range processes {
 		for p.HasRoom(100_000) {
 			p.Add(abi.Record{Kind: abi.Read, Flags: abi.Kept, Data: make([]byte, 100_000)})
 		}
 		// Most end in a summary that promises nothing, and must still be in the one that does.
 		p.Kill()
-		processes = append(processes, p)
 	}
 	h.flush()
 	h.verify(processes...)
-	if len(h.summaries) < 4 {
-		t.Errorf("32 MB went in %d chunks", len(h.summaries))
+	if chunks := len(h.summaries) - before; chunks < 4 {
+		t.Errorf("32 MB went in %d chunks", chunks)
 	}
 }
 

@@ -44,6 +44,7 @@ type imager struct {
 	ctx  context.Context // outlasts any one flush, as its work may
 	stop context.CancelFunc
 
+	rounds   sync.WaitGroup
 	running  chan error               // not nil until the last round of work has been heard from
 	binaries map[string][]format.Hash // those already stored; only a round touches this
 
@@ -71,7 +72,7 @@ func (i *imager) work(ctx context.Context, pending []job) error {
 	}
 	running := make(chan error, 1)
 	i.running = running
-	go func() { running <- i.round(pending) }()
+	i.rounds.Go(func() { running <- i.round(pending) })
 	select {
 	case err := <-running:
 		i.running = nil
@@ -166,9 +167,8 @@ func (i *imager) fate(c hostdir.Checkpoint) (format.Image, bool) {
 	return image, known
 }
 
+// close stops the round that is going. The next collector does its work again.
 func (i *imager) close() {
-	if i.stop(); i.running != nil {
-		_ = <-i.running // it was told to stop, and the next collector does its work
-		i.running = nil
-	}
+	i.stop()
+	i.rounds.Wait()
 }
