@@ -235,6 +235,14 @@ func TestTheUsersOverlayIsKept(t *testing.T) {
 	}
 }
 
+func TestBuildForADebugger(t *testing.T) {
+	t.Parallel()
+	dir := tree(t, map[string]string{"go.mod": goMod, "main.go": strings.Replace(hello, "\n", "\nimport _ \"net/http\"", 1)})
+	if got := buildAndRun(t, dir, nil, "-gcflags=all=-N -l"); got != "hello" {
+		t.Errorf("got %q", got)
+	}
+}
+
 func TestRefusals(t *testing.T) {
 	proc := filepath.Join(strings.TrimSpace(run(t, ".", "go", "env", "GOROOT")), "src/runtime/proc.go")
 	files := map[string]string{

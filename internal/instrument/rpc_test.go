@@ -25,7 +25,7 @@ var rewriteGolden = goflag.Bool("rewrite", false, "rewrite testdata/rpcs.txt")
 func TestRPCHooks(t *testing.T) {
 	for _, c := range []struct{ toolchain, grpc string }{
 		{toolchains[0], "v1.85.0"},
-		{toolchains[0], "v1.84.0"},
+		{toolchains[0], "v1.81.1"},
 		{toolchains[1], "v1.85.0"},
 	} {
 		t.Run(c.toolchain+"-"+c.grpc, func(t *testing.T) {

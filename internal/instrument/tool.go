@@ -127,6 +127,10 @@ func (t *toolRun) compile() error {
 		return err
 	}
 	pkg := rewrite.Package{Path: t.flag("-p"), Standard: slices.Contains(t.args, "-std"), Files: files}
+	if pkg.Path == "runtime" || pkg.Path == "syscall" || strings.HasPrefix(pkg.Path, addedPrefix) {
+		// The way to the port fits its stack, and the drivers do not allocate, only when optimized.
+		t.args = slices.DeleteFunc(t.args, func(arg string) bool { return arg == "-N" || arg == "-l" })
+	}
 	changed, guests := fileSet{}, fileSet{}
 	if !pkg.Standard {
 		if changed, guests, err = hookModule(pkg.Path, files); err != nil {
@@ -177,7 +181,7 @@ func hookModule(pkg string, files fileSet) (changed, guests fileSet, err error) 
 			changed[name], err = e.Apply(src)
 		}
 		if err != nil {
-			return nil, nil, fmt.Errorf("this version of %s is not supported: %w", pkg, err)
+			return nil, nil, fmt.Errorf("this version of %s is not supported; use %s: %w", pkg, edits.GRPCVersions, err)
 		}
 	}
 	if len(changed) == 0 { // only edits can call a guest

@@ -7,6 +7,9 @@ const (
 	grpcServer    = grpcTransport + "http2_server.go"
 )
 
+// GRPCVersions are those that the edits are known to fit. Any other that they fit is accepted.
+const GRPCVersions = "grpc-go v1.81 to v1.85"
+
 // GRPC tells the port of each message that passes through grpc-go. The hooks are at the few
 // places that every kind of call goes through, which change less often than the rest.
 var GRPC = []Edit{
