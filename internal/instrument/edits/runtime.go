@@ -50,6 +50,8 @@ var oneThread = []Edit{
 }
 
 var scheduler = []Edit{
+	after("runtime/runtime2.go", "\tgcAssistBytes int64", "; repriseGauge repriseGauge",
+		"goroutines differ in how often they must check for preemption"),
 	{File: proc, Why: "a scheduler that is never idle must still hear of input",
 		Old: "\tnow, pollUntil, _ := pp.timers.check(0, nil)", New: "\trepriseSliceOver(); now, pollUntil, _ := pp.timers.check(0, nil)"},
 	{File: proc, Why: "there is no other P to steal from",

@@ -6,10 +6,6 @@ import (
 	"reprise.dev/reprise/internal/shim/port"
 )
 
-// slice is how long the process runs before it looks for input, in µs. A request needs about
-// three turns to get through a server, and each can wait behind one busy goroutine.
-const slice = 300
-
 // A clock holds the last reading of the host's clocks, in µs.
 type clock struct {
 	vdso uintptr
@@ -57,5 +53,5 @@ func (c *clock) startSlice() {
 		perMicro = (now - c.firstTicks) / uint64(elapsed)
 	}
 	control := port.TheControl()
-	control.Deadline, control.Limit = now+slice*perMicro, abi.Runaway/2
+	control.Deadline, control.Limit = now+port.Slice*perMicro, abi.Runaway/2
 }

@@ -70,6 +70,10 @@ type Control struct {
 	FakeG [64]uintptr // a goroutine in name only, so that ordinary Go functions pass their stack checks
 }
 
+// Slice is how long a live process runs before it looks for input, in µs. A request needs about
+// three turns to get through a server, and each can wait behind one busy goroutine.
+const Slice = 300
+
 // The drivers.
 const (
 	Live = iota

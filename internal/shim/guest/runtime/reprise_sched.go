@@ -3,6 +3,7 @@
 package runtime
 
 import (
+	"internal/runtime/sys"
 	"unsafe"
 
 	shim "reprise.dev/reprise/internal/shim/abi"
@@ -19,24 +20,57 @@ import (
 //go:linkname repriseFuel
 var repriseFuel int32
 
+// repriseTank is the most ticks that pass between two preemption checks.
 const repriseTank = 64
+
+// A repriseGauge fits the size of a goroutine's tank to how far apart its ticks are. Each may be
+// a long call into assembly, and then a full tank would last for many slices.
+type repriseGauge struct {
+	halvings uint8 // of repriseTank
+	checks   uint8 // made in this slice, with this tank
+}
+
+func (g *repriseGauge) tank() int32 { return repriseTank >> g.halvings }
+
+// inTime doubles the tank once it has run out many times in one slice.
+func (g *repriseGauge) inTime() {
+	if g.checks++; g.checks == 64 {
+		*g = repriseGauge{halvings: max(g.halvings, 1) - 1}
+	}
+}
+
+// preempted leaves room for only one tick, if the slice ran far over.
+func (g *repriseGauge) preempted(ran int64) {
+	if g.checks = 0; ran > 2*port.Slice*1000 {
+		g.halvings = uint8(sys.TrailingZeros8(repriseTank))
+	}
+}
+
+// repriseSliceBegan is the time of the last look for input.
+var repriseSliceBegan int64
 
 // repriseRefuel is where a busy goroutine can be preempted, at a place that a replay can find again.
 //
 //go:linkname repriseRefuel
 func repriseRefuel() {
-	repriseFuel = repriseTank
 	gp := getg()
+	gauge := &gp.repriseGauge
+	repriseFuel = gauge.tank()
 	if gp != gp.m.curg || !canPreemptM(gp.m) {
 		return
 	}
 	if prof.hz.Load() != 0 {
 		repriseProfile(gp)
 	}
-	if gate.Due() {
-		systemstack(reprisePreempt)
-		goschedguarded()
+	if !gate.Due() {
+		gauge.inTime()
+		return
 	}
+	began := repriseSliceBegan
+	systemstack(reprisePreempt)
+	gauge.preempted(repriseSliceBegan - began)
+	goschedguarded()
+	repriseFuel = gauge.tank()
 }
 
 // repriseSliceOver lets input in if the slice is over, and reports whether it was. It runs on g0.
@@ -74,6 +108,7 @@ func reprisePoll(op shim.Op, timeout int64) {
 	if signal := repriseAsk(&c); c.Kind == shim.Signal {
 		repriseSignal(uint32(signal))
 	}
+	repriseSliceBegan = repriseNow
 
 	var woken gList
 	for _, w := range &repriseWakeups {
