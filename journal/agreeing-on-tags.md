@@ -36,4 +36,5 @@ A stale entry costs a companion one round trip, and costs every other scheme a w
 
 A service with an epoll loop of its own would never hear of staged bytes or of the companion, so it gets no tags. A listener with
 `SO_REUSEPORT` gets none either, since its port may be shared with anything. A tagged connection handed to a child process shows that
-child the tags.
+child the tags. A listener that is copied and then meets a fork stops inviting tags, since the child may be the one to accept; one
+that is sent to another process over a Unix socket is not noticed, and recorded clients wait on its companion until the sender closes it.

@@ -66,7 +66,8 @@ That is four events a call, at 0.3 to 0.6 µs each.
 
 We built other people's tests with the shim, recorded them and replayed them: net/http's own (`-short`, Go 1.26.8 and 1.27.3; about 5,000
 deliveries each) and grpc-go v1.85's end-to-end package (1.5 million events, 37,042 deliveries). All passed, and replayed exactly,
-but for `TestLinuxSendfile`, which hung and was left out: it waits to see a sendfile, which a recorded process never makes.
+but for `TestLinuxSendfile`, which hung and was left out. We first blamed sendfile. In fact it gives its listener to a child, and its
+client was waiting on the companion port: a real bug, now fixed, and kept as the conformance program `handoff`.
 
 ## Not covered
 

@@ -54,6 +54,7 @@ var programs = []program{
 	{name: "stdio", from: plain},
 	{name: "mmap", from: plain},
 	{name: "exec", from: plain},
+	{name: "handoff", from: plain},
 
 	{name: "recover", from: plain},
 	{name: "panic", from: plain, status: 2},

@@ -12,6 +12,7 @@ type socket struct {
 	number        uint16
 	nextFree      uint16
 	descriptors   int32
+	copied        bool  // it has had more than one, as when it is about to be given away
 	fd            int32 // the descriptor that Wakeups are for
 	watched       bool
 	kind          socketKind

@@ -109,6 +109,12 @@ func die(code int64) {
 // fork starts a child for os/exec. Go would lend the child its memory, and the child's
 // footprints would be missing from a replay; so the child gets a copy.
 func (d *driver) fork(x *exchange) {
+	// A child that is given a listener would not know of its companion, nor of tags.
+	for i := range int32(d.sockets.count) {
+		if s := d.sockets.at(i + 1); s.kind == listener && s.copied {
+			d.withdraw(s)
+		}
+	}
 	st := &d.stage
 	st.Args[0] &^= kernel.CloneVM | kernel.CloneVfork
 	d.run(x)

@@ -228,7 +228,7 @@ func (d *driver) duplicate(x *exchange) {
 	d.run(x)
 	if to, s := x.record.Result, d.socketOf(from); s != nil && to >= 0 && to < maxFiles && to != int64(from) {
 		d.files[to] = file{socket: s.number}
-		s.descriptors++
+		s.descriptors, s.copied = s.descriptors+1, true
 		d.opened(to)
 	}
 }

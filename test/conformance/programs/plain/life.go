@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -140,4 +142,27 @@ func signallingClient(ctx context.Context) {
 	lingering := Must(http.Get(base + "/linger"))
 	Check(syscall.Kill(pid, syscall.SIGTERM))
 	Assert(string(body(lingering, nil)) == "drained", "a request was cut short")
+}
+
+// handoff gives its listener to a child, as a server that upgrades itself does, and dials it.
+func handoff(ctx context.Context) {
+	const childFlag = "HANDOFF_CHILD"
+	if os.Getenv(childFlag) != "" {
+		c := Must(Must(net.FileListener(os.NewFile(3, "listener"))).Accept())
+		Must(c.Write([]byte("from the child")))
+		os.Exit(0)
+	}
+	Repeat(ctx, func(int) {
+		l := Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+		file := Must(l.File())
+		child := exec.Command(Must(os.Executable()), os.Args[1:]...)
+		child.Env, child.ExtraFiles = append(os.Environ(), childFlag+"=1"), []*os.File{file}
+		Check(child.Start())
+		defer child.Process.Kill()
+
+		c := Must(net.Dial("tcp", l.Addr().String()))
+		Check(c.SetDeadline(time.Now().Add(20 * time.Second)))
+		fmt.Printf("%s\n", Must(io.ReadAll(c)))
+		Check(errors.Join(child.Wait(), c.Close(), file.Close(), l.Close()))
+	})
 }

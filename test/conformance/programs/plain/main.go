@@ -35,6 +35,7 @@ func main() {
 		"stdio":    standardStreams,
 		"mmap":     privateMappings,
 		"exec":     children,
+		"handoff":  handoff,
 
 		"recover":  recovers,
 		"panic":    panics,
