@@ -92,13 +92,15 @@ func (v view) walls() []int64 {
 
 // begin chooses a first offset, or 0 if it is too soon. Where the fleet has a time, that is it.
 // Otherwise recorders found one on the wall clocks of all of them, or, once impatient, of those
-// that they can hear.
+// that they can hear, if that is enough to show up a wild one: three, or two that agree.
 func (v view) begin(impatient bool) int64 {
 	if fleets := v.fleets(); len(fleets) > 0 {
 		return median(fleets)
 	}
-	if v.votes && (impatient || len(v.heard) == v.peers) {
-		return median(v.walls())
+	walls := v.walls()
+	enough := len(walls) >= 3 || len(walls) == 2 && max(walls[0]-walls[1], walls[1]-walls[0]) < MaxAhead.Microseconds()
+	if v.votes && (impatient && enough || len(v.heard) == v.peers) {
+		return median(walls)
 	}
 	return 0
 }

@@ -112,6 +112,16 @@ func TestRecordersStayTogether(t *testing.T) {
 	}
 }
 
+func TestAWildClockThatStartsFirstFoundsNothing(t *testing.T) {
+	const right, wild = epoch, epoch - 3600e6
+	for heard, want := range []int64{0, 0, right} {
+		v := view{peers: 8, votes: true, wall: wild, heard: slices.Repeat([]sample{{Wall: right}}, heard)}
+		if got := v.begin(true); got != want {
+			t.Errorf("with %d others heard, it began at %d", heard, got)
+		}
+	}
+}
+
 func TestAnAgentIgnoresItsWallClockAndRemembersTheTime(t *testing.T) {
 	const offset = 1 << 50
 	c := Config{WallSkew: time.Hour, File: filepath.Join(t.TempDir(), "clock"), Sources: []Source{

@@ -55,9 +55,9 @@ type recorder struct {
 	clock   *fleettime.Clock
 	board   *board.Board
 
-	member *etcd.Member // nil with the operator's etcd
-	kv     func() (clientv3.KV, error)
-	turn   chan struct{} // held while changing the roster, since changes that race only retry
+	member  *etcd.Member // nil with the operator's etcd
+	kv      func() (clientv3.KV, error)
+	changes chan *rosterChange
 
 	caughtUp atomic.Int32 // with how many peers, since it started
 	repaired atomic.Int64
@@ -80,7 +80,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	}
 	defer fleet.Close()
 
-	r := &recorder{Options: o, fleet: fleet, cluster: fleet.Cluster(cluster.Name), turn: make(chan struct{}, 1)}
+	r := &recorder{Options: o, fleet: fleet, cluster: fleet.Cluster(cluster.Name), changes: make(chan *rosterChange, 1024)}
 	if r.disk, err = disk.Open(vfs.Default, o.Dir, o.Log); err != nil {
 		return err
 	}
@@ -114,6 +114,7 @@ func (r *recorder) run(ctx context.Context, listener net.Listener, others []*cli
 	tasks.Go(func() { r.clock.Run(ctx) })
 	tasks.Go(func() { r.fetchWanted(ctx) })
 	tasks.Go(func() { r.scrub(ctx) })
+	tasks.Go(func() { r.keepRoster(ctx) })
 	tasks.Go(func() { r.sweep(ctx) })
 	tasks.Go(func() { r.announce(ctx) })
 	if r.member != nil {

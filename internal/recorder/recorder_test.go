@@ -203,9 +203,8 @@ func TestARecorderThatMayHaveLostDataSaysUnknown(t *testing.T) {
 	f.Start("us-2")
 	f.Start("us-3")
 
-	two := &client.Cluster{}
-	*two = *c
-	two.Recorders = c.Recorders[1:]
+	two := f.Dial(config.RoleClient).Cluster("us")
+	two.Recorders = two.Recorders[1:]
 	eventually(t, "an answer", func() error {
 		_, err := two.Get(t.Context(), lost.ID)
 		if errors.Is(err, client.ErrAbsent) {

@@ -30,22 +30,66 @@ func (r *recorder) Roster(ctx context.Context, request *api.RosterRequest) (*api
 	if t := max(request.GetCloseThrough(), request.GetFence().GetAfter()); t > now+fleettime.MaxAhead.Microseconds() {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "that time is %d ms in the future", (t-now)/1000)
 	}
-	changed, err := r.changeRoster(ctx, func(ro roster.Roster) roster.Roster {
+	mine := &rosterChange{done: make(chan struct{}), apply: func(ro roster.Roster) roster.Roster {
 		switch change := request.Change.(type) {
 		case *api.RosterRequest_Join:
-			return ro.Join(change.Join, now)
+			return ro.Join(change.Join, r.clock.Now())
 		case *api.RosterRequest_Fence_:
 			return ro.Fence(change.Fence.GetHost(), change.Fence.GetAfter())
 		}
 		return ro.Close(request.GetCloseThrough())
-	})
-	if err != nil {
-		return nil, unavailable(err)
+	}}
+	for queue := r.changes; ; {
+		select {
+		case queue <- mine:
+			queue = nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-mine.done:
+			if mine.err != nil {
+				return nil, unavailable(mine.err)
+			}
+			return &api.RosterResponse{Roster: mine.outcome}, nil
+		}
 	}
-	if fenced := strings.Join(changed.Fenced(), "\n"); fenced != string(r.board.Read(board.Fenced)[r.cluster.Name]) {
-		r.board.Post(&api.Notice{Key: board.Fenced + r.cluster.Name, Value: []byte(fenced), Posted: changed.Height(), Expires: math.MaxInt64})
+}
+
+// A rosterChange is one caller's change, waiting to be made.
+type rosterChange struct {
+	apply   func(roster.Roster) roster.Roster
+	done    chan struct{}
+	outcome []byte
+	err     error
+}
+
+// keepRoster makes changes until ctx ends. All that are waiting are made as one, so a thousand
+// hosts that join together cost a few writes and not a thousand.
+func (r *recorder) keepRoster(ctx context.Context) {
+	for {
+		var group []*rosterChange
+		select {
+		case first := <-r.changes:
+			for group = append(group, first); len(r.changes) > 0 && len(group) < cap(r.changes); {
+				group = append(group, <-r.changes)
+			}
+		case <-ctx.Done():
+			return
+		}
+		changed, err := r.changeRoster(ctx, func(ro roster.Roster) roster.Roster {
+			for _, change := range group {
+				ro = change.apply(ro)
+			}
+			return ro
+		})
+		if fenced := strings.Join(changed.Fenced(), "\n"); err == nil && fenced != string(r.board.Read(board.Fenced)[r.cluster.Name]) {
+			r.board.Post(&api.Notice{Key: board.Fenced + r.cluster.Name, Value: []byte(fenced), Posted: changed.Height(), Expires: math.MaxInt64})
+		}
+		outcome := changed.Encode()
+		for _, change := range group {
+			change.outcome, change.err = outcome, err
+			close(change.done)
+		}
 	}
-	return &api.RosterResponse{Roster: changed.Encode()}, nil
 }
 
 // changeRoster returns a changed roster only once it is on a quorum of disks. So etcd never holds
@@ -70,13 +114,7 @@ func (r *recorder) changeRoster(ctx context.Context, change func(roster.Roster) 
 		stored = stored.Merge(one)
 	}
 
-	select {
-	case r.turn <- struct{}{}:
-	case <-ctx.Done():
-		return roster.Roster{}, ctx.Err()
-	}
 	changed, err := etcd.Update(ctx, kv, r.cluster.Name, func(ro roster.Roster) roster.Roster { return change(ro.Merge(stored)) })
-	<-r.turn
 	if err != nil {
 		return roster.Roster{}, err
 	}

@@ -41,8 +41,8 @@ func (r Roster) Latest(host string) (Member, bool) {
 // Fenced lists the hosts that were fenced and have not joined again.
 func (r Roster) Fenced() []string {
 	var hosts []string
-	for _, m := range r.Members {
-		if latest, _ := r.Latest(m.Host); latest == m && m.Until != 0 {
+	for i, m := range r.Members {
+		if latest := i+1 == len(r.Members) || r.Members[i+1].Host != m.Host; latest && m.Until != 0 {
 			hosts = append(hosts, m.Host)
 		}
 	}

@@ -44,6 +44,7 @@ type Cluster struct {
 	Name      string
 	Recorders []*Recorder
 	keys      *keyring
+	usual     atomic.Int64 // about how long an answer from one recorder has been taking, in ns
 }
 
 // A Recorder is one recorder, for callers that manage copies by themselves.
@@ -191,7 +192,8 @@ func allSlow(recorders map[*Recorder]bool) bool {
 }
 
 // first tries the recorders in turn, from the one at start, until one succeeds. It does not wait
-// long for one before it tries the next as well.
+// long for one before it tries the next as well; but where all answers are slow, the link is to
+// blame, and asking thrice would only load it more.
 func first[T any](ctx context.Context, c *Cluster, start int, call func(context.Context, *Recorder) (T, error)) (T, []error) {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
@@ -211,11 +213,15 @@ func first[T any](ctx context.Context, c *Cluster, start int, call func(context.
 		var impatient <-chan time.Time
 		if tried < len(order) {
 			go func(r *Recorder) {
+				began := time.Now()
 				value, err := call(ctx, r)
+				if err == nil {
+					c.usual.Store((3*c.usual.Load() + int64(time.Since(began))) / 4)
+				}
 				replies <- reply[T]{r, value, err}
 			}(order[tried])
 			tried++
-			impatient = time.After(patience)
+			impatient = time.After(min(max(patience, 3*time.Duration(c.usual.Load())), CallTimeout/3))
 		}
 		select {
 		case reply := <-replies:

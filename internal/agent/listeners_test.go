@@ -1,0 +1,24 @@
+package agent
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+func TestAListenerOnAnyAddressIsDialledByEachThatItHears(t *testing.T) {
+	machine := []netip.Addr{netip.MustParseAddr("192.0.2.7"), netip.MustParseAddr("2001:db8::7")}
+	const four, six = "tcp-00000000000000000000ffffc0000207-80", "tcp-20010db8000000000000000000000007-80"
+	for families, want := range [][]string{nil, {four}, {six}, {four, six}} {
+		if got := dialledAs("tcp-any-80", abi.Listener{Families: uint64(families)}, machine); !slices.Equal(got, want) {
+			t.Errorf("with families %d: %v", families, got)
+		}
+	}
+	for _, name := range []string{"udp-any-80", "tcp-../x-80", "tcp-00-80", "unix-1"} {
+		if _, _, ok := parseListener(name); ok {
+			t.Errorf("%s was taken for a TCP listener", name)
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package recorder_test
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/embed"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/recorder/recordertest"
+	"reprise.dev/reprise/internal/roster"
+)
+
+// Hosts join through every recorder while the roster is closed through every recorder, and the
+// recorders restart in turn. Whatever was ever handed out must have had no host missing.
+func TestNoHostJoinsBehindAClosedRoster(t *testing.T) {
+	f, c := start(t)
+	ctx, stop := context.WithCancel(t.Context())
+	var mu sync.Mutex
+	var handedOut []roster.Roster
+	var callers sync.WaitGroup
+	for i := range 6 {
+		via := f.Dial(config.RoleClient).Cluster("us")
+		via.Recorders = via.Recorders[i%3:][:1]
+		callers.Go(func() {
+			for n := 0; ctx.Err() == nil; n++ {
+				var r roster.Roster
+				now, err := via.Now(ctx)
+				if err == nil && i < 3 {
+					r, err = via.Roster(ctx, now+50_000)
+				} else if err == nil {
+					r, err = via.Join(ctx, fmt.Sprint("host", i, "-", n))
+				}
+				if err == nil {
+					mu.Lock()
+					handedOut = append(handedOut, r)
+					mu.Unlock()
+				}
+				time.Sleep(20 * time.Millisecond)
+			}
+		})
+	}
+	for _, name := range []string{"us-1", "us-2", "us-3"} {
+		f.Stop(name)
+		f.Start(name)
+		f.AwaitReady()
+		join(t, c, "after "+name)
+	}
+	stop()
+	callers.Wait()
+
+	all := join(t, c, "last")
+	for _, r := range handedOut {
+		if merged := all.Merge(r); !slices.Equal(merged.Members, all.Members) {
+			t.Fatalf("%d members were forgotten", len(merged.Members)-len(all.Members))
+		}
+		for _, m := range all.Members {
+			if _, listed := r.Latest(m.Host); m.Since <= r.Through && !listed {
+				t.Fatalf("%+v is missing from a roster closed through %d", m, r.Through)
+			}
+		}
+	}
+	if len(handedOut) == 0 {
+		t.Fatal("no roster was handed out")
+	}
+}
+
+func TestTheOperatorsEtcdServesInstead(t *testing.T) {
+	t.Parallel()
+	f := recordertest.New(t, "us")
+	c := embed.NewConfig()
+	c.Dir, c.LogLevel = t.TempDir(), "fatal"
+	c.ListenPeerUrls, c.ListenClientUrls = nil, []url.URL{{Scheme: "https", Host: "127.0.0.1:0"}}
+	c.AdvertiseClientUrls = c.ListenClientUrls
+	authority, certificate, key := f.Config.Keys.TLSFiles(config.RoleRecorder)
+	c.ClientTLSInfo = transport.TLSInfo{TrustedCAFile: authority, CertFile: certificate, KeyFile: key, ClientCertAuth: true}
+	operators := must(embed.StartEtcd(c))
+	defer operators.Close()
+
+	f.Config.Clusters[0].Etcd = []string{"https://" + operators.Clients[0].Addr().String()}
+	f.Start("us-1")
+	f.Start("us-2") // with no etcd to found, the third is not needed
+	defer f.StopAll()
+	join(t, f.Dial(config.RoleAgent).Cluster("us"), "host")
+	if revision := operators.Server.KV().Rev(); revision < 2 {
+		t.Errorf("the operator's etcd is at revision %d", revision)
+	}
+}
+
+func BenchmarkAThousandHostsJoin(b *testing.B) {
+	for range b.N {
+		b.StopTimer()
+		f := recordertest.Start(b, "us")
+		c := f.Dial(config.RoleAgent).Cluster("us")
+		b.StartTimer()
+		var hosts sync.WaitGroup
+		for i := range 1000 {
+			hosts.Go(func() {
+				for _, err := c.Join(b.Context(), fmt.Sprint("host", i)); err != nil; _, err = c.Join(b.Context(), fmt.Sprint("host", i)) {
+					client.Pause(b.Context())
+				}
+			})
+		}
+		hosts.Wait()
+		b.StopTimer()
+		b.ReportMetric(float64(c.Health(b.Context())[0].GetStoredBytes()), "stored-bytes")
+		f.StopAll()
+	}
+}
