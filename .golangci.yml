@@ -1,5 +1,6 @@
 version: "2"
 run:
+  build-tags: [root]
   allow-parallel-runners: true
 formatters:
   enable: [gofmt]

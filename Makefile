@@ -1,6 +1,9 @@
 # Every folder with Go code of its own module; test programs and pinned tools are not among them.
 MODULES := $(patsubst %/go.mod,%,$(shell find . -name go.mod -not -path '*/testdata/*' -not -path './tools/*' | sort))
 
+# One test makes network namespaces, and runs only for root.
+ROOT := $(if $(filter 0,$(shell id -u)),root)
+
 export CGO_ENABLED := 0
 
 .PHONY: build test lint bench clean
@@ -16,7 +19,7 @@ test: build lint ## everything, the end-to-end tests included
 		go -C $$module test -timeout 30m $$packages; \
 	done
 	go test -timeout 40m -count 1 -parallel $$(($$(nproc) + 2)) ./test/conformance
-	$(if $(wildcard test/fleet),go test -timeout 40m -count 1 ./test/fleet)
+	go test -timeout 40m -count 1 -tags "$(ROOT)" ./test/fleet
 
 lint: bin/golangci-lint ## gofmt, go vet, staticcheck and more: see .golangci.yml
 	@set -e; for module in $(MODULES); do \

@@ -25,6 +25,10 @@ A stale entry costs a companion one round trip, and costs every other scheme a w
 - On one machine an entry counts only while its owner holds a lock on it, so it is never stale, and needs no agent. A restarted
   listener takes the companion port that the old entry names, so other machines' copies stay true across restarts, when clients
   reconnect fastest.
+- We guessed that the second which a new entry takes to reach other machines would cost a few stored payloads. With Larkspur on three network
+  namespaces it cost most of the causality: every gRPC connection between them was made in that second, and so stayed untagged for good. Now a process
+  that is starting holds its first `listen` at a new address for 1.5 s, if the fleet has more than one machine. Clients are refused meanwhile, and retry.
+  A listener opened later in a process's life does not wait, since that would stall live traffic.
 - Over a Unix socket the directory is always exact, so the client just binds its end to a marked name, which `accept` shows.
 - A datagram has no handshake to fall back on, so it is tagged only where the directory is exact: on the same machine. **UDP between
   machines is treated as outside.** It replays exactly, its payloads are kept, and `why` says `unknown` across it.

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/hostdir"
 	"reprise.dev/reprise/internal/recorder/api"
 	"reprise.dev/reprise/internal/recorder/board"
@@ -26,6 +27,19 @@ const (
 	// noticeLife outlasts several repeats, and so a cut link.
 	noticeLife = 10 * time.Minute
 )
+
+// timeToSpread is how long news of a listener takes to reach other machines: a poll at each end,
+// and the way between. A fleet whose recorders are all on loopback addresses has only one machine.
+func timeToSpread(c *config.Config) time.Duration {
+	for _, cluster := range c.Clusters {
+		for _, r := range cluster.Recorders {
+			if address, err := netip.ParseAddrPort(r.Address); err != nil || !address.Addr().IsLoopback() {
+				return 2*listenersPoll + 500*time.Millisecond
+			}
+		}
+	}
+	return 0
+}
 
 // listeners holds entries of a listeners folder, by their names.
 type listeners = map[string]abi.Listener

@@ -47,6 +47,7 @@ type Config struct {
 	Cluster uint64
 
 	Epoch, Stagger, MaxAhead time.Duration
+	Spread                   time.Duration
 	RingSize                 uint64
 	FirstPort, LastPort      uint64
 
@@ -158,6 +159,7 @@ func configure(h *abi.Host, c Config) {
 	atomic.StoreInt64(&h.MaxAhead, c.MaxAhead.Microseconds())
 	atomic.StoreInt64(&h.Epoch, c.Epoch.Microseconds())
 	atomic.StoreInt64(&h.Stagger, c.Stagger.Microseconds())
+	atomic.StoreInt64(&h.Spread, c.Spread.Microseconds())
 	atomic.StoreUint64(&h.RingSize, c.RingSize)
 	atomic.StoreUint64(&h.FirstPort, c.FirstPort)
 	atomic.StoreUint64(&h.LastPort, c.LastPort)

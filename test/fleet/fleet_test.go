@@ -26,7 +26,13 @@ const (
 // A fleet is one test's stand-in. Its methods fail the test.
 type fleet struct {
 	*testing.T
-	dir string
+	dir    string
+	within []string // if set, a command that runs others on the fleet's machine
+}
+
+func (f *fleet) command(args ...string) *exec.Cmd {
+	args = slices.Concat(f.within, args)
+	return exec.Command(args[0], args[1:]...)
 }
 
 // loopback picks the first three bytes of some addresses that no other test is likely to have.
@@ -34,7 +40,7 @@ func loopback() string { return fmt.Sprintf("127.%d.%d", 16+rand.N(100), rand.N(
 
 // larkspur starts a Larkspur fleet. Settings are further lines for its topology.
 func larkspur(t *testing.T, processes int, settings ...string) *fleet {
-	f := &fleet{t, t.ArtifactDir()}
+	f := &fleet{T: t, dir: t.ArtifactDir()}
 	f.deploy("larkspur")
 	topology, err := exec.Command(program("larkspur-topology"), "-processes", fmt.Sprint(processes),
 		"-bin", f.dir, "-base", loopback()+".1", "-checkpoint-every", epoch.String()).Output()
@@ -128,7 +134,7 @@ func (a answer) String() string {
 
 func (f *fleet) run(args ...string) answer {
 	var stdout, stderr bytes.Buffer
-	cmd := exec.Command(program("reprise"), args...)
+	cmd := f.command(append([]string{program("reprise")}, args...)...)
 	cmd.Env = append(os.Environ(), "REPRISE_CONFIG="+f.path("fleet/config.yaml"))
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 	if err := cmd.Run(); cmd.ProcessState == nil {
@@ -236,10 +242,10 @@ type report struct {
 // load starts customers' traffic. The result waits for its report, ending it first if told to.
 func (f *fleet) load(args ...string) (finish func(early bool) report) {
 	var stdout, stderr bytes.Buffer
-	args = append([]string{"-topology", f.path("topology.yaml"), "-for", "10m"}, args...)
-	cmd := exec.CommandContext(f.Context(), program("larkspur-load"), args...)
+	cmd := f.command(append([]string{program("larkspur-load"), "-topology", f.path("topology.yaml"), "-for", "10m"}, args...)...)
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 	f.must(cmd.Start())
+	f.Cleanup(func() { _ = cmd.Process.Kill() }) // in case the test failed first
 	return func(early bool) (r report) {
 		f.Helper()
 		if early {

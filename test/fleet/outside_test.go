@@ -31,7 +31,7 @@ http {
 
 func TestOutsidePeersSeeUntouchedBytes(t *testing.T) {
 	t.Parallel()
-	f, ip := &fleet{t, t.ArtifactDir()}, loopback()+".1"
+	f, ip := &fleet{T: t, dir: t.ArtifactDir()}, loopback()+".1"
 	sockets, err := os.MkdirTemp("", "peer") // a socket's path must be short
 	f.must(err)
 	t.Cleanup(func() { os.RemoveAll(sockets) })

@@ -188,7 +188,7 @@ func TestRecordingOutlivesDown(t *testing.T) {
 }
 
 func TestMistakeIsReportedBeforeAnythingStarts(t *testing.T) {
-	f := &fleet{t, t.ArtifactDir()}
+	f := &fleet{T: t, dir: t.ArtifactDir()}
 	path := f.path("topology.yaml")
 	f.must(os.WriteFile(path, []byte("clusters: [{name: us}]\nhosts:\n  - {name: a, cluster: eu}\n"), 0o644))
 	if a := f.exits(1, "up", path, "--dir", f.path("fleet")); !strings.Contains(a.stderr, `topology.yaml:3: unknown cluster "eu"`) {

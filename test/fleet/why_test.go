@@ -21,7 +21,7 @@ processes:
 // The services keep vector clocks of their own and print them, so the truth here is not taken from any log.
 func TestWhyAgreesWithTheServicesOwnVectorClocks(t *testing.T) {
 	t.Parallel()
-	f, ip, topology := &fleet{t, t.ArtifactDir()}, loopback()+".1", gossipers
+	f, ip, topology := &fleet{T: t, dir: t.ArtifactDir()}, loopback()+".1", gossipers
 	var addresses []string
 	for i := range 6 {
 		addresses = append(addresses, fmt.Sprintf(`"%s:%d"`, ip, 7000+i))

@@ -59,6 +59,9 @@ type Host struct {
 
 	Links  [MaxClusters]Link // from each cluster to this host; only the stand-in sets them
 	Fenced [MaxFenced]uint64 // IDs of hosts whose payloads must be kept; the list ends at a 0
+
+	// Spread is how long, in µs, other machines may take to hear of a new Listener; 0 if there are none.
+	Spread int64
 }
 
 // A Link is a simulated long link, applied as tagged bytes are received.

@@ -55,11 +55,26 @@ func (d *driver) openCompanion(s *socket, own *address, last uint64, backlog uin
 			s.companion = fd
 			d.poller.add(fd, kernel.EpollEvent{Events: kernel.PollIn | kernel.EpollEdge, FD: int32(s.number), Source: fromCompanion})
 			d.announce(s, own, uint16(port))
+			if port != last && (own.wildcard() || !own.local()) {
+				d.letNewsSpread()
+			}
 			return
 		}
 		kernel.Close(fd)
 	}
 	d.withdraw(s)
+}
+
+// letNewsSpread keeps a new listener's own port shut until other machines know of its companion.
+// A client that got in sooner would have no tags for as long as its connection lasted, which for
+// gRPC is for ever. Only a process that is still starting can afford to wait.
+func (d *driver) letNewsSpread() {
+	const starting, step = 5_000_000, 100_000 // in µs
+	if d.clock.mono-d.born < starting {
+		for left := host().Spread; left > 0; left -= step {
+			kernel.Sleep(step)
+		}
+	}
 }
 
 func (d *driver) accept(x *exchange, l *socket) {

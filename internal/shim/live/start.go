@@ -79,6 +79,7 @@ func (d *driver) begin() {
 		return
 	}
 	d.clock.read()
+	d.born = d.clock.mono
 	d.commit(&abi.Record{Kind: abi.Start}, kernel.CString(d.setup.Name))
 	d.clock.startSlice()
 }
