@@ -43,6 +43,7 @@ var commands = []func(*app) *cobra.Command{
 	whyCommand,
 	stateCommand,
 	stepCommand,
+	rerunCommand,
 	agentCommand,
 	recorderCommand,
 	upCommand,

@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -117,4 +118,23 @@ func (in *Inspector) peers(r *abi.Record) []format.ProcessID {
 		all = append(all, p.ID)
 	}
 	return all
+}
+
+// Delivery returns the event at which a message arrived, given that or its send.
+func (in *Inspector) Delivery(id format.EventID) (Event, error) {
+	e, err := in.Event(id)
+	switch {
+	case err != nil || e.Kind == Deliver || e.Record.Kind == abi.Read:
+		return e, err
+	case e.Kind != Send && e.Record.Kind != abi.Write:
+		return e, fmt.Errorf("%v is not a message but an event of kind %s: `reprise find` and `reprise events --kind deliver` list messages", id, e.Kind)
+	}
+	links, err := in.Link([]Event{e})
+	if err != nil {
+		return e, err
+	}
+	if links[0].DeliveredAt == nil {
+		return e, fmt.Errorf("%v was sent to %s, and no recorded process took it within the window", id, e.Peer)
+	}
+	return in.Event(*links[0].DeliveredAt)
 }

@@ -118,6 +118,9 @@ func (c *Call) Question(s *Shape) abi.Record {
 	if c.Op == abi.OpSend || c.Op == abi.OpDeliver {
 		r.Stream = uint64(c.Args[1])
 	}
+	if c.Op == kernel.SysPread || c.Op == kernel.SysPreadv {
+		r.Offset = uint64(c.Args[3])
+	}
 	if c.Op == kernel.SysGetrandom {
 		r.FD = int32(c.Args[3]) // the connection that the asker is serving; see the runtime's side
 	}

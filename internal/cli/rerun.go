@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/rerun"
+	"reprise.dev/reprise/internal/rerun/world"
+)
+
+func rerunCommand(a *app) *cobra.Command {
+	var delays []string
+	var dir string
+	var options rerun.Options
+	cmd := &cobra.Command{
+		Use:   "rerun WINDOW --delay EVENT=DURATION -o NEW",
+		Short: "Run a window again with one message late, and keep what happens as a new window",
+		Long: `Rerun runs the real processes again under a simulated kernel and network. Each follows its
+log until the change reaches it, and from there really does whatever it then would: timeouts
+fire, retries go out, connections open. Files go to a scratch layer.
+
+Outside peers answer from the recording. Where that may no longer be what they would say, the
+answer is reported as assumed; what the recording cannot answer is reported as unanswered.
+The new window is marked as derived, and every command works on it.`,
+		Args: cobra.ExactArgs(1),
+		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
+			if sameFolder(in.Dir(), dir) {
+				return &exit{code: exitUsage, err: errors.New("the new window must not replace the one that it is made from")}
+			}
+			if err := in.Verify(cmd.Context()); err != nil {
+				return err
+			}
+			change, err := delaying(in, delays)
+			if err != nil {
+				return err
+			}
+			a.label(in.Manifest)
+			say := a.progress()
+			options.Progress = func(done, total int64) { say("rerunning: %d%% of %v", 100*done/max(total, 1), showLength(total)) }
+			report, err := rerun.Run(cmd.Context(), in.Window, change, dir, options)
+			if err != nil {
+				return err
+			}
+			if a.json {
+				return a.printJSON(report)
+			}
+			a.printRerun(report, in.Dir(), dir)
+			return nil
+		}),
+	}
+	cmd.Flags().StringArrayVar(&delays, "delay", nil, "make a message late, given its send or its delivery, as `EVENT=1s`")
+	cmd.Flags().StringVarP(&dir, "output", "o", "", "write the new window in this `folder`")
+	cmd.Flags().DurationVar(&options.For, "for", 0, "follow the change for this long (default: to the window's end)")
+	cmd.MarkFlagsOneRequired("delay")
+	cmd.MarkFlagsOneRequired("output")
+	return cmd
+}
+
+func sameFolder(a, b string) bool {
+	first, err := os.Stat(a)
+	second, other := os.Stat(b)
+	return err == nil && other == nil && os.SameFile(first, second)
+}
+
+// delaying reads the values of --delay.
+func delaying(in *inspect.Inspector, flags []string) (rerun.Change, error) {
+	change := rerun.Change{At: in.To}
+	var labels []string
+	for _, flag := range flags {
+		event, duration, _ := strings.Cut(flag, "=")
+		id, idErr := format.ParseEventID(event)
+		by, err := time.ParseDuration(duration)
+		if idErr != nil || err != nil || by < 0 {
+			return change, &exit{code: exitUsage, err: fmt.Errorf("--delay %s: want an event's id and a duration, as in booking-us-1.3fa9c2.48211=1s", flag)}
+		}
+		delivery, err := in.Delivery(id)
+		if err != nil {
+			return change, err
+		}
+		change.Delays = append(change.Delays, world.Delay{Process: delivery.Segment.Process.ID, Seq: delivery.ID.Seq, By: by})
+		change.At = min(change.At, delivery.Record.Time)
+		labels = append(labels, fmt.Sprintf("%v delayed by %v", delivery.ID, by))
+	}
+	change.Label = strings.Join(labels, ", ")
+	return change, nil
+}
+
+func (a *app) printRerun(r *rerun.Report, from, to string) {
+	fmt.Fprintf(a.stdout, "%s is a rerun, not what happened: %s.\n", to, r.Derived)
+	if r.FirstDifference == nil {
+		fmt.Fprintln(a.stdout, "Nothing differs.")
+		return
+	}
+	fmt.Fprintf(a.stdout, "The first difference is %v, and the change reached %d processes.\n", r.FirstDifference, len(r.Departures))
+	for _, list := range []struct {
+		title  string
+		doubts []*world.Doubt
+	}{{"Assumed", r.Assumed}, {"Unanswered", r.Unanswered}} {
+		if len(list.doubts) == 0 {
+			fmt.Fprintf(a.stdout, "%s: nothing.\n", list.title)
+			continue
+		}
+		fmt.Fprintf(a.stdout, "%s:\n", list.title)
+		for _, d := range list.doubts {
+			fmt.Fprintf(a.stdout, "  %s, %s: %s (%d times, from %v)\n", d.Process, d.Peer, d.Why, d.Count, d.First)
+		}
+	}
+	fmt.Fprintf(a.stdout, "See what came of it: reprise diff %s %s\n", from, to)
+}

@@ -1,0 +1,148 @@
+package past
+
+import (
+	"cmp"
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// join finds the two ends of each connection. What is left with one end is the outside's.
+func join(lives []*Life) {
+	byProcess := map[uint64][]*Life{}
+	var all []*Opening
+	for _, l := range lives {
+		byProcess[uint64(l.Process.ID)] = append(byProcess[uint64(l.Process.ID)], l)
+		all = append(all, l.Openings...)
+	}
+	writeOf := func(read *abi.Record) *Write {
+		for _, l := range byProcess[read.Peer] {
+			if w := l.Writes[read.Sent]; w != nil && read.Flags&abi.Tagged != 0 {
+				return w
+			}
+		}
+		return nil
+	}
+
+	for _, o := range all {
+		for _, s := range o.steps {
+			if w := writeOf(&s.Record); !s.write && w != nil && w.To == nil {
+				w.To, w.ReadAt = o, s.Time
+				o.latencies = append(o.latencies, sample{w.Time, s.Time - w.Time})
+				pair(o, w.From)
+			}
+		}
+		slices.SortStableFunc(o.latencies, func(a, b sample) int { return cmp.Compare(a.sent, b.sent) })
+	}
+	joinQuiet(all)
+
+	for _, o := range all {
+		if o.Outside() {
+			o.converse()
+		} else {
+			for _, s := range o.steps {
+				if !s.write && writeOf(&s.Record) == nil && (s.Result > 0 || o.Type == abi.Device) {
+					o.Arrivals = append(o.Arrivals, s.Input)
+				}
+			}
+		}
+		o.steps = nil
+	}
+}
+
+// joinQuiet pairs the connections that carried nothing: by their number, or, since a server
+// learns that from the first bytes, by the client's address.
+func joinQuiet(all []*Opening) {
+	byConn, byAddress := map[uint64]*Opening{}, map[string]*Opening{}
+	for _, o := range all {
+		if o.Type == abi.Stream && o.Peer == nil && o.Dialled() && !o.Refused {
+			byConn[o.Conn], byAddress[Address(o.Local)] = o, o
+		}
+	}
+	delete(byConn, 0)
+	delete(byAddress, "")
+	for _, o := range all {
+		if client := cmp.Or(byConn[o.Conn], byAddress[Address(o.Remote)]); client != nil && !o.Dialled() && o.Traits&abi.IsTagged != 0 {
+			pair(o, client)
+		}
+	}
+}
+
+func pair(a, b *Opening) {
+	if a.Type == abi.Stream && b.Type == abi.Stream && a.Peer == nil && b.Peer == nil {
+		a.Peer, b.Peer = b, a
+		conn := cmp.Or(a.Conn, b.Conn)
+		a.Conn, b.Conn = conn, conn
+	}
+}
+
+// Dialled reports whether this end began the connection.
+func (o *Opening) Dialled() bool { return o.Traits&abi.IsDialled != 0 }
+
+// Outside reports whether o is a connection whose other end no simulated process holds.
+func (o *Opening) Outside() bool {
+	if o.Type == abi.Datagrams {
+		return o.Dialled() && o.Traits&abi.IsTagged == 0
+	}
+	return o.Type == abi.Stream && o.Peer == nil
+}
+
+// converse cuts a connection's writes and reads into exchanges.
+func (o *Opening) converse() {
+	var x *Exchange
+	for _, s := range o.steps {
+		if x == nil || s.write && len(x.Answers) > 0 {
+			x = &Exchange{Opening: o, Index: len(o.Exchanges)}
+			o.Exchanges = append(o.Exchanges, x)
+		}
+		if !s.write {
+			x.Answers = append(x.Answers, s.Input)
+		} else if x.Asks = append(x.Asks, s.Record); len(x.Asks) == 1 {
+			o.Life.Asks[s.Seq] = x
+		}
+	}
+}
+
+// Address spells out a socket's address, as host:port or a path. It is "" if there is none.
+func Address(raw []byte) string {
+	if ap, ok := AddrPort(raw); ok {
+		return ap.String()
+	}
+	if len(raw) <= 2 {
+		return ""
+	}
+	if raw[2] == 0 {
+		return "@" + string(raw[3:])
+	}
+	path, _, _ := strings.Cut(string(raw[2:]), "\x00")
+	return path
+}
+
+// AddrPort reads an internet address. One of IPv4 that is mapped into IPv6 is unmapped.
+func AddrPort(raw []byte) (netip.AddrPort, bool) {
+	var ip netip.Addr
+	switch {
+	case len(raw) >= 8 && raw[0] == unix.AF_INET:
+		ip = netip.AddrFrom4([4]byte(raw[4:]))
+	case len(raw) >= 24 && raw[0] == unix.AF_INET6:
+		ip = netip.AddrFrom16([16]byte(raw[8:])).Unmap()
+	default:
+		return netip.AddrPort{}, false
+	}
+	return netip.AddrPortFrom(ip, binary.BigEndian.Uint16(raw[2:])), true
+}
+
+// Sockaddr lays out an internet address for a socket of a family.
+func Sockaddr(family uint16, ap netip.AddrPort) []byte {
+	raw := binary.BigEndian.AppendUint16([]byte{byte(family), 0}, ap.Port())
+	if ip := ap.Addr().As16(); family == unix.AF_INET {
+		return append(append(raw, ip[12:]...), make([]byte, 8)...)
+	} else {
+		return append(append(append(raw, 0, 0, 0, 0), ip[:]...), 0, 0, 0, 0)
+	}
+}

@@ -1,0 +1,158 @@
+// Package past reads from a window's logs what a rerun must know of the recorded run: who was
+// connected to whom, how long things took, and what the outside said. It runs no process.
+package past
+
+import (
+	"cmp"
+	"slices"
+
+	"reprise.dev/reprise/internal/rerun/sparse"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A Life is a process from one checkpoint on, for as long as its log has no gap.
+type Life struct {
+	Process  *window.Process
+	Segments []*window.Segment
+
+	Openings []*Opening // in the order that they were opened
+	Writes   map[uint64]*Write
+	Asks     map[uint64]*Exchange // by the write that begins each
+	Jobs     []Job
+	// Fates are the events that do not depend on what the process does: signals, checkpoints,
+	// and being killed.
+	Fates []abi.Record
+	// Ends is set if the log stops before the window does: by an exit, or at a gap.
+	Ends bool
+
+	Pace      int64 // the usual time from one event to the next, in µs
+	HighestFD int32
+
+	answers   map[question][]abi.Record
+	durations map[abi.Op][]int64
+}
+
+type question struct {
+	op     abi.Op
+	digest uint32
+}
+
+// An Opening is one descriptor, from when it was opened until it was closed.
+type Opening struct {
+	abi.Descriptor // as at the checkpoint, if it was open then; Traits and Conn as last seen
+	Life           *Life
+	Opened, Closed uint64 // events; Opened is 0 if it was open at the checkpoint
+	OpenedAt       int64
+	Local, Remote  []byte // as the kernel lays them out
+
+	Listener *Opening // that accepted it
+	Peer     *Opening // the other end, if that is in a Life too
+	DialSeq  uint64
+	Refused  bool // it was dialled, and never connected
+
+	// Arrivals are the inputs that no simulated process will send, and that wait for no question:
+	// bytes in flight at the sender's checkpoint, datagrams from outside, what a device gave.
+	Arrivals []Input
+	// Exchanges are a connection with the outside.
+	Exchanges []*Exchange
+	// FreeFrom is the event from which the outside peer no longer waited its turn: that of the
+	// first message, if the connection carries many calls at once. It is 0 otherwise.
+	FreeFrom uint64
+	EndedAt  int64 // when the end of the stream was read, if it was
+	Randoms  []Input
+	Blocks   bool // a device whose reads wait
+
+	OpenDigest uint32       // of the question that opened a file
+	Known      sparse.Bytes // what was read of it
+	KnownSize  int64        // or -1
+	Written    bool
+	Listings   []abi.Record // the answers to getdents
+	Stat       []byte
+
+	steps       []step
+	latencies   []sample
+	position    int64
+	descriptors int
+}
+
+// An Input is what one read brought. A Result of 0 or less is the end of the stream.
+type Input struct {
+	abi.Record
+	Payload, Pieces []byte
+}
+
+// A Write is one to a recorded peer.
+type Write struct {
+	Time   int64
+	From   *Opening
+	To     *Opening // that read it, if any did
+	ReadAt int64
+}
+
+// An Exchange is some writes to an outside peer, and what it said before the next ones.
+type Exchange struct {
+	Opening *Opening
+	Index   int // among the opening's
+	Asks    []abi.Record
+	Answers []Input
+}
+
+// A Job is a blocking call that was seen to end.
+type Job struct {
+	Number     int64
+	Began, End uint64 // events; Began is 0 if it was running at the checkpoint
+	EndedAt    int64
+}
+
+type step struct {
+	write bool
+	Input
+}
+
+type sample struct{ sent, latency int64 }
+
+// Latency is how long bytes took to be read at this end, going by those that were sent nearest
+// to a time. It reports false if none were.
+func (o *Opening) Latency(sent int64) (int64, bool) {
+	if len(o.latencies) == 0 {
+		return 0, false
+	}
+	return nearest(o.latencies, sent, func(s sample) int64 { return s.sent }).latency, true
+}
+
+// IfOpenedBy returns o if the question with that digest opened it, and nil otherwise.
+func (o *Opening) IfOpenedBy(digest uint32) *Opening {
+	if o == nil || o.Type != abi.File || o.OpenDigest != digest {
+		return nil
+	}
+	return o
+}
+
+// Answer is what the kernel said to the very same question, nearest to a time.
+func (l *Life) Answer(op abi.Op, digest uint32, time int64) (abi.Record, bool) {
+	answers := l.answers[question{op, digest}]
+	if len(answers) == 0 {
+		return abi.Record{}, false
+	}
+	return nearest(answers, time, func(r abi.Record) int64 { return r.Time }), true
+}
+
+// Duration is the median time that a blocking call took, or 0 if it was never made.
+func (l *Life) Duration(op abi.Op) int64 { return Median(l.durations[op]) }
+
+// Median is that of sorted values, or 0 if there are none.
+func Median(sorted []int64) int64 {
+	if len(sorted) == 0 {
+		return 0
+	}
+	return sorted[len(sorted)/2]
+}
+
+func nearest[T any](sorted []T, time int64, of func(T) int64) T {
+	i, _ := slices.BinarySearchFunc(sorted, time, func(v T, t int64) int { return cmp.Compare(of(v), t) })
+	if i == len(sorted) || i > 0 && time-of(sorted[i-1]) < of(sorted[i])-time {
+		i--
+	}
+	return sorted[i]
+}

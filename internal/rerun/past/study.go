@@ -1,0 +1,304 @@
+package past
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// Study returns the lives that a rerun from one time to another must run. They begin with the
+// epoch in which the earliest of them then is, since those segments need nothing older.
+func Study(w *window.Window, from, until int64) ([]*Life, error) {
+	first := int64(math.MaxInt64)
+	for _, p := range w.Processes {
+		for _, s := range p.Segments {
+			if s.To >= from || s.Next != nil && s.Next.From > from || s.Next == nil && !exits(w, s) {
+				first = min(first, s.Epoch)
+			}
+		}
+	}
+	var lives []*Life
+	for _, p := range w.Processes {
+		var life *Life
+		for _, s := range p.Segments {
+			if s.Epoch < first || s.From > until {
+				continue
+			}
+			if life == nil || life.Segments[len(life.Segments)-1].Next != s {
+				if life != nil {
+					life.Ends = true
+				}
+				life = &Life{Process: p}
+				lives = append(lives, life)
+			}
+			life.Segments = append(life.Segments, s)
+		}
+	}
+
+	var g errgroup.Group
+	g.SetLimit(runtime.GOMAXPROCS(0))
+	for _, life := range lives {
+		g.Go(func() error { return life.study(w) })
+	}
+	if err := g.Wait(); err != nil {
+		return nil, err
+	}
+	join(lives)
+	return lives, nil
+}
+
+// exits reports whether nothing of a process can follow s. Damage is left for the study to find.
+func exits(w *window.Window, s *window.Segment) bool {
+	c := w.RecordsFrom(s, s.Last)
+	return c.Next() && c.Record.Kind == abi.Exit || s != s.Process.Segments[len(s.Process.Segments)-1]
+}
+
+// A student follows one life's descriptors and jobs through its log.
+type student struct {
+	*Life
+	open     map[int32]*Opening
+	closedAt map[int32]uint64
+	pending  map[int64]abi.Record
+	last     abi.Record
+	busy     struct{ time, events int64 }
+}
+
+func (l *Life) study(w *window.Window) error {
+	l.Writes, l.Asks = map[uint64]*Write{}, map[uint64]*Exchange{}
+	l.answers, l.durations = map[question][]abi.Record{}, map[abi.Op][]int64{}
+	st := student{Life: l, open: map[int32]*Opening{}, closedAt: map[int32]uint64{}, pending: map[int64]abi.Record{}}
+	for _, s := range l.Segments {
+		c := w.Records(s)
+		for c.Next() {
+			st.read(&c.Record)
+			st.last = c.Record
+		}
+		if err := c.Err(); err != nil {
+			return err
+		}
+	}
+	l.Pace = max(1, st.busy.time/max(st.busy.events, 1))
+	for _, d := range l.durations {
+		slices.Sort(d)
+	}
+	return nil
+}
+
+func (st *student) read(r *abi.Record) {
+	const longestStep = 500 // µs; anything longer is the host's doing, and not the process's
+	if st.last.Time != 0 && r.Op != abi.OpWait && r.Op != abi.OpPreempt && r.Kind != abi.Checkpoint {
+		st.busy.time += min(r.Time-st.last.Time, longestStep)
+		st.busy.events++
+	}
+	switch r.Kind {
+	case abi.Checkpoint:
+		if r.Seq == st.Segments[0].Checkpoint {
+			st.inherit(r)
+		}
+		st.Fates = append(st.Fates, *r)
+	case abi.Signal:
+		st.Fates = append(st.Fates, *r)
+	case abi.Exit:
+		// The agent notices a death some time after it. The last event is the better guess.
+		if st.Ends = true; r.Op != abi.OpExit {
+			killed := *r
+			killed.Time = st.last.Time + 1
+			st.Fates = append(st.Fates, killed)
+		}
+	case abi.Pending:
+		st.pending[r.Result] = *r
+		if r.Op == unix.SYS_READ {
+			st.opening(r).Blocks = true
+		}
+	case abi.Poll:
+		st.poll(r)
+	case abi.Send, abi.Deliver:
+		const http1 = 1 << 31 // and even; see package rpc
+		if stream := r.Stream >> 32; r.FD >= 0 && (stream&http1 == 0 || stream%2 == 1) {
+			o := st.opening(r)
+			o.FreeFrom = cmp.Or(o.FreeFrom, r.Seq)
+		}
+	case abi.Read, abi.Write, abi.Syscall:
+		st.syscall(r)
+	}
+}
+
+func (st *student) inherit(checkpoint *abi.Record) {
+	for data := checkpoint.Data; ; {
+		d, local, remote, rest, ok := abi.NextDescriptor(data)
+		if data = rest; !ok {
+			return
+		}
+		o := st.add(d.FD, d.Type, &abi.Record{Time: checkpoint.Time})
+		o.Descriptor, o.Local, o.Remote, o.position = d, local, remote, d.Offset
+	}
+}
+
+func (st *student) poll(r *abi.Record) {
+	for b := range slices.Chunk(r.Data[:len(r.Data)&^3], 4) {
+		if w := abi.Wakeup(binary.LittleEndian.Uint32(b)); w&abi.JobDone != 0 {
+			n := int64(w >> abi.WakeupShift)
+			began, ok := st.pending[n]
+			if delete(st.pending, n); ok {
+				st.durations[began.Op] = append(st.durations[began.Op], r.Time-began.Time)
+			}
+			st.Jobs = append(st.Jobs, Job{Number: n, Began: began.Seq, End: r.Seq, EndedAt: r.Time})
+		}
+	}
+}
+
+func (st *student) add(fd int32, t abi.DescriptorType, r *abi.Record) *Opening {
+	o := &Opening{Life: st.Life, Opened: r.Seq, OpenedAt: r.Time, Closed: math.MaxUint64, KnownSize: -1, descriptors: 1}
+	o.FD, o.Type = fd, t
+	st.open[fd], st.HighestFD = o, max(st.HighestFD, fd)
+	st.Openings = append(st.Openings, o)
+	return o
+}
+
+// opening is the one that r is about. One that nothing was seen to open is a device.
+func (st *student) opening(r *abi.Record) *Opening {
+	if o := st.open[r.FD]; o != nil {
+		return o
+	}
+	return st.add(r.FD, abi.Device, &abi.Record{Seq: st.closedAt[r.FD], Time: r.Time})
+}
+
+// IsRead reports whether a call reads a payload from a descriptor.
+func IsRead(op abi.Op) bool {
+	return slices.Contains([]abi.Op{unix.SYS_READ, unix.SYS_READV, unix.SYS_RECVFROM, unix.SYS_RECVMSG, unix.SYS_PREAD64, unix.SYS_PREADV}, op)
+}
+
+// IsWrite reports whether a call writes a payload to a descriptor.
+func IsWrite(op abi.Op) bool {
+	return slices.Contains([]abi.Op{unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_PWRITE64, unix.SYS_PWRITEV}, op)
+}
+
+func inputOf(r *abi.Record) Input {
+	payload, pieces, _ := abi.NextPiece(r.Data)
+	return Input{*r, payload, pieces}
+}
+
+// addressIn is the address that accept, getsockname or getpeername returned.
+func addressIn(pieces []byte) []byte {
+	address, rest, _ := abi.NextPiece(pieces)
+	if size, _, _ := abi.NextPiece(rest); len(size) == 4 {
+		return address[:min(len(address), int(binary.LittleEndian.Uint32(size)))]
+	}
+	return nil
+}
+
+// Sender is the address that recvfrom or recvmsg said a datagram came from.
+func (in *Input) Sender() []byte {
+	address, _, _ := abi.NextPiece(in.Pieces)
+	return address
+}
+
+func (st *student) syscall(r *abi.Record) {
+	switch ok := r.Result >= 0; {
+	case IsRead(r.Op):
+		st.opening(r).read(r)
+	case IsWrite(r.Op):
+		st.write(st.opening(r), r)
+	case r.Op == unix.SYS_SOCKET && ok:
+		st.add(int32(r.Result), abi.Datagrams, r) // until it is seen to connect or listen
+	case r.Op == unix.SYS_ACCEPT4 && ok:
+		listener := st.opening(r)
+		o := st.add(int32(r.Result), abi.Stream, r)
+		o.Listener, o.Remote, o.Conn = listener, addressIn(r.Data), r.Conn
+		o.tag(r)
+	case r.Op == unix.SYS_CONNECT:
+		o := st.opening(r)
+		if o.Traits |= abi.IsDialled; r.Conn != 0 {
+			o.Type, o.Conn, o.DialSeq, o.Refused = abi.Stream, r.Conn, r.Seq, true
+		}
+	case r.Op == unix.SYS_LISTEN && ok:
+		st.opening(r).Type = abi.Listening
+	case r.Op == unix.SYS_GETSOCKNAME && ok:
+		st.opening(r).Local = addressIn(r.Data)
+	case r.Op == unix.SYS_GETPEERNAME && ok:
+		o := st.opening(r)
+		o.Remote, o.Refused = addressIn(r.Data), false
+	case r.Op == unix.SYS_GETRANDOM:
+		if o := st.open[r.FD]; o != nil && o.Type == abi.Stream {
+			o.Randoms = append(o.Randoms, inputOf(r))
+		}
+	case r.Op == unix.SYS_CLOSE:
+		o := st.opening(r)
+		if o.descriptors--; o.descriptors == 0 {
+			o.Closed = r.Seq
+		}
+		delete(st.open, r.FD)
+		st.closedAt[r.FD] = r.Seq
+	case r.Op == unix.SYS_LSEEK && ok:
+		st.opening(r).position = r.Result
+	case r.Op == unix.SYS_GETDENTS64:
+		o := st.opening(r)
+		o.Listings = append(o.Listings, *r)
+	case r.Op == unix.SYS_FSTAT && ok:
+		if o := st.opening(r); o.Stat == nil {
+			o.Stat, _, _ = abi.NextPiece(r.Data)
+		}
+	case r.Op < abi.OpClock:
+		if r.Op == unix.SYS_OPENAT && ok {
+			st.add(int32(r.Result), abi.File, r).OpenDigest = r.Digest
+		}
+		q := question{r.Op, r.Digest}
+		st.answers[q] = append(st.answers[q], *r)
+	}
+}
+
+// tag notes what a read or a write shows of its connection.
+func (o *Opening) tag(r *abi.Record) {
+	if o.Traits &^= abi.IsTagged; r.Flags&abi.Tagged != 0 {
+		o.Traits |= abi.IsTagged
+	}
+	o.Conn, o.Refused = cmp.Or(r.Conn, o.Conn), false
+}
+
+func (o *Opening) read(r *abi.Record) {
+	in := inputOf(r)
+	switch {
+	case r.Result == -int64(unix.EAGAIN):
+	case o.Type != abi.File:
+		if r.Kind == abi.Read {
+			o.tag(r)
+		} else if r.Result <= 0 {
+			o.EndedAt = cmp.Or(o.EndedAt, r.Time)
+		}
+		o.steps = append(o.steps, step{Input: in})
+	case r.Result >= 0:
+		at := int64(r.Offset)
+		if r.Op != unix.SYS_PREAD64 && r.Op != unix.SYS_PREADV {
+			at = o.position
+			o.position += r.Result
+		}
+		o.Known.Write(at, in.Payload)
+		if r.Result == 0 && (o.KnownSize < 0 || at < o.KnownSize) {
+			o.KnownSize = at
+		}
+	}
+}
+
+func (st *student) write(o *Opening, r *abi.Record) {
+	switch {
+	case r.Result <= 0:
+	case r.Kind == abi.Write:
+		if o.tag(r); r.Flags&abi.Tagged != 0 {
+			st.Writes[r.Seq] = &Write{Time: r.Time, From: o}
+		}
+		o.steps = append(o.steps, step{write: true, Input: Input{Record: *r}})
+	case r.Op == unix.SYS_WRITE || r.Op == unix.SYS_WRITEV:
+		o.position += r.Result
+		fallthrough
+	default:
+		o.Written = true
+	}
+}

@@ -1,0 +1,156 @@
+// Package rerun runs a window again with one thing changed, and writes what happens as a new
+// window. The real processes run, in their sandboxes; package world plays their kernel and network.
+package rerun
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/replay"
+	"reprise.dev/reprise/internal/rerun/past"
+	"reprise.dev/reprise/internal/rerun/world"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A Change is what a rerun does differently.
+type Change struct {
+	Delays []world.Delay
+	At     int64  // when the first of it takes effect
+	Label  string // in words, for the derived window
+}
+
+// Options adjust a rerun.
+type Options struct {
+	For      time.Duration           // how long to follow the change; by default, to the window's end
+	Progress func(done, total int64) // in µs of the run; may be nil
+}
+
+// A Report is what came of a rerun.
+type Report struct {
+	Derived         string          `json:"derived"`
+	From            time.Time       `json:"from"`
+	To              time.Time       `json:"to"`
+	FirstDifference *format.EventID `json:"first_difference"`
+	*world.Outcome
+}
+
+// Run reruns w with a change, and writes the derived window in dir.
+func Run(ctx context.Context, w *window.Window, change Change, dir string, o Options) (*Report, error) {
+	if err := w.Whole(); err != nil {
+		return nil, err
+	}
+	for _, h := range w.Holes {
+		if h.To.UnixMicro() >= change.At {
+			return nil, fmt.Errorf("the change is in the run-up, before a hole: %v; choose a later event", h)
+		}
+	}
+	until := w.To
+	if o.For > 0 {
+		until = min(until, change.At+o.For.Microseconds())
+	}
+	lives, err := past.Study(w, change.At, until)
+	if err != nil {
+		return nil, err
+	}
+	stage, err := replay.NewStage(w)
+	if err != nil {
+		return nil, err
+	}
+	defer stage.Close()
+	writer, err := window.Create(dir)
+	if err != nil {
+		return nil, err
+	}
+
+	var cast []world.Actor
+	var actors []*actor
+	start := until
+	for _, life := range lives {
+		a := &actor{
+			ctx: ctx, from: w, stage: stage, life: life, unread: life.Segments,
+			log: &log{ctx: ctx, writer: writer, process: life.Process.ID},
+		}
+		defer a.close()
+		cast, actors, start = append(cast, a), append(actors, a), min(start, life.Segments[0].From)
+	}
+	outcome, err := world.New(lives, cast, change.Delays).Run(ctx, until, func(now int64) {
+		if o.Progress != nil {
+			o.Progress(now-start, until-start)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, a := range actors {
+		if err := cmp.Or(a.finish(), a.log.flush()); err != nil {
+			return nil, err
+		}
+	}
+
+	m := derive(w, actors, until)
+	m.Derived = fmt.Sprintf("%s, in window %.12s", change.Label, w.Hash)
+	if w.Derived != "" {
+		m.Derived += "; which is " + w.Derived
+	}
+	if err := copyChunks(ctx, w, m, writer); err != nil {
+		return nil, err
+	}
+	if _, err := writer.Finish(m); err != nil {
+		return nil, err
+	}
+	report := &Report{Derived: m.Derived, From: window.Time(m.From), To: window.Time(m.To), Outcome: outcome}
+	if len(outcome.Departures) > 0 {
+		report.FirstDifference = &outcome.Departures[0].Event
+	}
+	return report, nil
+}
+
+// derive returns the new window's manifest: the segments from before the simulation began as
+// they were, and then the actors'.
+func derive(w *window.Window, actors []*actor, until int64) *window.Manifest {
+	m := &window.Manifest{From: min(w.From, until), To: until, Absent: w.Absent, Holes: w.Holes, TagBytes: w.TagBytes, TaggedWrites: w.TaggedWrites}
+	played := map[*window.Process][]*actor{}
+	for _, a := range actors {
+		played[a.life.Process] = append(played[a.life.Process], a)
+	}
+	for _, p := range w.Processes {
+		derived := &window.Process{Process: p.Process, Executable: p.Executable}
+		for _, s := range p.Segments {
+			if s.From > until || len(played[p]) > 0 && s == played[p][0].life.Segments[0] {
+				break
+			}
+			kept := *s
+			kept.Logs = slices.Clone(s.Logs)
+			derived.Segments = append(derived.Segments, &kept)
+		}
+		for _, a := range played[p] {
+			derived.Segments = append(derived.Segments, a.log.segments...)
+		}
+		m.Processes = append(m.Processes, derived)
+	}
+	m.Processes = slices.DeleteFunc(m.Processes, func(p *window.Process) bool { return len(p.Segments) == 0 })
+	return m
+}
+
+// copyChunks gives the new window its own copy of what it shares with the old.
+func copyChunks(ctx context.Context, w *window.Window, m *window.Manifest, writer *window.Writer) error {
+	old := w.Chunks()
+	for h := range m.Chunks() {
+		if _, shared := old[h]; !shared {
+			continue
+		}
+		chunk, err := w.Chunk(h)
+		if err == nil {
+			_, err = writer.Put(ctx, chunk)
+		}
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}

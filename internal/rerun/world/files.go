@@ -1,0 +1,294 @@
+package world
+
+import (
+	"bytes"
+	"encoding/binary"
+	"path"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/rerun/past"
+	"reprise.dev/reprise/internal/rerun/sparse"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// A disk is a scratch layer: what a process has written, over what the recording shows of its
+// files. Nothing reaches a real disk, and no other process sees it.
+type disk struct {
+	files   map[string]*file
+	changed *process // the first life that changed it after leaving its log
+}
+
+type file struct {
+	name    string
+	written sparse.Bytes
+	size    int64 // or -1 if it is not known
+	under   int64 // the recording's bytes show only below this offset
+	gone    bool
+	folder  bool
+	changed bool // by a process that had left its log
+}
+
+// A handle is an open file.
+type handle struct {
+	*file
+	owner     *process
+	recorded  *past.Opening // what was read through the same opening live; may be nil
+	offset    int64
+	appending bool
+	listed    int
+}
+
+func inheritFile(p *process, o *past.Opening) *handle {
+	f := &file{name: "a file that was open before the window", size: o.Size, under: o.Size}
+	return &handle{file: f, owner: p, recorded: o, offset: o.Offset, appending: o.Traits&abi.IsAppending != 0}
+}
+
+// pathOf is the question's i-th path, given the argument that says which folder it is in.
+func (p *process) pathOf(q *Question, i, folderArg int) string {
+	name, _, _ := bytes.Cut(q.Input(i), []byte{0})
+	if folder, ok := p.descriptors[int32(q.Args[folderArg])].(*handle); ok && !path.IsAbs(string(name)) {
+		return path.Join(folder.name, string(name))
+	}
+	return path.Clean(string(name))
+}
+
+func (p *process) fileAt(name string) *file {
+	if p.disk.files[name] == nil {
+		p.disk.files[name] = &file{name: name, size: -1, under: never}
+	}
+	return p.disk.files[name]
+}
+
+func (p *process) change(f *file) {
+	if p.left {
+		f.changed = true
+		if p.disk.changed == nil {
+			p.disk.changed = p
+		}
+	}
+}
+
+// openFile applies an open that succeeds.
+func (p *process) openFile(q *Question, recorded *past.Opening) *handle {
+	f, flags := p.fileAt(p.pathOf(q, 0, 0)), q.Args[2]
+	if !p.left && p.disk.changed != nil {
+		p.assume(f.name, "it was as in the recording, though an earlier life of the process had written other things")
+	}
+	if f.gone || flags&unix.O_TRUNC != 0 || flags&unix.O_EXCL != 0 {
+		f.gone = false
+		f.truncate(0)
+		p.change(f)
+	}
+	return &handle{file: f, owner: p, recorded: recorded, appending: flags&unix.O_APPEND != 0}
+}
+
+func (f *file) truncate(size int64) {
+	f.written.Truncate(size)
+	f.size, f.under = size, min(f.under, size)
+}
+
+// changePath applies a call that renames, removes or makes a name, and reports whether q is one.
+func (p *process) changePath(q *Question, succeeds bool) bool {
+	switch q.Op {
+	case unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_UNLINKAT, unix.SYS_MKDIRAT:
+	default:
+		return false
+	}
+	if !succeeds {
+		return true
+	}
+	f := p.fileAt(p.pathOf(q, 0, 0))
+	left := &file{name: f.name, gone: q.Op != unix.SYS_MKDIRAT, folder: q.Op == unix.SYS_MKDIRAT}
+	if p.disk.files[f.name] = left; q.Op == unix.SYS_RENAMEAT || q.Op == unix.SYS_RENAMEAT2 {
+		f.name = p.pathOf(q, 1, 2)
+		p.disk.files[f.name] = f
+	}
+	p.change(f)
+	p.change(left)
+	return true
+}
+
+// known reports whether the scratch layer can speak for f by itself.
+func (f *file) known() bool { return f != nil && f.under == 0 }
+
+// pathCall answers q if it is about a path.
+func (p *process) pathCall(q *Question, r *abi.Record) bool {
+	switch q.Op {
+	case unix.SYS_OPENAT, unix.SYS_NEWFSTATAT, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_UNLINKAT, unix.SYS_MKDIRAT:
+	default:
+		return false
+	}
+	name := p.pathOf(q, 0, 0)
+	f := p.disk.files[name]
+	creates := q.Op == unix.SYS_MKDIRAT || q.Op == unix.SYS_OPENAT && q.Args[2]&unix.O_CREAT != 0
+	exclusive := q.Op == unix.SYS_MKDIRAT || creates && q.Args[2]&unix.O_EXCL != 0
+	recorded, ok := p.Answer(q.Op, q.Digest, r.Time)
+
+	switch {
+	case f != nil && f.gone && !creates:
+		r.Result = failure(unix.ENOENT)
+	case f != nil && !f.gone && exclusive:
+		r.Result = failure(unix.EEXIST)
+	case f.known():
+	case ok:
+		r.Result = min(recorded.Result, 0)
+	case f != nil:
+	case creates:
+		if !exclusive && q.Args[2]&unix.O_TRUNC == 0 {
+			p.assume(name, "it was taken not to exist, since the recording never opened it")
+		}
+		p.fileAt(name).gone = true
+	default:
+		p.cannotAnswer(name, "it was not found, since the recording never looked for it")
+		r.Result = failure(unix.ENOENT)
+	}
+
+	switch {
+	case p.changePath(q, r.Result == 0), r.Result < 0:
+	case q.Op == unix.SYS_OPENAT:
+		r.Result = p.add(p.openFile(q, p.opened[recorded.Seq].IfOpenedBy(q.Digest)))
+	default:
+		stat, _, _ := abi.NextPiece(recorded.Data)
+		r.Data = pieces(p.fileAt(name).stat(stat, p))
+	}
+	return true
+}
+
+// stat is the recorded description of f, if there is one, with its size brought up to date.
+func (f *file) stat(recorded []byte, p *process) []byte {
+	const size, modeAt, sizeAt = 144, 24, 48
+	stat := make([]byte, size)
+	if copy(stat, recorded) < size {
+		mode := uint32(unix.S_IFREG | 0o644)
+		if f.folder {
+			mode = unix.S_IFDIR | 0o755
+		}
+		binary.LittleEndian.PutUint32(stat[modeAt:], mode)
+		if f.size < 0 {
+			p.cannotAnswer(f.name, "its size was given as 0, since the recording never asked")
+		}
+	}
+	if f.size >= 0 {
+		binary.LittleEndian.PutUint64(stat[sizeAt:], uint64(f.size))
+	}
+	return stat
+}
+
+func positioned(op abi.Op) bool {
+	return op == unix.SYS_PREAD64 || op == unix.SYS_PREADV || op == unix.SYS_PWRITE64 || op == unix.SYS_PWRITEV
+}
+
+// follow applies a call that has succeeded, whoever answered it.
+func (h *handle) follow(r *abi.Record, q *Question) {
+	switch {
+	case r.Result < 0:
+	case past.IsRead(r.Op) && !positioned(r.Op):
+		h.offset += r.Result
+	case past.IsWrite(r.Op):
+		at := int64(q.Args[3])
+		if !positioned(r.Op) {
+			if h.appending {
+				h.offset = max(h.offset, h.end())
+			}
+			at, h.offset = h.offset, h.offset+r.Result
+		}
+		h.written.Write(at, q.Input(0)[:min(r.Result, int64(len(q.Input(0))))])
+		if h.size >= 0 {
+			h.size = max(h.size, at+r.Result)
+		}
+		h.owner.change(h.file)
+	case r.Op == unix.SYS_LSEEK:
+		h.offset = r.Result
+	case r.Op == unix.SYS_FTRUNCATE:
+		h.truncate(int64(q.Args[1]))
+		h.owner.change(h.file)
+	case r.Op == unix.SYS_FALLOCATE && q.Args[1] == 0 && h.size >= 0:
+		h.size = max(h.size, int64(q.Args[2]+q.Args[3]))
+	case r.Op == unix.SYS_GETDENTS64:
+		h.listed++
+	}
+}
+
+// end is the file's size, or -1.
+func (h *handle) end() int64 {
+	if h.size < 0 && h.recorded != nil {
+		return h.recorded.KnownSize
+	}
+	return h.size
+}
+
+// answer fills in r if q is a question that a file knows.
+func (h *handle) answer(q *Question, r *abi.Record) bool {
+	p := h.owner
+	switch q.Op {
+	case unix.SYS_READ, unix.SYS_READV, unix.SYS_PREAD64, unix.SYS_PREADV:
+		h.read(q, r)
+	case unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_PWRITE64, unix.SYS_PWRITEV:
+		r.Result = q.Result
+	case unix.SYS_LSEEK:
+		base := [...]int64{0, h.offset, h.end()}[min(q.Args[2], 2)]
+		if r.Result = base + int64(q.Args[1]); base < 0 {
+			p.cannotAnswer(h.name, "a seek to its end failed, since the recording never found that")
+			r.Result = failure(unix.EIO)
+		}
+	case unix.SYS_FSTAT:
+		var recorded []byte
+		if h.recorded != nil {
+			recorded = h.recorded.Stat
+		}
+		r.Data = pieces(h.stat(recorded, p))
+	case unix.SYS_GETDENTS64:
+		if h.recorded == nil || h.listed >= len(h.recorded.Listings) || h.recorded.Listings[h.listed].Result > q.Result {
+			p.cannotAnswer(h.name, "listing it failed, since the recording never did")
+			r.Result = failure(unix.EIO)
+			break
+		}
+		if p.disk.changed != nil {
+			p.assume(h.name, "it was listed as in the recording, though the process had made other files")
+		}
+		r.Result, r.Data = h.recorded.Listings[h.listed].Result, h.recorded.Listings[h.listed].Data
+	case unix.SYS_FCNTL:
+		if q.Args[1] == unix.F_GETFL {
+			r.Result = unix.O_RDWR
+		}
+	case unix.SYS_FSYNC, unix.SYS_FDATASYNC, unix.SYS_SYNC_FILE_RANGE, unix.SYS_FTRUNCATE, unix.SYS_FALLOCATE,
+		unix.SYS_FLOCK, unix.SYS_FADVISE64, unix.SYS_FCHMOD, unix.SYS_FCHOWN:
+	default:
+		return false
+	}
+	h.follow(r, q)
+	return true
+}
+
+func (h *handle) read(q *Question, r *abi.Record) {
+	at, room := h.offset, q.Result
+	if positioned(q.Op) {
+		at = int64(q.Args[3])
+	}
+	b, gap := h.written.Read(at, room)
+	if end := h.end(); b == nil && (room == 0 || end >= 0 && at >= end) {
+		return
+	} else if b == nil && at >= h.under {
+		b = make([]byte, min(gap, end-at))
+	}
+	if b == nil && h.recorded != nil {
+		if b, _ = h.recorded.Known.Read(at, min(gap, h.under-at)); b != nil && h.recorded.Written {
+			h.owner.assume(h.name, "it was read as in the recording, where other things had been written to it")
+		}
+	}
+	if b == nil {
+		h.owner.cannotAnswer(h.name, "a read failed, since the recording never read those bytes")
+		r.Result = failure(unix.EIO)
+		return
+	}
+	r.Result, r.Data = int64(len(b)), pieces(b)
+}
+
+func (h *handle) describe(fd int32) *abi.Descriptor {
+	d := &abi.Descriptor{FD: fd, Type: abi.File, Offset: h.offset, Size: h.end()}
+	if h.appending {
+		d.Traits = abi.IsAppending
+	}
+	return d
+}

@@ -1,0 +1,180 @@
+package world
+
+import (
+	"fmt"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/rerun/past"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// follow makes a recorded event happen again, if the world still bears it out. If not, the
+// process leaves its log there.
+func (p *process) follow(recorded *abi.Record) error {
+	r := *recorded
+	if i := slices.IndexFunc(p.world.delays, func(d Delay) bool { return d.Process == p.Process.ID && d.Seq == r.Seq }); i >= 0 && p.world.delays[i].By > 0 {
+		return p.delay(&r, p.world.delays[i])
+	}
+	if why := p.objection(&r); why != "" {
+		p.leave(r.Time, why)
+		return nil
+	}
+
+	var q *Question
+	if needsQuestion(&r) {
+		var err error
+		if q, err = p.actor.Question(); err != nil {
+			return err
+		}
+	}
+	p.last.Time = r.Time
+	payload := p.apply(&r, q)
+
+	p.actor.Advance()
+	next, err := p.nextAnswer(0)
+	if err != nil {
+		return err
+	}
+	checks := uint64(0)
+	if next == nil {
+		checks = sliceChecks
+	} else if next.Op == abi.OpPreempt {
+		checks = next.Checks
+	}
+	return p.happen(&r, payload, checks)
+}
+
+// needsQuestion reports whether the model needs more of an event than its record holds.
+// Asking makes the process catch up, so the commonest events are spared.
+func needsQuestion(r *abi.Record) bool {
+	return r.Kind == abi.Write || (r.Kind == abi.Read || r.Kind == abi.Syscall) && r.Op != unix.SYS_READ && r.Op < abi.OpClock
+}
+
+// delay is the change itself: a fault in place of a delivery.
+func (p *process) delay(delivery *abi.Record, d Delay) error {
+	p.leave(delivery.Time, fmt.Sprint("its message was delayed by ", d.By))
+	r := *delivery
+	r.Kind, r.Data, r.Result = abi.Fault, fmt.Append(nil, "delay ", d.By), d.By.Nanoseconds()
+	if delivery.Kind == abi.Read {
+		// Bytes cannot overtake each other, so all that follows on the connection waits too.
+		r.Result, r.Sent, r.Offset = failure(unix.EAGAIN), 0, 0
+		r.Flags &= abi.Tagged | abi.Carrier
+		if s, ok := p.descriptors[r.FD].(*socket); ok {
+			s.postpone(delivery, r.Time+d.By.Microseconds())
+		}
+	}
+	return p.happen(&r, nil, sliceChecks)
+}
+
+// objection says why the world does not bear out a recorded event, if it does not.
+func (p *process) objection(r *abi.Record) string {
+	if r.Kind != abi.Read && r.Kind != abi.Syscall {
+		return ""
+	}
+	s, ok := p.descriptors[r.FD].(*socket)
+	switch {
+	case !ok:
+	case r.Kind == abi.Read:
+		if !s.outside() && s.expected(r) == nil {
+			return "a message that it had read did not come"
+		}
+	case past.IsRead(r.Op):
+		// The end of a stream has no tag, so it may be stamped before the close that caused it.
+		// It is trusted for as long as the peer is in step, or was killed.
+		if peer := s.peer; r.Result != failure(unix.EAGAIN) && peer != nil && peer.owner.left && !s.endedAsRecorded() {
+			return "a connection that had ended did not"
+		}
+	case r.Op == unix.SYS_ACCEPT4 && r.Result >= 0:
+		if accepted := p.socketOpenedBy(r); accepted.peer != nil && accepted.peer.owner.left && !accepted.dialledAsRecorded {
+			return "a connection that it had accepted did not come"
+		}
+	}
+	return ""
+}
+
+func (p *process) socketOpenedBy(r *abi.Record) *socket {
+	return p.world.network.sockets[p.opened[r.Seq]]
+}
+
+// apply does to the model what a recorded event did to the kernel, and returns a Read's payload.
+func (p *process) apply(r *abi.Record, q *Question) []byte {
+	if r.Kind != abi.Read && r.Kind != abi.Write && r.Kind != abi.Syscall || r.Op >= abi.OpClock {
+		return nil
+	}
+	switch ok := r.Result >= 0; {
+	case r.Op == unix.SYS_SOCKET && ok:
+		s := p.socketOpenedBy(r)
+		s.family, s.kind = uint16(q.Args[0]), socketType(q.Args[1])
+		p.bind(int32(r.Result), s)
+	case r.Op == unix.SYS_OPENAT && ok:
+		p.bind(int32(r.Result), p.openFile(q, p.opened[r.Seq]))
+	case r.Op == unix.SYS_CLOSE:
+		p.close(r.FD)
+	case q != nil && duplicates(q):
+		if d := p.descriptors[r.FD]; d != nil && ok && int32(r.Result) != r.FD {
+			p.close(int32(r.Result))
+			p.bind(int32(r.Result), d)
+		}
+	case q != nil && p.changePath(q, ok):
+	default:
+		switch d := p.descriptors[r.FD].(type) {
+		case *socket:
+			return d.follow(r, q)
+		case *handle:
+			d.follow(r, q)
+		}
+	}
+	payload, _, _ := abi.NextPiece(r.Data)
+	return payload
+}
+
+func duplicates(q *Question) bool {
+	if q.Op == unix.SYS_FCNTL {
+		return q.Args[1] == unix.F_DUPFD || q.Args[1] == unix.F_DUPFD_CLOEXEC
+	}
+	return q.Op == unix.SYS_DUP || q.Op == unix.SYS_DUP2 || q.Op == unix.SYS_DUP3
+}
+
+// follow applies a recorded event on a socket, and returns a Read's payload.
+func (s *socket) follow(r *abi.Record, q *Question) []byte {
+	p := s.owner
+	payload, _, _ := abi.NextPiece(r.Data)
+	switch {
+	case r.Kind == abi.Write && r.Flags&abi.Tagged != 0 && !s.outside():
+		s.sendRecorded(r, q.Input(0)[:min(r.Result, int64(len(q.Input(0))))])
+	case r.Kind == abi.Write:
+		if x := p.Asks[r.Seq]; x != nil && s.talk != nil {
+			s.talk.with.asked(x)
+		}
+	case s.outside() && r.Kind == abi.Read:
+		s.talk.heard()
+	case past.IsRead(r.Op) && r.Result > 0:
+		if f := s.expected(r); f != nil {
+			f.read = int(r.Offset) - f.offset
+			payload = s.take(f, int(r.Result), peeks(q))
+		}
+	case r.Op == unix.SYS_CONNECT:
+		s.remote = slices.Clone(q.Input(0))
+		s.dialRecorded(r)
+	case r.Op == unix.SYS_GETPEERNAME && r.Result == 0:
+		s.connectAt = 0
+	case r.Op == unix.SYS_BIND && r.Result == 0 && s.local == nil:
+		s.local = slices.Clone(q.Input(0))
+	case r.Op == unix.SYS_LISTEN && r.Result == 0:
+		s.kind = abi.Listening
+	case r.Op == unix.SYS_ACCEPT4 && r.Result >= 0:
+		accepted := p.socketOpenedBy(r)
+		s.backlog = slices.DeleteFunc(s.backlog, func(c call) bool { return c.socket == accepted })
+		p.bind(int32(r.Result), accepted)
+	case r.Op == unix.SYS_SHUTDOWN && r.Result == 0 && q.Args[1] != unix.SHUT_RD:
+		s.shutdown(false)
+	}
+	return payload
+}
+
+// peeks reports whether a read leaves its bytes to be read again.
+func peeks(q *Question) bool {
+	return q != nil && (q.Op == unix.SYS_RECVFROM && q.Args[3]&unix.MSG_PEEK != 0 || q.Op == unix.SYS_RECVMSG && q.Args[2]&unix.MSG_PEEK != 0)
+}

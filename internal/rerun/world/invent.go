@@ -1,0 +1,266 @@
+package world
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"math/rand/v2"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/rerun/past"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// dueFor is when a process that has left its log gets the answer to q, or meets a fate.
+func (p *process) dueFor(q *Question) int64 {
+	soonest := p.last.Time + p.Pace
+	switch q.Op {
+	case abi.OpPreempt:
+		return p.last.Time + max(p.Pace, int64(q.Checks*sliceTime/sliceChecks))
+	case abi.OpWait:
+	default:
+		return soonest
+	}
+	due := p.deadline(q)
+	for _, j := range p.jobs {
+		due = min(due, j.done)
+	}
+	for _, s := range p.sockets {
+		due = min(due, s.nextWakeup())
+	}
+	if len(p.fates) > 0 {
+		due = min(due, p.fates[0].Time)
+	}
+	return max(due, soonest)
+}
+
+// deadline is when the wait that q asks for times out. It counts from the last time that the
+// process was told.
+func (p *process) deadline(q *Question) int64 {
+	if timeout := int64(q.Args[0]); timeout >= 0 {
+		return p.toldAt - p.offset + (timeout+999)/1000
+	}
+	return never
+}
+
+// invent makes the next event of a process that has left its log.
+func (p *process) invent(now int64) error {
+	q, err := p.actor.Question()
+	if err != nil {
+		return err
+	}
+	p.last.Time = now
+	r := abi.Record{Seq: p.seq, Time: now, Mono: max(now+p.offset, p.last.Mono), Wall: p.last.Wall}
+
+	if len(p.fates) > 0 && p.fates[0].Time <= now && (p.fates[0].Kind != abi.Signal || waits(q)) {
+		fate := p.fates[0]
+		p.fates = p.fates[1:]
+		switch r.Kind, r.Result = fate.Kind, fate.Result; fate.Kind {
+		case abi.Checkpoint:
+			r.Data, r.Checks = p.table(), preemptedAfter(q)
+			p.seq, p.last = r.Seq+1, r
+			return p.actor.Checkpoint(&r)
+		case abi.Signal:
+			r.Op, r.Checks = q.Op, preemptedAfter(q)
+		}
+		return p.happen(&r, nil, sliceChecks)
+	}
+
+	r.Kind, r.Op, r.FD, r.Stream, r.Offset, r.Digest = abi.Syscall, q.Op, q.FD, q.Stream, q.Offset, q.Digest
+	r.Flags = q.Flags & (abi.Collect | abi.Carrier | abi.Reply)
+	payload := p.answer(q, &r)
+	if past.IsWrite(r.Op) {
+		r.Digest = 0
+		if r.Kind != abi.Pending && r.Result > 0 {
+			r.Digest = crc32.Checksum(q.Input(0)[:r.Result], castagnoli)
+		}
+	}
+	return p.happen(&r, payload, sliceChecks)
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func waits(q *Question) bool { return q.Op == abi.OpWait || q.Op == abi.OpPreempt }
+
+func preemptedAfter(q *Question) uint64 {
+	if q.Op == abi.OpPreempt {
+		return q.Checks
+	}
+	return 0
+}
+
+// answer fills in r, and returns a Read's payload.
+func (p *process) answer(q *Question, r *abi.Record) []byte {
+	d := p.descriptors[q.FD]
+	if q.Op == abi.OpWait {
+		p.collecting = nil // it waits only when no goroutine can run
+	}
+	switch q.Op {
+	case abi.OpClock:
+		r.Kind = abi.Clock
+	case abi.OpTimer:
+		r.Kind = abi.Timer
+	case abi.OpWait, abi.OpPreempt:
+		r.Kind, r.Data, r.Checks = abi.Poll, p.wakeups(r.Time), preemptedAfter(q)
+	case abi.OpExit:
+		r.Kind, r.Result = abi.Exit, int64(q.Args[0])
+	case abi.OpSend, abi.OpDeliver:
+		r.Kind, r.Data, r.Peer, r.Conn = abi.Send, q.Input(0), q.Peer, q.Conn
+		if q.Op == abi.OpDeliver {
+			r.Kind = abi.Deliver
+		}
+		if s, ok := d.(*socket); ok {
+			s.name(r)
+		}
+	case abi.OpWatch:
+		if _, ok := d.(*handle); ok {
+			r.Result = failure(unix.EPERM)
+		}
+	case abi.OpUnwatch:
+	case unix.SYS_GETRANDOM:
+		r.Result, r.Data = q.Result, pieces(p.random(q))
+	case unix.SYS_SOCKET:
+		r.Result = p.add(&socket{owner: p, family: uint16(q.Args[0]), kind: socketType(q.Args[1])})
+	case unix.SYS_CLOSE:
+		p.close(q.FD)
+	case unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
+		r.Result = failure(unix.EINVAL) // as the live driver says
+	case unix.SYS_GETTIMEOFDAY:
+		wall := r.Mono + r.Wall
+		r.Data = pieces(words(wall/1e6, wall%1e6))
+	case unix.SYS_NANOSLEEP:
+		if t := q.Input(0); len(t) == 16 {
+			p.block(q, r, int64(binary.LittleEndian.Uint64(t))*1e6+int64(binary.LittleEndian.Uint64(t[8:]))/1000)
+		}
+	default:
+		return p.syscall(q, r, d)
+	}
+	return nil
+}
+
+func (p *process) syscall(q *Question, r *abi.Record, d descriptor) []byte {
+	switch {
+	case (q.Op == unix.SYS_WRITE || q.Op == unix.SYS_WRITEV) && (q.FD == 1 || q.FD == 2):
+		if r.Result = q.Result; r.Result > 0 {
+			r.Kind = abi.Output
+		}
+		return nil
+	case duplicates(q) && d != nil && q.Op != unix.SYS_DUP2 && q.Op != unix.SYS_DUP3:
+		r.Result = p.add(d)
+		return nil
+	case !past.IsRead(q.Op) && !past.IsWrite(q.Op) && p.block(q, r, p.Duration(q.Op)), p.pathCall(q, r):
+		return nil
+	}
+	switch d := d.(type) {
+	case *socket:
+		if payload, ok := d.answer(q, r); ok {
+			return payload
+		}
+	case *handle:
+		if d.answer(q, r) {
+			return nil
+		}
+	}
+	p.recall(q, r)
+	return nil
+}
+
+// recall answers as the kernel answered the same question in the recording. That serves for
+// questions about the machine, and not for calls that make or change something.
+func (p *process) recall(q *Question, r *abi.Record) {
+	recorded, ok := p.Answer(q.Op, q.Digest, r.Time)
+	switch q.Op {
+	case unix.SYS_CLONE, unix.SYS_PIPE2, unix.SYS_SOCKETPAIR, unix.SYS_EVENTFD2, unix.SYS_EPOLL_CREATE1, unix.SYS_INOTIFY_INIT1,
+		unix.SYS_TIMERFD_CREATE, unix.SYS_MEMFD_CREATE, unix.SYS_PIDFD_OPEN, unix.SYS_DUP, unix.SYS_DUP2, unix.SYS_DUP3, unix.SYS_OPENAT2:
+		ok = false
+	case unix.SYS_KILL, unix.SYS_TGKILL, unix.SYS_WAIT4, unix.SYS_WAITID, unix.SYS_POLL, unix.SYS_PPOLL, unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT:
+		if ok {
+			p.assume("the kernel", callName(q.Op)+" was answered as in the recording")
+		}
+	}
+	if !ok {
+		p.cannotAnswer("the kernel", callName(q.Op)+" failed, since the recording has no answer to it")
+		r.Result = failure(unix.ENOSYS)
+		return
+	}
+	r.Result, r.Data = recorded.Result, recorded.Data
+}
+
+// block makes the first asking of a slow call Pending, and reports whether it did.
+func (p *process) block(q *Question, r *abi.Record, lasts int64) bool {
+	if lasts <= 0 || q.Flags&abi.Collect != 0 || q.Flags&abi.MayPark == 0 {
+		return false
+	}
+	// Live jobs take the lowest numbers, and some may have been running since before the window.
+	for n := int64(abi.MaxJobs - 1); n >= abi.MaxJobs/2; n-- {
+		if !slices.ContainsFunc(p.jobs, func(j job) bool { return j.number == n }) && !slices.Contains(p.collecting, n) {
+			p.jobs = append(p.jobs, job{n, r.Time + min(lasts, never-r.Time)})
+			r.Kind, r.Result = abi.Pending, n
+			return true
+		}
+	}
+	return false
+}
+
+// wakeups is the Data of a Poll: all that has become possible by now.
+func (p *process) wakeups(now int64) (data []byte) {
+	wake := func(n int64, bits abi.Wakeup) {
+		data = binary.LittleEndian.AppendUint32(data, uint32(abi.Wakeup(n)<<abi.WakeupShift|bits))
+	}
+	full := func() bool { return len(data) == 4*abi.MaxWakeups }
+
+	// In the order of arrival, as epoll has them.
+	var ready []*socket
+	for _, s := range p.sockets {
+		if s.nextWakeup() <= now {
+			ready = append(ready, s)
+		}
+	}
+	slices.SortStableFunc(ready, func(a, b *socket) int { return int(min(max(a.nextWakeup()-b.nextWakeup(), -1), 1)) })
+	for _, s := range ready {
+		if !full() {
+			wake(int64(s.fd), s.wake(now))
+		}
+	}
+	p.jobs = slices.DeleteFunc(p.jobs, func(j job) bool {
+		done := j.done <= now && !full()
+		if done {
+			wake(j.number, abi.JobDone)
+			p.collecting = append(p.collecting, j.number)
+		}
+		return done
+	})
+	return data
+}
+
+// random gives a connection with the outside the bytes that it had in the recording, so that a
+// TLS handshake ends in the same keys. Everything else gets a fixed stream.
+func (p *process) random(q *Question) []byte {
+	if s, ok := p.descriptors[q.FD].(*socket); ok && s.talk != nil {
+		if i := slices.IndexFunc(s.talk.randoms, func(in past.Input) bool { return in.Result == q.Result }); i >= 0 {
+			recorded := s.talk.randoms[i]
+			s.talk.randoms = slices.Delete(s.talk.randoms, i, i+1)
+			return recorded.Payload
+		}
+	}
+	b := make([]byte, q.Result)
+	_, _ = rand.NewChaCha8([32]byte(words(int64(p.Process.ID), int64(p.seq), 0, 0))).Read(b) // it never fails
+	return b
+}
+
+func pieces(each ...[]byte) (data []byte) {
+	for _, piece := range each {
+		data = append(binary.LittleEndian.AppendUint32(data, uint32(len(piece))), piece...)
+	}
+	return data
+}
+
+func words(each ...int64) (b []byte) {
+	for _, w := range each {
+		b = binary.LittleEndian.AppendUint64(b, uint64(w))
+	}
+	return b
+}
+
+func int32Bytes(n int) []byte { return binary.LittleEndian.AppendUint32(nil, uint32(n)) }

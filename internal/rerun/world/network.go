@@ -1,0 +1,318 @@
+package world
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/rerun/past"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// A network is the recorded sockets, and what they showed of the way between any two processes.
+type network struct {
+	sockets   map[*past.Opening]*socket
+	bound     map[uint16][]*socket  // every socket that has listened on a port, or on a path (port 0)
+	hosts     map[netip.Addr]string // which host has an address
+	latencies map[route][]int64     // sorted
+	ports     uint16                // how many ephemeral ones have been handed out
+}
+
+// A route is from one process's name to another's, or from one cluster to another.
+type route struct {
+	from, to string
+	clusters bool
+}
+
+// nearby is the latency where the recording shows none, in µs.
+const nearby = 150
+
+func (w *World) buildNetwork() {
+	n := &w.network
+	*n = network{
+		sockets: map[*past.Opening]*socket{}, bound: map[uint16][]*socket{},
+		hosts: map[netip.Addr]string{}, latencies: map[route][]int64{},
+	}
+	for _, p := range w.processes {
+		for _, o := range p.Openings {
+			if o.Type != abi.Device {
+				p.opened[o.Opened] = o
+			}
+			if o.Type != abi.File {
+				n.add(p, o)
+			} else if o.Opened == 0 {
+				p.bind(o.FD, inheritFile(p, o))
+			}
+		}
+	}
+	for _, p := range w.processes {
+		for _, o := range p.Openings {
+			if s := n.sockets[o]; s != nil {
+				n.connect(s)
+			}
+		}
+		for _, write := range p.Writes {
+			if write.To != nil {
+				for _, r := range routes(p.Life, write.To.Life) {
+					n.latencies[r] = append(n.latencies[r], write.ReadAt-write.Time)
+				}
+			}
+		}
+	}
+	for _, samples := range n.latencies {
+		slices.Sort(samples)
+	}
+}
+
+func (n *network) add(p *process, o *past.Opening) {
+	s := &socket{
+		owner: p, recorded: o, kind: o.Type, family: o.Family, local: o.Local, remote: o.Remote, conn: o.Conn,
+		dialled: o.Dialled(), wrote: o.Wrote, heard: o.Heard, part: int(o.Offset),
+	}
+	if len(o.Local) > 0 {
+		s.family = uint16(o.Local[0])
+	}
+	if n.sockets[o] = s; o.Opened == 0 && o.Type != abi.Device {
+		p.bind(o.FD, s)
+	}
+	if o.Traits&abi.IsDialling != 0 {
+		s.awaitRecordedHandshake(o.OpenedAt)
+	}
+	for i := range o.Arrivals {
+		s.inbox = append(s.inbox, frameOf(&o.Arrivals[i], o.Arrivals[i].Time))
+	}
+	if ap, ok := past.AddrPort(o.Local); ok && !ap.Addr().IsUnspecified() {
+		n.hosts[ap.Addr()] = p.Process.Host
+	}
+	if o.Type == abi.Listening || o.Type == abi.Datagrams {
+		n.list(s)
+	}
+}
+
+func (n *network) list(s *socket) {
+	ap, _ := past.AddrPort(s.local)
+	if s.local != nil && !slices.Contains(n.bound[ap.Port()], s) {
+		n.bound[ap.Port()] = append(n.bound[ap.Port()], s)
+	}
+}
+
+// connect sets a recorded socket's peer, and what was already on its way to it.
+func (n *network) connect(s *socket) {
+	o := s.recorded
+	if s.peer = n.sockets[o.Peer]; o.Listener != nil && (o.Peer == nil || o.Peer.DialSeq == 0) {
+		s.dialledAsRecorded = true
+		n.sockets[o.Listener].ring(call{o.OpenedAt, s}, true)
+	}
+	if o.Peer == nil {
+		return
+	}
+	read := o.Heard
+	if len(o.Arrivals) > 0 {
+		read = o.Arrivals[len(o.Arrivals)-1].Sent
+	}
+	if o.Peer.Wrote > read {
+		s.inbox = append(s.inbox, &frame{
+			at: o.Peer.OpenedAt, recorded: true, end: true,
+			doubt: "bytes were sent before the window and not read within it, so the stream stops there",
+		})
+	}
+}
+
+func routes(from, to *past.Life) [2]route {
+	return [2]route{{from.Process.Name, to.Process.Name, false}, {from.Process.Cluster, to.Process.Cluster, true}}
+}
+
+// latencyTo is how long bytes that s sends at a time take to be read at another socket: as long
+// as those that were recorded nearest in time, or failing that, as is usual on the way.
+func (s *socket) latencyTo(to *socket, sent int64) int64 {
+	if to.recorded != nil && to.peer == s {
+		if latency, ok := to.recorded.Latency(sent); ok {
+			return latency
+		}
+	}
+	known := s.owner.world.network.latencies
+	there, back := routes(s.owner.Life, to.owner.Life), routes(to.owner.Life, s.owner.Life)
+	return cmp.Or(past.Median(known[there[0]]), past.Median(known[there[1]]), past.Median(known[back[1]]), nearby)
+}
+
+// find returns the open socket of a kind that receives at an address, as seen from s. If there
+// is none, it reports whether a recorded process has ever been there.
+func (s *socket) find(address []byte, kind abi.DescriptorType) (found *socket, ours bool) {
+	n := &s.owner.world.network
+	to, internet := past.AddrPort(address)
+	best := 0
+	for _, candidate := range n.bound[to.Port()] {
+		at, _ := past.AddrPort(candidate.local)
+		fit := 0
+		switch host := candidate.owner.Process.Host; {
+		case (candidate.kind == abi.Datagrams) != (kind == abi.Datagrams) && candidate.descriptors > 0:
+		case past.Address(candidate.local) == past.Address(address):
+			fit = 4
+		case !internet || !at.Addr().IsUnspecified():
+		case to.Addr().IsLoopback() || to.Addr().IsUnspecified():
+			if fit = 1; host == s.owner.Process.Host {
+				fit = 2
+			}
+		case n.hosts[to.Addr()] == host:
+			fit = 3
+		}
+		if ours = ours || fit > 0; fit > best && candidate.descriptors > 0 && candidate.kind == kind {
+			found, best = candidate, fit
+		}
+	}
+	return found, ours
+}
+
+// ring adds a connection to a listener's backlog.
+func (s *socket) ring(c call, recorded bool) {
+	if s.successor != nil {
+		s = s.successor
+	}
+	i := len(s.backlog)
+	for i > 0 && s.backlog[i-1].at > c.at {
+		i--
+	}
+	s.backlog = slices.Insert(s.backlog, i, c)
+	s.owner.notify(c.at, recorded)
+}
+
+func (s *socket) awaitRecordedHandshake(began int64) {
+	if s.connectAt = began + 2*nearby; s.recorded.Refused {
+		s.connectErr = unix.ECONNREFUSED
+	}
+}
+
+// dialRecorded is a connect that was made in step.
+func (s *socket) dialRecorded(r *abi.Record) {
+	if r.Result == failure(unix.EINPROGRESS) {
+		s.awaitRecordedHandshake(r.Time)
+	}
+	server := s.peer
+	if server == nil || server.descriptors > 0 || server.closed || server.recorded.Listener == nil {
+		return
+	}
+	server.dialledAsRecorded = true
+	listener := s.owner.world.network.sockets[server.recorded.Listener]
+	if listener.closed && listener.owner.left && listener.successor == nil {
+		server.close()
+	} else {
+		listener.ring(call{max(server.recorded.OpenedAt, r.Time), server}, true)
+	}
+}
+
+// dial connects a socket that the model answers for.
+func (s *socket) dial(address []byte, now int64) int64 {
+	p := s.owner
+	s.remote, s.dialled = address, true
+	s.peer, s.talk = nil, nil // whatever it went on to do in the recording
+	s.chooseAddress(address)
+	if s.kind == abi.Datagrams {
+		if _, ours := s.find(address, abi.Datagrams); !ours {
+			s.callOutside(now)
+		}
+		return 0
+	}
+
+	// Live numbers count up from the process's id, so these count down.
+	s.conn = uint64(p.Process.ID) - p.seq
+	latency := int64(nearby)
+	switch listener, ours := s.find(address, abi.Listening); {
+	case listener != nil:
+		server := &socket{owner: listener.owner, kind: abi.Stream, family: listener.family, peer: s, conn: s.conn, local: listener.local}
+		if to, ok := past.AddrPort(address); ok {
+			server.local = past.Sockaddr(listener.family, to)
+		}
+		server.remote, s.peer = s.addressAt(server), server
+		latency = s.latencyTo(server, now)
+		listener.ring(call{now + latency, server}, false)
+	case ours || !s.callOutside(now):
+		s.connectErr = unix.ECONNREFUSED
+	}
+	if s.family == unix.AF_UNIX {
+		return failure(s.connectErr)
+	}
+	s.connectAt = now + 2*latency
+	return failure(unix.EINPROGRESS)
+}
+
+// chooseAddress gives s an address to reach another from, if it has none.
+func (s *socket) chooseAddress(toward []byte) {
+	to, internet := past.AddrPort(toward)
+	if own, _ := past.AddrPort(s.local); !internet || own.Port() != 0 {
+		return
+	}
+	ip := netip.IPv6Loopback()
+	if to.Addr().Is4() {
+		ip = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+	}
+	s.bindTo(past.Sockaddr(s.family, netip.AddrPortFrom(ip, 0)))
+}
+
+func (s *socket) bindTo(address []byte) {
+	// These are below Linux's own ephemeral ports, so that no recorded socket has one.
+	const firstPort, ports = 20000, 12000
+	n := &s.owner.world.network
+	s.local = slices.Clone(address)
+	if ap, ok := past.AddrPort(address); ok && ap.Port() == 0 {
+		n.ports = (n.ports + 1) % ports
+		s.local = past.Sockaddr(s.family, netip.AddrPortFrom(ap.Addr(), firstPort+n.ports))
+	}
+	if s.kind == abi.Datagrams {
+		n.list(s)
+	}
+}
+
+// addressAt is s's address as another socket is told it.
+func (s *socket) addressAt(other *socket) []byte {
+	from, ok := past.AddrPort(s.local)
+	if !ok {
+		return s.local
+	}
+	if from.Addr().IsUnspecified() {
+		from = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), from.Port())
+	}
+	return past.Sockaddr(other.family, from)
+}
+
+// listen opens a listener, which takes the calls of the one that the process opened there live.
+func (s *socket) listen() {
+	n := &s.owner.world.network
+	s.kind = abi.Listening
+	n.list(s)
+	for _, o := range s.owner.Openings {
+		if recorded := n.sockets[o]; o.Type == abi.Listening && recorded != s && recorded.descriptors == 0 &&
+			recorded.successor == nil && past.Address(o.Local) == past.Address(s.local) {
+			s.backlog, recorded.backlog, recorded.successor = append(s.backlog, recorded.backlog...), nil, s
+		}
+	}
+}
+
+func (s *socket) accept(r *abi.Record) {
+	if s.firstInput() > r.Time {
+		s.told, r.Result = false, failure(unix.EAGAIN)
+		return
+	}
+	accepted := s.backlog[0].socket
+	s.backlog = s.backlog[1:]
+	r.Result, r.Data = s.owner.add(accepted), accepted.addressPieces(accepted.remote)
+	accepted.name(r)
+	if accepted.talk != nil {
+		accepted.talk.begin(r.Time)
+	}
+}
+
+func (s *socket) sendDatagram(q *Question, r *abi.Record) {
+	address := q.Input(1)
+	if len(address) == 0 {
+		address = s.remote
+	}
+	s.chooseAddress(address)
+	if to, _ := s.find(address, abi.Datagrams); to != nil {
+		r.Flags, r.Peer = r.Flags|abi.Tagged, uint64(to.owner.Process.ID)
+		f := s.frame(r, q.Input(0), r.Time+s.latencyTo(to, r.Time))
+		f.sender = s.addressAt(to)
+		to.receive(f)
+	}
+}

@@ -1,0 +1,244 @@
+package world
+
+import (
+	"cmp"
+	"hash/crc32"
+	"slices"
+
+	"reprise.dev/reprise/internal/rerun/past"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// An outsider is a server that was not recorded, such as a database. All that is known of it is
+// what it was asked and what it answered. Its answers are the true ones only while it is asked
+// the same things in the same order, by whichever process and on whichever connection.
+type outsider struct {
+	address   string
+	exchanges []*past.Exchange // in the order that they were asked
+	used      map[*past.Exchange]bool
+	next      int // the first that has not been
+	disturbed bool
+	openings  []*past.Opening
+	taken     map[*past.Opening]bool
+}
+
+// A talk is one connection with the outside.
+type talk struct {
+	socket  *socket
+	with    *outsider // nil for a client, which is known only by this connection
+	script  *past.Opening
+	next    int            // the script's first exchange that has not begun
+	current *past.Exchange // one that still lacks some of its asks
+	asked   int
+	differs bool // a client has been told something that it was not told live
+	said    int  // how many writes it has been sent
+	randoms []past.Input
+}
+
+func (w *World) meetOutsiders() {
+	for _, p := range w.processes {
+		for _, o := range p.Openings {
+			if !o.Outside() || o.Refused {
+				continue
+			}
+			s := w.network.sockets[o]
+			s.talk = &talk{socket: s, script: o, randoms: slices.Clone(o.Randoms)}
+			if !o.Dialled() {
+				continue
+			}
+			address := past.Address(o.Remote)
+			if w.outside[address] == nil {
+				w.outside[address] = &outsider{address: address, used: map[*past.Exchange]bool{}, taken: map[*past.Opening]bool{}}
+			}
+			server := w.outside[address]
+			s.talk.with, server.openings = server, append(server.openings, o)
+			for _, x := range o.Exchanges {
+				if len(x.Asks) > 0 {
+					server.exchanges = append(server.exchanges, x)
+				}
+			}
+		}
+	}
+	for _, server := range w.outside {
+		slices.SortStableFunc(server.exchanges, func(a, b *past.Exchange) int { return cmp.Compare(a.Asks[0].Time, b.Asks[0].Time) })
+	}
+}
+
+// asked notes that an exchange begins.
+func (o *outsider) asked(x *past.Exchange) {
+	if o == nil {
+		return
+	}
+	o.disturbed = o.disturbed || o.next == len(o.exchanges) || o.exchanges[o.next] != x
+	for o.used[x] = true; o.next < len(o.exchanges) && o.used[o.exchanges[o.next]]; {
+		o.next++
+	}
+}
+
+// heard notes that the process reads something that the outside said.
+func (t *talk) heard() {
+	switch p := t.socket.owner; {
+	case t.with != nil && t.with.disturbed:
+		p.assume(t.with.address, "it answered as in the recording, though it had been asked something else, or in another order")
+	case t.differs:
+		p.assume("clients of "+past.Address(t.socket.local), "they went on as in the recording, though they had been answered differently")
+	}
+}
+
+// resume takes the talk up where the process's log had come to.
+func (t *talk) resume(seq uint64) {
+	t.randoms = slices.DeleteFunc(t.randoms, func(in past.Input) bool { return in.Seq < seq })
+	for _, x := range t.script.Exchanges {
+		made := 0
+		for made < len(x.Asks) && x.Asks[made].Seq < seq {
+			made++
+		}
+		if t.said += made; len(x.Asks) > 0 && made == 0 {
+			break
+		}
+		if t.next++; made < len(x.Asks) && t.with != nil {
+			t.current, t.asked = x, made
+			break
+		}
+		for i := range x.Answers {
+			if in := &x.Answers[i]; in.Seq >= seq {
+				t.socket.receive(frameOf(in, in.Time))
+			}
+		}
+	}
+	t.flow(0)
+}
+
+// begin starts the talk on a connection that the model has just accepted or made.
+func (t *talk) begin(now int64) {
+	if x := t.script.Exchanges; len(x) > 0 && len(x[0].Asks) == 0 {
+		t.next++
+		t.answer(x[0], t.script.OpenedAt, now)
+	}
+}
+
+// answer plays an exchange's answers. A server takes as long as it took. A client keeps to its
+// own schedule, unless it has had to wait.
+func (t *talk) answer(x *past.Exchange, askedAt, now int64) {
+	for i := range x.Answers {
+		in := &x.Answers[i]
+		at := now + max(in.Time-askedAt, 1)
+		if t.with == nil {
+			at = max(in.Time, now+min(max(in.Time-askedAt, 1), nearby))
+		}
+		t.socket.receive(frameOf(in, at))
+	}
+}
+
+// flow lets a client that makes many calls at once send them all on schedule, once its handshake is over.
+func (t *talk) flow(now int64) {
+	x, free := t.script.Exchanges, t.script.FreeFrom
+	for ; t.with == nil && free != 0 && t.next < len(x) && len(x[t.next].Asks) > 0 && x[t.next].Asks[0].Seq > free; t.next++ {
+		t.answer(x[t.next], x[t.next].Asks[0].Time, now)
+	}
+}
+
+// say takes a write to the outside.
+func (t *talk) say(b []byte, now int64) {
+	same := func(ask *abi.Record) bool {
+		return ask.Result == int64(len(b)) && ask.Digest == crc32.Checksum(b, castagnoli)
+	}
+	if t.said++; t.with == nil {
+		t.reply(same, now)
+		return
+	}
+
+	x := t.current
+	if x == nil {
+		if x = t.choose(same, len(b), now); x == nil {
+			t.with.disturbed = true
+			t.socket.owner.cannotAnswer(t.with.address, "it was asked something that the recording has no answer to, and stayed silent")
+			return
+		}
+		t.with.asked(x)
+		t.asked = 0
+	}
+	t.with.disturbed = t.with.disturbed || !same(&x.Asks[t.asked])
+	if t.current, t.asked = x, t.asked+1; t.asked == len(x.Asks) {
+		t.current = nil
+		t.answer(x, x.Asks[len(x.Asks)-1].Time, now)
+	}
+}
+
+// reply takes a write to a client, which then has its next turn.
+func (t *talk) reply(same func(*abi.Record) bool, now int64) {
+	x, n := t.script.Exchanges, t.said
+	if !t.differs {
+		i := slices.IndexFunc(x, func(x *past.Exchange) bool { n -= len(x.Asks); return n <= 0 })
+		t.differs = i < 0 || !same(&x[i].Asks[len(x[i].Asks)-1+n])
+	}
+	// While it has said something that is unread, this write is more of the last reply.
+	if t.next < len(x) && len(t.socket.inbox) == 0 {
+		t.next++
+		t.answer(x[t.next-1], x[t.next-1].Asks[len(x[t.next-1].Asks)-1].Time, now)
+		t.flow(now)
+	}
+}
+
+// choose finds the recorded exchange that a write begins: this connection's next one, if that
+// is the same; or the same question on another, as pools hand out connections in any order; or
+// this connection's next one after all, if it is of about the same size and so may differ only
+// in a time or an id.
+func (t *talk) choose(same func(*abi.Record) bool, size int, now int64) *past.Exchange {
+	o, own := t.with, t.script.Exchanges
+	for t.next < len(own) && (o.used[own[t.next]] || len(own[t.next].Asks) == 0) {
+		t.next++
+	}
+	if t.next < len(own) && same(&own[t.next].Asks[0]) {
+		return own[t.next]
+	}
+	var best *past.Exchange
+	distance := func(x *past.Exchange) int64 {
+		const stale = 1 << 50 // an answer that has been given already comes last
+		d := max(x.Asks[0].Time-now, now-x.Asks[0].Time)
+		if o.used[x] {
+			d += stale
+		}
+		return d
+	}
+	for _, x := range o.exchanges {
+		if same(&x.Asks[0]) && (best == nil || distance(x) < distance(best)) {
+			best = x
+		}
+	}
+	if best == nil && t.next < len(own) {
+		if recorded := int(own[t.next].Asks[0].Result); max(size-recorded, recorded-size) <= recorded/16+2 {
+			return own[t.next]
+		}
+	}
+	return best
+}
+
+// hangUp notes that the process has closed the connection.
+func (t *talk) hangUp() {
+	p, x := t.socket.owner, t.script.Exchanges
+	if p.left && t.with == nil && t.next < len(x) && slices.ContainsFunc(x[t.next].Answers, func(in past.Input) bool { return in.Result > 0 }) {
+		p.cannotAnswer("clients of "+past.Address(t.socket.local), "a connection closed earlier than in the recording, and its later requests were not made")
+	}
+}
+
+// callOutside connects s to an outside server, as the next connection that the process made to
+// it in the recording. It reports false if that server is not known.
+func (s *socket) callOutside(now int64) bool {
+	p, address := s.owner, past.Address(s.remote)
+	server := p.world.outside[address]
+	if server == nil {
+		p.cannotAnswer(address, "the recording holds no connection to it, so it refused")
+		return false
+	}
+	s.talk = &talk{socket: s, with: server, script: &past.Opening{}}
+	for _, o := range server.openings {
+		if recorded := p.world.network.sockets[o]; o.Life == p.Life && o.Opened != 0 && !server.taken[o] &&
+			(recorded == s || recorded.descriptors == 0 && !recorded.closed) {
+			server.taken[o], s.talk.script, s.talk.randoms = true, o, slices.Clone(o.Randoms)
+			break
+		}
+	}
+	s.talk.begin(now)
+	return true
+}

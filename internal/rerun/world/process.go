@@ -1,0 +1,253 @@
+package world
+
+import (
+	"container/heap"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/rerun/past"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A process is one life, as the simulated kernel sees it.
+type process struct {
+	*past.Life
+	world *World
+	actor Actor
+	index int
+
+	due   int64 // when it next does something
+	place int   // in the agenda
+	asked bool  // it is waiting for input, so new input brings due forward
+
+	seq  uint64     // of its next event
+	last abi.Record // its last one
+	dead bool
+
+	left       bool
+	news       int64 // while in step: when the first input that its log lacks arrives
+	offset     int64 // after leaving: its monotonic clock, less the fleet's
+	fates      []abi.Record
+	jobs       []job
+	collecting []int64 // jobs that are done, and whose goroutines have yet to run
+	toldAt     int64   // its monotonic clock at the last answer
+
+	descriptors map[int32]descriptor
+	sockets     []*socket // among the descriptors, in a fixed order
+	opened      map[uint64]*past.Opening
+	disk        *disk
+}
+
+// A descriptor is a *socket, which devices are too, or a *handle.
+type descriptor any
+
+// A job is a blocking call under way.
+type job struct{ number, done int64 }
+
+const (
+	// A process that has left its log is preempted after a fixed number of checks, and that is
+	// taken to last one slice, as it about does live.
+	sliceChecks = 2048
+	sliceTime   = 300
+)
+
+func newProcess(w *World, index int, life *past.Life, actor Actor) *process {
+	p := &process{
+		Life: life, world: w, actor: actor, index: index, due: never, news: never, seq: life.Segments[0].First,
+		descriptors: map[int32]descriptor{}, opened: map[uint64]*past.Opening{},
+	}
+	if w.disks[life.Process.Name] == nil {
+		w.disks[life.Process.Name] = &disk{files: map[string]*file{}}
+	}
+	p.disk = w.disks[life.Process.Name]
+	return p
+}
+
+// plan works out when the process next does something.
+func (p *process) plan() error {
+	due, asked := int64(never), false
+	switch {
+	case p.dead:
+	case p.left:
+		q, err := p.actor.Question()
+		if err != nil {
+			return err
+		}
+		due, asked = p.dueFor(q), q.Op == abi.OpWait
+	default:
+		next, err := p.actor.Peek(0)
+		if err != nil {
+			return err
+		}
+		answer, err := p.nextAnswer(0)
+		if err != nil {
+			return err
+		}
+		if next != nil {
+			due = next.Time
+		}
+		// A process that is yet to start, or about to be killed, hears nothing.
+		if asked = p.last.Kind > abi.Start && (answer == nil && !p.Ends || answer != nil && answer.Op == abi.OpWait); asked {
+			due = min(due, max(p.news, p.last.Time))
+		}
+	}
+	p.due, p.asked = due, asked
+	heap.Fix(&p.world.agenda, p.place)
+	return nil
+}
+
+// notify tells the process of input that arrives at a time. Recorded input is what its log expects.
+func (p *process) notify(at int64, recorded bool) {
+	if !p.left && recorded {
+		return
+	}
+	if p.news = min(p.news, at); p.asked && at < p.due {
+		p.due = max(at, p.last.Time)
+		heap.Fix(&p.world.agenda, p.place)
+	}
+}
+
+func isAnswer(r *abi.Record) bool {
+	return r.Kind != abi.Start && r.Kind != abi.Checkpoint && r.Kind != abi.Hole && (r.Kind != abi.Exit || r.Op == abi.OpExit)
+}
+
+// nextAnswer is the first recorded answer that is at least n ahead, or nil.
+func (p *process) nextAnswer(n int) (*abi.Record, error) {
+	for ; ; n++ {
+		if r, err := p.actor.Peek(n); r == nil || isAnswer(r) {
+			return r, err
+		}
+	}
+}
+
+// step makes the process's next event.
+func (p *process) step() error {
+	now := p.due
+	if p.left {
+		return p.invent(now)
+	}
+	r, err := p.actor.Peek(0)
+	if err != nil {
+		return err
+	}
+	if p.news <= now && (p.asked || r.Op == abi.OpPreempt) {
+		p.leave(now, "something arrived that had not, or not then")
+		return nil
+	}
+	return p.follow(r)
+}
+
+// leave ends the process's reliance on its log, and sets the model to where the log had come.
+func (p *process) leave(now int64, why string) {
+	p.left, p.offset = true, p.last.Mono-p.last.Time
+	p.world.outcome.Departures = append(p.world.outcome.Departures,
+		Departure{p.Process.Name, p.Process.Event(p.seq), window.Time(now), why})
+
+	for _, r := range p.Fates {
+		if r.Seq >= p.seq {
+			p.fates = append(p.fates, r)
+		}
+	}
+	for _, j := range p.Jobs {
+		if j.Began < p.seq && p.seq <= j.End {
+			p.jobs = append(p.jobs, job{j.Number, j.EndedAt})
+		}
+	}
+	for _, o := range p.Openings {
+		if o.Type == abi.Device && o.Opened < p.seq && p.seq <= o.Closed && p.descriptors[o.FD] == nil {
+			p.bind(o.FD, p.world.network.sockets[o])
+		}
+	}
+	for _, s := range p.sockets {
+		s.resume(p.seq)
+	}
+	// The wait that it is in began before now, but nothing may come of it any earlier.
+	p.last.Time = max(p.last.Time, now-p.Pace)
+}
+
+func (p *process) happen(r *abi.Record, payload []byte, checks uint64) error {
+	p.seq, p.last, p.dead = r.Seq+1, *r, r.Kind == abi.Exit
+	if isAnswer(r) || p.toldAt == 0 {
+		p.toldAt = r.Mono
+	}
+	if err := p.actor.Happen(r, payload, checks); err != nil {
+		return err
+	}
+	if p.dead {
+		for _, fd := range slices.Sorted(maps.Keys(p.descriptors)) {
+			p.close(fd)
+		}
+	}
+	return nil
+}
+
+// killedAsRecorded reports whether the process is killed in the recording, and so here too.
+func (p *process) killedAsRecorded() bool {
+	return len(p.Fates) > 0 && p.Fates[len(p.Fates)-1].Kind == abi.Exit && (!p.dead || p.last.Op != abi.OpExit)
+}
+
+// mourn says so if the process ended when the recording has no later life to take its place.
+func (p *process) mourn() {
+	if p.dead && p.left && !p.Ends {
+		p.cannotAnswer("its supervisor", "the process ended, and the recording holds no restart of it")
+	}
+}
+
+func (p *process) bind(fd int32, d descriptor) {
+	p.descriptors[fd] = d
+	if s, ok := d.(*socket); ok {
+		if s.fd = fd; s.descriptors == 0 {
+			p.sockets = append(p.sockets, s)
+		}
+		s.descriptors++
+	}
+}
+
+// add binds a descriptor that the recording does not have. Its number is out of the way of any
+// that were open at the checkpoint and never used.
+func (p *process) add(d descriptor) int64 {
+	fd := (p.HighestFD + 1024) &^ 511
+	for p.descriptors[fd] != nil {
+		fd++
+	}
+	p.bind(fd, d)
+	return int64(fd)
+}
+
+func (p *process) close(fd int32) {
+	s, ok := p.descriptors[fd].(*socket)
+	if delete(p.descriptors, fd); !ok {
+		return
+	}
+	if s.descriptors--; s.descriptors == 0 {
+		p.sockets = slices.DeleteFunc(p.sockets, func(other *socket) bool { return other == s })
+		s.close()
+	}
+	for other, d := range p.descriptors {
+		if d == descriptor(s) && (s.fd == fd || other < s.fd) {
+			s.fd = other
+		}
+	}
+}
+
+// table is the Data of a checkpoint, so that a rerun's window can be rerun in its turn.
+func (p *process) table() (data []byte) {
+	entry := make([]byte, abi.MaxDescriptor)
+	for _, fd := range slices.Sorted(maps.Keys(p.descriptors)) {
+		switch d := p.descriptors[fd].(type) {
+		case *socket:
+			data = append(data, entry[:abi.PutDescriptor(entry, d.describe(fd), d.local, d.remote)]...)
+		case *handle:
+			data = append(data, entry[:abi.PutDescriptor(entry, d.describe(fd), nil, nil)]...)
+		}
+	}
+	return data
+}
+
+func failure(errno unix.Errno) int64 { return -int64(errno) }
+
+func callName(op abi.Op) string { return fmt.Sprint("system call ", op) }

@@ -1,0 +1,409 @@
+package world
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/rerun/past"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// A socket is one end of a connection, a listener, a datagram socket or a device. Its buffers
+// have no limit: a rerun does not model back-pressure.
+type socket struct {
+	owner       *process
+	recorded    *past.Opening // nil if the rerun made it
+	fd          int32
+	descriptors int
+	kind        abi.DescriptorType
+	family      uint16
+	local       []byte
+	remote      []byte
+
+	peer    *socket // the other end, if a simulated process has it
+	talk    *talk   // or else the outside
+	conn    uint64
+	dialled bool
+
+	connectAt         int64 // when its handshake ends, while that is still to be told
+	connectErr        unix.Errno
+	dialledAsRecorded bool // its client connected while in step
+	backlog           []call
+	successor         *socket // a listener that the rerun made, in place of this recorded one
+
+	inbox  []*frame
+	told   bool // the process has been woken for the inbox or backlog, and has not emptied it
+	stuck  bool // a write may be waiting for room that it lacked in the recording
+	wrote  uint64
+	heard  uint64
+	part   int // how much of write heard has been read
+	shut   bool
+	closed bool
+}
+
+// A frame is one write on its way, or the end of the stream.
+type frame struct {
+	at       int64 // when it arrives
+	recorded bool  // the reader's log may expect it: it was sent in step
+	bytes    []byte
+	read     int
+	sender   []byte // a datagram's
+
+	process, seq uint64 // of the write, if a recorded process made it
+	offset       int    // where bytes begins in that write
+	epoch        int64  // the writer's, or -1 if a replay could not regenerate it
+	event        uint64 // the reader's recorded event, if nobody sent it
+
+	end    bool
+	result int64 // of the read that finds the end
+	reset  bool  // the peer has closed, and not just stopped writing
+	doubt  string
+}
+
+// A call is a connection that waits to be accepted.
+type call struct {
+	at     int64
+	socket *socket
+}
+
+func socketType(flags uint64) abi.DescriptorType {
+	if flags&0xf == unix.SOCK_STREAM {
+		return abi.Stream
+	}
+	return abi.Datagrams
+}
+
+func (s *socket) outside() bool { return s.talk != nil }
+
+func frameOf(in *past.Input, at int64) *frame {
+	return &frame{
+		at: at, recorded: true, bytes: in.Payload, sender: in.Sender(), event: in.Seq,
+		process: in.Peer, seq: in.Sent, offset: int(in.Offset), epoch: -1, end: in.Result <= 0, result: min(in.Result, 0),
+	}
+}
+
+// receive queues a frame. On a stream it cannot arrive before those ahead of it.
+func (s *socket) receive(f *frame) {
+	if s.closed {
+		return
+	}
+	i := len(s.inbox)
+	if s.kind == abi.Datagrams {
+		for i > 0 && s.inbox[i-1].at > f.at {
+			i--
+		}
+	} else if i > 0 {
+		f.at = max(f.at, s.inbox[i-1].at)
+	}
+	s.inbox = slices.Insert(s.inbox, i, f)
+	s.owner.notify(f.at, f.recorded)
+}
+
+// expected is the frame that a recorded read took, if it has come.
+func (s *socket) expected(r *abi.Record) *frame {
+	for i, f := range s.inbox {
+		if f.recorded && !f.end && (f.event == r.Seq || f.event == 0 && f.process == r.Peer && f.seq == r.Sent) {
+			return f
+		}
+		if s.kind != abi.Datagrams && i == 0 {
+			break
+		}
+	}
+	return nil
+}
+
+func (s *socket) endedAsRecorded() bool {
+	return s.peer.owner.dead && s.peer.owner.killedAsRecorded() || len(s.inbox) > 0 && s.inbox[0].end && s.inbox[0].recorded
+}
+
+// take reads up to n bytes of a frame.
+func (s *socket) take(f *frame, n int, peek bool) []byte {
+	f.read = min(max(f.read, 0), len(f.bytes))
+	b := f.bytes[f.read:min(f.read+n, len(f.bytes))]
+	if peek {
+		return b
+	}
+	f.read += len(b)
+	s.heard, s.part = f.seq, f.offset+f.read
+	if f.read == len(f.bytes) || s.kind == abi.Datagrams {
+		i := slices.Index(s.inbox, f)
+		copy(s.inbox[1:], s.inbox[:i])
+		s.inbox[0], s.inbox = nil, s.inbox[1:]
+	}
+	return b
+}
+
+// postpone holds the frame that a recorded read took until a time.
+func (s *socket) postpone(read *abi.Record, until int64) {
+	s.told = false
+	if s.kind != abi.Datagrams {
+		for _, f := range s.inbox {
+			f.at = max(f.at, until)
+		}
+	} else if f := s.expected(read); f != nil {
+		f.at = until
+		slices.SortStableFunc(s.inbox, func(a, b *frame) int { return cmp.Compare(a.at, b.at) })
+	}
+}
+
+// resume hands the socket over to the model, as its process leaves its log at an event.
+func (s *socket) resume(seq uint64) {
+	s.stuck = s.kind == abi.Stream && s.connectAt == 0
+	if s.talk != nil {
+		s.talk.resume(seq)
+	}
+}
+
+// firstInput is when the process can next read or accept something.
+func (s *socket) firstInput() int64 {
+	switch {
+	case len(s.backlog) > 0:
+		return s.backlog[0].at
+	case len(s.inbox) > 0:
+		return s.inbox[0].at
+	}
+	return never
+}
+
+// nextWakeup is when the process is next woken for this socket.
+func (s *socket) nextWakeup() int64 {
+	switch {
+	case s.stuck:
+		return 0
+	case s.connectAt != 0:
+		return s.connectAt
+	case s.told || s.recorded != nil && s.recorded.Blocks:
+		return never
+	}
+	return s.firstInput()
+}
+
+func (s *socket) wake(now int64) (bits abi.Wakeup) {
+	if s.stuck || s.connectAt != 0 {
+		bits, s.stuck, s.connectAt = abi.Writable, false, 0
+	}
+	if s.firstInput() <= now {
+		bits, s.told = bits|abi.Readable, true
+	}
+	return bits
+}
+
+// name notes in r which connection it is on.
+func (s *socket) name(r *abi.Record) {
+	if r.Conn = s.conn; s.peer != nil {
+		r.Flags, r.Peer = r.Flags|abi.Tagged, uint64(s.peer.owner.Process.ID)
+	}
+}
+
+// answer fills in r if q is a question that a socket knows, and returns a Read's payload.
+func (s *socket) answer(q *Question, r *abi.Record) (payload []byte, ok bool) {
+	switch {
+	case past.IsRead(q.Op):
+		return s.read(q, r), true
+	case past.IsWrite(q.Op):
+		s.write(q, r)
+	case s.kind == abi.Device:
+		return nil, false
+	case q.Op == unix.SYS_CONNECT:
+		r.Result = s.dial(slices.Clone(q.Input(0)), r.Time)
+		r.Conn = s.conn
+	case q.Op == unix.SYS_BIND:
+		s.bindTo(q.Input(0))
+	case q.Op == unix.SYS_LISTEN:
+		s.listen()
+	case q.Op == unix.SYS_ACCEPT4:
+		s.accept(r)
+	case q.Op == unix.SYS_GETSOCKNAME:
+		r.Data = s.addressPieces(s.local)
+	case q.Op == unix.SYS_GETPEERNAME && (s.remote == nil && s.dialled || s.connectAt != 0 || s.connectErr != 0):
+		r.Result = failure(unix.ENOTCONN)
+	case q.Op == unix.SYS_GETPEERNAME:
+		r.Data = s.addressPieces(s.remote)
+	case q.Op == unix.SYS_GETSOCKOPT && q.Args[1] == unix.SOL_SOCKET && q.Args[2] == unix.SO_ERROR:
+		errno := s.connectErr
+		if s.connectAt != 0 {
+			errno = 0
+		}
+		r.Data = pieces(int32Bytes(int(errno)), int32Bytes(4))
+	case q.Op == unix.SYS_SHUTDOWN:
+		if q.Args[1] != unix.SHUT_RD {
+			s.shutdown(false)
+		}
+	case q.Op == unix.SYS_FCNTL && q.Args[1] == unix.F_GETFL:
+		r.Result = unix.O_RDWR | unix.O_NONBLOCK
+	case q.Op != unix.SYS_SETSOCKOPT && q.Op != unix.SYS_FCNTL:
+		return nil, false
+	}
+	return nil, true
+}
+
+func (s *socket) addressPieces(address []byte) []byte {
+	if len(address) == 0 {
+		address = make([]byte, map[uint16]int{unix.AF_INET: 16, unix.AF_INET6: 28}[s.family]+2)
+		address[0] = byte(s.family)
+	}
+	return pieces(address, int32Bytes(len(address)))
+}
+
+func (s *socket) read(q *Question, r *abi.Record) []byte {
+	p := s.owner
+	if s.firstInput() > r.Time {
+		if s.recorded == nil || !s.recorded.Blocks || !p.block(q, r, s.firstInput()-r.Time) {
+			s.told, r.Result = false, failure(unix.EAGAIN)
+		}
+		return nil
+	}
+	f := s.inbox[0]
+	switch {
+	case f.doubt != "":
+		p.cannotAnswer(past.Address(s.remote), f.doubt)
+		f.at, s.told, r.Result = never, false, failure(unix.EAGAIN)
+		return nil
+	case s.kind == abi.Device:
+		p.assume("a pipe or device", "it gave what it gave in the recording, at the same times")
+	case s.talk != nil:
+		s.talk.heard()
+	}
+	if f.end {
+		r.Result, f.result = f.result, 0
+		return nil
+	}
+
+	offset := f.offset + f.read
+	payload := s.take(f, int(q.Result), peeks(q))
+	r.Result, r.Data = int64(len(payload)), pieces(payload)
+	if s.kind != abi.Device && len(payload) > 0 {
+		r.Kind, r.Conn = abi.Read, s.conn
+		if f.process != 0 {
+			r.Flags, r.Peer, r.Sent, r.Offset = r.Flags|abi.Tagged, f.process, f.seq, uint64(offset)
+		}
+		if f.epoch == p.actor.Epoch() {
+			r.Data = pieces(nil)
+		} else {
+			r.Flags |= abi.Kept
+		}
+	}
+	r.Data = append(r.Data, s.senderPieces(q, f)...)
+	if len(r.Data) == abi.PieceOverhead {
+		r.Data = nil
+	}
+	if q.Op == unix.SYS_READ && s.kind == abi.Stream && s.firstInput() > r.Time {
+		r.Flags, s.told = r.Flags|abi.Dry, false
+	}
+	return payload
+}
+
+// senderPieces is the outputs of recvfrom and recvmsg besides the payload.
+func (s *socket) senderPieces(q *Question, f *frame) []byte {
+	switch q.Op {
+	case unix.SYS_RECVFROM:
+		if q.Args[4] != 0 && q.Args[5] != 0 {
+			return pieces(f.sender, int32Bytes(len(f.sender)))
+		}
+	case unix.SYS_RECVMSG:
+		var header [12]byte                                      // where the name goes, and its room
+		_, _ = s.owner.actor.ReadAt(header[:], int64(q.Args[1])) // if it cannot be read there is no room
+		sender := f.sender[:min(len(f.sender), int(binary.LittleEndian.Uint32(header[8:])))]
+		return pieces(sender, nil, int32Bytes(len(sender)), make([]byte, 12))
+	}
+	return nil
+}
+
+func (s *socket) write(q *Question, r *abi.Record) {
+	const maxFrame = 64 << 10
+	b := q.Input(0)
+	switch {
+	case s.kind == abi.Device || len(b) == 0:
+		r.Result = int64(len(b))
+		return
+	case s.kind == abi.Stream && (s.shut || len(s.inbox) > 0 && s.inbox[0].reset && s.inbox[0].at <= r.Time):
+		r.Result = failure(unix.EPIPE)
+		return
+	case s.kind == abi.Stream:
+		b = b[:min(len(b), maxFrame)]
+	}
+	r.Kind, r.Result = abi.Write, int64(len(b))
+	s.name(r)
+	switch {
+	case s.kind == abi.Datagrams && s.talk == nil:
+		s.sendDatagram(q, r)
+	case s.peer != nil:
+		s.wrote = r.Seq
+		s.peer.receive(s.frame(r, b, r.Time+s.latencyTo(s.peer, r.Time)))
+	case s.talk != nil:
+		s.talk.say(b, r.Time)
+	}
+}
+
+func (s *socket) frame(write *abi.Record, b []byte, at int64) *frame {
+	f := &frame{at: at, bytes: slices.Clone(b), process: uint64(s.owner.Process.ID), seq: write.Seq, epoch: s.owner.actor.Epoch()}
+	if s.kind == abi.Datagrams {
+		f.sender = s.local
+	}
+	return f
+}
+
+// sendRecorded carries a write that was made in step, with the latency that it had.
+func (s *socket) sendRecorded(r *abi.Record, b []byte) {
+	w := s.owner.Writes[r.Seq]
+	to, at := s.owner.world.network.sockets[w.To], w.ReadAt
+	if s.wrote = r.Seq; to == nil {
+		if to = s.peer; to == nil {
+			return // a datagram that was lost
+		}
+		at = r.Time + s.latencyTo(to, r.Time)
+	}
+	f := s.frame(r, b, at)
+	f.recorded = true
+	if s.kind == abi.Datagrams {
+		f.sender = s.addressAt(to)
+	} else if heard := to.recorded.Heard; r.Seq <= heard {
+		// The reader's checkpoint is later than ours, and it had read this, or some, by then.
+		if f.read = int(to.recorded.Offset); r.Seq < heard || f.read >= len(b) {
+			return
+		}
+	}
+	to.receive(f)
+}
+
+func (s *socket) shutdown(closed bool) {
+	if p := s.owner; s.peer != nil && !s.shut {
+		f := &frame{end: true, reset: closed, recorded: !p.left || p.dead && p.killedAsRecorded()}
+		f.at = p.last.Time + s.latencyTo(s.peer, p.last.Time)
+		if theirs := s.peer.recorded; f.recorded && theirs != nil && theirs.EndedAt != 0 {
+			f.at = max(theirs.EndedAt, p.last.Time)
+		}
+		s.peer.receive(f)
+	}
+	s.shut = true
+}
+
+func (s *socket) close() {
+	s.shutdown(true)
+	s.closed, s.inbox = true, nil
+	for _, c := range s.backlog {
+		if c.at <= s.owner.last.Time || c.socket.recorded == nil {
+			c.socket.close()
+		}
+	}
+	if s.talk != nil {
+		s.talk.hangUp()
+	}
+}
+
+func (s *socket) describe(fd int32) *abi.Descriptor {
+	d := &abi.Descriptor{FD: fd, Type: s.kind, Family: s.family, Conn: s.conn, Wrote: s.wrote, Heard: s.heard, Offset: int64(s.part)}
+	if s.peer != nil {
+		d.Traits, d.Peer = abi.IsTagged, uint64(s.peer.owner.Process.ID)
+	}
+	if s.dialled {
+		d.Traits |= abi.IsDialled
+	}
+	if s.connectAt != 0 {
+		d.Traits |= abi.IsDialling
+	}
+	return d
+}
