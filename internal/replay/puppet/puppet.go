@@ -9,15 +9,14 @@ package puppet
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/replay/sandbox"
 	"reprise.dev/reprise/internal/shim/abi"
 )
@@ -49,26 +48,27 @@ const DefaultPatience = 20 * time.Second
 // Start makes a process from an image, and returns it with the question that it is asking.
 // If the image and the binary are at fault, the error wraps ErrUnfit.
 func Start(ctx context.Context, b *Binary, image io.Reader) (*Puppet, abi.Record, error) {
-	p := &Puppet{Patience: DefaultPatience, moved: true, out: make([]byte, binary.Size(abi.Image{}))}
-	if _, err := io.ReadFull(image, p.out); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return nil, abi.Record{}, fmt.Errorf("%w: the image ends within its header", ErrUnfit)
-	} else if err != nil {
-		return nil, abi.Record{}, err
+	p := &Puppet{Patience: DefaultPatience, moved: true}
+	// The image goes on the tape as it is read. Were it cut short, the process would wait for ever.
+	pages, err := format.NewImageReader(io.TeeReader(image, (*queue)(p)))
+	if err != nil {
+		return nil, abi.Record{}, unfit(err)
 	}
-	_, _ = binary.Decode(p.out, binary.LittleEndian, &p.header) // the size is right
-	if err := errors.Join(p.fits(b), CheckFeatures(p.header.Features)); err != nil {
+	p.header = pages.Header
+	if p.header.Text != uint64(b.text) {
+		return nil, abi.Record{}, fmt.Errorf("%w: wrong binary: the image was taken of one with checksum %08x, and this has %08x",
+			ErrUnfit, p.header.Text, b.text)
+	}
+	if err := CheckFeatures(p.header.Features); err != nil {
 		return nil, abi.Record{}, err
 	}
 	if err := p.spawn(b); err != nil {
 		return nil, abi.Record{}, err
 	}
-	question, err := p.restore(ctx, image)
+	question, err := p.restore(ctx, pages)
 	if err != nil {
 		p.Close()
-		if _, failed := errors.AsType[*Failure](err); failed {
-			err = fmt.Errorf("%w: as it took the image, %v", ErrUnfit, err)
-		}
-		return nil, abi.Record{}, err
+		return nil, abi.Record{}, unfit(err)
 	}
 	return p, question, nil
 }
@@ -78,15 +78,20 @@ func (p *Puppet) Began(process, seq uint64) bool {
 	return p.header.Process == process && p.header.Seq == seq
 }
 
-func (p *Puppet) fits(b *Binary) error {
-	switch {
-	case p.header.Magic != abi.ImageMagic:
-		return fmt.Errorf("%w: this is not an image that this version of Reprise can read", ErrUnfit)
-	case p.header.Text != uint64(b.text):
-		return fmt.Errorf("%w: wrong binary: the image was taken of one with checksum %08x, and this has %08x",
-			ErrUnfit, p.header.Text, b.text)
+// unfit marks the errors of a restore that are the image's fault.
+func unfit(err error) error {
+	if _, failed := errors.AsType[*Failure](err); failed || errors.Is(err, format.ErrMalformed) {
+		return fmt.Errorf("%w: %v", ErrUnfit, err)
 	}
-	return nil
+	return err
+}
+
+// A queue is a puppet that takes raw bytes for its tape.
+type queue Puppet
+
+func (q *queue) Write(b []byte) (int, error) {
+	q.out = append(q.out, b...)
+	return len(b), nil
 }
 
 func (p *Puppet) spawn(b *Binary) error {
@@ -101,22 +106,28 @@ func (p *Puppet) spawn(b *Binary) error {
 	})
 	if err != nil {
 		_ = unix.Close(p.tape)
+		return err
 	}
-	return err
+	// A process that does not preempt whoever woke it lets more tape gather. It is only a hint.
+	_ = unix.SchedSetAttr(p.pid, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: niceness()}, 0)
+	return nil
 }
 
-func (p *Puppet) restore(ctx context.Context, image io.Reader) (abi.Record, error) {
+func niceness() int32 {
+	priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0) // cannot fail for oneself
+	return int32(20 - priority)
+}
+
+func (p *Puppet) restore(ctx context.Context, pages *format.ImageReader) (abi.Record, error) {
 	early := func(*abi.Record) error { return &Failure{"the process spoke before it was asked"} }
-	for p.Queued() > 0 {
-		if err := p.exchange(ctx, func() bool { return p.Queued() == 0 }, early); err != nil {
+	for done := false; !done; {
+		_, _, err := pages.Next()
+		if done = err == io.EOF; done || err == nil {
+			err = p.exchange(ctx, func() bool { return p.Queued() == 0 }, early)
+		}
+		if err != nil {
 			return abi.Record{}, err
 		}
-		p.out = slices.Grow(p.out, 128<<10)
-		n, err := io.ReadAtLeast(image, p.out[:cap(p.out)], 1)
-		if err != nil && err != io.EOF {
-			return abi.Record{}, err
-		}
-		p.out = p.out[:n]
 	}
 	p.out = nil // most tapes never need so much room
 	return p.Ask(ctx, early)
