@@ -22,6 +22,7 @@ type part struct {
 	bySegment map[*window.Segment]*lane
 	lockstep  map[*window.Segment]bool // those that must confirm each event before the next
 	poller    int
+	cores     unix.CPUSet
 	scratch   []byte
 
 	queue []*lane     // lanes that may be able to feed
@@ -140,6 +141,7 @@ func (p *part) start(ctx context.Context) error {
 func (p *part) loop(ctx context.Context, arrived func(*lane)) error {
 	events := make([]unix.EpollEvent, 256)
 	watched := time.Now()
+	defer p.session.cores.join(p)()
 	for {
 		if err := p.feed(); err != nil {
 			return err
@@ -164,6 +166,7 @@ func (p *part) loop(ctx context.Context, arrived func(*lane)) error {
 				return err
 			}
 			p.report()
+			p.session.cores.settle(p)
 			watched = time.Now()
 		}
 	}

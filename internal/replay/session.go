@@ -21,6 +21,7 @@ type session struct {
 	options Options
 	limit   uint64 // on memory
 	memory  *semaphore.Weighted
+	cores   cores
 	total   uint64 // events to replay
 	done    atomic.Uint64
 }
