@@ -27,8 +27,13 @@ func answer(event *abi.Record, payload []byte, next *abi.Record, scratch *[]byte
 		*scratch = append(b[:abi.PutPiece(b[:cap(b)], payload)], rest...)
 		r.Data = *scratch
 	}
-	if r.Checks = 0; next.Op == abi.OpPreempt || next.Kind == abi.Checkpoint {
+	switch {
+	case next.Op == abi.OpPreempt, next.Kind == abi.Checkpoint:
 		r.Checks = next.Checks
+	case next.Kind == 0, !isAnswer(next):
+		r.Checks = 1 // the log ends here, and a busy goroutine would never ask another question
+	default:
+		r.Checks = 0
 	}
 	return r
 }

@@ -182,7 +182,7 @@ func TestADeliveryWithoutItsSendIsDamage(t *testing.T) {
 			r.Sent = later.Sent
 		},
 	} {
-		t.Run(name, func(t *testing.T) { failure[*window.Damaged](t, altered(t, w, s, read.Seq, change), Options{}) })
+		t.Run(name, func(t *testing.T) { _ = failure[*window.Damaged](t, altered(t, w, s, read.Seq, change), Options{}) })
 	}
 }
 
@@ -215,15 +215,15 @@ func TestRefusals(t *testing.T) {
 	if _, err := Run(t.Context(), future, Options{}); err == nil || !strings.Contains(err.Error(), "processor lacks") {
 		t.Errorf("with unknown features: %v", err)
 	}
-	failure[*window.Broken](t, edited(func(m *window.Manifest) {
+	_ = failure[*window.Broken](t, edited(func(m *window.Manifest) {
 		m.Holes = []window.Hole{{Process: "a", From: window.Time(m.From + 1), To: window.Time(m.To)}}
 	}), Options{})
-	failure[*window.Damaged](t, edited(func(m *window.Manifest) {
+	_ = failure[*window.Damaged](t, edited(func(m *window.Manifest) {
 		m.Processes[0].Executable = m.Processes[0].Executable[1:]
 	}), Options{})
 }
 
-// A process that is trapped after an answer says nothing of where it was, whatever its tape.
+// A process that fails says nothing of where it was, so the replay must work that out.
 func TestAProcessThatDiesOrSpinsDivergesAtOneEvent(t *testing.T) {
 	w := replaytest.Relay(t).Window
 	first := w.Processes[0].Segments[0]

@@ -37,7 +37,7 @@ func Open(p Process, executable string) (c *Core, err error) {
 		}
 	}()
 	defer survive(&err)
-	if err := Write(file, p); err != nil {
+	if err := write(file, p); err != nil {
 		return nil, err
 	}
 	group, err := delve.OpenCore(fmt.Sprintf("/proc/self/fd/%d", fd), executable, nil)
@@ -181,9 +181,14 @@ func (c *Core) Evaluate(expression string, goroutine int64) (v Value, err error)
 				v.Goroutine, v.Function = g.ID, f.Call.Fn.Name
 				return v, nil
 			}
-			if isUnknown(err) && !isUnknown(local) { // the names were found here, so this says more
-				err = fmt.Errorf("in %s: %w", f.Call.Fn.Name, local)
+			if isUnknown(err) || errors.Is(local, errUnreadable) {
+				if err = local; !isUnknown(local) { // the names were found here, so this says the most
+					err = fmt.Errorf("in %s: %w", f.Call.Fn.Name, local)
+				}
 			}
+		}
+		if errors.Is(err, errUnreadable) { // another goroutine's variable of that name would mislead
+			break
 		}
 	}
 	return v, fmt.Errorf("cannot evaluate %s: %w", expression, err)
@@ -193,7 +198,12 @@ func isPlumbing(function string) bool {
 	return strings.HasPrefix(function, "runtime.") || strings.HasPrefix(function, "internal/") || strings.HasPrefix(function, "syscall.")
 }
 
-func isUnknown(err error) bool { return strings.Contains(err.Error(), "could not find symbol") }
+// isUnknown reports whether an evaluation failed only for want of a name. Delve has no error values.
+func isUnknown(err error) bool {
+	return strings.Contains(err.Error(), "could not find symbol") || strings.Contains(err.Error(), "function context")
+}
+
+var errUnreadable = errors.New("it cannot be read here, most likely because the compiler no longer needed it")
 
 func evaluate(scope *proc.EvalScope, expression string) (Value, error) {
 	v, err := scope.EvalExpression(expression, limits)
@@ -201,7 +211,7 @@ func evaluate(scope *proc.EvalScope, expression string) (Value, error) {
 		return Value{}, err
 	}
 	if v.Unreadable != nil {
-		return Value{}, errors.Join(v.Unreadable, errors.New("the compiler may have optimised it away"))
+		return Value{}, fmt.Errorf("%w (%v)", errUnreadable, v.Unreadable)
 	}
 	shown := api.ConvertVar(v)
 	return Value{Expression: expression, Type: shown.Type, Value: shown.SinglelineString()}, nil

@@ -30,8 +30,8 @@ type note struct {
 	_                    [8]byte
 }
 
-// Write makes f a sparse ELF core file of p, as if it had stopped just as it called the port.
-func Write(f *os.File, p Process) error {
+// write makes f a sparse ELF core file of p, as if it had stopped just as it called the port.
+func write(f *os.File, p Process) error {
 	h, err := p.Header()
 	if err != nil {
 		return err

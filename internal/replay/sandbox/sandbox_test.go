@@ -141,7 +141,7 @@ func TestOnlyTheChannelIsInherited(t *testing.T) {
 	pid, channel := confine(t, talker(t))
 	defer channel.Close()
 	defer wait(t, pid)
-	defer unix.Kill(pid, unix.SIGKILL)
+	defer func() { _ = unix.Kill(pid, unix.SIGKILL) }()
 	if _, err := io.ReadFull(channel, make([]byte, 5)); err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"reprise.dev/reprise/internal/replay/replaytest"
+)
+
+func TestMain(m *testing.M) { replaytest.Main(m) }
+
+// A reply is what scripts read of the answers of find, state and step.
+type reply struct {
+	ID, Kind, Body, Value, Error string
+	Event                        struct{ ID, Process, Kind string }
+	Digest                       string `json:"state_digest"`
+	Goroutines                   []struct{ State string }
+}
+
+func converse(t *testing.T, input string, args ...string) (replies []reply) {
+	t.Helper()
+	var stdout, stderr bytes.Buffer
+	root := (&app{stdout: &stdout, stderr: &stderr}).root()
+	root.SetArgs(append(args, "--json"))
+	root.SetIn(strings.NewReader(input))
+	if err := root.ExecuteContext(t.Context()); err != nil {
+		t.Fatalf("%v: %v", args, err)
+	}
+	for lines := json.NewDecoder(&stdout); lines.More(); {
+		var r reply
+		if err := lines.Decode(&r); err != nil {
+			t.Fatal(err)
+		}
+		replies = append(replies, r)
+	}
+	return replies
+}
+
+func TestFromTextToStateAndAlongAMessage(t *testing.T) {
+	w := replaytest.Relay(t)
+	_, line, _ := strings.Cut(w.Live(t, "b.out"), "tiny 2 ")
+	line, _, _ = strings.Cut(line, "\n")
+	found := converse(t, "", "find", w.Dir(), line[len(line)-16:])
+	if len(found) < 3 || found[0].Body != "tiny 2 "+line+"\n" || found[1].Kind != "send" {
+		t.Fatalf("found %+v", found)
+	}
+	printed, sent, delivered := found[0].ID, found[1].ID, found[2].ID
+
+	state := converse(t, "", "state", w.Dir(), printed, "--print", `main.seen["tiny"]`)[0]
+	if state.Value != "2" || len(state.Goroutines) == 0 || state.Digest == "" {
+		t.Errorf("the state is %+v", state)
+	}
+
+	script := []string{"follow", "follow", "go " + printed, "next", "", "back 2", `print main.seen["tiny"]`, "follow", "go nowhere"}
+	r := converse(t, strings.Join(script, "\n"), "step", w.Dir(), sent)
+	switch {
+	case len(r) != 1+len(script):
+		t.Fatalf("got %d replies: %+v", len(r), r)
+	case r[1].Event.ID != delivered || r[2].Event.ID != sent || r[2].Digest != r[0].Digest:
+		t.Errorf("following there and back gave %+v", r[:3])
+	case r[4].Event.ID == r[5].Event.ID || r[6].Event.ID != printed || r[6].Digest != state.Digest || r[7].Value != "2":
+		t.Errorf("two steps on and two back gave %+v", r[3:8])
+	case !strings.Contains(r[8].Error, "not a message") || !strings.Contains(r[9].Error, "not an event id"):
+		t.Errorf("mistakes gave %+v", r[8:])
+	}
+}

@@ -1,0 +1,53 @@
+package replay
+
+import (
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+func TestAnAnswerCountsTheChecksThatFollowIt(t *testing.T) {
+	event := abi.Record{Kind: abi.Poll, Op: abi.OpPreempt, Checks: 7}
+	for name, c := range map[string]struct {
+		next abi.Record
+		want uint64
+	}{
+		"a preemption":        {abi.Record{Kind: abi.Poll, Op: abi.OpPreempt, Checks: 9}, 9},
+		"a checkpoint in one": {abi.Record{Kind: abi.Checkpoint, Checks: 9}, 9},
+		"a plain checkpoint":  {abi.Record{Kind: abi.Checkpoint}, 0},
+		"a read":              {abi.Record{Kind: abi.Read}, 0},
+		"an exit":             {abi.Record{Kind: abi.Exit, Op: abi.OpExit}, 0},
+		// A process that was busy at these once ran on, and was reported as spinning.
+		"the cut": {abi.Record{}, 1},
+		"a kill":  {abi.Record{Kind: abi.Exit, Result: -9}, 1},
+	} {
+		if got := answer(&event, nil, &c.next, nil).Checks; got != c.want {
+			t.Errorf("before %s: %d checks, want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestSharesUseEveryCoreAndLeaveNoPartWithout(t *testing.T) {
+	var all unix.CPUSet
+	for _, core := range []int{1, 2, 3, 8, 70} {
+		all.Set(core)
+	}
+	for n := 1; n < 12; n++ {
+		var union unix.CPUSet
+		total := 0
+		for i := range n {
+			mine := share(all, i, n)
+			if total += mine.Count(); mine.Count() == 0 {
+				t.Errorf("part %d of %d has no core", i, n)
+			}
+			for word := range union {
+				union[word] |= mine[word]
+			}
+		}
+		if union != all || total != max(n, all.Count()) {
+			t.Errorf("%d parts have %d cores in all: %v", n, total, union)
+		}
+	}
+}
