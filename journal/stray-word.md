@@ -34,6 +34,13 @@ The original nine recordings were not kept, so that theirs was this same word is
 A wrong turn: the first twelve recordings differed in several words each. That was our own doing. This workload calls `sysinfo` and
 `renameat`, which the experiment did not model.
 
+## The same in Reprise
+
+The gate clears every register on the way back from a driver. To see whether that matters, we took the clearing out and recorded each
+of the 63 exact conformance programs once. 39 of them diverged, nats-server among them; with it, none does. In all 39 every event
+matched and only memory differed, in the heap's address range, where goroutine stacks are. Among the stray words were addresses on the driver's
+stack (`0x4000000ffd50` live, `0x4000000ffd08` in replay), which can have come only through a register. We did not trace each to its instruction.
+
 ## What follows
 
 Registers are state. It is not enough for the drivers to keep their data out of Go's memory: whatever they leave in a register can

@@ -23,17 +23,22 @@ func TestTheDocumentedTableIsTrue(t *testing.T) {
 			outcomes[p.name] = "hole"
 		}
 	}
-	tests, documented := allTests(t), map[string]bool{}
-	for _, r := range row.FindAllStringSubmatch(read(t, "../../docs/exactness.md"), -1) {
+	page, tests, documented := read(t, "../../docs/exactness.md"), allTests(t), map[string]bool{}
+	for _, r := range row.FindAllStringSubmatch(page, -1) {
 		proofs := quote.FindAllStringSubmatch(r[2], -1)
 		if proofs == nil {
 			t.Errorf("this row names no proof: %s", r[0])
 		}
 		for _, proof := range proofs {
 			name := proof[1]
-			if documented[name] = true; outcomes[name] != r[1] && !strings.Contains(tests, "func "+name+"(t ") {
+			if documented[name] = true; outcomes[name] != r[1] && !strings.HasPrefix(name, "Test") {
 				t.Errorf("%s is not a test, nor a program whose outcome is %q", name, r[1])
 			}
+		}
+	}
+	for _, name := range regexp.MustCompile(`Test[A-Z]\w+`).FindAllString(page, -1) {
+		if !strings.Contains(tests, "func "+name+"(t ") {
+			t.Errorf("there is no %s", name)
 		}
 	}
 	for name := range outcomes {

@@ -289,6 +289,15 @@ func requireAllButOneLine(t *testing.T, live, again string) {
 	}
 }
 
+// AVX-512 is where servers differ most. This can fail only on a machine that has it.
+func TestFeaturesArePinned(t *testing.T) {
+	t.Parallel()
+	r, _ := named("features").record(t, pace{length: time.Millisecond, epoch: usual.epoch}, "")
+	if said := read(t, r.in("features.out")); !strings.HasPrefix(said, "avx512=false") {
+		t.Errorf("a recorded process was told %s", said)
+	}
+}
+
 func TestWithNoAgentProgramsWork(t *testing.T) {
 	each(t, func(program) bool { return true }, func(t *testing.T, p program) {
 		s := newStage(t, pace{length: 300 * time.Millisecond})

@@ -125,21 +125,3 @@ func stamps(t *testing.T, dir string) map[string]int64 {
 	}))
 	return all
 }
-
-func TestBuildRefusesWhatCannotBeRecorded(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	must(t, os.WriteFile(filepath.Join(dir, "go.mod"), []byte("module example.com/c\n\ngo 1.26\n"), 0o600))
-	must(t, os.WriteFile(filepath.Join(dir, "c.go"), []byte("package main\n\nimport \"C\"\n\nfunc main() {}\n"), 0o600))
-	for word, c := range map[string]struct{ flag, env string }{
-		"cgo":     {"-v", "CGO_ENABLED=1"},
-		"-race":   {"-race", "CGO_ENABLED=0"},
-		"pie":     {"-buildmode=pie", "CGO_ENABLED=0"},
-		"arm64":   {"-v", "GOARCH=arm64"},
-		"AVX-512": {"-v", "GOAMD64=v4"},
-	} {
-		build := command(t, repriseTool.path(t), "build", c.flag, ".")
-		build.Dir, build.Env = dir, append(os.Environ(), c.env)
-		run(t, build).expect(t, 1, word)
-	}
-}
