@@ -103,7 +103,7 @@ func Open(path string, c Config) (*Dir, error) {
 }
 
 func (d *Dir) open(c Config) (err error) {
-	if err := os.MkdirAll(d.path, folderMode); err != nil {
+	if err := makeFolder(d.path); err != nil {
 		return err
 	}
 	if d.lock, err = os.OpenFile(d.file(lockFile), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
@@ -113,13 +113,13 @@ func (d *Dir) open(c Config) (err error) {
 		return fmt.Errorf("another agent has it; stop that one, or choose another folder: %w", err)
 	}
 	if c.Listeners != "" {
-		err := errors.Join(os.MkdirAll(c.Listeners, folderMode), os.Symlink(c.Listeners, d.file(listenersFolder)))
+		err := errors.Join(makeFolder(c.Listeners), os.Symlink(c.Listeners, d.file(listenersFolder)))
 		if err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 	}
 	for _, folder := range []string{processesFolder, binariesFolder, listenersFolder} {
-		if err := os.MkdirAll(d.file(folder), folderMode); err != nil {
+		if err := makeFolder(d.file(folder)); err != nil {
 			return err
 		}
 	}
@@ -289,4 +289,13 @@ func ignoreMissing(err error) error {
 		return nil
 	}
 	return err
+}
+
+// makeFolder makes a folder that the agent's group may write, whatever the umask. One that is
+// already there keeps the mode that the operator gave it.
+func makeFolder(path string) error {
+	if _, err := os.Stat(path); err == nil {
+		return nil
+	}
+	return errors.Join(os.MkdirAll(path, folderMode), os.Chmod(path, folderMode))
 }
