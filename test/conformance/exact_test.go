@@ -44,6 +44,7 @@ var programs = []program{
 	{name: "cryptorand", from: plain},
 	{name: "clocks", from: plain},
 	{name: "identity", from: plain},
+	{name: "privileges", from: plain},
 	{name: "proc", from: plain},
 	{name: "metrics", from: plain, racy: true},
 	{name: "features", from: plain},

@@ -131,7 +131,9 @@ func record(t *testing.T, p pace, flags ...string) *recording {
 	if err != nil {
 		t.Fatalf("reprise record: %v\n%s", r.recorder.Wait(), &r.said)
 	}
-	r.env = append(r.env, abi.EnvHost+"="+strings.TrimSpace(host))
+	host = strings.TrimSpace(host)
+	must(t, os.Chmod(host, 0o770)) // as an agent's is: one program changes its user
+	r.env = append(r.env, abi.EnvHost+"="+host)
 	return r
 }
 

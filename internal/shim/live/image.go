@@ -39,12 +39,22 @@ func (d *driver) writeMemory(fd int64, seq uint64) bool {
 		TLS: uint64(d.setup.TLS), Memory: uint64(d.setup.Memory), FaultHandler: uint64(d.setup.FaultHandler),
 		Extents: *kernel.At[abi.Memory](d.setup.Memory),
 	}
-	pagemap := kernel.Open(0, "/proc/self/pagemap", 0)
+	pagemap := openPagemap()
 	ok := pagemap >= 0 && kernel.WriteAll(fd, kernel.BytesOf(&image))
 	for _, extent := range image.Extents {
 		ok = ok && d.writeExtent(fd, pagemap, extent)
 	}
 	return ok && kernel.WriteAll(fd, kernel.BytesOf(&abi.Span{}))
+}
+
+// openPagemap works in a process that has dropped its privileges too, whose files in /proc the
+// kernel gives to root. This child lifts that for an instant; it is about to write out its memory anyway.
+func openPagemap() int64 {
+	const setDumpable = 4
+	kernel.Call3(kernel.SysPrctl, setDumpable, 1, 0)
+	fd := kernel.Open(0, "/proc/self/pagemap", 0)
+	kernel.Call3(kernel.SysPrctl, setDumpable, 0, 0)
+	return fd
 }
 
 // writeExtent writes the pages that hold anything. Most of an extent is reserved and never

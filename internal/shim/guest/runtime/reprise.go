@@ -29,6 +29,14 @@ var (
 
 // repriseOpen chooses the driver. Nothing of the runtime is ready yet, not even its heap.
 func repriseOpen() {
+	// Whoever starts a setuid binary chooses its environment. A tape would let them run any code
+	// with its privileges, and a host folder would let them read its memory.
+	if secureMode {
+		if repriseEnv(shim.EnvHost) != 0 {
+			print("reprise: not recording a setuid or setcap binary; have its supervisor grant the privileges instead\n")
+		}
+		return
+	}
 	if repriseEnv(shim.EnvTape) != 0 {
 		gate.Follow(repriseUnmapGaps)
 	}

@@ -24,6 +24,7 @@ func main() {
 		"cryptorand": cryptoRand,
 		"clocks":     clocks,
 		"identity":   identity,
+		"privileges": dropsPrivileges,
 		"proc":       proc,
 		"metrics":    runtimeMetrics,
 		"features":   features,

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"crypto/ed25519"
@@ -102,6 +103,13 @@ func identity(ctx context.Context) {
 			Must(os.Getwd()), Must(os.Executable()), os.Args, sum(fmt.Append(nil, os.Environ())),
 			sum(system.Release[:]), limit, load.Freeram, runtime.NumCPU())
 	})
+}
+
+// dropsPrivileges stops being root, if it was, and so loses the right to most of /proc/self.
+func dropsPrivileges(ctx context.Context) {
+	const nobody = 65534
+	Check(syscall.Setuid(cmp.Or(os.Getuid(), nobody)))
+	Repeat(ctx, func(int) { fmt.Println(os.Getuid(), rand.Int()) })
 }
 
 func proc(ctx context.Context) {
