@@ -20,6 +20,7 @@ type actor struct {
 	ctx   context.Context
 	from  *window.Window
 	stage *replay.Stage
+	core  *core
 	life  *past.Life
 	log   *log
 
@@ -60,7 +61,9 @@ func (a *actor) Question() (*world.Question, error) {
 	var q abi.Record
 	var err error
 	if a.puppet == nil {
-		a.puppet, q, err = a.stage.Restore(a.ctx, a.life.Segments[0])
+		if a.puppet, q, err = a.stage.Restore(a.ctx, a.life.Segments[0]); err == nil {
+			a.core.admit(a.puppet.Pid())
+		}
 	} else {
 		q, err = a.puppet.Ask(a.ctx, nil)
 	}

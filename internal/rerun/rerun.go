@@ -67,12 +67,14 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 		return nil, err
 	}
 
+	core := takeCore()
+	defer core.leave()
 	var cast []world.Actor
 	var actors []*actor
 	start := until
 	for _, life := range lives {
 		a := &actor{
-			ctx: ctx, from: w, stage: stage, life: life, unread: life.Segments,
+			ctx: ctx, from: w, stage: stage, core: core, life: life, unread: life.Segments,
 			log: &log{ctx: ctx, writer: writer, process: life.Process.ID},
 		}
 		defer a.close()
