@@ -44,6 +44,7 @@ var commands = []func(*app) *cobra.Command{
 	stateCommand,
 	stepCommand,
 	rerunCommand,
+	diffCommand,
 	agentCommand,
 	recorderCommand,
 	upCommand,

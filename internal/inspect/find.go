@@ -20,7 +20,9 @@ type Search struct {
 	Processes []string // as in a Query
 	// Decoded also looks in protobuf messages as they are shown, where fields have names and
 	// numbers are digits. That is several times slower. Text that is all digits implies it.
-	Decoded  bool
+	Decoded bool
+	// Only, if set, chooses the events to look in.
+	Only     func(*abi.Record) bool
 	Progress func(done, total uint64)
 }
 
@@ -38,7 +40,7 @@ func (in *Inspector) Find(ctx context.Context, q Search) ([]Message, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &finder{in: in, text: []byte(q.Text), decoded: q.Decoded || strings.Trim(q.Text, "0123456789") == ""}
+	f := &finder{in: in, only: q.Only, text: []byte(q.Text), decoded: q.Decoded || strings.Trim(q.Text, "0123456789") == ""}
 	_, err = replay.Run(ctx, in.Window, replay.Options{
 		Only:     func(s *window.Segment) bool { return slices.Contains(processes, s.Process) },
 		Observe:  f.observe,
@@ -66,6 +68,7 @@ func (in *Inspector) Find(ctx context.Context, q Search) ([]Message, error) {
 // A finder watches a replay for text.
 type finder struct {
 	in      *Inspector
+	only    func(*abi.Record) bool
 	text    []byte
 	decoded bool
 
@@ -153,6 +156,9 @@ func (f *finder) hear(recent *recent, u *utterance, more []byte) error {
 	}
 	from := max(len(u.said)-len(f.text), 0)
 	if u.said = append(u.said, more...); u.found {
+		return nil
+	}
+	if f.only != nil && !f.only(&u.record) {
 		return nil
 	}
 	if u.found = bytes.Contains(u.said[from:], f.text); !u.found && f.decoded && isGRPC(&u.record) {

@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"reprise.dev/reprise/internal/diff"
+	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/window"
+)
+
+func diffCommand(a *app) *cobra.Command {
+	var most int
+	cmd := &cobra.Command{
+		Use:   "diff WINDOW OTHER",
+		Short: "Show where two runs part, how the change spread, and what came of it",
+		Long: `Diff compares a window with a rerun of it, over the time that both cover. It lists each
+process's first differing event, then the output and the replies to clients that only one of the
+runs has. What differs only in times and durations is counted, and not listed.`,
+		Args: cobra.ExactArgs(2),
+		RunE: withInspector(func(cmd *cobra.Command, first *inspect.Inspector, args []string) error {
+			second, err := window.Open(args[0])
+			if err != nil {
+				return err
+			}
+			defer second.Close()
+			a.label(first.Manifest)
+			a.label(second.Manifest)
+			report, err := diff.Compare(cmd.Context(), first, inspect.New(second), a.replayProgress())
+			if err != nil {
+				return err
+			}
+			if a.json {
+				return a.printJSON(report)
+			}
+			a.printDiff(report, most)
+			return nil
+		}),
+	}
+	cmd.Flags().IntVar(&most, "most", 12, "list at most `N` of each sort; --json lists all")
+	return cmd
+}
+
+func (a *app) printDiff(r *diff.Report, most int) {
+	if r.FirstDifference == nil {
+		fmt.Fprintln(a.stdout, "The two runs are the same, event for event.")
+		return
+	}
+	first := r.Spread[0]
+	fmt.Fprintf(a.stdout, "The runs part at %v:\n", first.Event)
+	for i, e := range []*inspect.Event{first.Was, first.Is} {
+		if e != nil {
+			fmt.Fprintf(a.stdout, "  %c %s\n", "-+"[i], showEvent(*e))
+		}
+	}
+
+	var lines []string
+	for _, p := range r.Spread[1:] {
+		lines = append(lines, fmt.Sprintf("%10v later  %v", p.Time.Sub(first.Time), p.Event))
+	}
+	a.printSome(fmt.Sprintf("The change spread to %d more processes:", len(lines)), lines, most)
+	a.printChanges("Output", r.Output, most)
+	a.printChanges("Replies to clients, and other messages to the outside", r.Replies, most)
+}
+
+func (a *app) printChanges(title string, c diff.Changes, most int) {
+	gist := func(body string) string { return fmt.Sprintf("%.180s", strings.Join(strings.Fields(body), " ")) }
+	var lines []string
+	for i, list := range [][]inspect.Message{c.Gone, c.New} {
+		for _, m := range list {
+			lines = append(lines, fmt.Sprintf("%s %c %v  %s", m.Time.Format("15:04:05.000"), "-+"[i], m.ID, gist(*m.Body)))
+		}
+	}
+	slices.Sort(lines)
+	for _, r := range c.Changed {
+		lines = append(lines, fmt.Sprintf("%s to %s\n    - %v  ...%s\n    + %v  ...%s",
+			r.Is.Time.Format("15:04:05.000"), *r.Is.Method, r.Was.ID, gist(r.WasRest), r.Is.ID, gist(r.IsRest)))
+	}
+	title = fmt.Sprintf("%s: %d gone, %d new, %d changed, and %d that differ only in times.", title, len(c.Gone), len(c.New), len(c.Changed), c.Retimed)
+	a.printSome(title, lines, most)
+}
+
+func (a *app) printSome(title string, lines []string, most int) {
+	fmt.Fprintf(a.stdout, "\n%s\n", title)
+	for i, line := range lines {
+		if i == most {
+			fmt.Fprintf(a.stdout, "  and %d more\n", len(lines)-most)
+			return
+		}
+		fmt.Fprintln(a.stdout, " ", line)
+	}
+}

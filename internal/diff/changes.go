@@ -1,0 +1,110 @@
+package diff
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/inspect"
+)
+
+// Changes is how the things that processes said differ between two runs. Once a change has
+// spread, nearly everything happens a little sooner or later and says so; listing all that would
+// bury the few lines that matter. So what differs only in times and durations is just counted.
+type Changes struct {
+	Gone    []inspect.Message `json:"gone"`    // said only in the first run
+	New     []inspect.Message `json:"new"`     // said only in the second
+	Changed []Answer          `json:"changed"` // the most different first
+	Retimed int               `json:"retimed"`
+}
+
+// An Answer is the two replies to one request of a client.
+type Answer struct {
+	Was inspect.Message `json:"was"`
+	Is  inspect.Message `json:"is"`
+	// From here on the two bodies differ, once times are taken out.
+	WasRest string `json:"-"`
+	IsRest  string `json:"-"`
+
+	alike int
+}
+
+func changes(was, is []inspect.Message) Changes {
+	exact := func(m *inspect.Message) string { return m.Process + "\n" + sortLines(*m.Body) }
+
+	was, is = cancel(was, is, exact)
+	gone, added := cancel(was, is, func(m *inspect.Message) string { return m.Process + "\n" + timeless(m) })
+	c := Changes{Changed: []Answer{}, Retimed: len(was) - len(gone)}
+
+	// An outside client's connection keeps its number in a rerun, and so each request its place.
+	type request struct{ conn, stream uint64 }
+	replies := map[request]int{}
+	for i, m := range added {
+		if m.Reply {
+			replies[request{m.Record.Conn, m.Record.Stream}] = i
+		}
+	}
+	paired := map[format.EventID]bool{}
+	c.Gone = slices.DeleteFunc(gone, func(m inspect.Message) bool {
+		i, ok := replies[request{m.Record.Conn, m.Record.Stream}]
+		if ok = ok && m.Reply; ok {
+			c.Changed, paired[added[i].ID] = append(c.Changed, answer(m, added[i])), true
+		}
+		return ok
+	})
+	c.New = slices.DeleteFunc(added, func(m inspect.Message) bool { return paired[m.ID] })
+	slices.SortStableFunc(c.Changed, func(a, b Answer) int { return cmp.Compare(a.alike, b.alike) })
+	return c
+}
+
+func timeless(m *inspect.Message) string { return sortLines(times.ReplaceAllString(*m.Body, "")) }
+
+func answer(was, is inspect.Message) Answer {
+	a, b, n := timeless(&was), timeless(&is), 0
+	for n < len(a) && n < len(b) && a[n] == b[n] {
+		n++
+	}
+	word := strings.LastIndexAny(a[:n], " \n,{") + 1
+	return Answer{Was: was, Is: is, WasRest: a[word:], IsRest: b[word:], alike: n}
+}
+
+// cancel removes from each list, earliest first, the messages that the other has too.
+func cancel(was, is []inspect.Message, key func(*inspect.Message) string) (gone, added []inspect.Message) {
+	without := func(list, other []inspect.Message) []inspect.Message {
+		count := map[string]int{}
+		for i := range other {
+			count[key(&other[i])]++
+		}
+		rest := []inspect.Message{}
+		for i := range list {
+			if k := key(&list[i]); count[k] > 0 {
+				count[k]--
+			} else {
+				rest = append(rest, list[i])
+			}
+		}
+		return rest
+	}
+	return without(was, is), without(is, was)
+}
+
+// sortLines hides the order of an HTTP message's headers, which is that of a map.
+func sortLines(s string) string {
+	head, body, ok := strings.Cut(s, "\n\n")
+	if !ok {
+		return s
+	}
+	lines := strings.Split(head, "\n")
+	slices.Sort(lines)
+	return strings.Join(lines, "\n") + "\n\n" + body
+}
+
+var times = regexp.MustCompile(strings.Join([]string{
+	`\d\d:\d\d:\d\d(\.\d+)?`,                  // a time of day
+	`\bm=[+-][\d.]+`,                          // Go's monotonic reading
+	`\b(\d+h)?(\d+m)?\d+(\.\d+)?[nµum]?s\b`,   // a duration with its unit
+	`(Ms|_ms|Seconds|_seconds)"?[:=] ?[\d.]+`, // and one whose name is its unit
+	`(?m:^Content-Length: \d+$)`,              // which follows from the rest
+}, "|"))

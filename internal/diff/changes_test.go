@@ -1,0 +1,47 @@
+package diff
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"reprise.dev/reprise/internal/inspect"
+)
+
+func said(lines ...string) (messages []inspect.Message) {
+	for _, line := range lines {
+		process, body, _ := strings.Cut(line, ": ")
+		messages = append(messages, inspect.Message{Event: inspect.Event{Process: process}, Body: &body})
+	}
+	return messages
+}
+
+func bodies(messages []inspect.Message) (all []string) {
+	for _, m := range messages {
+		all = append(all, *m.Body)
+	}
+	return all
+}
+
+func TestOnlyTimesAreOverlooked(t *testing.T) {
+	c := changes(said(
+		"a: 10:00:01.5 booked S1 in 3.2ms",
+		"a: 10:00:02.1 refused S2",
+		"a: retry",
+		"a: price 10.50",
+		"a: 200\nA: 1\nB: 2\n\n{\"waitedMs\":68.1}",
+		"b: moved",
+	), said(
+		"a: 10:00:01.7 booked S1 in 1m0.2s",
+		"a: 10:00:02.1 booked S2",
+		"a: retry",
+		"a: retry",
+		"a: price 10.51",
+		"a: 200\nB: 2\nA: 1\n\n{\"waitedMs\":58}",
+		"c: moved",
+	))
+	gone, added := []string{"10:00:02.1 refused S2", "price 10.50", "moved"}, []string{"10:00:02.1 booked S2", "retry", "price 10.51", "moved"}
+	if !slices.Equal(bodies(c.Gone), gone) || !slices.Equal(bodies(c.New), added) || c.Retimed != 2 {
+		t.Errorf("gone %q, new %q, %d retimed", bodies(c.Gone), bodies(c.New), c.Retimed)
+	}
+}
