@@ -233,10 +233,19 @@ func (f *fleet) restart(signal syscall.Signal, nodes ...node) {
 // A report is what Larkspur's customers saw.
 type report struct {
 	Requests, Errors, Wrong int
-	DoubleBookings          []struct {
-		Shipment     string
-		First, Rival struct{ Sent, Answered time.Time }
-	} `json:"double_bookings"`
+	DoubleBookings          []race `json:"double_bookings"`
+	NearMisses              []race `json:"near_misses"`
+}
+
+// A race is two orders for one shipment.
+type race struct {
+	Shipment     string
+	First, Rival struct {
+		Order          string
+		Sent, Answered time.Time
+		DecidedBy      string `json:"decided_by"`
+	}
+	MarginMS float64 `json:"margin_ms"`
 }
 
 // load starts customers' traffic. The result waits for its report, ending it first if told to.

@@ -1,0 +1,202 @@
+package fleet
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+)
+
+type message struct {
+	ID, Process, Kind, Peer, Method, Text, Body string
+	Reply                                       bool
+}
+
+type outcome struct {
+	FirstDifference     *string `json:"first_difference"`
+	Assumed, Unanswered []struct{ Process, Peer, Why string }
+	path                string
+}
+
+// rerun reruns a window, and insists that the result is a sound window which says what it is.
+func (f *fleet) rerun(from string, flags ...string) outcome {
+	f.Helper()
+	path, err := os.MkdirTemp(f.dir, "rerun-")
+	f.must(err)
+	o := one[outcome](f, f.ok(append([]string{"rerun", from, "-o", path}, flags...)...))
+	o.path = path
+	for _, command := range [][]string{{"check", path}, {"replay", path, "--logs", path + ".logs"}} {
+		if a := f.ok(command...); !strings.Contains(a.stdout, `"derived"`) {
+			f.Errorf("a rerun is not labelled as derived by %v", a)
+		}
+	}
+	return o
+}
+
+// doubleBooks reports whether a ledger raised the alarm for a shipment in a rerun.
+func (f *fleet) doubleBooks(o outcome, shipment string) bool {
+	ledgers, _ := filepath.Glob(o.path + ".logs/ledger-*.out") // the pattern is good
+	return slices.ContainsFunc(ledgers, func(path string) bool {
+		return strings.Contains(f.read(path), `msg="DOUBLE BOOKING" shipment=`+shipment)
+	})
+}
+
+// first is the earliest message or output that holds some text and is the one wanted.
+func (f *fleet) first(path, text string, wanted func(message) bool) message {
+	f.Helper()
+	all := list[message](f, f.ok("find", path, text))
+	i := slices.IndexFunc(all, wanted)
+	if i < 0 {
+		f.Fatalf("none of the %d events that hold %s is the one wanted", len(all), text)
+	}
+	return all[i]
+}
+
+// incident records Larkspur until it has had a double booking and a near miss, and stops it.
+func incident(t *testing.T) (*fleet, window, race, race) {
+	f := larkspur(t, 12)
+	time.Sleep(epoch)
+	began := time.Now()
+	r := f.load("-until-race")(false)
+	if len(r.DoubleBookings) == 0 || len(r.NearMisses) == 0 {
+		t.Fatalf("the load ended without both: %+v", r)
+	}
+	w := f.pull(span{From: began.Add(-blur), To: time.Now().Add(epoch)})
+	f.down()
+	// The widest miss is the one that a small delay surely leaves a miss.
+	return f, w, slices.MaxFunc(r.NearMisses, func(a, b race) int { return int(1000 * (a.MarginMS - b.MarginMS)) }), r.DoubleBookings[0]
+}
+
+func TestRerun(t *testing.T) {
+	t.Parallel()
+	f, w, miss, double := incident(t)
+	notice := f.first(w.path, miss.Shipment, func(m message) bool {
+		return m.Kind == "send" && m.Method == "/larkspur.Booking/Announce" && m.Peer == miss.Rival.DecidedBy && !m.Reply
+	})
+	margin := time.Duration(miss.MarginMS * float64(time.Millisecond))
+	late := fmt.Sprintf("--delay=%s=%v", notice.ID, margin+100*time.Millisecond)
+	changed := f.rerun(w.path, late)
+	run := func(name string, test func(f *fleet)) {
+		t.Run(name, func(t *testing.T) { test(&fleet{T: t, dir: f.dir}) })
+	}
+
+	run("enough delay makes a near miss a double booking", func(f *fleet) {
+		if !f.doubleBooks(changed, miss.Shipment) || len(changed.Unanswered) > 0 {
+			f.Errorf("%s was not double-booked, or not soundly: %+v", miss.Shipment, changed)
+		}
+	})
+	run("a little does not", func(f *fleet) {
+		if o := f.rerun(w.path, fmt.Sprintf("--delay=%s=%v", notice.ID, margin/4)); f.doubleBooks(o, miss.Shipment) || o.FirstDifference == nil {
+			f.Errorf("%s was double-booked, or nothing changed: %+v", miss.Shipment, o)
+		}
+	})
+	run("a double booking goes away when its rival is late", func(f *fleet) {
+		rival := f.first(w.path, double.Rival.Order, func(m message) bool {
+			return m.Kind == "deliver" && m.Method == "/larkspur.Booking/Book" && !m.Reply
+		})
+		if o := f.rerun(w.path, "--delay="+rival.ID+"=0s"); !f.doubleBooks(o, double.Shipment) {
+			f.Fatalf("%s is not double-booked to begin with", double.Shipment)
+		}
+		if o := f.rerun(w.path, "--delay="+rival.ID+"=1500ms"); f.doubleBooks(o, double.Shipment) {
+			f.Errorf("%s was still double-booked", double.Shipment)
+		}
+	})
+	run("no delay gives the original", func(f *fleet) {
+		o := f.rerun(w.path, "--delay="+notice.ID+"=0s")
+		if o.FirstDifference != nil || len(o.Assumed)+len(o.Unanswered) > 0 {
+			f.Errorf("%+v", o)
+		}
+		if diff := cmp.Diff(one[replayed](f, f.ok("replay", w.path)), one[replayed](f, f.ok("replay", o.path))); diff != "" {
+			f.Errorf("the digests differ:\n%s", diff)
+		}
+		if a := f.ok("diff", w.path, o.path); !strings.Contains(a.stdout, `"first_difference":null`) {
+			f.Errorf("%v", a)
+		}
+	})
+	run("it is the same on one core", func(f *fleet) {
+		f.within = []string{"taskset", "-c", "0"}
+		again := f.rerun(w.path, late)
+		// The manifest names every chunk by its hash.
+		if a, b := f.read(changed.path+"/manifest.json"), f.read(again.path+"/manifest.json"); a != b || a == "" {
+			f.Error("two reruns differ")
+		}
+	})
+	run("only the change's future differs, and diff shows it", func(f *fleet) { f.confinesChange(w.path, changed, miss) })
+	run("a rerun can be stepped and rerun", func(f *fleet) {
+		alarm := f.first(changed.path, "shipment="+miss.Shipment, func(m message) bool { return strings.Contains(m.Text, "DOUBLE") })
+		if a := f.ok("state", changed.path, alarm.ID); !strings.Contains(a.stdout, `"goroutines"`) || !strings.Contains(a.stderr+a.stdout, "derived") {
+			f.Errorf("%v", a)
+		}
+		rival := f.first(changed.path, miss.Rival.Order, func(m message) bool {
+			return m.Kind == "deliver" && m.Method == "/larkspur.Booking/Book" && !m.Reply
+		})
+		if o := f.rerun(changed.path, "--delay="+rival.ID+"=1s"); f.doubleBooks(o, miss.Shipment) {
+			f.Errorf("%s was still double-booked", miss.Shipment)
+		}
+	})
+	run("timeouts fire and retries go out", func(f *fleet) {
+		isQuote := func(m message) bool {
+			return m.Kind == "deliver" && strings.HasPrefix(m.Process, "pricing-") && m.Peer == miss.First.DecidedBy && !m.Reply
+		}
+		count := func(path string) int {
+			return len(slices.DeleteFunc(list[message](f, f.ok("find", path, miss.Shipment)), func(m message) bool { return !isQuote(m) }))
+		}
+		o := f.rerun(w.path, "--delay="+f.first(w.path, miss.Shipment, isQuote).ID+"=3s")
+		if before, after := count(w.path), count(o.path); after <= before {
+			f.Errorf("pricing was asked %d times, and %d times once the first was late", before, after)
+		}
+	})
+	run("mistakes are explained", func(f *fleet) {
+		output := f.first(w.path, miss.Shipment, func(m message) bool { return m.Kind == "output" })
+		for flag, want := range map[string]string{
+			"nobody.000000.1=1s": "has no process", notice.ID + "000000=1s": "does not hold",
+			output.ID + "=1s": "is not a message", notice.ID: "a duration", notice.ID + "=-1s": "a duration",
+		} {
+			if a := f.run("rerun", w.path, "--delay", flag, "-o", f.path("mistake")); a.code == 0 || a.code > 2 || !strings.Contains(a.stderr, want) {
+				f.Errorf("want %q from %v", want, a)
+			}
+		}
+	})
+}
+
+// confinesChange checks diff's report, and that each process parts from its log only where a
+// chain of messages leads from the change: to what it had read before, or to what it reads now.
+func (f *fleet) confinesChange(original string, changed outcome, miss race) {
+	d := one[struct {
+		FirstDifference string `json:"first_difference"`
+		Spread          []struct{ Event, Process string }
+		Output          struct{ New []message }
+		Replies         struct{ Changed []struct{ Was, Is message } }
+	}](f, f.ok("diff", original, changed.path))
+	if d.FirstDifference != *changed.FirstDifference || len(d.Spread) < 3 {
+		f.Fatalf("rerun says that %s differs first, and diff says %s and %v", *changed.FirstDifference, d.FirstDifference, d.Spread)
+	}
+	if !slices.ContainsFunc(d.Output.New, func(m message) bool { return strings.Contains(m.Text, "DOUBLE BOOKING") }) {
+		f.Error("diff does not show the new alarm")
+	}
+	if !slices.ContainsFunc(d.Replies.Changed, func(r struct{ Was, Is message }) bool {
+		return strings.Contains(r.Is.Body, miss.Rival.Order) && strings.Contains(r.Is.Body, "confirmed") && !strings.Contains(r.Was.Body, "confirmed")
+	}) {
+		f.Error("diff does not show the rival's new reply")
+	}
+
+	number := func(id string) (n int) {
+		_, _ = fmt.Sscan(id[strings.LastIndex(id, ".")+1:], &n)
+		return n
+	}
+	for _, parting := range d.Spread[1:] {
+		caused := slices.ContainsFunc([]string{original, changed.path}, func(path string) bool {
+			reads := list[message](f, f.ok("events", path, "--kind", "read", "--process", parting.Process))
+			i := slices.IndexFunc(reads, func(m message) bool { return m.Peer != "outside" && number(m.ID) >= number(parting.Event) })
+			return i >= 0 && one[struct{ Relation string }](f, f.ok("why", path, d.FirstDifference, reads[i].ID)).Relation == "before"
+		})
+		if !caused {
+			f.Errorf("%s differs, though the change does not lead to its next read in either run", parting.Event)
+		}
+	}
+}
