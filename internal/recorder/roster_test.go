@@ -2,8 +2,11 @@ package recorder_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -69,6 +72,31 @@ func TestNoHostJoinsBehindAClosedRoster(t *testing.T) {
 	}
 	if len(handedOut) == 0 {
 		t.Fatal("no roster was handed out")
+	}
+}
+
+// A leader remembers how long each member's log was, and a member that it finds shorter panics.
+// Which recorder leads is not known, so the three cases have each a different survivor.
+func TestAMemberIsRolledBackAsAnotherDies(t *testing.T) {
+	names := []string{"us-1", "us-2", "us-3", "us-1", "us-2"}
+	for i := range 3 {
+		rolledBack, dead := names[i+1], names[i+2]
+		t.Run(names[i]+" survives", func(t *testing.T) {
+			f, c := start(t)
+			dir, old := filepath.Join(f.Dir(rolledBack), "etcd"), f.Dir("old")
+			check(t, os.CopyFS(old, os.DirFS(dir)))
+			for n := range 10 {
+				join(t, c, fmt.Sprint("host", n))
+			}
+			f.Stop(rolledBack)
+			f.Stop(dead)
+			check(t, errors.Join(os.RemoveAll(dir), os.Rename(old, dir)))
+			f.Start(rolledBack)
+			f.AwaitReady()
+			if r := join(t, c, "last"); len(r.Members) != 11 {
+				t.Errorf("the roster is %+v", r)
+			}
+		})
 	}
 }
 

@@ -61,15 +61,17 @@ func (s situation) decide() action {
 		return wait
 	case s.own != fresh && allUp && count[serving] == 0 && (count[fresh] >= quorum || s.lasted > hopeless):
 		return forget // safe with all up, since every disk's copy of the roster can then be read
-	case s.running && s.lasted > electionAllowance && (s.own == fresh || count[serving] >= quorum):
+	case s.running && s.lasted > electionAllowance && (s.own == fresh || count[serving] > 0):
 		return giveUp // the others have gone on without us
 	case s.running:
 		return wait
-	case count[serving] >= quorum:
+	case count[serving] > 0:
+		// If that peer needs us after all, it will refuse, and soon lose its leader. Until then we
+		// stay out: a leader remembers how far our log went, and finding it shorter is fatal to us.
 		return rejoin
 	case s.own == fresh && count[fresh] == len(s.peers):
 		return found
-	case s.own == stopped && (count[serving]+count[waiting] < quorum || s.lasted > electionAllowance):
+	case s.own == stopped && (count[waiting] < quorum || s.lasted > electionAllowance):
 		return resume
 	}
 	return wait

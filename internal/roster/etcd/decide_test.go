@@ -23,6 +23,7 @@ func TestDecide(t *testing.T) {
 		{"an emptied disk must not make a majority with one that lags", fresh, false, []State{waiting, unreachable}, late, wait},
 		{"a disk that may be rolled back is not used if it need not be", stopped, false, []State{serving, serving}, soon, rejoin},
 		{"nor while the others are electing", stopped, false, []State{waiting, waiting}, soon, wait},
+		{"nor beside a leader, which may remember more of it", stopped, false, []State{serving, fresh}, late, rejoin},
 		{"but it is if another is gone", stopped, false, []State{waiting, unreachable}, soon, resume},
 		{"or all restart together", stopped, false, []State{stopped, stopped}, soon, resume},
 		{"the others went on without us", waiting, true, []State{serving, serving}, late, giveUp},

@@ -90,13 +90,19 @@ func (s *server) led() bool {
 	case <-s.Server.StopNotify():
 		return false
 	default:
-	}
-	select {
-	case <-s.Server.ReadyNotify():
 		return s.Server.Lead() != 0
-	default:
-		return false
 	}
+}
+
+// inQuorum fails unless the member is in touch with a majority, and has applied all that they had.
+//
+// etcd's own sign that a new member is ready will not do. It waits on a proposal that is
+// repeated only after eight seconds if it is lost, and one new member in four waited so.
+func (s *server) inQuorum(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, err := s.client.Get(ctx, "quorum")
+	return err
 }
 
 // KV returns a client of the member.
@@ -121,7 +127,7 @@ func (m *Member) Run(ctx context.Context) {
 	defer m.stop()
 	var last situation
 	for since := time.Now(); ctx.Err() == nil; {
-		if s := m.server.Load(); s != nil && s.led() && !m.established.Load() {
+		if s := m.server.Load(); s != nil && s.led() && !m.established.Load() && s.inQuorum(ctx) == nil {
 			m.established.Store(config.WriteFile(m.marker(), nil) == nil)
 		}
 		now := situation{own: m.State(), running: m.server.Load() != nil}
@@ -139,9 +145,9 @@ func (m *Member) Run(ctx context.Context) {
 		}
 		if a := now.decide(); a != wait && ctx.Err() == nil {
 			m.Log.Info("etcd member acts", "action", a, "state", now.own.String())
-			if err := m.act(ctx, a); err != nil {
+			if err := m.act(ctx, a, now.peers); err != nil {
 				m.Log.Warn("etcd member will try again", "action", a, "error", err)
-				pause *= 5
+				pause *= 2
 			}
 		}
 		select {
@@ -166,7 +172,7 @@ func (m *Member) survey(ctx context.Context) []State {
 	return states
 }
 
-func (m *Member) act(ctx context.Context, a action) error {
+func (m *Member) act(ctx context.Context, a action, peers []State) error {
 	m.stop()
 	switch a {
 	case giveUp:
@@ -181,7 +187,7 @@ func (m *Member) act(ctx context.Context, a action) error {
 	case rejoin:
 		ctx, cancel := context.WithTimeout(ctx, electionAllowance)
 		defer cancel()
-		if _, err := m.Peers[rand.IntN(len(m.Peers))].Admit(ctx, &api.AdmitRequest{Recorder: m.Name}); err != nil {
+		if _, err := m.Peers[slices.Index(peers, serving)].Admit(ctx, &api.AdmitRequest{Recorder: m.Name}); err != nil {
 			return err
 		}
 	}
@@ -265,9 +271,9 @@ func (m *Member) Admit(ctx context.Context, name string) error {
 	if s == nil {
 		return ErrNotServing
 	}
-	// A read proves that there is a quorum without the old member. Were there none, its removal
-	// would lie in the log, and take effect just when the cluster had come to need it again.
-	if _, err := s.client.Get(ctx, "quorum"); err != nil {
+	// Were there no quorum without the old member, its removal would lie in the log, and take
+	// effect just when the cluster had come to need it again.
+	if err := s.inQuorum(ctx); err != nil {
 		return err
 	}
 	urls := types.URLs{peerURL(m.Cluster.Recorders[i])}
