@@ -158,7 +158,7 @@ func handoff(ctx context.Context) {
 		child := exec.Command(Must(os.Executable()), os.Args[1:]...)
 		child.Env, child.ExtraFiles = append(os.Environ(), childFlag+"=1"), []*os.File{file}
 		Check(child.Start())
-		defer child.Process.Kill()
+		defer func() { _ = child.Process.Kill() }()
 
 		c := Must(net.Dial("tcp", l.Addr().String()))
 		Check(c.SetDeadline(time.Now().Add(20 * time.Second)))
