@@ -1,6 +1,6 @@
 # Replay: the sandbox, the schedule, and what they cost
 
-All figures are from one virtual machine of 32 cores that was shared and busy (load average 40 to 200), so trust the
+All figures are from one virtual machine of 32 cores that was shared and busy (load average 40 to 330), so trust the
 ratios and not the last digit.
 
 ## The sandbox
@@ -75,7 +75,10 @@ is short all the same, because idle time vanishes and epochs run side by side: 8
 | 32 cores: wall | 4.2, 3.5, 3.6 s | 3.6, 3.3, 3.1 s |
 | 32 cores: CPU | 30.6, 30.5, 30.8 s | 30.7, 29.3, 28.9 s |
 
-It won five times in six, by little. It helps most when there are as many epochs as cores.
+It won five times in six, by little. It helps most when there are as many epochs as cores. On 145 processes, with the machine's
+load between 130 and 330, it used 111, 127 and 118 s of CPU against 124, 131 and 129, and the wall times were noise.
+That window (120 names, 25 of them killed or drained, 10 s epochs) replayed to the same digests with one epoch at a time and with
+six, once as an unprivileged user, and each of its 240 output files was a stretch of the live one.
 
 ## Output
 
@@ -91,7 +94,8 @@ needed cannot be read.
 
 Going back is going forward from the checkpoint. The first visit to a segment keeps that process's events with their payloads,
 so later steps replay one process alone. Forking the puppet as a snapshot would be quicker, but the sandbox allows no `fork`.
-On the 80 s window above, `find` took 4.1 s, and `state` at an event early in its epoch 1.0 s.
+On the 80 s window above, `find` took 4.1 s, and `state` at an event early in its epoch 1.0 s. On the 145 processes, under that load, `state` late in the
+run took 7.5 s and a step back 210 to 310 ms.
 
 `find` decodes protobuf with descriptors that it finds in the service's binary by their shape. Reading the process's own registry
 would need debugging information and tie us to one version of the protobuf library. It searches raw bytes unless asked, or
