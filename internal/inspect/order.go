@@ -3,7 +3,9 @@ package inspect
 import (
 	"container/heap"
 	"iter"
+	"slices"
 	"sort"
+	"sync"
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -23,12 +25,14 @@ type Scan struct {
 // Records yields the records from one time through another. Each is valid until the next.
 func (sc *Scan) Records(from, through int64) iter.Seq2[*window.Segment, *abi.Record] {
 	return func(yield func(*window.Segment, *abi.Record) bool) {
-		var logs merge
-		for _, p := range sc.Processes {
-			if l := sc.seek(p, from); l != nil && sc.advance(l, from, through) {
-				logs = append(logs, l)
-			}
+		// A short stretch costs little but the decoding of its first chunks, so that is done on all cores.
+		starts := make([]*reading, len(sc.Processes))
+		var seeking sync.WaitGroup
+		for i, p := range sc.Processes {
+			seeking.Go(func() { starts[i] = sc.seek(p, from) })
 		}
+		seeking.Wait()
+		logs := merge(slices.DeleteFunc(starts, func(l *reading) bool { return l == nil || !sc.advance(l, from, through) }))
 		for heap.Init(&logs); len(logs) > 0 && sc.Err == nil; {
 			if !yield(logs[0].segments[0], &logs[0].Record) {
 				return
@@ -49,24 +53,28 @@ type reading struct {
 	at       causal.Stamp
 }
 
-// seek returns a reading that is at most one chunk before a time, or nil if the log ends sooner.
+// seek returns a reading that is shortly before a time, or nil if the log ends sooner.
 func (sc *Scan) seek(p *window.Process, from int64) *reading {
 	i := sort.Search(len(p.Segments), func(i int) bool { return p.Segments[i].To >= from })
 	if i == len(p.Segments) {
 		return nil
 	}
-	s, first := p.Segments[i], p.Segments[i].First
+	// Chunks come at a steady pace, so a guess finds the right one with less decoding than halving does.
+	s, n := p.Segments[i], 0
 	if s.From < from {
-		// An error stops the search short, and the reading then runs into it.
-		n := sort.Search(len(s.Logs)-1, func(n int) bool {
-			c := sc.Window.RecordsFrom(s, s.Logs[n].Last+1)
-			return !c.Next() || c.Record.Time >= from
-		})
+		n = int(float64(len(s.Logs)) * float64(from-s.From) / float64(s.To-s.From))
+		n = max(0, min(n, len(s.Logs)-1))
+	}
+	for ; ; n-- {
+		first := s.First
 		if n > 0 {
 			first = s.Logs[n-1].Last + 1
 		}
+		// An error ends the search, and the reading then runs into it.
+		if c := sc.Window.RecordsFrom(s, first); !c.Next() || c.Record.Time < from || n == 0 {
+			return &reading{Cursor: sc.Window.RecordsFrom(s, first), segments: p.Segments[i:]}
+		}
 	}
-	return &reading{Cursor: sc.Window.RecordsFrom(s, first), segments: p.Segments[i:]}
 }
 
 // advance moves to the next record that is wanted, and reports whether there is one.
