@@ -1,0 +1,153 @@
+package catalog
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/recorder/recordertest"
+	"reprise.dev/reprise/internal/roster"
+	"reprise.dev/reprise/internal/seal"
+)
+
+const minute = int64(time.Minute / time.Microsecond)
+
+// A past is two hours of one host's summaries, on real recorders, and no chunks. Its one process
+// takes a checkpoint each minute, but for these:
+//
+//	30 to 40   it is paused, and wakes in its old segment
+//	60 to 70   its agent is down, and then ships a backlog
+//	90 to 91   its summaries are lost
+type past struct {
+	*Catalog
+	began int64
+}
+
+func (p past) at(minutes float64) int64 { return p.began + int64(minutes*float64(minute)) }
+
+func newPast(t *testing.T) past {
+	f := recordertest.Start(t, "us")
+	f.Config.CheckpointEvery = time.Minute
+	c, err := Open(f.Config)
+	check(t, err)
+	t.Cleanup(c.Close)
+	p := past{c, time.Now().UnixMicro() - 121*minute}
+
+	var items []client.Item
+	r := format.Report{Process: format.Process{ID: 1, Name: "ledger", Host: "h", Cluster: "us"}, Next: 1, Runs: []format.Run{{From: p.began + 1, To: p.began + 1}}}
+	promised, lost, segment := p.began, "", uint64(0)
+	flush := func(through int64) {
+		s := format.Summary{Host: "h", Cluster: "us", Since: promised, Time: through, Lost: lost, Reports: []format.Report{r}}
+		text := s.Encode()
+		items = append(items, client.Item{ID: format.Sum(text), Topic: client.TopicSummaries, Time: through, Summary: text})
+		promised, lost, r.Runs, r.Images = through, "", nil, nil
+	}
+	for tick := range 120 * 10 {
+		m, from, to := tick/10, p.at(float64(tick)/10)+1, p.at(float64(tick+1)/10)
+		if tick%10 == 0 && (m < 30 || m > 40) {
+			segment, r.Images = r.Next, append(r.Images, format.Image{Seq: r.Next, Pieces: []format.Hash{{1}}, Binary: []format.Hash{{2}}})
+		}
+		if m < 30 || m >= 40 {
+			r.Runs = append(r.Runs, format.Run{First: r.Next, Last: r.Next + 9, From: from, To: to, Segment: segment, Epoch: int64(segment)})
+			r.Next += 10
+		}
+		switch {
+		case m >= 60 && m < 70:
+			flush(promised)
+		case m == 90:
+			promised, lost, r.Runs, r.Images = to, "the disk failed", nil, nil
+		default:
+			flush(to)
+		}
+	}
+	check(t, f.Dial(config.RoleAgent).Cluster("us").Put(t.Context(), items...))
+	text := seal.Manifest{
+		Cluster: "us", Stored: map[string]int64{"h": promised},
+		Roster: roster.Roster{Through: promised, Members: []roster.Member{{Host: "h", Since: p.began}}},
+	}.Encode()
+	check(t, f.Dial(config.RoleRecorder).Cluster("us").Put(t.Context(), client.Item{ID: format.Sum(text), Topic: topicManifests, Time: promised, Summary: text}))
+	return p
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestReadsAsMuchAsASpanNeedsAndNoMore(t *testing.T) {
+	p := newPast(t)
+	for _, c := range []struct {
+		name     string
+		from, to float64
+		state    seal.State
+		most     int // summaries read, of about 1,200
+	}{
+		{"early", 5.2, 6.2, seal.Sealed, 40},
+		{"late", 115.2, 116.2, seal.Sealed, 40},
+		{"during a pause", 35, 36, seal.Sealed, 40},
+		{"waking from it", 40.2, 40.8, seal.Sealed, 250},
+		{"in a backlog", 65.2, 65.8, seal.Sealed, 400},
+		{"in a loss", 90.2, 90.3, seal.Broken, 60},
+		{"after it", 91.2, 92, seal.Sealed, 40},
+	} {
+		v, err := p.look(t.Context())
+		check(t, err)
+		verdict, err := p.judge(t.Context(), v, p.at(c.from), p.at(c.to))
+		check(t, err)
+		span := verdict.Span(p.at(c.from), p.at(c.to))
+		if span.State != c.state || len(p.parsed) > c.most {
+			t.Errorf("%s: read %d summaries, and found %+v", c.name, len(p.parsed), span)
+		}
+		if c.state == seal.Sealed && c.name != "during a pause" && len(verdict.Closure(span.From, span.To)) == 0 {
+			t.Errorf("%s: the window would be empty", c.name)
+		}
+	}
+}
+
+func TestSpansAreTheSameFromStoredSeals(t *testing.T) {
+	p := newPast(t)
+	for _, round := range []string{"from the evidence", "from the seals"} {
+		spans, err := p.Spans(t.Context(), 24*time.Hour)
+		check(t, err)
+		want := []seal.Span{{From: p.began + 1}, {From: p.at(90) + 1, State: seal.Broken}, {From: p.at(91) + 2}, {From: p.at(120) + 1, State: seal.Open}}
+		if !slices.EqualFunc(spans, want, func(a, b seal.Span) bool { return a.From == b.From && a.State == b.State }) {
+			t.Fatalf("%s: got %+v\nwant %+v", round, spans, want)
+		}
+	}
+	status, err := p.Status(t.Context())
+	check(t, err)
+	if status.SealedThrough != p.at(120) || !slices.ContainsFunc(status.Unsealed.Waits, func(w seal.Wait) bool { return w.Host == "h" }) {
+		t.Errorf("status is %+v", status)
+	}
+}
+
+func TestPullThatFailsLeavesNothing(t *testing.T) {
+	p, parent := newPast(t), t.TempDir()
+	pull := func(from, to float64) error {
+		_, _, err := p.Pull(t.Context(), Request{Dir: filepath.Join(parent, "w"), Span: func(int64) (int64, int64) { return p.at(from), p.at(to) }})
+		if left, _ := os.ReadDir(parent); len(left) > 0 {
+			t.Errorf("%v was left behind", left)
+		}
+		return err
+	}
+	if err := pull(-60, 1); !errors.Is(err, client.ErrAbsent) {
+		t.Errorf("with no chunks: %v", err)
+	}
+	if err := pull(-60, -50); err == nil || !strings.Contains(err.Error(), "nothing was recorded") {
+		t.Errorf("before the recording: %v", err)
+	}
+	r, ok := errors.AsType[*Refusal](pull(89, 90.5))
+	if !ok || r.Holes[0].Process.Name != "ledger" || r.Holes[0].Cause != "the disk failed" ||
+		len(r.Nearest) != 2 || r.Nearest[0].To != p.at(90) || r.Nearest[1].From != p.at(91)+2 {
+		t.Errorf("across the hole: %#v", r)
+	}
+}
