@@ -61,7 +61,7 @@ func (c *Catalog) Pull(ctx context.Context, r Request) (*window.Manifest, int64,
 		return nil, 0, err
 	}
 	summaries, closure := verdict.Summaries(), verdict.Closure(span.From, span.To)
-	m := window.Plan(summaries, window.Span{From: span.From, To: span.To, Absent: span.Absent, Holds: closure.Holds})
+	m := window.Plan(summaries, window.Span{From: span.From, To: span.To, Sealed: true, Absent: span.Absent, Holds: closure.Holds})
 	// Planning walks the logs in its own way, and so is a second opinion.
 	if err := m.Whole(); err != nil {
 		return nil, 0, err

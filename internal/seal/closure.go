@@ -41,8 +41,8 @@ func (v *Verdict) Closure(from, to int64) Closure {
 	sound := func(s *segment) bool { return s.from <= to && s.spoiled[Open].since > from }
 
 	for _, s := range v.segments {
-		active := slices.ContainsFunc(s.runs, func(r *format.Run) bool { return r.From <= to && r.To >= from })
-		if idle := s.to >= from && sound(s); active || idle {
+		active := slices.ContainsFunc(s.runs, func(r run) bool { return r.From <= to && r.To >= from })
+		if idle := s.runs[len(s.runs)-1].until >= from && sound(s); active || idle {
 			hold(s)
 		}
 	}

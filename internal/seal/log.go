@@ -176,7 +176,11 @@ func (v *Verdict) addTail(l *log, first uint64, from int64) {
 // notBefore raises a bound on the time of an event by what its host has promised.
 func (l *log) notBefore(seq uint64, bound int64) int64 {
 	for _, r := range l.reports {
-		if r.Next <= seq && r.Gap == nil {
+		switch {
+		case r.Next > seq:
+		case r.Gap != nil:
+			bound = max(bound, r.Gap.From)
+		default:
 			bound = max(bound, r.in.Time+1)
 		}
 	}

@@ -5,8 +5,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/seal"
@@ -14,7 +18,24 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-var seeds = flag.Uint64("seeds", 30, "how many random fleets to run")
+var seeds = flag.Uint64("seeds", 24, "how many random fleets to run, besides those that have shown bugs")
+
+// eachStorm runs a test on every seed, on all cores.
+func eachStorm(t *testing.T, shownBugs []uint64, test func(*storm) error) {
+	var g errgroup.Group
+	g.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := range max(*seeds, slices.Max(shownBugs)+1) {
+		if seed < *seeds || slices.Contains(shownBugs, seed) {
+			g.Go(func() error {
+				if err := test(newStorm(seed)); err != nil {
+					t.Errorf("seed %d: %v", seed, err)
+				}
+				return nil
+			})
+		}
+	}
+	_ = g.Wait() // failures have been reported
+}
 
 // A twin is the obvious way to judge a window: go through what truly happened, one event at a time.
 type twin struct {
@@ -72,7 +93,7 @@ func (t twin) replay(span seal.Span) error {
 			return fmt.Errorf("%v: event %d of %s, at %d, cannot replay (follows: %v, fed: %v)", span, e.Seq, e.of.Name, e.Time, follows, fed)
 		}
 	}
-	return window.Plan(t.verdict.Summaries(), window.Span{From: span.From, To: span.To, Absent: span.Absent, Holds: closure.Holds}).Whole()
+	return window.Plan(t.verdict.Summaries(), window.Span{From: span.From, To: span.To, Sealed: true, Absent: span.Absent, Holds: closure.Holds}).Whole()
 }
 
 // A storm drives a world at random.
@@ -261,52 +282,51 @@ func (s *storm) blow(w weather, stormy, quiet int64) (*seal.Verdict, error) {
 
 // Kills, pauses, silent agents and clusters, and late or lost checkpoints cost time, and nothing else.
 func TestMildWeatherSpoilsNothing(t *testing.T) {
-	t.Parallel()
-	for seed := range *seeds {
-		s := newStorm(seed)
+	eachStorm(t, []uint64{30, 78}, func(s *storm) error {
 		if _, err := s.blow(mild, 100*second, 0); err != nil {
-			t.Fatalf("seed %d: %v", seed, err)
+			return err
 		}
 		end := s.now
 		for s.now < end+40*second {
 			s.step(calm)
 		}
 		if span := seal.Judge(s.evidence(0)).Span(1, end); span.State != seal.Sealed {
-			t.Fatalf("seed %d: %+v", seed, span)
+			return fmt.Errorf("%+v", span)
 		}
-	}
+		return nil
+	})
 }
 
 func TestHarshWeatherSealsNothingFalse(t *testing.T) {
-	t.Parallel()
-	states := map[seal.State]int64{}
-	for seed := range *seeds {
-		s := newStorm(seed)
+	var reached [seal.Broken + 1]atomic.Bool
+	eachStorm(t, []uint64{16, 31, 172, 265, 591, 829}, func(s *storm) error {
 		v, err := s.blow(harsh, 100*second, 70*second)
 		if err != nil {
-			t.Fatalf("seed %d: %v", seed, err)
+			return err
 		}
 		for _, span := range v.Spans(1, 100*second) {
-			states[span.State] += span.To - span.From
+			reached[span.State].Store(true)
 			if span.State == seal.Open || span.State == seal.Broken && len(span.Holes) == 0 {
-				t.Fatalf("seed %d: long after the storm, %+v", seed, span)
+				return fmt.Errorf("long after the storm, %+v", span)
 			}
 		}
 		// The last sleeper wakes within 15 s, and what it spoils ends with the epoch after that.
 		if span := v.Span(140*second, 150*second); span.State != seal.Sealed {
-			t.Fatalf("seed %d: sealing did not resume: %+v", seed, span)
+			return fmt.Errorf("sealing did not resume: %+v", span)
 		}
 
 		shuffled := s.evidence(0)
 		s.Shuffle(len(shuffled.Summaries), reflect.Swapper(shuffled.Summaries))
 		alike := func(a, b seal.Span) bool { return a.State == b.State && a.To == b.To }
 		if got, want := seal.Judge(shuffled).Spans(1, s.now), v.Spans(1, s.now); !slices.EqualFunc(got, want, alike) {
-			t.Fatalf("seed %d: the order of the evidence changed %+v to %+v", seed, want, got)
+			return fmt.Errorf("the order of the evidence changed %+v to %+v", want, got)
 		}
-	}
-	t.Log(states)
-	if states[seal.Sealed] == 0 || states[seal.Broken] == 0 || states[seal.Partial] == 0 {
-		t.Errorf("some state was never reached: %v", states)
+		return nil
+	})
+	for _, state := range []seal.State{seal.Sealed, seal.Partial, seal.Broken} {
+		if !reached[state].Load() {
+			t.Errorf("no span was %v", state)
+		}
 	}
 }
 

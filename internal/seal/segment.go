@@ -20,13 +20,18 @@ type segment struct {
 	log        *log
 	checkpoint uint64
 	epoch      int64
-	runs       []*format.Run
+	runs       []run
 	from       int64 // the time of its first known event
-	to         int64 // the last instant at which it is known to have been its process's segment
 
 	needs, neededBy []need
 	// spoiled holds, for Open and for Broken, from when the segment is at least that bad.
 	spoiled [Broken + 1]spoilage
+}
+
+// A run is one of a segment's runs, and the quiet after it.
+type run struct {
+	*format.Run
+	until int64 // the process is known to have done nothing more through this time
 }
 
 // A need says that, from some time on, one segment cannot be replayed without another.
@@ -55,10 +60,11 @@ func (v *Verdict) findSegments(l *log) {
 			s.spoiled[Open].since, s.spoiled[Broken].since = never, never
 			v.segments = append(v.segments, s)
 		}
-		p.segment, s.runs, s.to = s, append(s.runs, p.run), p.run.To
+		r := run{p.run, p.run.To}
 		if next := l.parts[i+1].from; next != never {
-			s.to = max(s.to, next-1)
+			r.until = max(r.until, next-1)
 		}
+		p.segment, s.runs = s, append(s.runs, r)
 	}
 }
 
@@ -208,7 +214,7 @@ func (v *Verdict) blockSpoiled(s *segment) {
 			if run.To < since {
 				continue
 			}
-			h := format.Hole{First: run.First, Last: run.Last, From: max(run.From, since), To: min(run.To+linger, max(run.To, s.to))}
+			h := format.Hole{First: run.First, Last: run.Last, From: max(run.From, since), To: min(run.To+linger, run.until)}
 			if n := len(stretches); n > 0 && h.From <= stretches[n-1].To+1 {
 				h.First, h.From, stretches = stretches[n-1].First, stretches[n-1].From, stretches[:n-1]
 			}

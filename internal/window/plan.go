@@ -10,7 +10,8 @@ import (
 // A Span says which part of a recording a window is to hold.
 type Span struct {
 	From, To int64
-	// Absent names the fenced hosts that the window does without. What they lost is no hole.
+	// Sealed says that no event between the two is missing, but for those of the Absent hosts.
+	Sealed bool
 	Absent []string
 
 	// Holds chooses the segments, the run-up's included, by the numbers of their Checkpoint events.
@@ -51,14 +52,10 @@ type history struct {
 	format.Process
 	runs   []storedRun // in order of First
 	images map[uint64]format.Image
-	latest *format.Report  // the one that knows of the most events
-	heard  int64           // the Time of its summary
-	rests  map[uint64]rest // by the number of the event that was next
-	lost   string          // why its host lost summaries, if it said so
+	latest *format.Report // the one that knows of the most events
+	heard  int64          // the Time of its summary
+	lost   string         // why its host lost summaries, if it said so
 }
-
-// A rest is the first and last of the promises that found a process between the same two events.
-type rest struct{ from, to int64 }
 
 type storedRun struct {
 	*format.Run
@@ -74,17 +71,13 @@ func histories(summaries []*format.Summary) []*history {
 			r := &s.Reports[i]
 			h := byID[r.ID]
 			if h == nil {
-				h = &history{Process: r.Process, images: map[uint64]format.Image{}, rests: map[uint64]rest{}, latest: r, heard: s.Time}
+				h = &history{Process: r.Process, images: map[uint64]format.Image{}, latest: r, heard: s.Time}
 				byID[r.ID], all = h, append(all, h)
 			}
 			if cmp.Or(cmp.Compare(r.Next, h.latest.Next), cmp.Compare(s.Time, h.heard)) > 0 {
 				h.latest, h.heard = r, s.Time
 			}
 			h.lost = max(h.lost, s.Lost)
-			if r.Gap == nil {
-				was := h.rests[r.Next]
-				h.rests[r.Next] = rest{from: min(cmp.Or(was.from, s.Time), s.Time), to: max(was.to, s.Time)}
-			}
 			for j := range r.Runs {
 				h.runs = append(h.runs, storedRun{Run: &r.Runs[j], chunk: s.Log})
 			}
@@ -133,10 +126,10 @@ func (p *planner) plan() {
 		}
 		if i > 0 && run.First > p.next {
 			p.open, p.start, p.why = nil, nil, cmp.Or(p.lost, "their log is not stored")
-			if !slices.Contains(p.span.Absent, p.Host) {
-				from := max(p.time, p.rests[p.next].to+1)
-				to := min(run.From, max(from, cmp.Or(p.rests[run.First].from, run.From)))
-				p.hole(format.Hole{First: p.next, Last: run.First - 1, From: from, To: to, Cause: p.why})
+			// Only a seal knows just when they happened. It is believed unless they cannot have been outside.
+			outside := p.span.Sealed && (p.time < p.span.From || run.From > p.span.To)
+			if !outside && !slices.Contains(p.span.Absent, p.Host) {
+				p.hole(format.Hole{First: p.next, Last: run.First - 1, From: p.time, To: run.From, Cause: p.why})
 			}
 		}
 		if run.From > p.span.To {
