@@ -112,12 +112,13 @@ func (v *Verdict) tooOld() string {
 // flaw is a cause that lies with the segment itself. Its extent is filled in once that is known.
 func (s *segment) flaw(cause string) obstacle { return s.log.lost(0, 0, never, never, cause) }
 
-// checkLog looks for events that are missing between a segment's checkpoint and its last run.
+// checkLog looks for events that are missing between a segment's checkpoint and its last run. They
+// spoil it only from the run after them, since what came before may have been sealed by then.
 func (v *Verdict) checkLog(s *segment) {
 	l := s.log
-	for _, p := range l.parts[l.find(s.checkpoint):l.find(s.runs[len(s.runs)-1].Last)] {
-		if p.missing != nil {
-			v.lacks(s, max(p.from, s.from), *p.missing)
+	for i, last := l.find(s.checkpoint), l.find(s.runs[len(s.runs)-1].Last); i < last; i++ {
+		if missing := l.parts[i].missing; missing != nil {
+			v.lacks(s, max(l.parts[i+1].from, s.from), *missing)
 		}
 	}
 	v.lacks(s, s.from+v.runUp, s.flaw(v.tooOld()))
