@@ -22,7 +22,7 @@ that time. The rest is arithmetic, or is cited.
 | Vector, changed entries only (Singhal and Kshemkalyani) | about 12,000: 2,066 entries change (model) | yes | yes | yes, live |
 | Hybrid vector, fresh entries only | 2,000-7,000: 1,729 are under 200 ms old (model) | yes | yes | within the skew |
 | Bloom | 240-960 | yes | no | "before" may be false |
-| **Hybrid logical, and the number of the sender's event** (Fowler and Zwaenepoel, 1990) | **5.3 a write, measured at 12 processes** | yes | yes | **yes, offline** |
+| **Hybrid logical, and the number of the sender's event** (Fowler and Zwaenepoel, 1990) | **5.3 a write at 12 processes and 5.2 at 120 (measured)** | yes | yes | **yes, offline** |
 
 Every scheme that saves on a vector assumes that knowledge is sparse, and it is not: in the model, one event's future covers half the
 fleet in 180 ms and 99% of it in 280 ms. Nor can anything smaller than a vector decide concurrency as it happens (Charron-Bost, 1991).

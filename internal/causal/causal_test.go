@@ -157,6 +157,18 @@ func TestNeverDeniesACauseThatPassedOutside(t *testing.T) {
 	}
 }
 
+// A's clock is ahead, so the write by which it causes B is stamped after the cut, and is not in the history.
+func TestWayOutMayLieBeyondTheCut(t *testing.T) {
+	a := causal.Stamp{ID: causal.ID{Process: 1, Seq: 1}, Time: 990}
+	b := causal.Stamp{ID: causal.ID{Process: 2, Seq: 1}, Time: 995}
+	r := &run{steps: []causal.Step{{Stamp: b, Kind: causal.Return}}}
+	for cut, want := range map[int64]causal.Relation{1000: causal.Unknown, 2000: causal.Concurrent} {
+		if got := r.history(cut).Relate(a, b).Relation; got != want {
+			t.Errorf("with a cut at %d, got %s, want %s", cut, got, want)
+		}
+	}
+}
+
 // BenchmarkSweep is the worst case: 2,400 processes, and a second event that is never reached.
 func BenchmarkSweep(b *testing.B) {
 	const processes, messages = 2400, 180_000
