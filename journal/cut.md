@@ -77,7 +77,10 @@ the hand-written scenarios first.
 | Missing events last until the next stored one | A process that woke from a pause unsealed the time that it had slept through |
 | A spoiled segment is in the way until it ends | Its end moves as evidence comes, and so did the seal; twice, in two ways |
 | A gap spoils its segment from where the gap begins | Those who needed only what came before were sealed, and then not, once in 3,000 seeds |
+| Consecutive missing events are one loss | Two losses with a pause between became one, which unsealed the pause; once in 6,000 seeds |
 | A process with a lost beginning can be found further back | Not if its host's very first summary was the one lost: the span stayed open for ever |
+
+The seeds that showed them run with every test; `go test ./internal/seal -seeds 6000` runs more.
 
 One more came from reading the collector. A process that was born and died within one backlog summary was never mentioned again, so losing that
 summary left no trace. It is now reported until a promise covers its exit.

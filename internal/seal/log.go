@@ -109,7 +109,7 @@ func (v *Verdict) divide(l *log) {
 	next, now := known, int64(forever)
 	for _, run := range runs {
 		if run.First > next {
-			v.addMissing(l, next, run.First-1, now, min(run.From, l.notAfter(run.First-1)))
+			v.addMissing(l, next, run.First-1, now, run.From)
 		}
 		if run.Last >= next {
 			l.parts = append(l.parts, part{first: max(next, run.First), last: run.Last, from: run.From, run: run})
@@ -117,7 +117,7 @@ func (v *Verdict) divide(l *log) {
 		}
 	}
 	if numbered > next {
-		v.addMissing(l, next, numbered-1, now, l.notAfter(numbered-1))
+		v.addMissing(l, next, numbered-1, now, never)
 		next = numbered
 	}
 	v.addTail(l, next, now)
@@ -140,15 +140,26 @@ func (v *Verdict) addHead(l *log, last uint64, to int64) {
 	l.parts = append(l.parts, part{last: last, from: forever, missing: &o})
 }
 
-// addMissing accounts for events that are known to have happened between two times.
+// addMissing accounts for events that are known to have happened between two times. Each report
+// that counts some of them makes a part of those, since two losses may have a long pause between.
 func (v *Verdict) addMissing(l *log, first, last uint64, from, to int64) {
-	from = min(l.notBefore(first, from), to)
-	o := l.host.awaited(l.Name)
-	if l.loss != nil && last < l.loss.first() {
-		o = l.lost(first, last, from, to, l.lossOf(last).Lost)
+	for first <= last {
+		end := last
+		for _, r := range l.reports {
+			if r.Next > first {
+				end = min(end, r.Next-1)
+			}
+		}
+		to := min(to, l.notAfter(end))
+		from := min(l.notBefore(first, from), to)
+		o := l.host.awaited(l.Name)
+		if l.loss != nil && end < l.loss.first() {
+			o = l.lost(first, end, from, to, l.lossOf(end).Lost)
+		}
+		v.blockUnlessFenced(l.host, from, to, o)
+		l.parts = append(l.parts, part{first: first, last: end, from: from, missing: &o})
+		first = end + 1
 	}
-	v.blockUnlessFenced(l.host, from, to, o)
-	l.parts = append(l.parts, part{first: first, last: last, from: from, missing: &o})
 }
 
 // lossOf returns the summary that gave up on an event below l.loss.first().

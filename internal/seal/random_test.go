@@ -299,7 +299,7 @@ func TestMildWeatherSpoilsNothing(t *testing.T) {
 
 func TestHarshWeatherSealsNothingFalse(t *testing.T) {
 	var reached [seal.Broken + 1]atomic.Bool
-	eachStorm(t, []uint64{16, 31, 172, 265, 591, 829, 2772}, func(s *storm) error {
+	eachStorm(t, []uint64{16, 31, 172, 265, 591, 829, 2772, 3631}, func(s *storm) error {
 		v, err := s.blow(harsh, 100*second, 70*second)
 		if err != nil {
 			return err

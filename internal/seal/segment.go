@@ -116,9 +116,13 @@ func (s *segment) flaw(cause string) obstacle { return s.log.lost(0, 0, never, n
 // spoil it only from the run after them, since what came before may have been sealed by then.
 func (v *Verdict) checkLog(s *segment) {
 	l := s.log
-	for i, last := l.find(s.checkpoint), l.find(s.runs[len(s.runs)-1].Last); i < last; i++ {
-		if missing := l.parts[i].missing; missing != nil {
-			v.lacks(s, max(l.parts[i+1].from, s.from), *missing)
+	var missing *obstacle
+	for _, p := range l.parts[l.find(s.checkpoint) : l.find(s.runs[len(s.runs)-1].Last)+1] {
+		if p.missing != nil {
+			missing = p.missing
+		} else if missing != nil {
+			v.lacks(s, p.from, *missing)
+			missing = nil
 		}
 	}
 	v.lacks(s, s.from+v.runUp, s.flaw(v.tooOld()))

@@ -23,16 +23,18 @@ var layers = [][]string{
 	{"shim", "format", "fault", "config", "roster"},
 	{"instrument", "hostdir", "recorder/api", "window"},
 	{"collect", "recorder/client", "roster/etcd", "seal", "check"},
+	{"recorder/board", "retention"},
 	{"record", "recorder", "catalog", "replay"},
 	{"agent", "rerun"},
 	{"inspect", "standin"},
+	{"diff"},
 	{"cli"},
 }
 
 // A window replays with every node stopped, so the two sides know nothing of each other.
 var (
 	recording = []string{"hostdir", "collect", "record", "agent", "recorder", "catalog", "standin"}
-	replaying = []string{"check", "replay", "rerun", "inspect"}
+	replaying = []string{"check", "replay", "rerun", "inspect", "diff"}
 )
 
 // Pure packages decide, and leave acting to their callers.
