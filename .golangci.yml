@@ -17,6 +17,8 @@ linters:
       - {path: internal/shim/, linters: [govet], text: "^unsafeptr:"}
       # The conformance programs read best with their few helpers unqualified.
       - {path: test/conformance/programs/, linters: [staticcheck], text: "^ST1001:"}
+      # The linter does not read assembly, which is all that uses some of the gate's names.
+      - {path: internal/shim/gate/, linters: [unused]}
 issues:
   max-issues-per-linter: 0
   max-same-issues: 0

@@ -28,6 +28,9 @@ adopts what services leave behind, which is how `down` finds everything without 
 
 With 2,400 `sleep` processes: `up` 1.1 s, `down` 0.26 s, kill to restart 1.04 s, 17 threads, 16 MB. The price of polling is 4% of a core at that size.
 
+With 1,200 Larkspur processes, 48 agents and 9 recorders, as an ordinary user: `up` 5.8 s, `down` 2.3 s with its last seal, and 1.2 GB of `/dev/shm`
+(load average 40).
+
 Children die with the supervisor. The alternative, a `down` that kills by stored pids, can hit a stranger after a reboot.
 
 ## Ports that stay free
@@ -40,3 +43,15 @@ clash with it. The choice is stored, since etcd remembers its members' addresses
 
 - `ps` keeps a dead node's last pid, beside `running: false`. A 0 would be tidier, but a script would pass it to `kill` and end itself.
 - Removing `/dev/shm` folders at `down` would destroy the only copy of any ring that an agent had not drained. Those move to the disk instead.
+
+## What the first end-to-end runs found
+
+`test/fleet` was written from the promises, before the parts that it tests. Thirteen of its first fourteen tests passed at once. These were the surprises.
+
+- **A rebooted host went unrecorded.** Its services came back a few milliseconds before the agent had made the host folder again, found none, and ran as
+  stock Go for the rest of their lives. Making the supervisor wait would have passed the test and left real machines broken, so the shim waits instead.
+- **A pull was bound by round trips, not bytes.** 25 s of 120 processes was 872 MB in 16,365 chunks, and took 40 s with 32 fetches at once. With 256 a like window took 7 s.
+- **Across machines, almost nothing had tags.** Every window still sealed and replayed exactly, so no check failed; the clue was that nothing was ever
+  double-booked, since untagged bytes are not delayed. See [agreeing-on-tags.md](agreeing-on-tags.md). The test now insists that every delivery names its sender.
+
+Pinned to two cores of the busy machine, the whole suite passed in 14 minutes. The largest test keeps its 120 processes there, and lowers only its load.

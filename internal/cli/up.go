@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -37,10 +38,14 @@ Other commands find the fleet through D/config.yaml.`,
 			if err := dir.Up(cmd.Context(), o, a.stderr); err != nil {
 				return err
 			}
-			if a.json {
-				return a.printJSON(map[string]string{"config": dir.Config()})
+			path, err := filepath.Abs(dir.Config())
+			if err != nil {
+				return err
 			}
-			fmt.Fprintf(a.stdout, "export REPRISE_CONFIG=%s\n", dir.Config())
+			if a.json {
+				return a.printJSON(map[string]string{"config": path})
+			}
+			fmt.Fprintf(a.stdout, "export REPRISE_CONFIG=%s\n", path)
 			return nil
 		},
 	}

@@ -29,6 +29,13 @@ const (
 	Service  Kind = "service"
 )
 
+func (k Kind) count(n int) string {
+	if n == 1 {
+		return "1 " + string(k)
+	}
+	return fmt.Sprintf("%d %ss", n, k)
+}
+
 // A Node is one supervised program.
 type Node struct {
 	Name    string `json:"name"`

@@ -125,7 +125,7 @@ func (s *supervisor) start(ctx context.Context) error {
 
 func (s *supervisor) startKind(ctx context.Context, kind Kind) error {
 	waiting := s.ofKind(kind)
-	s.say("starting %d %ss", len(waiting), kind)
+	s.say("starting %s", kind.count(len(waiting)))
 	for _, c := range waiting {
 		c.wanted = true
 		if kind != Service {
@@ -214,7 +214,7 @@ func (s *supervisor) stop() error {
 
 func (s *supervisor) stopKind(kind Kind) {
 	children := s.ofKind(kind)
-	s.say("stopping %d %ss", len(children), kind)
+	s.say("stopping %s", kind.count(len(children)))
 	for _, c := range children {
 		c.wanted = false
 	}
