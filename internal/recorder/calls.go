@@ -12,6 +12,7 @@ import (
 	"reprise.dev/reprise/internal/recorder/api"
 	"reprise.dev/reprise/internal/recorder/disk"
 	"reprise.dev/reprise/internal/recorder/pack"
+	"reprise.dev/reprise/internal/retention"
 )
 
 // longPoll is how long a call waits for news before it answers that there is none.
@@ -28,7 +29,11 @@ func (r *recorder) Put(_ context.Context, request *api.PutRequest) (*api.PutResp
 			return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 		}
 	}
-	if err := r.disk.Put(request.Items...); err != nil {
+	put := r.disk.Put
+	if len(request.Items) == 1 && retention.Owns(request.Items[0].Label.Topic) {
+		put = r.disk.PutVital
+	}
+	if err := put(request.Items...); err != nil {
 		return nil, unavailable(err)
 	}
 	return &api.PutResponse{Disk: r.disk.ID()}, nil

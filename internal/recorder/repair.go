@@ -103,7 +103,7 @@ func (r *recorder) fetch(ctx context.Context, peer *client.Recorder, id api.ID) 
 	if err := r.cluster.Verify(answer.Item); err != nil {
 		return connect.NewError(connect.CodeDataLoss, err.Error())
 	}
-	if err := r.disk.Put(answer.Item); err != nil {
+	if err := r.disk.PutVital(answer.Item); err != nil {
 		return err
 	}
 	r.repaired.Add(1)

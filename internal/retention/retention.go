@@ -27,6 +27,9 @@ const (
 	topicHorizons = "horizons"
 )
 
+// Owns reports whether a topic is one of this package's.
+func Owns(topic string) bool { return topic == TopicPins || topic == topicHorizons }
+
 // ErrUnsure says that too few recorders know themselves to have lost nothing.
 var ErrUnsure = errors.New("too few of its recorders have caught up; start those that are down, on empty disks if need be")
 

@@ -28,8 +28,12 @@ import (
 	"reprise.dev/reprise/internal/recorder/pack"
 )
 
-// packSize is where a pack is finished. It also bounds what is scanned after a crash.
-const packSize = 64 << 20
+const (
+	// packSize is where a pack is finished. It also bounds what is scanned after a crash.
+	packSize = 64 << 20
+	// reserve is the free space at which a disk counts as full.
+	reserve = 4 * packSize
+)
 
 // The expected failures.
 var (
@@ -78,6 +82,9 @@ func Open(fsys vfs.FS, path string, log *slog.Logger) (_ *Disk, err error) {
 	d.arrived.Store(new(make(chan struct{})))
 	if d.packs, err = pack.Open(fsys, fsys.PathJoin(path, "packs")); err != nil {
 		return nil, err
+	}
+	if err := d.hasRoom(reserve / 16); err != nil { // Pebble panics if it cannot write
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if d.lock, err = fsys.Lock(fsys.PathJoin(path, "lock")); err != nil {
 		return nil, fmt.Errorf("%s is in use; is another recorder running there? %w", path, err)
@@ -175,6 +182,15 @@ func (d *Disk) Put(items ...*api.Item) error {
 	return d.put(&put{items: items})
 }
 
+// PutVital is Put for the items without which a full disk could never be emptied: the decision to
+// delete, and what it must catch up on first. They may take half of the reserve.
+func (d *Disk) PutVital(items ...*api.Item) error {
+	if err := d.hasRoom(reserve / 2); err != nil {
+		return err
+	}
+	return d.put(&put{items: items})
+}
+
 func (d *Disk) put(mine *put) error {
 	d.queueing.Lock()
 	d.queue = append(d.queue, mine)
@@ -242,10 +258,13 @@ func (d *Disk) commit(group []*put) error {
 
 // Writable says why the disk takes no items, or is nil. It is full while there is still room for
 // the index, for etcd and for dropping a pack, so that a full recorder can be read, and recover.
-func (d *Disk) Writable() error {
+func (d *Disk) Writable() error { return errors.Join(d.hasRoom(reserve), d.Err()) }
+
+// hasRoom fails if less than so many bytes are free. A small disk is held to a share of that.
+func (d *Disk) hasRoom(bytes uint64) error {
 	usage, err := d.fs.GetDiskUsage(d.path)
-	if err == nil && usage.AvailBytes < min(256<<20, usage.TotalBytes/20) {
+	if err == nil && usage.AvailBytes < bytes/max(1, 20*reserve/max(1, usage.TotalBytes)) {
 		return ErrFull
 	}
-	return d.Err()
+	return nil
 }

@@ -158,6 +158,29 @@ func TestAFailedSyncTakesTheDiskOutAndAFailedWriteDoesNot(t *testing.T) {
 	}
 }
 
+// A fillingFS has as many MiB free as a test says.
+type fillingFS struct {
+	vfs.FS
+	free uint64
+}
+
+func (f *fillingFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: f.free << 20, TotalBytes: 1 << 40}, nil
+}
+
+func TestAFullDiskStillTakesWhatWouldEmptyIt(t *testing.T) {
+	fsys := &fillingFS{vfs.NewMem(), 200}
+	d := open(t, fsys, "/disk")
+	if plain, vital := d.Put(packtest.Item("", 0, 1)), d.PutVital(packtest.Item("", 0, 1)); !errors.Is(plain, ErrFull) || vital != nil {
+		t.Errorf("a plain item: %v; a vital one: %v", plain, vital)
+	}
+	shut(t, d)
+	fsys.free = 0
+	if _, err := Open(fsys, "/disk", slog.New(slog.DiscardHandler)); !errors.Is(err, ErrFull) {
+		t.Errorf("opening with no room at all: %v", err)
+	}
+}
+
 func TestDamageCostsOnlyWhatItTouches(t *testing.T) {
 	for _, keepIndex := range []bool{true, false} {
 		dir := t.TempDir()
