@@ -43,6 +43,10 @@ half of any asymmetry becomes error, as with NTP. We have not measured that.
 A recorder that had heard from nobody for 5 s founded the fleet's time on its own wall clock, and those that started later adopted it. So the one
 wild clock had only to start first. Now founding takes three wall clocks, or two that agree within 5 s, or all that there are.
 
+The saved offset had no checksum, since it was "only a hint". It was believed at once, and a clock never steps back, so it was no hint at all. An outside
+test flipped one bit of it, which put a host 13 minutes ahead; its tags then made holes all over the fleet, and nothing healed. Now it has a checksum, and a node that starts
+listens for half a second and takes the recorders' time if that is far from its own. The same question, asked of our other files, found that the roster in etcd had no checksum either.
+
 ## What remains
 
 - The page that services read holds an offset and no rate, so slowing a clock is a step back of at most 110 µs, ten times a second. Stamps and promises never fall, since each is also at least the last.

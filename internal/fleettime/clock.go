@@ -1,7 +1,9 @@
 package fleettime
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"strings"
@@ -15,9 +17,6 @@ import (
 const (
 	sampleEvery = time.Second
 	steerEvery  = 100 * time.Millisecond
-	// foundAfter is how long a recorder waits to hear all the others before it founds the
-	// fleet's time without them.
-	foundAfter = 5 * time.Second
 )
 
 // A Source reads one recorder's clocks, in µs. The fleet's time is 0 if it does not know it.
@@ -46,14 +45,7 @@ type Clock struct {
 
 // New returns a clock, which keeps time while Run runs.
 func New(c Config) *Clock {
-	clock := &Clock{Config: c, known: make(chan struct{}), histories: make([]history, len(c.Sources))}
-	var boot string
-	var offset int64
-	text, _ := os.ReadFile(c.File) // without it, the time is learnt from the recorders
-	if _, err := fmt.Sscanf(string(text), "%s %d\n", &boot, &offset); err == nil && boot == bootID() {
-		clock.set(offset)
-	}
-	return clock
+	return &Clock{Config: c, known: make(chan struct{}), histories: make([]history, len(c.Sources))}
 }
 
 // Known is closed once the clock knows the fleet's time.
@@ -90,21 +82,36 @@ func (c *Clock) Run(ctx context.Context) {
 	for i := range c.Sources {
 		samplers.Go(func() { c.sample(ctx, i) })
 	}
-	var saved int64
+	saved := c.load()
 	for began := time.Now(); sleep(ctx, steerEvery); {
 		if offset := c.Offset(); offset == 0 {
-			c.set(c.view().begin(time.Since(began) > foundAfter))
+			c.set(c.view().begin(saved, time.Since(began)))
 		} else {
 			c.set(c.view().steer(offset, steerEvery.Microseconds()))
 		}
-		if offset := c.Offset(); max(offset-saved, saved-offset) > 200 && c.save(offset) == nil {
+		if offset := c.Offset(); offset != 0 && distance(offset, saved) > 200 && c.save(offset) == nil {
 			saved = offset
 		}
 	}
 }
 
+// savedForm is an offset, and a check that holds only for that offset and only until the machine
+// restarts. An offset with a wrong digit would put a host so far ahead that nobody believed its tags.
+func savedForm(offset int64) []byte {
+	return fmt.Appendf(nil, "%d %x\n", offset, sha256.Sum256(fmt.Append(nil, bootID(), " ", offset)))
+}
+
+// load returns the offset that was saved, or 0.
+func (c *Clock) load() (offset int64) {
+	text, _ := os.ReadFile(c.File) // without it, the time is learnt from the recorders
+	if _, err := fmt.Sscan(string(text), &offset); err != nil || bootID() == "" || !bytes.Equal(text, savedForm(offset)) {
+		return 0
+	}
+	return offset
+}
+
 func (c *Clock) save(offset int64) error {
-	if err := os.WriteFile(c.File+".new", fmt.Appendf(nil, "%s %d\n", bootID(), offset), 0o600); err != nil {
+	if err := os.WriteFile(c.File+".new", savedForm(offset), 0o600); err != nil {
 		return err
 	}
 	return os.Rename(c.File+".new", c.File)

@@ -25,6 +25,12 @@ const (
 	leap = 500_000
 	// fresh is how long a sample counts, in µs.
 	fresh = 8_000_000
+
+	// resumeAfter is how long a node listens for the fleet's time before it trusts its own memory.
+	resumeAfter = 500 * time.Millisecond
+	// foundAfter is how long a recorder waits to hear all the others before it founds the
+	// fleet's time without them.
+	foundAfter = 5 * time.Second
 )
 
 // A sample is one reading of a recorder's clocks. All but At and Trip are offsets from our
@@ -90,16 +96,23 @@ func (v view) walls() []int64 {
 	return offsets
 }
 
-// begin chooses a first offset, or 0 if it is too soon. Where the fleet has a time, that is it.
-// Otherwise recorders found one on the wall clocks of all of them, or, once impatient, of those
-// that they can hear, if that is enough to show up a wild one: three, or two that agree.
-func (v view) begin(impatient bool) int64 {
-	if fleets := v.fleets(); len(fleets) > 0 {
+// begin chooses a first offset after some wait, or 0 if it is too soon. Where the fleet has a time,
+// that is it; but a node goes on from the offset that it saved, if that is near, or if nobody says
+// otherwise. Failing both, recorders found a time on the wall clocks of all of them, or in the end
+// of those that they can hear, if that is enough to show up a wild one: three, or two that agree.
+func (v view) begin(saved int64, waited time.Duration) int64 {
+	fleets := v.fleets()
+	switch {
+	case len(fleets) > 0 && distance(median(fleets), saved) > leap:
 		return median(fleets)
+	case saved != 0 && (len(fleets) > 0 || waited > resumeAfter):
+		return saved
+	case saved != 0:
+		return 0
 	}
 	walls := v.walls()
-	enough := len(walls) >= 3 || len(walls) == 2 && max(walls[0]-walls[1], walls[1]-walls[0]) < MaxAhead.Microseconds()
-	if v.votes && (impatient && enough || len(v.heard) == v.peers) {
+	enough := len(walls) >= 3 || len(walls) == 2 && distance(walls[0], walls[1]) < MaxAhead.Microseconds()
+	if v.votes && (waited > foundAfter && enough || len(v.heard) == v.peers) {
 		return median(walls)
 	}
 	return 0
@@ -128,6 +141,8 @@ func (v view) steer(offset, elapsed int64) int64 {
 	}
 	return offset + change
 }
+
+func distance(a, b int64) int64 { return max(a-b, b-a) }
 
 // median takes the lower of two middles, since a clock that runs ahead does the more harm.
 func median(values []int64) int64 {

@@ -3,6 +3,7 @@ package fleettime
 import (
 	"context"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -58,7 +59,7 @@ func simulate(t *testing.T, seed uint64, seconds int64, meddle func(second int64
 				}
 			}
 			if m.offset == 0 {
-				m.offset = v.begin(false)
+				m.offset = v.begin(0, 0)
 			} else {
 				m.offset = v.steer(m.offset, step)
 			}
@@ -116,10 +117,29 @@ func TestAWildClockThatStartsFirstFoundsNothing(t *testing.T) {
 	const right, wild = epoch, epoch - 3600e6
 	for heard, want := range []int64{0, 0, right} {
 		v := view{peers: 8, votes: true, wall: wild, heard: slices.Repeat([]sample{{Wall: right}}, heard)}
-		if got := v.begin(true); got != want {
+		if got := v.begin(0, time.Hour); got != want {
 			t.Errorf("with %d others heard, it began at %d", heard, got)
 		}
 	}
+}
+
+func TestASavedOffsetYieldsToTheFleets(t *testing.T) {
+	v := view{peers: 3, heard: []sample{{Fleet: epoch}}}
+	if near, far := v.begin(epoch+300, 0), v.begin(epoch+780e6, 0); near != epoch+300 || far != epoch {
+		t.Errorf("from near it began %d µs off, and from far %d", near-epoch, far-epoch)
+	}
+}
+
+// learn runs a clock until it knows the time.
+func learn(t *testing.T, c Config) *Clock {
+	clock := New(c)
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		<-clock.Known()
+		cancel()
+	}()
+	clock.Run(ctx)
+	return clock
 }
 
 func TestAnAgentIgnoresItsWallClockAndRemembersTheTime(t *testing.T) {
@@ -127,18 +147,21 @@ func TestAnAgentIgnoresItsWallClockAndRemembersTheTime(t *testing.T) {
 	c := Config{WallSkew: time.Hour, File: filepath.Join(t.TempDir(), "clock"), Sources: []Source{
 		func(context.Context) (int64, int64, error) { return monotonic() + offset, 1, nil },
 	}}
-	first := New(c)
-	ctx, cancel := context.WithCancel(t.Context())
-	go func() {
-		<-first.Known()
-		cancel()
-	}()
-	first.Run(ctx)
-	if wrong := first.Offset() - offset; max(wrong, -wrong) > 2*sampleEvery.Microseconds() {
+	first := learn(t, c)
+	if wrong := distance(first.Offset(), offset); wrong > 2*sampleEvery.Microseconds() {
 		t.Fatalf("the clock is wrong by %d µs", wrong)
 	}
 	c.Sources = nil
-	if second := New(c); second.Offset() != first.Offset() {
+	if second := learn(t, c); distance(second.Offset(), first.Offset()) > 200 {
 		t.Errorf("after a restart the offset is %d, not %d", second.Offset(), first.Offset())
+	}
+
+	sound := savedForm(offset)
+	for bit := range 8 * len(sound) {
+		spoilt := slices.Clone(sound)
+		spoilt[bit/8] ^= 1 << (bit % 8)
+		if err := os.WriteFile(c.File, spoilt, 0o600); err != nil || first.load() != 0 {
+			t.Fatalf("with bit %d flipped, the saved offset is %d: %v", bit, first.load(), err)
+		}
 	}
 }

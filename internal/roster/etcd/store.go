@@ -6,9 +6,11 @@
 package etcd
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"fmt"
+	"hash/crc32"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
@@ -37,12 +39,8 @@ func Update(ctx context.Context, kv clientv3.KV, cluster string, change func(ros
 		if len(got.Kvs) > 0 {
 			value, revision = got.Kvs[0].Value, got.Kvs[0].ModRevision
 		}
-		before, err := roster.Decode(value)
-		if err != nil {
-			return roster.Roster{}, err
-		}
-		after := change(before)
-		encoded := string(after.Encode())
+		after := change(decode(value))
+		encoded := string(encode(after))
 		if encoded == string(value) {
 			return after, nil
 		}
@@ -55,4 +53,20 @@ func Update(ctx context.Context, kv clientv3.KV, cluster string, change func(ros
 			return after, nil
 		}
 	}
+}
+
+// encode puts a checksum before a roster. etcd's database has none, and a roster only grows: a
+// flipped bit that invented a host, or closed it for a century, could never be taken back.
+func encode(r roster.Roster) []byte {
+	text := r.Encode()
+	return fmt.Appendf(nil, "%08x %s", crc32.ChecksumIEEE(text), text)
+}
+
+// decode takes a damaged value for an empty one, which the stored copies then mend.
+func decode(value []byte) roster.Roster {
+	_, text, _ := bytes.Cut(value, []byte(" "))
+	if r, err := roster.Decode(text); err == nil && bytes.Equal(encode(r), value) {
+		return r
+	}
+	return roster.Roster{}
 }
