@@ -88,6 +88,9 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 	if err != nil {
 		return nil, err
 	}
+	if early := outcome.Departures; len(early) > 0 && early[0].Time.UnixMicro() < change.At {
+		return nil, fmt.Errorf("the simulation cannot reproduce %v, which is before the change (%s); this is a bug in Reprise", early[0].Event, early[0].Why)
+	}
 	for _, a := range actors {
 		if err := cmp.Or(a.finish(), a.log.flush()); err != nil {
 			return nil, err

@@ -96,6 +96,7 @@ var programs = []program{
 	{name: "raft", from: borrowed, pair: true},
 	{name: "bbolt", from: borrowed},
 	{name: "postgres", from: borrowed, needs: startPostgres},
+	{name: "lastwrite", from: borrowed, needs: startPostgres},
 	{name: "redis", from: borrowed, needs: startRedis},
 
 	{name: "sharedmap", from: plain, hole: "mapping"},

@@ -28,6 +28,11 @@ func join(lives []*Life) {
 		}
 		return nil
 	}
+	// resent reports whether a read's write is after its sender's life begins, even if beyond what was studied.
+	resent := func(read *abi.Record) bool {
+		lives := byProcess[read.Peer]
+		return writeOf(read) != nil || len(lives) > 0 && read.Flags&abi.Tagged != 0 && read.Sent > lives[len(lives)-1].Segments[0].First
+	}
 
 	for _, o := range all {
 		for _, s := range o.steps {
@@ -46,7 +51,8 @@ func join(lives []*Life) {
 			o.converse()
 		} else {
 			for _, s := range o.steps {
-				if !s.write && writeOf(&s.Record) == nil && (s.Result > 0 || o.Type == abi.Device) {
+				// A simulated peer ends a stream by closing it, and nothing else does.
+				if !s.write && !resent(&s.Record) && (s.Result > 0 || o.Type != abi.Stream) {
 					o.Arrivals = append(o.Arrivals, s.Input)
 				}
 			}

@@ -257,7 +257,7 @@ func (st *student) syscall(r *abi.Record) {
 
 // tag notes what a read or a write shows of its connection.
 func (o *Opening) tag(r *abi.Record) {
-	if o.Traits &^= abi.IsTagged; r.Flags&abi.Tagged != 0 {
+	if r.Flags&abi.Tagged != 0 {
 		o.Traits |= abi.IsTagged
 	}
 	o.Conn, o.Refused = cmp.Or(r.Conn, o.Conn), false

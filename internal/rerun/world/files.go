@@ -3,7 +3,10 @@ package world
 import (
 	"bytes"
 	"encoding/binary"
+	"maps"
 	"path"
+	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -101,12 +104,41 @@ func (p *process) changePath(q *Question, succeeds bool) bool {
 	f := p.fileAt(p.pathOf(q, 0, 0))
 	left := &file{name: f.name, gone: q.Op != unix.SYS_MKDIRAT, folder: q.Op == unix.SYS_MKDIRAT}
 	if p.disk.files[f.name] = left; q.Op == unix.SYS_RENAMEAT || q.Op == unix.SYS_RENAMEAT2 {
-		f.name = p.pathOf(q, 1, 2)
-		p.disk.files[f.name] = f
+		p.disk.move(f, p.pathOf(q, 1, 2))
 	}
 	p.change(f)
 	p.change(left)
 	return true
+}
+
+// move gives a file a new name, or a folder and all that is known to be in it.
+func (d *disk) move(f *file, to string) {
+	for _, name := range slices.Collect(maps.Keys(d.files)) {
+		if rest, inside := strings.CutPrefix(name, f.name+"/"); inside {
+			inner := d.files[name]
+			inner.name = path.Join(to, rest)
+			d.files[inner.name] = inner
+			delete(d.files, name)
+		}
+	}
+	f.name, d.files[to] = to, f
+}
+
+// listing is what getdents says of a folder that was made in the rerun.
+func (d *disk) listing(folder string) (entries []byte) {
+	for _, name := range slices.Sorted(maps.Keys(d.files)) {
+		if f := d.files[name]; !f.gone && path.Dir(name) == folder {
+			const head = 19 // an inode, an offset, the entry's size and its type
+			entry := make([]byte, (head+len(path.Base(name))+8)&^7)
+			entry[0], entry[head-1] = 1, unix.DT_REG
+			if binary.LittleEndian.PutUint16(entry[16:], uint16(len(entry))); f.folder {
+				entry[head-1] = unix.DT_DIR
+			}
+			copy(entry[head:], path.Base(name))
+			entries = append(entries, entry...)
+		}
+	}
+	return entries
 }
 
 // known reports whether the scratch layer can speak for f by itself.
@@ -120,6 +152,9 @@ func (p *process) pathCall(q *Question, r *abi.Record) bool {
 		return false
 	}
 	name := p.pathOf(q, 0, 0)
+	if parent := p.disk.files[path.Dir(name)]; parent.known() && p.disk.files[name] == nil {
+		p.fileAt(name).gone = true
+	}
 	f := p.disk.files[name]
 	creates := q.Op == unix.SYS_MKDIRAT || q.Op == unix.SYS_OPENAT && q.Args[2]&unix.O_CREAT != 0
 	exclusive := q.Op == unix.SYS_MKDIRAT || creates && q.Args[2]&unix.O_EXCL != 0
@@ -239,6 +274,14 @@ func (h *handle) answer(q *Question, r *abi.Record) bool {
 		}
 		r.Data = pieces(h.stat(recorded, p))
 	case unix.SYS_GETDENTS64:
+		if h.known() {
+			if entries := p.disk.listing(h.name); h.listed == 0 && int64(len(entries)) <= q.Result {
+				r.Result, r.Data = int64(len(entries)), pieces(entries)
+				break
+			} else if h.listed > 0 {
+				break
+			}
+		}
 		if h.recorded == nil || h.listed >= len(h.recorded.Listings) || h.recorded.Listings[h.listed].Result > q.Result {
 			p.cannotAnswer(h.name, "listing it failed, since the recording never did")
 			r.Result = failure(unix.EIO)

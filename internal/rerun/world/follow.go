@@ -150,6 +150,8 @@ func (s *socket) follow(r *abi.Record, q *Question) []byte {
 		}
 	case s.outside() && r.Kind == abi.Read:
 		s.talk.heard()
+	case past.IsRead(r.Op) && s.kind == abi.Datagrams && r.Result <= 0:
+		s.inbox = slices.DeleteFunc(s.inbox, func(f *frame) bool { return f.event == r.Seq })
 	case past.IsRead(r.Op) && r.Result > 0:
 		if f := s.expected(r); f != nil {
 			f.read = int(r.Offset) - f.offset
@@ -158,6 +160,8 @@ func (s *socket) follow(r *abi.Record, q *Question) []byte {
 	case r.Op == unix.SYS_CONNECT:
 		s.remote = slices.Clone(q.Input(0))
 		s.dialRecorded(r)
+	case r.Op == unix.SYS_SETSOCKOPT:
+		s.setOption(q)
 	case r.Op == unix.SYS_GETPEERNAME && r.Result == 0:
 		s.connectAt = 0
 	case r.Op == unix.SYS_BIND && r.Result == 0 && s.local == nil:

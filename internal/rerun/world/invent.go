@@ -121,6 +121,11 @@ func (p *process) answer(q *Question, r *abi.Record) []byte {
 	case unix.SYS_GETRANDOM:
 		r.Result, r.Data = q.Result, pieces(p.random(q))
 	case unix.SYS_SOCKET:
+		if family := q.Args[0]; family != unix.AF_INET && family != unix.AF_INET6 && family != unix.AF_UNIX {
+			p.cannotAnswer("the kernel", "it refused a socket that is neither of the internet nor of Unix")
+			r.Result = failure(unix.EAFNOSUPPORT)
+			break
+		}
 		r.Result = p.add(&socket{owner: p, family: uint16(q.Args[0]), kind: socketType(q.Args[1])})
 	case unix.SYS_CLOSE:
 		p.close(q.FD)

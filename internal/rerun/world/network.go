@@ -17,6 +17,7 @@ type network struct {
 	bound     map[uint16][]*socket  // every socket that has listened on a port, or on a path (port 0)
 	hosts     map[netip.Addr]string // which host has an address
 	latencies map[route][]int64     // sorted
+	refused   map[string]bool       // addresses that have been dialled in step, in vain
 	ports     uint16                // how many ephemeral ones have been handed out
 }
 
@@ -33,7 +34,7 @@ func (w *World) buildNetwork() {
 	n := &w.network
 	*n = network{
 		sockets: map[*past.Opening]*socket{}, bound: map[uint16][]*socket{},
-		hosts: map[netip.Addr]string{}, latencies: map[route][]int64{},
+		hosts: map[netip.Addr]string{}, latencies: map[route][]int64{}, refused: map[string]bool{},
 	}
 	for _, p := range w.processes {
 		for _, o := range p.Openings {
@@ -81,7 +82,7 @@ func (n *network) add(p *process, o *past.Opening) {
 		s.awaitRecordedHandshake(o.OpenedAt)
 	}
 	for i := range o.Arrivals {
-		s.inbox = append(s.inbox, frameOf(&o.Arrivals[i], o.Arrivals[i].Time))
+		s.inbox = append(s.inbox, s.replayed(&o.Arrivals[i], o.Arrivals[i].Time))
 	}
 	if ap, ok := past.AddrPort(o.Local); ok && !ap.Addr().IsUnspecified() {
 		n.hosts[ap.Addr()] = p.Process.Host
@@ -188,6 +189,9 @@ func (s *socket) awaitRecordedHandshake(began int64) {
 func (s *socket) dialRecorded(r *abi.Record) {
 	if r.Result == failure(unix.EINPROGRESS) {
 		s.awaitRecordedHandshake(r.Time)
+	}
+	if s.recorded.Refused {
+		s.owner.world.network.refused[past.Address(s.remote)] = true
 	}
 	server := s.peer
 	if server == nil || server.descriptors > 0 || server.closed || server.recorded.Listener == nil {
@@ -310,9 +314,10 @@ func (s *socket) sendDatagram(q *Question, r *abi.Record) {
 	}
 	s.chooseAddress(address)
 	if to, _ := s.find(address, abi.Datagrams); to != nil {
-		r.Flags, r.Peer = r.Flags|abi.Tagged, uint64(to.owner.Process.ID)
 		f := s.frame(r, q.Input(0), r.Time+s.latencyTo(to, r.Time))
-		f.sender = s.addressAt(to)
+		if f.sender = s.addressAt(to); r.Kind == abi.Write {
+			r.Flags, r.Peer = r.Flags|abi.Tagged, uint64(to.owner.Process.ID)
+		}
 		to.receive(f)
 	}
 }

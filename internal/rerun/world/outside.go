@@ -102,7 +102,7 @@ func (t *talk) resume(seq uint64) {
 		}
 		for i := range x.Answers {
 			if in := &x.Answers[i]; in.Seq >= seq {
-				t.socket.receive(frameOf(in, in.Time))
+				t.socket.receive(t.socket.replayed(in, in.Time))
 			}
 		}
 	}
@@ -126,7 +126,7 @@ func (t *talk) answer(x *past.Exchange, askedAt, now int64) {
 		if t.with == nil {
 			at = max(in.Time, now+min(max(in.Time-askedAt, 1), nearby))
 		}
-		t.socket.receive(frameOf(in, at))
+		t.socket.receive(t.socket.replayed(in, at))
 	}
 }
 
@@ -228,7 +228,9 @@ func (s *socket) callOutside(now int64) bool {
 	p, address := s.owner, past.Address(s.remote)
 	server := p.world.outside[address]
 	if server == nil {
-		p.cannotAnswer(address, "the recording holds no connection to it, so it refused")
+		if !p.world.network.refused[address] {
+			p.cannotAnswer(address, "the recording holds no connection to it, so it refused")
+		}
 		return false
 	}
 	s.talk = &talk{socket: s, with: server, script: &past.Opening{}}

@@ -29,6 +29,7 @@ type process struct {
 	dead bool
 
 	left       bool
+	leftAt     uint64
 	news       int64 // while in step: when the first input that its log lacks arrives
 	offset     int64 // after leaving: its monotonic clock, less the fleet's
 	fates      []abi.Record
@@ -143,7 +144,7 @@ func (p *process) step() error {
 
 // leave ends the process's reliance on its log, and sets the model to where the log had come.
 func (p *process) leave(now int64, why string) {
-	p.left, p.offset = true, p.last.Mono-p.last.Time
+	p.left, p.leftAt, p.offset = true, p.seq, p.last.Mono-p.last.Time
 	p.world.outcome.Departures = append(p.world.outcome.Departures,
 		Departure{p.Process.Name, p.Process.Event(p.seq), window.Time(now), why})
 
@@ -190,8 +191,13 @@ func (p *process) killedAsRecorded() bool {
 	return len(p.Fates) > 0 && p.Fates[len(p.Fates)-1].Kind == abi.Exit && (!p.dead || p.last.Op != abi.OpExit)
 }
 
-// mourn says so if the process ended when the recording has no later life to take its place.
+// mourn says what was asked for and never came: a delay, or a life to follow this one.
 func (p *process) mourn() {
+	for _, d := range p.world.delays {
+		if d.Process == p.Process.ID && d.By > 0 && p.left && p.leftAt < d.Seq {
+			p.cannotAnswer("the change", fmt.Sprintf("%v was not delayed, since an earlier change had reached the process", p.Process.Event(d.Seq)))
+		}
+	}
 	if p.dead && p.left && !p.Ends {
 		p.cannotAnswer("its supervisor", "the process ended, and the recording holds no restart of it")
 	}

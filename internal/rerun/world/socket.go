@@ -39,7 +39,8 @@ type socket struct {
 	stuck  bool // a write may be waiting for room that it lacked in the recording
 	wrote  uint64
 	heard  uint64
-	part   int // how much of write heard has been read
+	part   int  // how much of write heard has been read
+	abrupt bool // closing resets the connection
 	shut   bool
 	closed bool
 }
@@ -78,10 +79,11 @@ func socketType(flags uint64) abi.DescriptorType {
 
 func (s *socket) outside() bool { return s.talk != nil }
 
-func frameOf(in *past.Input, at int64) *frame {
+// replayed is a recorded input, arriving at a time.
+func (s *socket) replayed(in *past.Input, at int64) *frame {
 	return &frame{
 		at: at, recorded: true, bytes: in.Payload, sender: in.Sender(), event: in.Seq,
-		process: in.Peer, seq: in.Sent, offset: int(in.Offset), epoch: -1, end: in.Result <= 0, result: min(in.Result, 0),
+		process: in.Peer, seq: in.Sent, offset: int(in.Offset), epoch: -1, end: in.Result < 0 || in.Result == 0 && s.kind != abi.Datagrams, result: min(in.Result, 0),
 	}
 }
 
@@ -234,10 +236,18 @@ func (s *socket) answer(q *Question, r *abi.Record) (payload []byte, ok bool) {
 		}
 	case q.Op == unix.SYS_FCNTL && q.Args[1] == unix.F_GETFL:
 		r.Result = unix.O_RDWR | unix.O_NONBLOCK
-	case q.Op != unix.SYS_SETSOCKOPT && q.Op != unix.SYS_FCNTL:
+	case q.Op == unix.SYS_SETSOCKOPT:
+		s.setOption(q)
+	case q.Op != unix.SYS_FCNTL:
 		return nil, false
 	}
 	return nil, true
+}
+
+func (s *socket) setOption(q *Question) {
+	if q.Args[1] == unix.SOL_SOCKET && q.Args[2] == unix.SO_LINGER {
+		s.abrupt = slices.Equal(q.Input(0), words(1)) // on, for no seconds
+	}
 }
 
 func (s *socket) addressPieces(address []byte) []byte {
@@ -268,7 +278,9 @@ func (s *socket) read(q *Question, r *abi.Record) []byte {
 		s.talk.heard()
 	}
 	if f.end {
-		r.Result, f.result = f.result, 0
+		if r.Result, f.result = f.result, 0; s.kind == abi.Datagrams {
+			s.take(f, 0, false) // an error there is only news of one lost datagram
+		}
 		return nil
 	}
 
@@ -316,7 +328,7 @@ func (s *socket) write(q *Question, r *abi.Record) {
 	const maxFrame = 64 << 10
 	b := q.Input(0)
 	switch {
-	case s.kind == abi.Device || len(b) == 0:
+	case s.kind == abi.Device || s.kind == abi.Stream && len(b) == 0:
 		r.Result = int64(len(b))
 		return
 	case s.kind == abi.Stream && (s.shut || len(s.inbox) > 0 && s.inbox[0].reset && s.inbox[0].at <= r.Time):
@@ -325,8 +337,10 @@ func (s *socket) write(q *Question, r *abi.Record) {
 	case s.kind == abi.Stream:
 		b = b[:min(len(b), maxFrame)]
 	}
-	r.Kind, r.Result = abi.Write, int64(len(b))
-	s.name(r)
+	if r.Result = int64(len(b)); r.Result > 0 {
+		r.Kind = abi.Write
+		s.name(r)
+	}
 	switch {
 	case s.kind == abi.Datagrams && s.talk == nil:
 		s.sendDatagram(q, r)
@@ -372,6 +386,9 @@ func (s *socket) sendRecorded(r *abi.Record, b []byte) {
 func (s *socket) shutdown(closed bool) {
 	if p := s.owner; s.peer != nil && !s.shut {
 		f := &frame{end: true, reset: closed, recorded: !p.left || p.dead && p.killedAsRecorded()}
+		if closed && (s.abrupt || len(s.inbox) > 0 && s.inbox[0].at <= p.last.Time && !s.inbox[0].end) {
+			f.result = failure(unix.ECONNRESET)
+		}
 		f.at = p.last.Time + s.latencyTo(s.peer, p.last.Time)
 		if theirs := s.peer.recorded; f.recorded && theirs != nil && theirs.EndedAt != 0 {
 			f.at = max(theirs.EndedAt, p.last.Time)

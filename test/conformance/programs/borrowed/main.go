@@ -5,9 +5,10 @@ import . "example.com/programs/program"
 
 func main() {
 	Main(map[string]Func{
-		"bbolt":    boltStore,
-		"postgres": postgresClient,
-		"redis":    redisClient,
+		"bbolt":     boltStore,
+		"postgres":  postgresClient,
+		"lastwrite": lastWrite,
+		"redis":     redisClient,
 	}, map[string]Pair{
 		"grpc":       {Server: grpcServer, Client: grpcClient},
 		"grpctls":    {Server: secureGRPCServer, Client: secureGRPCClient},

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"time"
 
@@ -78,5 +79,30 @@ func redisClient(ctx context.Context) {
 			Assert(mine.Val() == int64(i+1) && heard == fmt.Sprint(i), "round %d counted %d and heard %s", i, mine.Val(), heard)
 			fmt.Println(id, shared.Val(), now.Val())
 		})
+	})
+}
+
+// lastWrite has its own server write A and, a little later, B to one row in PostgreSQL, and then
+// reads which stayed.
+func lastWrite(ctx context.Context) {
+	always := context.Background()
+	pool := Must(pgxpool.New(always, os.Getenv("POSTGRES")))
+	defer pool.Close()
+	Must(pool.Exec(always, `create table cell as select 'none' as value`))
+	written := make(chan string, 2)
+	l := Listen()
+	defer l.Close()
+	go http.Serve(l, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { //nolint:errcheck // it ends with the listener
+		Must(pool.Exec(always, `update cell set value = $1`, r.URL.RawQuery))
+		written <- r.URL.RawQuery
+	}))
+	Repeat(ctx, func(i int) {
+		Together(2, func(id int) {
+			time.Sleep(time.Duration(id) * 150 * time.Millisecond)
+			Check(Must(http.Post(fmt.Sprintf("http://%s/write?%c%d", l.Addr(), 'A'+id, i), "", nil)).Body.Close())
+		})
+		var value string
+		Check(pool.QueryRow(always, `select value from cell`).Scan(&value))
+		fmt.Println((<-written)[:1], "then", (<-written)[:1], "left", value)
 	})
 }
