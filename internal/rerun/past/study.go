@@ -289,7 +289,7 @@ func (o *Opening) read(r *abi.Record) {
 
 func (st *student) write(o *Opening, r *abi.Record) {
 	switch {
-	case r.Result <= 0:
+	case r.Kind != abi.Write && r.Result <= 0:
 	case r.Kind == abi.Write:
 		if o.tag(r); r.Flags&abi.Tagged != 0 {
 			st.Writes[r.Seq] = &Write{Time: r.Time, From: o}

@@ -141,6 +141,7 @@ func duplicates(q *Question) bool {
 func (s *socket) follow(r *abi.Record, q *Question) []byte {
 	p := s.owner
 	payload, _, _ := abi.NextPiece(r.Data)
+	s.broken = s.broken || r.Result == failure(unix.ECONNRESET) || r.Result == failure(unix.EPIPE)
 	switch {
 	case r.Kind == abi.Write && r.Flags&abi.Tagged != 0 && !s.outside():
 		s.sendRecorded(r, q.Input(0)[:min(r.Result, int64(len(q.Input(0))))])
@@ -150,9 +151,9 @@ func (s *socket) follow(r *abi.Record, q *Question) []byte {
 		}
 	case s.outside() && r.Kind == abi.Read:
 		s.talk.heard()
-	case past.IsRead(r.Op) && s.kind == abi.Datagrams && r.Result <= 0:
+	case past.IsRead(r.Op) && s.kind == abi.Datagrams && r.Kind != abi.Read:
 		s.inbox = slices.DeleteFunc(s.inbox, func(f *frame) bool { return f.event == r.Seq })
-	case past.IsRead(r.Op) && r.Result > 0:
+	case r.Kind == abi.Read || past.IsRead(r.Op) && r.Result > 0:
 		if f := s.expected(r); f != nil {
 			f.read = int(r.Offset) - f.offset
 			payload = s.take(f, int(r.Result), peeks(q))

@@ -15,6 +15,11 @@ import (
 // dueFor is when a process that has left its log gets the answer to q, or meets a fate.
 func (p *process) dueFor(q *Question) int64 {
 	soonest := p.last.Time + p.Pace
+	if waits(q) {
+		for _, s := range p.sockets {
+			s.paused = false
+		}
+	}
 	switch q.Op {
 	case abi.OpPreempt:
 		return p.last.Time + max(p.Pace, int64(q.Checks*sliceTime/sliceChecks))

@@ -121,6 +121,31 @@ func (n *network) connect(s *socket) {
 	}
 }
 
+// withdraw takes back the datagrams that a process went on to send without tags, as it does to
+// another machine. They looked like the outside's, but it will now send what it sends.
+func (n *network) withdraw(p *process, now int64) {
+	own := map[string]bool{}
+	for _, o := range p.Openings {
+		if o.Type == abi.Datagrams && len(o.Local) > 2 {
+			own[past.Address(n.sockets[o].addressAt(n.sockets[o]))] = true
+		}
+	}
+	if len(own) == 0 {
+		return
+	}
+	for o, s := range n.sockets {
+		if o.Type == abi.Datagrams {
+			s.inbox = slices.DeleteFunc(s.inbox, func(f *frame) bool {
+				sender := f.sender
+				if len(sender) == 0 {
+					sender = s.remote
+				}
+				return f.process == 0 && f.event != 0 && f.at > now && own[past.Address(sender)]
+			})
+		}
+	}
+}
+
 func routes(from, to *past.Life) [2]route {
 	return [2]route{{from.Process.Name, to.Process.Name, false}, {from.Process.Cluster, to.Process.Cluster, true}}
 }
@@ -315,9 +340,7 @@ func (s *socket) sendDatagram(q *Question, r *abi.Record) {
 	s.chooseAddress(address)
 	if to, _ := s.find(address, abi.Datagrams); to != nil {
 		f := s.frame(r, q.Input(0), r.Time+s.latencyTo(to, r.Time))
-		if f.sender = s.addressAt(to); r.Kind == abi.Write {
-			r.Flags, r.Peer = r.Flags|abi.Tagged, uint64(to.owner.Process.ID)
-		}
+		f.sender, r.Flags, r.Peer = s.addressAt(to), r.Flags|abi.Tagged, uint64(to.owner.Process.ID)
 		to.receive(f)
 	}
 }

@@ -126,7 +126,9 @@ func (t *talk) answer(x *past.Exchange, askedAt, now int64) {
 		if t.with == nil {
 			at = max(in.Time, now+min(max(in.Time-askedAt, 1), nearby))
 		}
-		t.socket.receive(t.socket.replayed(in, at))
+		f := t.socket.replayed(in, at)
+		f.turn = i == 0 && t.with == nil
+		t.socket.receive(f)
 	}
 }
 
@@ -217,7 +219,9 @@ func (t *talk) choose(same func(*abi.Record) bool, size int, now int64) *past.Ex
 // hangUp notes that the process has closed the connection.
 func (t *talk) hangUp() {
 	p, x := t.socket.owner, t.script.Exchanges
-	if p.left && t.with == nil && t.next < len(x) && slices.ContainsFunc(x[t.next].Answers, func(in past.Input) bool { return in.Result > 0 }) {
+	more := slices.ContainsFunc(t.socket.inbox, func(f *frame) bool { return !f.end }) ||
+		t.next < len(x) && slices.ContainsFunc(x[t.next].Answers, func(in past.Input) bool { return in.Result > 0 })
+	if p.left && !p.dead && t.with == nil && more {
 		p.cannotAnswer("clients of "+past.Address(t.socket.local), "a connection closed earlier than in the recording, and its later requests were not made")
 	}
 }

@@ -166,6 +166,7 @@ func (p *process) leave(now int64, why string) {
 	for _, s := range p.sockets {
 		s.resume(p.seq)
 	}
+	p.world.network.withdraw(p, now)
 	// The wait that it is in began before now, but nothing may come of it any earlier.
 	p.last.Time = max(p.last.Time, now-p.Pace)
 }

@@ -36,11 +36,13 @@ type socket struct {
 
 	inbox  []*frame
 	told   bool // the process has been woken for the inbox or backlog, and has not emptied it
+	paused bool // the next frame waits its turn
 	stuck  bool // a write may be waiting for room that it lacked in the recording
 	wrote  uint64
 	heard  uint64
 	part   int  // how much of write heard has been read
 	abrupt bool // closing resets the connection
+	broken bool // the process has been told of a reset
 	shut   bool
 	closed bool
 }
@@ -57,6 +59,10 @@ type frame struct {
 	offset       int    // where bytes begins in that write
 	epoch        int64  // the writer's, or -1 if a replay could not regenerate it
 	event        uint64 // the reader's recorded event, if nobody sent it
+
+	// turn is set if an outside client said this only after the process had written to it. The
+	// process gets the chance to do so first, or a burst could break the protocol's manners.
+	turn bool
 
 	end    bool
 	result int64 // of the read that finds the end
@@ -164,7 +170,7 @@ func (s *socket) firstInput() int64 {
 	switch {
 	case len(s.backlog) > 0:
 		return s.backlog[0].at
-	case len(s.inbox) > 0:
+	case len(s.inbox) > 0 && !s.paused:
 		return s.inbox[0].at
 	}
 	return never
@@ -278,6 +284,7 @@ func (s *socket) read(q *Question, r *abi.Record) []byte {
 		s.talk.heard()
 	}
 	if f.end {
+		s.broken = s.broken || f.result < 0
 		if r.Result, f.result = f.result, 0; s.kind == abi.Datagrams {
 			s.take(f, 0, false) // an error there is only news of one lost datagram
 		}
@@ -286,8 +293,9 @@ func (s *socket) read(q *Question, r *abi.Record) []byte {
 
 	offset := f.offset + f.read
 	payload := s.take(f, int(q.Result), peeks(q))
+	s.paused = len(s.inbox) > 0 && s.inbox[0] != f && s.inbox[0].turn
 	r.Result, r.Data = int64(len(payload)), pieces(payload)
-	if s.kind != abi.Device && len(payload) > 0 {
+	if s.kind == abi.Datagrams || s.kind == abi.Stream && len(payload) > 0 {
 		r.Kind, r.Conn = abi.Read, s.conn
 		if f.process != 0 {
 			r.Flags, r.Peer, r.Sent, r.Offset = r.Flags|abi.Tagged, f.process, f.seq, uint64(offset)
@@ -331,16 +339,14 @@ func (s *socket) write(q *Question, r *abi.Record) {
 	case s.kind == abi.Device || s.kind == abi.Stream && len(b) == 0:
 		r.Result = int64(len(b))
 		return
-	case s.kind == abi.Stream && (s.shut || len(s.inbox) > 0 && s.inbox[0].reset && s.inbox[0].at <= r.Time):
+	case s.kind == abi.Stream && (s.shut || s.broken || len(s.inbox) > 0 && s.inbox[0].reset && s.inbox[0].at <= r.Time):
 		r.Result = failure(unix.EPIPE)
 		return
 	case s.kind == abi.Stream:
 		b = b[:min(len(b), maxFrame)]
 	}
-	if r.Result = int64(len(b)); r.Result > 0 {
-		r.Kind = abi.Write
-		s.name(r)
-	}
+	r.Kind, r.Result = abi.Write, int64(len(b))
+	s.name(r)
 	switch {
 	case s.kind == abi.Datagrams && s.talk == nil:
 		s.sendDatagram(q, r)
@@ -348,6 +354,7 @@ func (s *socket) write(q *Question, r *abi.Record) {
 		s.wrote = r.Seq
 		s.peer.receive(s.frame(r, b, r.Time+s.latencyTo(s.peer, r.Time)))
 	case s.talk != nil:
+		s.paused = false
 		s.talk.say(b, r.Time)
 	}
 }
@@ -400,14 +407,14 @@ func (s *socket) shutdown(closed bool) {
 
 func (s *socket) close() {
 	s.shutdown(true)
+	if s.talk != nil {
+		s.talk.hangUp()
+	}
 	s.closed, s.inbox = true, nil
 	for _, c := range s.backlog {
 		if c.at <= s.owner.last.Time || c.socket.recorded == nil {
 			c.socket.close()
 		}
-	}
-	if s.talk != nil {
-		s.talk.hangUp()
 	}
 }
 

@@ -41,7 +41,7 @@ func (d *driver) writeDatagram(x *exchange, s *socket) {
 	}
 	size := int(x.shape.Room)
 	// A control message may ask the kernel to split the bytes, which would leave parts with no tag.
-	plain := to.named() && size > 0 && size+tag.Overhead <= maxDatagram && flagsOf(x) == 0 &&
+	plain := to.named() && size+tag.Overhead <= maxDatagram && flagsOf(x) == 0 &&
 		(x.call.Op != kernel.SysSendmsg || st.Msg.ControlLen == 0)
 	var entry abi.Listener
 	if plain {
