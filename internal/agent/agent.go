@@ -155,6 +155,7 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 		a.stayOnRoster,
 		func(ctx context.Context) { every(ctx, config.LinksPoll, func() { a.tendPage(dir) }) },
 		func(ctx context.Context) { a.spreadListeners(ctx, dir) },
+		func(ctx context.Context) { a.spreadFaults(ctx, dir) },
 	)()
 
 	ready := sync.OnceFunc(func() {
@@ -224,8 +225,12 @@ func (a *agent) openHostDir() (*hostdir.Dir, error) {
 	if err != nil {
 		return nil, err
 	}
+	var clusters []string
+	for _, c := range a.Config.Clusters {
+		clusters = append(clusters, c.Name)
+	}
 	return hostdir.Open(a.HostDir, hostdir.Config{
-		Name: a.Host, Secret: secret, Cluster: uint64(place), ClockOffset: a.clock.Offset(),
+		Name: a.Host, Secret: secret, Cluster: uint64(place), Clusters: clusters, ClockOffset: a.clock.Offset(),
 		Epoch: a.Config.CheckpointEvery, Stagger: a.Config.Stagger(), MaxAhead: fleettime.MaxAhead,
 		RingSize: uint64(a.Config.RingSize), Spread: timeToSpread(a.Config),
 		FirstPort: uint64(a.Config.CompanionPorts.First), LastPort: uint64(a.Config.CompanionPorts.Last),

@@ -35,6 +35,7 @@ var commands = []func(*app) *cobra.Command{
 	windowsCommand,
 	pullCommand,
 	pinCommand,
+	faultCommand,
 	recordCommand,
 	checkCommand,
 	replayCommand,

@@ -97,9 +97,12 @@ func (a *app) label(m *window.Manifest) {
 // showEvent writes an event on one line.
 func showEvent(e inspect.Event) string {
 	var gist []string
+	if e.Kind == inspect.Fault && e.Method != nil {
+		gist, e.Detail = append(gist, e.Detail), ""
+	}
 	if e.Peer != "" {
 		direction := "to"
-		if e.Kind == inspect.Deliver || e.Kind == "read" {
+		if e.Kind == inspect.Deliver || e.Kind == inspect.Fault || e.Kind == "read" {
 			direction = "from"
 		}
 		gist = append(gist, direction, e.Peer)

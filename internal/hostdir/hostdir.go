@@ -42,9 +42,10 @@ const (
 
 // A Config is what a host tells its services, as abi.Host explains. Zero values get defaults.
 type Config struct {
-	Name    string
-	Secret  uint64
-	Cluster uint64
+	Name     string
+	Secret   uint64
+	Cluster  uint64
+	Clusters []string // the fleet's, in order
 
 	Epoch, Stagger, MaxAhead time.Duration
 	Spread                   time.Duration
@@ -123,6 +124,9 @@ func (d *Dir) open(c Config) (err error) {
 			return err
 		}
 	}
+	if err := d.hangBell(); err != nil {
+		return err
+	}
 	// A power cut can leave the page short, or all zeros. No service has it mapped then.
 	old, err := os.ReadFile(d.file(hostFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -163,6 +167,9 @@ func configure(h *abi.Host, c Config) {
 	atomic.StoreUint64(&h.RingSize, c.RingSize)
 	atomic.StoreUint64(&h.FirstPort, c.FirstPort)
 	atomic.StoreUint64(&h.LastPort, c.LastPort)
+	for i, name := range c.Clusters {
+		h.Clusters[i] = abi.NameOf(name)
+	}
 }
 
 // Close lets go of the folder, and leaves it for its services and the next agent.

@@ -58,15 +58,16 @@ const (
 	Send    Kind = "send"
 	Deliver Kind = "deliver"
 	Output  Kind = "output"
+	Fault   Kind = "fault"
 )
 
 // UsualKinds are those that tell a process's story. The others are its machinery.
-var UsualKinds = []Kind{Send, Deliver, "timer", "fault", Output, "signal", "start", "exit", "checkpoint"}
+var UsualKinds = []Kind{Send, Deliver, "timer", Fault, Output, "signal", "start", "exit", "checkpoint"}
 
 var kinds = [...]Kind{
 	abi.Start: "start", abi.Checkpoint: "checkpoint", abi.Hole: "hole", abi.Exit: "exit", abi.Clock: "clock",
 	abi.Timer: "timer", abi.Poll: "poll", abi.Signal: "signal", abi.Syscall: "syscall", abi.Pending: "pending",
-	abi.Write: "write", abi.Read: "read", abi.Output: Output, abi.Send: Send, abi.Deliver: Deliver, abi.Fault: "fault",
+	abi.Write: "write", abi.Read: "read", abi.Output: Output, abi.Send: Send, abi.Deliver: Deliver, abi.Fault: Fault,
 }
 
 // KindOf names a record's kind. On a connection that carries no RPCs, each write and read is a message.
@@ -131,6 +132,14 @@ func (in *Inspector) Describe(s *window.Segment, r *abi.Record) Event {
 		e.Peer, e.Method, e.Bytes = in.peer(s, r), new(""), r.Result
 	case abi.Output:
 		e.Bytes = r.Result
+	case abi.Fault:
+		detail, method, _ := strings.Cut(string(r.Data), "\n")
+		if e.Detail = detail; r.Op == abi.OpDeliver || r.Conn != 0 || r.Peer != 0 {
+			e.Peer, e.Reply = in.peer(s, r), r.Flags&abi.Reply != 0
+		}
+		if e.Peer != "" || method != "" {
+			e.Method = &method
+		}
 	case abi.Checkpoint:
 		e.Detail = fmt.Sprint("epoch ", r.Result)
 	case abi.Signal:

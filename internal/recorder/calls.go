@@ -119,7 +119,7 @@ func (r *recorder) Post(_ context.Context, request *api.PostRequest) (*api.PostR
 
 func (r *recorder) Watch(ctx context.Context, request *api.WatchRequest) (*api.WatchResponse, error) {
 	changed := r.board.Changed()
-	if news := r.board.News(request); len(news.Notices) > 0 {
+	if news := r.board.News(request); len(news.Notices) > 0 || request.Board == 0 {
 		return news, nil
 	}
 	select {

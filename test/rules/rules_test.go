@@ -25,7 +25,7 @@ var layers = [][]string{
 	{"collect", "recorder/client", "roster/etcd", "seal", "check"},
 	{"recorder/board", "retention"},
 	{"record", "recorder", "catalog", "replay"},
-	{"agent", "rerun"},
+	{"agent", "inject", "rerun"},
 	{"inspect", "standin"},
 	{"diff"},
 	{"cli"},
@@ -33,7 +33,7 @@ var layers = [][]string{
 
 // A window replays with every node stopped, so the two sides know nothing of each other.
 var (
-	recording = []string{"hostdir", "collect", "record", "agent", "recorder", "catalog", "standin"}
+	recording = []string{"hostdir", "collect", "record", "agent", "recorder", "catalog", "inject", "standin"}
 	replaying = []string{"check", "replay", "rerun", "inspect", "diff"}
 )
 

@@ -2,6 +2,7 @@ package edits
 
 const (
 	grpcUtil      = "google.golang.org/grpc/rpc_util.go"
+	grpcCalls     = "google.golang.org/grpc/server.go"
 	grpcTransport = "google.golang.org/grpc/internal/transport/"
 	grpcClient    = grpcTransport + "http2_client.go"
 	grpcServer    = grpcTransport + "http2_server.go"
@@ -47,4 +48,12 @@ var GRPC = []Edit{
 		"deliver the status"),
 	before(grpcUtil, "if payInfo != nil {\n\t\tpayInfo.compressedLength", "if out, err = repriseDeliver(s, out); err != nil { return nil, err }; ",
 		"deliver a message"),
+
+	field(grpcTransport+"server_stream.go", "ServerStream", "repriseItems bool; repriseCopy mem.BufferSlice"),
+	before(grpcCalls, "ss := &serverStream{", "stream.RepriseStreams(sd.ClientStreams, sd.ServerStreams); ",
+		"know how a request can be duplicated"),
+	{File: grpcCalls, Old: "md.Handler(", New: "s.repriseHandler(md.Handler)(",
+		Why: "handle a duplicated call twice"},
+	before(grpcUtil, "pf, compressed, err := p.recvMsg(", "if item := repriseItemAgain(s); item != nil { return item, nil }; ",
+		"receive a duplicated item of a stream twice"),
 }

@@ -8,6 +8,7 @@ var HTTP = slices.Concat(
 	http1Client,
 	http2("go1.26", "net/http/h2_bundle.go", "net/http/h2_bundle.go", "http2", "http2noBody"),
 	http2("go1.27", "net/http/internal/http2/server.go", "net/http/internal/http2/transport.go", "", "NoBody"),
+	http2Faults,
 )
 
 const (
@@ -27,8 +28,8 @@ var http1Server = []Edit{
 		"the next protocol may have no hooks"),
 	after(httpServer, "c.hijackedv = true", "; c.reprise.Release()",
 		"a hijacked connection no longer speaks HTTP"),
-	after(httpServer, "inFlightResponse = w\n", "w.repriseDeliver(); ",
-		"deliver the request"),
+	{File: httpServer, Old: "serverHandler{c.server}.ServeHTTP(w, w.req)", New: "w.repriseDeliver(serverHandler{c.server}).ServeHTTP(w, w.req)",
+		Why: "deliver the request"},
 	after(httpTransfer, "n, err = b.src.Read(p)", "; b.reprise.Show(p[:n])",
 		"show the request's body"),
 	before(httpServer, "writeStatusLine(w.conn.bufw, w.req.ProtoAtLeast(1, 1), code, w.statusBuf[:])\n\tcw.header.WriteSubset",
@@ -59,6 +60,15 @@ var http1Client = []Edit{
 		"show the request's body, once its type has decided how it is written"),
 	{File: httpTransport, Old: "return re.res, nil", New: "return pc.repriseDeliver(req, re.res)",
 		Why: "deliver the reply"},
+}
+
+// http2Faults find, in each release, the last place where an HTTP/2 request's handler is a Handler.
+var http2Faults = []Edit{
+	{File: "net/http/h2_bundle.go", Old: "handler(rw, req)\n\tdidPanic = false", Only: "go1.26",
+		New: "repriseHandler(rw.rws.reprise, HandlerFunc(handler)).ServeHTTP(rw, req)\n\tdidPanic = false",
+		Why: "let a fault stand in for the handler"},
+	{File: "net/http/http2.go", Old: "h.h.ServeHTTP(", New: "repriseHandler(w.Reprise(), h.h).ServeHTTP(", Only: "go1.27",
+		Why: "let a fault stand in for the handler"},
 }
 
 // http2 returns the edits for one release. Go 1.27 moved this code, and took a prefix off its names.

@@ -1,5 +1,5 @@
 // Package board holds the small facts that every node of a fleet should hear: where recorded
-// services listen, and which hosts are fenced.
+// services listen, which hosts are fenced, and which faults are in force.
 //
 // Every node has a board in memory. Recorders watch each other's, in all clusters, and agents
 // watch their own recorders'. Of two notices with one key the later stands, so boards agree
@@ -21,6 +21,8 @@ import (
 const (
 	Listeners = "listeners/" // then a host's name; its agent posts it
 	Fenced    = "fenced/"    // then a cluster's name; its recorders post the hosts' names, one a line
+	Faults    = "faults/"    // then anything; an operator posts a fault.Bulletin
+	Receipts  = "receipts/"  // then a host's name; its agent posts a fault.Receipt
 )
 
 // A Board is safe to use from many goroutines.

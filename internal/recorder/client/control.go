@@ -87,6 +87,17 @@ func (c *Cluster) Post(ctx context.Context, notices ...*api.Notice) error {
 	return err
 }
 
+// Notices returns all that is on the boards of the recorders that it can reach.
+func (c *Cluster) Notices(ctx context.Context) (notices []*api.Notice, err error) {
+	answers, err := gather(ctx, c, func(ctx context.Context, r *Recorder) (*api.WatchResponse, error) {
+		return r.Watch(ctx, &api.WatchRequest{})
+	})
+	for _, a := range answers {
+		notices = append(notices, a.value.Notices...)
+	}
+	return notices, err
+}
+
 // WatchBoard passes on the recorder's notices, old and new, until ctx ends.
 func (r *Recorder) WatchBoard(ctx context.Context, post func(...*api.Notice)) {
 	for request := (&api.WatchRequest{}); ctx.Err() == nil; {

@@ -6,6 +6,7 @@ package abi
 // then says so and runs as stock Go, an outside peer.
 //
 //	host                     a Host, written by the agent and mapped by every service
+//	bell                     a named pipe that nobody empties; the agent writes to it when the Plan changes
 //	processes/ID.ring        a Ring, then the ring's bytes; ID is 16 hex digits
 //	processes/ID.SEQ.part    the image of checkpoint SEQ (decimal) being written
 //	processes/ID.SEQ.image   the same once complete; the agent removes it
@@ -59,6 +60,9 @@ type Host struct {
 
 	Links  [MaxClusters]Link // from each cluster to this host; only the stand-in sets them
 	Fenced [MaxFenced]uint64 // IDs of hosts whose payloads must be kept; the list ends at a 0
+
+	Clusters [MaxClusters]Name // by their places
+	Plan     Plan
 
 	// Spread is how long, in µs, other machines may take to hear of a new Listener; 0 if there are none.
 	Spread int64

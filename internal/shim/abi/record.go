@@ -80,14 +80,15 @@ const (
 	// Deliver is an RPC message reaching the application. Data is its method.
 	Deliver
 	// Fault is an injected fault firing. It answers a question in place of the usual kind.
-	// For OpDeliver it holds the message for Result ns, and the process asks again with Collect.
+	// For OpDeliver, see Refused. For OpWait and OpPreempt it is an empty Poll. For a system call,
+	// Result is the call's. Data describes it, and then on a second line any method.
 	Fault
 )
 
 // Flags qualify a record.
 type Flags uint16
 
-// The flags. Those after Reply appear only on a tape, never in a log.
+// The flags. Those after Once appear only on a tape, never in a log.
 const (
 	Tagged  Flags = 1 << iota // the other end is a recorded process
 	Kept                      // a Read's payload is in Data, since a replay cannot regenerate it
@@ -95,6 +96,7 @@ const (
 	Carrier                   // the connection carries RPCs, so its Sends and Delivers are the messages
 	Collect                   // the question is the second asking of a Pending one
 	Reply                     // an RPC message goes from the server to the client
+	Once                      // an RPC request cannot be handed to the application twice
 
 	Show      // to the process: send back the bytes of this question
 	Mismatch  // from the process: this question is not the one that the tape answered

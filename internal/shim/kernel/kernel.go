@@ -74,7 +74,9 @@ func Poll(fd int64, events uint16, ms int64) uint16 {
 }
 
 // Sleep stops the thread for less than a second, given in µs.
-func Sleep(micros int64) { Call3(SysNanosleep, Addr(&Timespec{Nsec: 1000 * micros}), 0, 0) }
+func Sleep(micros int64) {
+	Call3(SysNanosleep, Addr(&Timespec{Sec: micros / 1e6, Nsec: micros % 1e6 * 1000}), 0, 0)
+}
 
 // MapZeros maps fresh memory at an address, which costs nothing until it is touched.
 func MapZeros(addr, size uintptr) bool {

@@ -98,6 +98,8 @@ const (
 	ECONNRESET   = 104
 	ECONNREFUSED = 111
 	EINPROGRESS  = 115
+
+	SigKill = 9
 )
 
 // Flags and commands, under the names that the manual gives them.

@@ -11,6 +11,7 @@ type clock struct {
 	vdso uintptr
 	mono int64
 	wall int64 // less mono
+	step int64 // what faults add to wall
 
 	wallReadAt int64
 	firstMono  int64 // these two give the time-stamp counter's rate

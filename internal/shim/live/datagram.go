@@ -95,13 +95,15 @@ func (d *driver) readDatagram(x *exchange, s *socket) {
 		return
 	}
 	st.SetPayload(&x.shape, st.Payload[:min(x.shape.Room+tag.Overhead, port.MaxPayload)])
+	isCopy := d.keepCopy(x, s)
 	if r.Result = st.Run(); r.Result < 0 {
 		return
 	}
 	d.clock.read()
 	payload := st.Payload[:r.Result]
-	if from, t, n := parseDatagram(payload); n > 0 {
-		payload = payload[n:]
+	from, t, n := parseDatagram(payload)
+	// A write has one reading, so a duplicate is kept, as if it had come from outside.
+	if payload = payload[n:]; n > 0 && !isCopy {
 		d.hear(r, &from, &t)
 	} else if len(payload) > 0 {
 		r.Kind, r.Flags = abi.Read, r.Flags|abi.Kept
@@ -115,14 +117,14 @@ func (d *driver) readDatagram(x *exchange, s *socket) {
 
 // parseDatagram finds the tag at the start of b. Its size is 0 if there is none.
 func parseDatagram(b []byte) (from tag.Hello, t tag.Tag, size int) {
-	from, ok := tag.ParseHello(b)
-	if !ok || from.Secret != host().Secret {
-		return from, t, 0
+	from, n := tag.ParseHello(b)
+	if n == 0 || from.Secret != host().Secret {
+		return tag.Hello{}, t, 0
 	}
-	if t, size = tag.Parse(b[tag.HelloSize:], &tag.Tag{}); size <= 0 {
-		return from, t, 0
+	if t, size = tag.Parse(b[n:], &tag.Tag{}); size <= 0 {
+		return tag.Hello{}, t, 0
 	}
-	return from, t, tag.HelloSize + size
+	return from, t, n + size
 }
 
 // heldDatagram applies the stand-in's links to the next datagram, and reports whether it must wait.
@@ -130,17 +132,33 @@ func (d *driver) heldDatagram(s *socket) bool {
 	if host().Links == [abi.MaxClusters]abi.Link{} {
 		return false
 	}
-	var head [tag.Overhead]byte
-	for fd := uintptr(s.fd); kernel.Poll(int64(fd), kernel.PollIn, 0) == kernel.PollIn; {
-		n := kernel.Call(kernel.SysRecvfrom, fd, kernel.Addr(&head), tag.Overhead, kernel.MsgPeek|kernel.MsgDontWait, 0, 0)
-		from, t, size := parseDatagram(head[:max(n, 0)])
-		if size == 0 {
+	for {
+		from, t, _ := s.peek()
+		if from.Process == 0 {
 			return false
 		}
 		if host().Links[from.Cluster%abi.MaxClusters].Cut == 0 {
 			return d.hold(s, &from, &t)
 		}
-		kernel.Call(kernel.SysRecvfrom, fd, 0, 0, kernel.MsgDontWait, 0, 0)
+		s.discard()
 	}
-	return false
+}
+
+// peek reports whether the kernel has bytes for s, and returns their tag if they are a datagram
+// that has one. It leaves an error for the process to find.
+func (s *socket) peek() (from tag.Hello, t tag.Tag, ok bool) {
+	if kernel.Poll(int64(s.fd), kernel.PollIn, 0) != kernel.PollIn {
+		return from, t, false
+	}
+	var head [tag.Overhead]byte
+	n := kernel.Call(kernel.SysRecvfrom, uintptr(s.fd), kernel.Addr(&head), tag.Overhead, kernel.MsgPeek|kernel.MsgDontWait, 0, 0)
+	if s.kind == datagram {
+		from, t, _ = parseDatagram(head[:max(n, 0)])
+	}
+	return from, t, n > 0
+}
+
+// discard loses the next datagram.
+func (s *socket) discard() {
+	kernel.Call(kernel.SysRecvfrom, uintptr(s.fd), 0, 0, kernel.MsgDontWait, 0, 0)
 }

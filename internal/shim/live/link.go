@@ -56,7 +56,7 @@ func (d *driver) release() {
 			if bits = abi.Readable | d.retry(s); s.out.waiting() {
 				d.holdUntil(s, d.clock.fleet()+resend)
 			}
-		} else if s.watched && s.tagged && d.advance(s) {
+		} else if s.watched && (!s.tagged || d.advance(s)) {
 			bits = abi.Readable
 		}
 		if s.watched {

@@ -37,6 +37,7 @@ type driver struct {
 	poller      poller
 	workers     workers
 	sockets     sockets
+	faults      faults
 	files       [maxFiles]file
 	highest     int32 // no higher descriptor has been open
 
@@ -45,8 +46,10 @@ type driver struct {
 	data   [abi.MaxData]byte
 }
 
-// This fails to compile if the driver outgrows its memory.
+// This fails to compile if the driver outgrows its memory, and the next if a Host outgrows its page.
 const _ = abi.DriverBase + port.Size - port.State - unsafe.Sizeof(driver{})
+
+const _ = abi.HostSize - unsafe.Sizeof(abi.Host{})
 
 func host() *abi.Host { return kernel.At[abi.Host](hostAt) }
 
@@ -57,6 +60,7 @@ type exchange struct {
 	record   abi.Record
 	payload  span // what the answer brings in
 	pieces   span
+	note     span // the Data of a Fault
 	recorded bool
 }
 
@@ -87,10 +91,14 @@ func Answer(c *port.Call) {
 	x.shape.Describe(c)
 	x.record = c.Question(&x.shape)
 	d.clock.read()
+	d.heedPlan()
 	d.keepCheckpoints(c)
 	d.ask(&x)
 	if !x.recorded {
 		d.record(&x)
+	}
+	if d.faults.crash {
+		die(-kernel.SigKill)
 	}
 	c.Accept(&x.shape, &x.record, x.payload.bytes(), x.pieces.bytes())
 }
@@ -130,6 +138,8 @@ func (d *driver) record(x *exchange) {
 	}
 	var data []byte
 	switch {
+	case r.Kind == abi.Fault:
+		data = x.note.bytes()
 	case r.Kind == abi.Poll:
 		data = payload
 	case r.Kind == abi.Send || r.Kind == abi.Deliver:
@@ -145,7 +155,7 @@ func (d *driver) record(x *exchange) {
 
 // commit stamps r with the clocks' last reading and its number, and appends it to the log.
 func (d *driver) commit(r *abi.Record, data []byte) {
-	r.Mono, r.Wall = d.clock.mono, d.clock.wall
+	r.Mono, r.Wall = d.clock.mono, d.clock.wall+d.clock.step
 	if d.begun {
 		d.log.commit(r, data, d.clock.fleet())
 	}
@@ -172,11 +182,15 @@ func (d *driver) message(x *exchange) {
 	if r.Op == abi.OpDeliver {
 		r.Kind = abi.Deliver
 	}
-	if s := d.socketOf(r.FD); s != nil {
+	s := d.socketOf(r.FD)
+	if s != nil {
 		s.describe(r)
 	} else {
 		m := x.call.Message()
 		r.Peer, r.Conn = m.Peer, m.Conn
+	}
+	if !d.faults.Idle() && r.Op == abi.OpDeliver && r.Flags&abi.Collect == 0 {
+		d.faultDelivery(x, s)
 	}
 }
 

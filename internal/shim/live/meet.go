@@ -148,10 +148,22 @@ func (d *driver) connect(x *exchange, s *socket) {
 		return
 	}
 	entry, recorded := d.lookUp(stream, &s.target)
+	if !recorded {
+		// A recorded listener may have opened since we looked, as when two services start together.
+		// Its entry is there before its port, so a second look tells. Left so, the connection would
+		// count as outside for life.
+		if r.Result = d.stage.Run(); s.target.internet() && r.Result == -kernel.EINPROGRESS {
+			entry, recorded = d.lookUp(stream, &s.target)
+		}
+		if recorded = recorded && entry.Companion != 0; recorded {
+			s.dissolve()
+		}
+	}
 	switch {
-	case recorded && s.family == kernel.FamilyUnix:
+	case !recorded:
+	case s.family == kernel.FamilyUnix:
 		r.Result = d.dialUnix(s, &entry)
-	case recorded && entry.Companion != 0:
+	case entry.Companion != 0:
 		companion := s.target
 		companion.setPort(uint16(entry.Companion))
 		// If a firewall swallows the companion's port, give up on it in seconds, not minutes.
@@ -183,13 +195,19 @@ func (d *driver) dialUnix(s *socket, entry *abi.Listener) int64 {
 	return result
 }
 
+// dissolve resets a TCP connection or gives up an attempt at one, and leaves the socket as new.
+func (s *socket) dissolve() {
+	fd := int64(s.fd)
+	kernel.Option(fd, kernel.SolSocket, kernel.SoError)
+	(&address{size: 16}).call(kernel.SysConnect, fd) // an address of no family
+	kernel.Option(fd, kernel.SolSocket, kernel.SoError)
+}
+
 // fallBack dials the address that the process asked for, as an outside peer.
 func (s *socket) fallBack() int64 {
 	const defaultSynCount = 6
 	fd := int64(s.fd)
-	kernel.Option(fd, kernel.SolSocket, kernel.SoError)
-	(&address{size: 16}).call(kernel.SysConnect, fd) // no family: dissolve the attempt
-	kernel.Option(fd, kernel.SolSocket, kernel.SoError)
+	s.dissolve()
 	kernel.SetOption(fd, kernel.SolTCP, kernel.TCPSynCount, defaultSynCount)
 	s.tagged = false
 	return s.target.call(kernel.SysConnect, fd)

@@ -39,6 +39,9 @@ type socket struct {
 	hungUp  bool  // and after them, the end
 	held    bool  // it is in sockets.held
 	heldTil int64 // in the fleet's time
+
+	judged int64 // if not 0, a fault has fired on the next arrival, which may be read at this time
+	copies uint8 // how many more times a duplicated datagram is to be read
 }
 
 type socketKind uint8
@@ -171,7 +174,8 @@ func (d *driver) socketCall(x *exchange, s *socket) {
 		d.took(x, &d.stage, result)
 	case x.call.Op == kernel.SysShutdown && x.call.Args[1] != kernel.ShutRead && s.out.waiting():
 		s.out.shutdown = int64(x.call.Args[1])
-	case traits&port.Takes != 0 && s.tagged && s.kind == stream:
+	case traits&port.Takes != 0 && d.faultRead(x, s):
+	case traits&port.Takes != 0 && (s.tagged || s.in.ended) && s.kind == stream: // a reset ends any
 		d.readFrame(x, s)
 	case traits&port.Takes != 0 && s.kind == datagram && s.entry != 0:
 		d.readDatagram(x, s)
@@ -201,6 +205,7 @@ func (d *driver) readOutside(x *exchange, s *socket) {
 	if d.mayWait(x) && d.offload(x) {
 		return
 	}
+	d.keepCopy(x, s)
 	d.run(x)
 	if r := &x.record; r.Result > 0 {
 		r.Kind, r.Flags = abi.Read, r.Flags|abi.Kept
@@ -264,7 +269,11 @@ func fenced(id uint64) bool {
 
 func (d *driver) hello(s *socket) tag.Hello {
 	h := host()
-	return tag.Hello{Secret: h.Secret, Process: d.log.process, Host: h.ID, Conn: s.conn, Port: s.port, Cluster: uint8(h.Cluster)}
+	hello := tag.Hello{Secret: h.Secret, Process: d.log.process, Host: h.ID, Conn: s.conn, Port: s.port, Cluster: uint8(h.Cluster)}
+	if s.kind != datagram || d.faults.plan.Count > 0 {
+		hello.Name, hello.Service = d.faults.Self.Name, d.faults.Self.Service
+	}
+	return hello
 }
 
 func countTag(size int) {

@@ -80,6 +80,7 @@ func (d *driver) begin() {
 	}
 	d.clock.read()
 	d.born = d.clock.mono
+	d.awaitPlans()
 	d.commit(&abi.Record{Kind: abi.Start}, kernel.CString(d.setup.Name))
 	d.clock.startSlice()
 }

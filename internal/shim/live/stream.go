@@ -120,13 +120,14 @@ func (s *socket) nextTag() bool {
 	in := &s.in
 	staged := s.buffers().in[in.start:in.end]
 	if !in.greeted {
-		hello, ok := tag.ParseHello(staged)
+		hello, n := tag.ParseHello(staged)
+		ok := n > 0
 		if ok && (hello.Secret != host().Secret || hello.Port != s.port || hello.Cluster >= abi.MaxClusters) {
 			in.refuse()
 			return false
 		}
 		if ok {
-			in.greeted, in.start, s.peer = true, in.start+tag.HelloSize, hello
+			in.greeted, in.start, s.peer = true, in.start+n, hello
 			if !s.dialled {
 				s.conn = hello.Conn
 			}
@@ -248,12 +249,11 @@ func (d *driver) writeStream(x *exchange, s *socket) {
 	s.describe(r)
 	d.record(x)
 
-	var head [tag.Overhead]byte
-	n := 0
+	head, n := d.pieces[:tag.Overhead], 0
 	if s.tagged {
 		if !out.greeted {
 			hello := d.hello(s)
-			n, out.greeted = hello.Put(head[:]), true
+			n, out.greeted = hello.Put(head), true
 		}
 		t := tag.Tag{Size: size, Control: control, Seq: r.Seq, Time: r.Time, Epoch: d.epoch()}
 		n += t.Put(head[n:], &out.tag)

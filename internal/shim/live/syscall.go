@@ -62,6 +62,7 @@ func (d *driver) syscall(x *exchange) {
 	case c.Flags&abi.Collect != 0:
 		st, result := d.workers.collect(c.Result)
 		d.took(x, st, result)
+		d.faultCollect(x, c.Result)
 		return
 	}
 
@@ -90,6 +91,8 @@ func (d *driver) syscall(x *exchange) {
 	default:
 		if s := d.socketOf(r.FD); s != nil && x.shape.Traits&port.OnFD != 0 {
 			d.socketCall(x, s)
+		} else if !d.faults.Idle() && d.faultDisk(x) {
+			return
 		} else if isOutput(x) {
 			d.output(x)
 		} else if !d.mayWait(x) || !d.offload(x) {

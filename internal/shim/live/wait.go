@@ -29,6 +29,7 @@ const (
 	fromCompanion
 	fromSignals
 	fromWorkers
+	fromAgent // it only ends the sleep
 )
 
 func (p *poller) open() bool {
@@ -103,7 +104,7 @@ func (d *driver) wait(x *exchange) {
 	}
 
 	p.count = 0
-	for looked := false; !d.takeSignal(r); looked = true {
+	for looked := false; !d.takeSignal(r) && !d.faultWait(x); looked = true {
 		if looked {
 			// An idle process takes its checkpoints here, and a paused one before it does anything.
 			d.keepCheckpoints(x.call)
@@ -112,12 +113,14 @@ func (d *driver) wait(x *exchange) {
 				break
 			}
 		}
-		events := p.sleep(max(0, min(end-d.clock.mono, d.untilCheckpoint(), d.untilRelease(), d.workers.untilDone())))
+		events := p.sleep(max(0, min(end-d.clock.mono, d.untilCheckpoint(), d.untilRelease(), d.workers.untilDone(d.clock.mono),
+			d.faults.NextNotice()-d.clock.fleet())))
 		d.clock.read()
+		d.heedPlan()
 		for _, e := range events {
 			d.notice(e)
 		}
-		d.workers.finish(p)
+		d.workers.finish(p, d.clock.mono)
 		d.release()
 	}
 	d.clock.startSlice()

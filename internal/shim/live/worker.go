@@ -11,17 +11,20 @@ import (
 type workers struct {
 	count int // those that have ever been used; low numbers are used first
 	rung  bool
+	later int64 // if not 0, when the first job that a fault is slowing may end
 	state [maxWorkers]workerState
 }
 
 type workerState struct {
 	started, busy, announced bool
-	stale                    bool // the process has changed identity since this thread began
+	stale                    bool  // the process has changed identity since this thread began
+	notBefore                int64 // if not 0, a fault keeps the job from ending until this monotonic time
 }
 
 type worker struct {
-	job   kernel.Job
-	stage port.Stage
+	job    kernel.Job
+	stage  port.Stage
+	slowed abi.Rule // by this
 }
 
 const (
@@ -63,12 +66,19 @@ func (wk *worker) ask(nr uintptr, args [6]uintptr) {
 }
 
 // finish gives a Wakeup for each job that is done. What does not fit waits for the next Poll.
-func (w *workers) finish(p *poller) {
-	if !w.rung {
+func (w *workers) finish(p *poller, now int64) {
+	if w.untilDone(now) > 0 {
 		return
 	}
+	w.rung, w.later = true, 0
 	for n := range w.count {
 		if state := &w.state[n]; state.busy && !state.announced && kernel.Load(&workerAt(int64(n)).job.State) == kernel.JobDone {
+			if state.notBefore > now {
+				if w.later == 0 || state.notBefore < w.later {
+					w.later = state.notBefore
+				}
+				continue
+			}
 			if p.full() {
 				return
 			}
@@ -79,9 +89,12 @@ func (w *workers) finish(p *poller) {
 	w.rung = false
 }
 
-func (w *workers) untilDone() int64 {
-	if w.rung {
+func (w *workers) untilDone(now int64) int64 {
+	switch {
+	case w.rung:
 		return 0
+	case w.later != 0:
+		return w.later - now
 	}
 	return forever
 }

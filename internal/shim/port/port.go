@@ -13,7 +13,7 @@ import (
 // A Call is one question, with room for its answer. It lives on the asker's stack.
 type Call struct {
 	Op      abi.Op
-	Flags   abi.Flags // asking: Collect, Carrier and Reply; answered: Dry
+	Flags   abi.Flags // asking: Collect, Carrier, Reply and Once; answered: Dry
 	MayPark bool      // the asker can wait for a job, so Pending is an acceptable answer
 	Kind    abi.Kind  // of the answer
 	Args    [6]uintptr

@@ -47,14 +47,15 @@ func (s *Stream) SendRequest(u *url.URL, header map[string][]string) Message {
 	return s.Send(*head)
 }
 
-// DeliverRequest is Deliver for a request.
+// DeliverRequest is Deliver for a request. The server must then heed Refusal and Repeat.
 func (s *Stream) DeliverRequest(u *url.URL, header map[string][]string) Message {
 	if s == nil {
 		return 0
 	}
 	head := newHead(s.requestLine(u), header)
 	defer heads.Put(head)
-	m, _ := s.Deliver(context.Background(), *head) // only a client gives up
+	var m Message
+	m, s.refusal = s.deliver(context.Background(), 0, *head) // only a client gives up
 	return m
 }
 

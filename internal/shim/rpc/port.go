@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"time"
 	_ "unsafe" // for linkname
 
 	"reprise.dev/reprise/internal/shim/abi"
@@ -37,8 +36,8 @@ type message struct {
 	body   []byte
 }
 
-// tell returns the event that m became, or else how long a fault holds it.
-func (s *Socket) tell(m message) (event Message, hold time.Duration) {
+// tell returns the event that m became, or else the verdict of a fault.
+func (s *Socket) tell(m message) (event Message, verdict int64) {
 	const closed = ^uintptr(0)
 	head := m.body[:min(len(m.body), port.MaxPayload)]
 	q := port.Message{Call: port.Call{Op: m.op, Flags: m.flags}, Peer: s.peer, Conn: s.conn}
@@ -51,7 +50,7 @@ func (s *Socket) tell(m message) (event Message, hold time.Duration) {
 		ask(closed)
 	}
 	if q.Kind == abi.Fault {
-		return 0, time.Duration(q.Result)
+		return 0, q.Result
 	}
 	s.peer, s.conn = q.Peer, q.Conn
 	Message(q.Seq).Show(m.body[len(head):])

@@ -28,6 +28,9 @@ type Stream struct {
 	side            Side
 	method          string
 	sent, delivered uint32
+
+	once, repeat bool  // a request cannot be handed over twice; a fault wants the last one to be
+	refusal      error // why an HTTP request was not delivered
 }
 
 // GRPC begins the gRPC call that has an HTTP/2 stream id.
@@ -57,7 +60,8 @@ func (s *Stream) Deliver(ctx context.Context, body []byte) (Message, error) {
 		return 0, nil
 	}
 	s.delivered++
-	return s.deliver(ctx, s.delivered-1, body)
+	m, err := s.deliver(ctx, s.delivered-1, body)
+	return m, Suffer(ctx, err)
 }
 
 // A gRPC status is a message, unless it is an OK that follows replies: that says nothing more,
@@ -80,7 +84,7 @@ func (s *Stream) DeliverStatus(ctx context.Context, code, text string) (err erro
 	if s != nil && (code != statusOK || s.delivered == 0) {
 		_, err = s.deliver(ctx, statusPlace, []byte(code+": "+text))
 	}
-	return err
+	return Suffer(ctx, err)
 }
 
 func (s *Stream) message(op abi.Op, place uint32, body []byte) message {
@@ -98,20 +102,26 @@ func (s *Stream) send(place uint32, body []byte) Message {
 
 func (s *Stream) deliver(ctx context.Context, place uint32, body []byte) (Message, error) {
 	m := s.message(abi.OpDeliver, place, body)
-	for {
-		event, hold := s.socket.tell(m)
-		if event != 0 {
+	if s.once {
+		m.flags |= abi.Once
+	}
+	for ; ; m.flags |= abi.Collect {
+		event, verdict := s.socket.tell(m)
+		switch {
+		case event != 0:
 			return event, nil
-		}
-		var giveUp <-chan struct{}
-		if s.side == Client {
-			giveUp = ctx.Done()
-		}
-		select {
-		case <-time.After(hold):
-			m.flags |= abi.Collect
-		case <-giveUp:
-			return 0, ctx.Err()
+		case verdict == abi.Refused:
+			return 0, ErrRefused
+		case verdict == abi.Repeated:
+			s.repeat = true
+		case verdict <= abi.Lost:
+			return 0, Loss(abi.Lost - verdict)
+		case s.side == Server:
+			time.Sleep(time.Duration(verdict))
+		default:
+			if err := wait(ctx, time.Duration(verdict)); err != nil {
+				return 0, err
+			}
 		}
 	}
 }

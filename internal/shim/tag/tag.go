@@ -3,12 +3,15 @@
 // Each direction of a tagged stream is one Hello, then frames. A frame is a tag and then the
 // bytes of one write. A tagged datagram is a Hello and one frame.
 //
-//	Hello  | secret:8 | process:8 | host:8 | conn:8 | port:2 | cluster:1 |   little-endian
+//	Hello  | secret:8 | process:8 | host:8 | conn:8 | port:2 | cluster:1 | name | service |
 //	tag    | size<<2, control<<1, new epoch | Seq gained | Time gained | the epoch, if new |   varints
 //
+// A hello's numbers are little-endian, and each of its names is a byte of length and then the text.
 // A tag is coded against the one before it, so its size depends on how long the connection
 // was quiet, and not on the number of processes.
 package tag
+
+import "reprise.dev/reprise/internal/shim/abi"
 
 // A Hello introduces a sender.
 type Hello struct {
@@ -18,6 +21,9 @@ type Hello struct {
 	Conn    uint64 // chosen by the side that dialled
 	Port    uint16 // the port that was dialled, which unmasks a companion port that changed hands
 	Cluster uint8
+
+	// Faults are aimed by these. A datagram leaves them out while no fault is in force.
+	Name, Service abi.Name
 }
 
 // A Tag describes one write.
@@ -31,12 +37,13 @@ type Tag struct {
 
 // Sizes, in bytes.
 const (
-	HelloSize = 35
-	MaxTag    = 3 + 3*maxVarint
-	Overhead  = HelloSize + MaxTag // the most that can precede a write's bytes
-	MaxFrame  = 64 << 10           // the most that one tag covers
+	MaxHello = helloNumbers + 2*(1+abi.MaxName)
+	MaxTag   = 3 + 3*maxVarint
+	Overhead = MaxHello + MaxTag // the most that can precede a write's bytes
+	MaxFrame = 64 << 10          // the most that one tag covers
 
-	maxVarint = 10
+	helloNumbers = 35
+	maxVarint    = 10
 )
 
 // Put encodes h into b.
@@ -47,19 +54,31 @@ func (h *Hello) Put(b []byte) int {
 		}
 	}
 	b[32], b[33], b[34] = byte(h.Port), byte(h.Port>>8), h.Cluster
-	return HelloSize
+	n := helloNumbers + putName(b[helloNumbers:], &h.Name)
+	return n + putName(b[n:], &h.Service)
 }
 
-// ParseHello decodes the Hello at the start of b, and reports whether b is long enough.
-func ParseHello(b []byte) (Hello, bool) {
-	if len(b) < HelloSize {
-		return Hello{}, false
+func putName(b []byte, name *abi.Name) int {
+	b[0] = name.Size
+	return 1 + copy(b[1:], name.Text())
+}
+
+// ParseHello decodes the Hello at the start of b, and returns its size, or 0 if b is too short.
+func ParseHello(b []byte) (h Hello, size int) {
+	var names [2]abi.Name
+	size = helloNumbers
+	for i := range names {
+		if len(b) <= size || len(b) <= size+int(b[size]&abi.MaxName) {
+			return Hello{}, 0
+		}
+		names[i] = abi.NameOf(b[size+1:][:b[size]&abi.MaxName])
+		size += 1 + int(names[i].Size)
 	}
 	var w [4]uint64
 	for i, c := range b[:32] {
 		w[i/8] |= uint64(c) << (8 * (i % 8))
 	}
-	return Hello{w[0], w[1], w[2], w[3], uint16(b[32]) | uint16(b[33])<<8, b[34]}, true
+	return Hello{w[0], w[1], w[2], w[3], uint16(b[32]) | uint16(b[33])<<8, b[34], names[0], names[1]}, size
 }
 
 // Put encodes t, which follows prev on its stream, into b. The first tag follows the zero Tag.

@@ -1,6 +1,10 @@
 package tag
 
-import "testing"
+import (
+	"testing"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
 
 func FuzzATagComesBackWholeOrNotAtAll(f *testing.F) {
 	f.Add(uint16(2048), false, uint64(7), int64(1_800_000_000_000_000), int64(30_000_000), uint64(0), int64(0), int64(0))
@@ -33,12 +37,15 @@ func FuzzForgedBytesDoNoHarm(f *testing.F) {
 }
 
 func TestHello(t *testing.T) {
-	sent := Hello{Secret: 1 << 63, Process: 0x0102030405060708, Host: 3, Conn: 4, Port: 7001, Cluster: 31}
-	var b [HelloSize]byte
-	if got, ok := ParseHello(b[:sent.Put(b[:])]); !ok || got != sent {
+	sent := Hello{Secret: 1 << 63, Process: 0x0102030405060708, Host: 3, Conn: 4, Port: 7001, Cluster: 31, Name: abi.NameOf("ledger-1"), Service: abi.NameOf("ledger")}
+	var b [MaxHello]byte
+	n := sent.Put(b[:])
+	if got, size := ParseHello(b[:]); size != n || got != sent {
 		t.Fatalf("sent %+v, got %+v", sent, got)
 	}
-	if _, ok := ParseHello(b[:HelloSize-1]); ok {
-		t.Fatal("a short hello was taken")
+	for short := range n {
+		if _, size := ParseHello(b[:short]); size != 0 {
+			t.Fatal("a short hello was taken")
+		}
 	}
 }

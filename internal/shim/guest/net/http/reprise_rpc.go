@@ -3,6 +3,7 @@
 package http
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net"
@@ -29,10 +30,10 @@ func RepriseCarry(c net.Conn) *RepriseSocket { return rpc.Carry(c) }
 // RepriseRecorded is rpc.Recorded.
 func RepriseRecorded() bool { return rpc.Recorded() }
 
-// repriseDeliver hands an HTTP/1 request to the application.
-func (w *response) repriseDeliver() {
+// repriseDeliver hands an HTTP/1 request to the application, and returns the handler for it.
+func (w *response) repriseDeliver(h Handler) Handler {
 	if w.conn.reprise == nil {
-		return
+		return h
 	}
 	w.reprise = w.conn.reprise.HTTP1(rpc.Server, w.req.Method, w.req.URL)
 	request := w.reprise.DeliverRequest(w.req.URL, w.req.Header)
@@ -40,6 +41,7 @@ func (w *response) repriseDeliver() {
 	if b, ok := any(w.reqBody).(*body); ok && b != nil {
 		b.reprise = request
 	}
+	return repriseHandler(w.reprise, h)
 }
 
 // repriseSend notes an HTTP/1 request.
@@ -69,7 +71,7 @@ func (pc *persistConn) repriseDeliver(req *transportRequest, res *Response) (*Re
 	reply, err := req.reprise.DeliverReply(ctx, res.StatusCode, res.Header)
 	if err != nil {
 		res.Body.Close()
-		return nil, context.Cause(ctx)
+		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	if _, upgraded := res.Body.(io.Writer); upgraded {
 		pc.reprise.Release()

@@ -23,3 +23,6 @@ const (
 
 // RepriseCarry is rpc.Carry.
 func RepriseCarry(c net.Conn) *RepriseSocket { return rpc.Carry(c) }
+
+// Reprise is the exchange that w answers.
+func (w *responseWriter) Reprise() *RepriseStream { return w.rws.reprise }

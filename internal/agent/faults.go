@@ -1,0 +1,88 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"time"
+
+	"reprise.dev/reprise/internal/fault"
+	"reprise.dev/reprise/internal/hostdir"
+	"reprise.dev/reprise/internal/recorder/api"
+	"reprise.dev/reprise/internal/recorder/board"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/judge"
+)
+
+// A planner copies the fleet's faults to the host's page.
+type planner struct {
+	*agent
+	dir     *hostdir.Dir
+	aimed   map[uint64]int
+	receipt []byte
+}
+
+// spreadFaults keeps the host's plan up to date until ctx ends. Receipts go out by themselves,
+// so that a recorder which hangs cannot hold up the clearing of a fault.
+func (a *agent) spreadFaults(ctx context.Context, dir *hostdir.Dir) {
+	const lifetime = time.Minute // of a receipt, which only the command that is waiting reads
+	p := &planner{agent: a, dir: dir, receipt: []byte("{}")}
+	for tick := time.Tick(time.Second); ctx.Err() == nil; {
+		changed := a.board.Changed()
+		if receipt := p.turn(); !bytes.Equal(receipt, p.receipt) {
+			p.receipt = receipt
+			now := a.clock.Now()
+			notice := &api.Notice{Key: board.Receipts + a.Host, Value: receipt, Posted: now, Expires: now + lifetime.Microseconds()}
+			go func() { _ = a.cluster.Post(ctx, notice) }() // failing that, the command says that it did not reach us
+		}
+		select {
+		case <-changed:
+		case <-tick:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// turn brings the plan up to date, and returns the receipt for it.
+func (p *planner) turn() []byte {
+	bulletin := fault.Gather(p.board.Read(board.Faults))
+	rules := bulletin.Plan(p.dir.Plan(), p.dir.Now())
+	receipt := fault.Receipt{Cleared: bulletin.Cleared, Aimed: map[uint64]int{}}
+	if !p.Config.Faults {
+		rules, receipt.Disabled = nil, len(rules) > 0
+	}
+	// Processes are counted first, since a fault may be the end of them.
+	var parties []judge.Party
+	for _, o := range bulletin.Orders {
+		n, counted := p.aimed[o.ID]
+		if rule := o.Rule(o.ID, o.Applied); !counted {
+			if parties == nil {
+				parties = p.parties()
+			}
+			for i := range parties {
+				if judge.Aims(&rule, &parties[i]) {
+					n++
+				}
+			}
+		}
+		receipt.Aimed[o.ID] = n
+	}
+	p.aimed = receipt.Aimed
+	p.troubles.note("injecting faults", p.dir.SetPlan(rules))
+	encoded, _ := json.Marshal(receipt) // it holds nothing that can fail
+	return encoded
+}
+
+// parties lists the host's living processes. One that cannot be read is the collector's to report.
+func (p *planner) parties() (parties []judge.Party) {
+	ids, _, _ := p.dir.List()
+	for _, id := range ids {
+		if ring, err := p.dir.OpenRing(id); err == nil {
+			if ring.Alive() {
+				parties = append(parties, judge.Party{Name: abi.NameOf(ring.Name), Service: abi.NameOf(ring.Service), Cluster: abi.NameOf(p.Cluster)})
+			}
+			_ = ring.Close()
+		}
+	}
+	return parties
+}

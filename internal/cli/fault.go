@@ -1,0 +1,132 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/fault"
+	"reprise.dev/reprise/internal/inject"
+	"reprise.dev/reprise/internal/window"
+)
+
+func faultCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{Use: "fault", Short: "Inject faults into the live fleet; each firing is an event, and replays"}
+	cmd.AddCommand(&cobra.Command{
+		Use:   "apply FILE",
+		Short: "Put a file's faults in force, and wait until the hosts have them",
+		Example: `  faults:
+    - {kind: delay, from: booking-us-1, to: "ledger-*", by: 200ms, probability: 0.1, for: 30s}
+    - {kind: partition, between: [us, eu], for: 30s}
+    - {kind: crash, process: ledger-eu-1}`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			faults, err := fault.Load(args[0])
+			if err != nil {
+				return err
+			}
+			return a.withController(func(c *inject.Controller) error {
+				orders, reach, err := c.Apply(cmd.Context(), faults)
+				if err != nil {
+					return err
+				}
+				if err := a.printFaults(orders, reach); err != nil {
+					return err
+				}
+				return a.judgeReach(orders, reach)
+			})
+		},
+	}, &cobra.Command{
+		Use:   "list",
+		Short: "List the faults that are in force",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return a.withController(func(c *inject.Controller) error {
+				orders, err := c.List(cmd.Context())
+				if err != nil {
+					return err
+				}
+				return a.printFaults(orders, nil)
+			})
+		},
+	}, &cobra.Command{
+		Use:   "clear",
+		Short: "End every fault now, and list those that were in force",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return a.withController(func(c *inject.Controller) error {
+				orders, reach, err := c.Clear(cmd.Context())
+				if err != nil {
+					return err
+				}
+				return errors.Join(a.printFaults(orders, reach), a.judgeReach(nil, reach))
+			})
+		},
+	})
+	return cmd
+}
+
+func (a *app) withController(run func(*inject.Controller) error) error {
+	cfg, err := config.Load(a.config)
+	if err != nil {
+		return err
+	}
+	c, err := inject.Open(cfg)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	return run(c)
+}
+
+// judgeReach says where a change of plan did not take, and fails if that was everywhere.
+func (a *app) judgeReach(orders []fault.Order, reach *inject.Reach) error {
+	if len(reach.Unreached) > 0 {
+		fmt.Fprintf(a.stderr, "Not confirmed by %s, which may yet hear of it. Whatever is in force there expires by itself.\n", strings.Join(reach.Unreached, ", "))
+	}
+	if len(reach.Disabled) > 0 {
+		fmt.Fprintf(a.stderr, "Faults are off on %s; to allow them, set faults: true in the agent's config.\n", strings.Join(reach.Disabled, ", "))
+	}
+	if reach.Hosts == 0 && len(reach.Unreached)+len(reach.Disabled) > 0 {
+		return errors.New("no host confirmed it")
+	}
+	for _, o := range orders {
+		if reach.Aimed[o.ID] == 0 {
+			fmt.Fprintf(a.stderr, "Fault %x (%v) names no process that is running on those hosts which confirmed it.\n", o.ID, o.Fault)
+		}
+	}
+	return nil
+}
+
+type faultReport struct {
+	ID        string    `json:"id"`
+	Kind      string    `json:"kind"`
+	Fault     string    `json:"fault"`
+	Applied   time.Time `json:"applied"`
+	Expires   time.Time `json:"expires"`
+	Unreached []string  `json:"unreached,omitempty"`
+}
+
+func (a *app) printFaults(orders []fault.Order, reach *inject.Reach) error {
+	table := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
+	if !a.json && len(orders) > 0 {
+		fmt.Fprintln(table, "ID\tEXPIRES\tFAULT")
+	}
+	for _, o := range orders {
+		r := faultReport{ID: fmt.Sprintf("%x", o.ID), Kind: o.Kind, Fault: o.String(), Applied: window.Time(o.Applied), Expires: window.Time(o.Expires())}
+		if reach != nil {
+			r.Unreached = reach.Unreached
+		}
+		if !a.json {
+			fmt.Fprintf(table, "%s\t%s\t%s\n", r.ID, showTime(o.Expires()), r.Fault)
+		} else if err := a.printJSON(r); err != nil {
+			return err
+		}
+	}
+	return table.Flush()
+}

@@ -1,0 +1,62 @@
+package fault
+
+import (
+	"cmp"
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// An Order is a fault that has been applied to a live fleet. Times are the fleet's, in µs.
+type Order struct {
+	Fault
+	ID      uint64 `json:"id"`
+	Applied int64  `json:"applied"`
+}
+
+// Expires is when the fault ends by itself.
+func (o *Order) Expires() int64 { return o.Applied + (o.After + o.Lasts()).Microseconds() }
+
+// A Bulletin is what an operator tells the whole fleet. Bulletins may be heard in any order, and
+// more than once.
+type Bulletin struct {
+	Orders  []Order `json:"orders,omitempty"`
+	Cleared int64   `json:"cleared,omitempty"` // whatever was applied up to this time is over
+}
+
+// Gather merges encoded bulletins, and leaves out what has been cleared or cannot be read.
+func Gather(encoded map[string][]byte) (all Bulletin) {
+	for _, key := range slices.Sorted(maps.Keys(encoded)) {
+		var b Bulletin
+		if json.Unmarshal(encoded[key], &b) == nil {
+			all.Orders, all.Cleared = append(all.Orders, b.Orders...), max(all.Cleared, b.Cleared)
+		}
+	}
+	all.Orders = slices.DeleteFunc(all.Orders, func(o Order) bool { return o.Applied <= all.Cleared })
+	slices.SortStableFunc(all.Orders, func(a, b Order) int { return cmp.Compare(a.Applied, b.Applied) })
+	return all
+}
+
+// Plan returns the rules that a host should hold, given those that it holds now. A rule stays
+// until it expires or is cleared, so that an agent which has just restarted and has heard
+// nothing yet does not end a fault and then begin it again.
+func (b *Bulletin) Plan(held []abi.Rule, now int64) []abi.Rule {
+	rules := slices.Clone(held)
+	for _, o := range b.Orders {
+		if !slices.ContainsFunc(rules, func(r abi.Rule) bool { return r.ID == o.ID }) {
+			rules = append(rules, o.Rule(o.ID, o.Applied))
+		}
+	}
+	rules = slices.DeleteFunc(rules, func(r abi.Rule) bool { return r.Until <= now || r.Applied <= b.Cleared })
+	return rules[:min(len(rules), abi.MaxRules)]
+}
+
+// A Receipt is a host's word that its services can see a plan.
+type Receipt struct {
+	Cleared int64 `json:"cleared,omitempty"`
+	// Aimed has each order that the host has taken up, and how many of its processes that names.
+	Aimed    map[uint64]int `json:"aimed,omitempty"`
+	Disabled bool           `json:"disabled,omitempty"` // the host's config does not allow faults
+}

@@ -1,0 +1,216 @@
+// Package inject applies faults to a live fleet, lists them and clears them.
+//
+//	a bulletin on the recorders' boards -> each agent -> the plan in its host's page -> services
+//
+// Each agent answers with a receipt, by the same boards. Nothing here has to keep running:
+// a service ends each fault by its own clock.
+package inject
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/fault"
+	"reprise.dev/reprise/internal/recorder/api"
+	"reprise.dev/reprise/internal/recorder/board"
+	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+const (
+	// patience is how long a cluster has to answer, and then a host to send its receipt.
+	patience = 5 * time.Second
+	// linger is how long a bulletin outlives its last fault, so that a brief one is still heard of.
+	linger = 10 * time.Second
+)
+
+// A Controller injects faults into one fleet.
+type Controller struct {
+	fleet   *client.Fleet
+	enabled bool
+}
+
+// Open returns the controller of a fleet. It connects when first used.
+func Open(cfg *config.Config) (*Controller, error) {
+	fleet, err := client.Dial(cfg, config.RoleClient, cfg.Home())
+	return &Controller{fleet, cfg.Faults}, err
+}
+
+// Close closes the controller's connections.
+func (c *Controller) Close() { c.fleet.Close() }
+
+// A Reach is how far a bulletin was seen to go.
+type Reach struct {
+	Hosts     int
+	Unreached []string       // hosts, and clusters whose hosts could not be listed; they may hear later
+	Disabled  []string       // hosts whose config does not allow faults
+	Aimed     map[uint64]int // how many processes each order names
+}
+
+// Apply puts faults in force, and waits until every host that can be reached has them.
+func (c *Controller) Apply(ctx context.Context, faults []fault.Fault) ([]fault.Order, *Reach, error) {
+	if !c.enabled {
+		return nil, nil, errors.New("fault injection is off; to allow it, set faults: true in the config here and on the hosts")
+	}
+	now, current, err := c.look(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	if n := len(current.Plan(nil, now)); n+len(faults) > abi.MaxRules {
+		return nil, nil, fmt.Errorf("%d faults are in force, and there is room for %d in all; wait, or run 'reprise fault clear'", n, abi.MaxRules)
+	}
+	var b fault.Bulletin
+	expires := now
+	for _, f := range faults {
+		o := fault.Order{Fault: f, ID: 1<<28 + rand.Uint64N(15<<28), Applied: now} // eight hex digits
+		b.Orders, expires = append(b.Orders, o), max(expires, o.Expires())
+	}
+	id := b.Orders[0].ID
+	reach, err := c.spread(ctx, fmt.Sprintf("%x", id), b, now, expires+linger.Microseconds(), func(r fault.Receipt) bool {
+		_, heard := r.Aimed[id]
+		return heard
+	})
+	return b.Orders, reach, err
+}
+
+// List returns the faults that are in force, or are yet to begin.
+func (c *Controller) List(ctx context.Context) ([]fault.Order, error) {
+	now, b, err := c.look(ctx)
+	return unexpired(b, now), err
+}
+
+func unexpired(b fault.Bulletin, now int64) []fault.Order {
+	return slices.DeleteFunc(b.Orders, func(o fault.Order) bool { return o.Expires() <= now })
+}
+
+// Clear ends every fault, and returns those that it knew of. It works even if faults are off.
+func (c *Controller) Clear(ctx context.Context) ([]fault.Order, *Reach, error) {
+	now, b, err := c.look(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	expires := now + (fault.Longest + linger).Microseconds()
+	reach, err := c.spread(ctx, "cleared", fault.Bulletin{Cleared: now}, now, expires, func(r fault.Receipt) bool { return r.Cleared >= now })
+	return unexpired(b, now), reach, err
+}
+
+// look asks the first cluster that answers for the bulletins so far, and for a time after them all.
+func (c *Controller) look(ctx context.Context) (now int64, b fault.Bulletin, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*patience)
+	defer cancel()
+	type sight struct {
+		now     int64
+		notices []*api.Notice
+		err     error
+	}
+	sights := make(chan sight, len(c.fleet.Clusters))
+	for _, cluster := range c.fleet.Clusters {
+		go func() {
+			var s sight
+			if s.notices, s.err = cluster.Notices(ctx); s.err == nil {
+				s.now, s.err = cluster.Now(ctx)
+			}
+			sights <- s
+		}()
+	}
+	for range c.fleet.Clusters {
+		s := <-sights
+		if err = errors.Join(err, s.err); s.err != nil {
+			continue
+		}
+		seen := board.New(func() int64 { return s.now })
+		seen.Post(s.notices...)
+		b = fault.Gather(seen.Read(board.Faults))
+		now = max(s.now, b.Cleared+1)
+		for _, o := range b.Orders {
+			now = max(now, o.Applied+1)
+		}
+		return now, b, nil
+	}
+	return 0, b, fmt.Errorf("no cluster can be reached; faults that are in force will expire by themselves: %w", err)
+}
+
+// spread posts a bulletin in every cluster, and waits for the receipts that show it was heard.
+func (c *Controller) spread(ctx context.Context, key string, b fault.Bulletin, now, expires int64, heard func(fault.Receipt) bool) (*Reach, error) {
+	encoded, err := json.Marshal(b)
+	if err != nil {
+		return nil, err
+	}
+	notice := &api.Notice{Key: board.Faults + key, Value: encoded, Posted: now, Expires: expires}
+	waiting, stop := context.WithTimeout(ctx, patience)
+	defer stop()
+
+	receipts := board.New(func() int64 { return now })
+	hosts, failures := make([][]string, len(c.fleet.Clusters)), make([]error, len(c.fleet.Clusters))
+	var posting sync.WaitGroup
+	for i, cluster := range c.fleet.Clusters {
+		for _, r := range cluster.Recorders {
+			go r.WatchBoard(waiting, receipts.Post)
+		}
+		posting.Go(func() { failures[i] = cluster.Post(waiting, notice) })
+		posting.Go(func() { hosts[i] = members(waiting, cluster) })
+	}
+	posting.Wait()
+
+	for {
+		changed := receipts.Changed()
+		reach := tally(slices.Concat(hosts...), receipts.Read(board.Receipts), heard)
+		if len(reach.Unreached) > 0 && waiting.Err() == nil {
+			select {
+			case <-changed:
+			case <-waiting.Done():
+			}
+			continue
+		}
+		if reach.Hosts == 0 && !slices.Contains(failures, nil) {
+			return nil, fmt.Errorf("no recorder confirmed it; see 'reprise fault list' for whether one heard: %w", errors.Join(failures...))
+		}
+		for i, cluster := range c.fleet.Clusters {
+			if hosts[i] == nil {
+				reach.Unreached = append(reach.Unreached, "cluster "+cluster.Name)
+			}
+		}
+		return reach, ctx.Err()
+	}
+}
+
+// members lists a cluster's hosts that are not fenced. It is nil if they cannot be learnt.
+func members(ctx context.Context, cluster *client.Cluster) []string {
+	roster, err := cluster.Roster(ctx, 0)
+	if err != nil {
+		return nil
+	}
+	hosts := []string{}
+	for _, m := range roster.Members {
+		if m.Until == 0 {
+			hosts = append(hosts, m.Host)
+		}
+	}
+	return hosts
+}
+
+func tally(hosts []string, receipts map[string][]byte, heard func(fault.Receipt) bool) *Reach {
+	reach := &Reach{Aimed: map[uint64]int{}}
+	for _, host := range hosts {
+		var r fault.Receipt
+		switch {
+		case json.Unmarshal(receipts[host], &r) != nil || !heard(r):
+			reach.Unreached = append(reach.Unreached, host)
+		case r.Disabled:
+			reach.Disabled = append(reach.Disabled, host)
+		default:
+			reach.Hosts++
+			for id, n := range r.Aimed {
+				reach.Aimed[id] += n
+			}
+		}
+	}
+	return reach
+}

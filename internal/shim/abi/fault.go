@@ -1,0 +1,84 @@
+package abi
+
+// A Plan is the faults that are in force, as a host's page holds them.
+//
+// The agent makes Version odd, writes the rest, makes Version even, and rings the host's bell.
+// A service copies the rules, and believes the copy if Version was even and has not changed.
+// Every rule says when it ends, so a plan that nobody tends does no lasting harm.
+type Plan struct {
+	Version uint64
+	Count   uint64
+	Rules   [MaxRules]Rule
+}
+
+// MaxRules is how many faults can be in force at once.
+const MaxRules = 32
+
+// A Rule is one fault, in the form that package judge matches. Times are the fleet's, in µs.
+type Rule struct {
+	ID                    uint64
+	Applied, Start, Until int64 // it is in force from Start, and no longer at Until
+
+	Kind   FaultKind
+	Mutual bool  // From and To may change places
+	By     int64 // how long a delay, a pause or a slow sync lasts, or how far a clock is stepped
+	Errno  int64 // of a disk fault that is not slow
+
+	// Each of these is globs with commas between, and matches anything if empty. From and To
+	// match a party by any of its names. Service and Cluster narrow To.
+	From, To, Service, Cluster, Method Name
+
+	Nth  uint64 // if not 0, only this match fires; each process counts for itself, from 1
+	Odds uint64 // that a match fires, out of Certain
+	Seed uint64
+
+	Text Name // what its events say
+}
+
+// Certain is the Odds of a rule that always fires.
+const Certain = 1 << 32
+
+// A FaultKind is what a fault does.
+type FaultKind uint8
+
+// The kinds of fault.
+const (
+	Delay FaultKind = iota + 1
+	Drop
+	Duplicate
+	Error
+	Reset
+	Partition
+	Crash
+	Pause
+	Step // of the wall clock
+	Disk
+)
+
+// The Result of a Fault that answers OpDeliver says what becomes of the message. If it is not
+// negative, the message is held for that many ns, and the process asks again with Collect.
+const (
+	Refused  = -1 // it is never delivered, and its call fails at once
+	Repeated = -2 // the process asks again with Collect, and the application gets it twice
+	// At or below Lost it is never delivered, and its call hangs until the caller gives up, or for
+	// Lost-Result ns.
+	Lost = -3
+)
+
+// A Name is a short text that holds no pointer.
+type Name struct {
+	Size  uint8
+	Bytes [MaxName]byte
+}
+
+// MaxName is the longest Name.
+const MaxName = 127
+
+// NameOf returns as much of a text as fits a Name.
+func NameOf[T string | []byte](text T) (n Name) {
+	n.Size = uint8(copy(n.Bytes[:], text))
+	return n
+}
+
+// Text is the name's bytes.
+func (n *Name) Text() []byte { return n.Bytes[:min(n.Size, MaxName)] }

@@ -1,0 +1,242 @@
+package live
+
+import (
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/judge"
+	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/tag"
+)
+
+// faults is what the process knows of its host's plan. A fault that fires answers the question
+// in hand, so its whole effect on the process is in the log, and a replay needs no plan.
+type faults struct {
+	judge.Judge
+	version uint64
+	plan    abi.Plan
+	crash   bool // once the answer in hand is recorded
+	note    [judge.MaxNote]byte
+}
+
+// awaitPlans introduces the process to its judge. The bell wakes it if a plan comes as it sleeps.
+func (d *driver) awaitPlans() {
+	f := &d.faults
+	f.Process, f.Born = d.log.process, d.clock.fleet()
+	f.Self.Name, f.Self.Service = abi.NameOf(kernel.CString(d.setup.Name)), abi.NameOf(kernel.CString(d.setup.Service))
+	f.Self.Cluster = host().Clusters[host().Cluster%abi.MaxClusters]
+	if bell := kernel.Open(d.folder, "bell", kernel.ONonblock); bell >= 0 {
+		d.poller.add(bell, kernel.EpollEvent{Events: kernel.PollIn | kernel.EpollEdge, Source: fromAgent})
+	}
+}
+
+// heedPlan takes up a new plan, and serves a pause.
+func (d *driver) heedPlan() {
+	const recheck = 20_000 // µs between looks at whether a pause has been cleared
+	for f := &d.faults; ; d.clock.read() {
+		if host().Plan.Version != f.version {
+			d.loadPlan()
+		}
+		if f.Idle() || f.PausedUntil() <= d.clock.fleet() {
+			return
+		}
+		kernel.Sleep(min(recheck, f.PausedUntil()-d.clock.fleet()))
+	}
+}
+
+func (d *driver) loadPlan() {
+	f, page := &d.faults, &host().Plan
+	version := kernel.Load(&page.Version)
+	if version%2 != 0 || !d.begun {
+		return
+	}
+	f.plan.Count = uint64(copy(f.plan.Rules[:], page.Rules[:min(page.Count, abi.MaxRules)]))
+	if kernel.Load(&page.Version) != version {
+		return
+	}
+	f.version = version
+	f.Load(f.plan.Rules[:f.plan.Count])
+	// A partition may have been cleared.
+	for _, number := range d.sockets.held[:d.sockets.heldSize] {
+		d.sockets.all[number].heldTil = 0
+	}
+}
+
+// fire makes a fault the answer.
+func (d *driver) fire(x *exchange, rule *abi.Rule, result int64, ends bool, method []byte) {
+	x.record.Kind, x.record.Result = abi.Fault, result
+	x.note = spanOf(judge.Note(d.faults.note[:], rule, ends, method))
+	d.faults.crash = rule.Kind == abi.Crash
+}
+
+// faultWait answers a look for input with a crash, a pause or a step of the clock, if one is due.
+func (d *driver) faultWait(x *exchange) bool {
+	if d.faults.Idle() || d.poller.count > 0 {
+		return false
+	}
+	rule, ends := d.faults.Notice(d.clock.fleet())
+	if rule != nil {
+		d.fire(x, rule, 0, ends, nil)
+		d.clock.step = d.faults.Step()
+	}
+	return rule != nil
+}
+
+// partyOf names the sender of a hello. With no hello, it is outside.
+func partyOf(h *tag.Hello) judge.Party {
+	if h.Process == 0 {
+		return judge.Party{Name: abi.NameOf(judge.Outside)}
+	}
+	return judge.Party{Name: h.Name, Service: h.Service, Cluster: host().Clusters[h.Cluster%abi.MaxClusters]}
+}
+
+// faultDelivery applies the plan to an RPC message, whose socket s may have closed.
+func (d *driver) faultDelivery(x *exchange, s *socket) {
+	r, now := &x.record, d.clock.fleet()
+	var from judge.Party
+	if s != nil {
+		from = partyOf(&s.peer)
+	}
+	// What a closed socket knew lasts until its place is taken.
+	for i := 1; s == nil && i <= d.sockets.count; i++ {
+		if closed := &d.sockets.all[i]; closed.conn == r.Conn {
+			from = partyOf(&closed.peer)
+		}
+	}
+	if rule := d.faults.Arrival(now, judge.FormOf(r, false), &from, x.call.Method()); rule != nil {
+		d.fire(x, rule, judge.Verdict(rule, now), false, x.call.Method())
+		if rule.Kind == abi.Reset && s != nil {
+			d.reset(s)
+		}
+	}
+}
+
+// faultRead applies the plan to what a read would take, and reports whether it has answered.
+func (d *driver) faultRead(x *exchange, s *socket) bool {
+	r, now := &x.record, d.clock.fleet()
+	if s.judged != 0 {
+		if now >= s.judged {
+			s.judged = 0
+			return false
+		}
+		r.Result = -kernel.EAGAIN
+		d.holdUntil(s, s.judged)
+		return true
+	}
+	if d.faults.Idle() || !s.watched || s.copies > 0 || flagsOf(x)&kernel.MsgPeek != 0 {
+		return false
+	}
+	hello, arrived, ok := d.nextArrival(s)
+	if !ok {
+		return false
+	}
+	from := partyOf(&hello)
+	rule := d.faults.Arrival(now, judge.FormOf(r, s.kind == datagram), &from, nil)
+	if rule == nil {
+		return false
+	}
+	d.fire(x, rule, -kernel.EAGAIN, false, nil)
+	s.describe(r)
+	r.Peer = hello.Process
+
+	wake := now
+	switch {
+	case rule.Kind == abi.Delay:
+		s.judged = arrived + rule.By
+		wake = s.judged
+	case rule.Kind == abi.Duplicate:
+		s.copies = 2
+	case rule.Kind == abi.Pause:
+		s.judged = now
+	case rule.Kind == abi.Crash:
+	case s.kind == datagram:
+		s.discard()
+	case rule.Kind == abi.Partition:
+		wake = rule.Until
+	default:
+		d.reset(s)
+		r.Result = -kernel.ECONNRESET
+	}
+	d.holdUntil(s, wake)
+	return true
+}
+
+// nextArrival describes the write that a read would begin to take, if there is one. A delay counts
+// from when it came, so that those behind a delayed write are as late as it, and no later.
+func (d *driver) nextArrival(s *socket) (from tag.Hello, at int64, ok bool) {
+	var t tag.Tag
+	switch {
+	case s.kind == stream && s.tagged:
+		ok = !s.dialling && d.advance(s) && s.in.start < s.in.end && s.in.left == s.in.tag.Size
+		from, t = s.peer, s.in.tag
+	case s.kind == stream || s.kind == datagram && !(s.entry != 0 && d.heldDatagram(s)):
+		from, t, ok = s.peek()
+	}
+	if at = d.clock.fleet(); from.Process != 0 {
+		at = min(at, t.Time+host().Links[from.Cluster%abi.MaxClusters].Delay)
+	}
+	return from, at, ok
+}
+
+// reset ends a stream at both ends, and loses whatever was on its way.
+func (d *driver) reset(s *socket) {
+	const both = 2
+	if s.family == kernel.FamilyUnix {
+		kernel.Call3(kernel.SysShutdown, uintptr(s.fd), both, 0)
+	} else {
+		s.dissolve()
+	}
+	s.in.refuse()
+	s.out.start, s.out.err, s.hungUp = s.out.end, -kernel.ECONNRESET, true
+	d.holdUntil(s, d.clock.fleet())
+}
+
+// keepCopy makes the staged read leave a duplicated datagram in the kernel, to be read again.
+// It reports whether this is that second reading.
+func (d *driver) keepCopy(x *exchange, s *socket) (second bool) {
+	if s.copies == 0 {
+		return false
+	}
+	st := &d.stage
+	switch s.copies--; {
+	case s.copies == 0:
+		return true
+	case x.call.Op == kernel.SysRecvmsg:
+		st.Args[2] |= kernel.MsgPeek
+	case x.call.Op == kernel.SysRecvfrom:
+		st.Args[3] |= kernel.MsgPeek
+	case x.call.Op == kernel.SysRead:
+		st.Nr, st.Args[3], st.Args[4], st.Args[5] = kernel.SysRecvfrom, kernel.MsgPeek, 0, 0
+	}
+	return false
+}
+
+// faultDisk applies the plan to a call about a file, and reports whether it has answered.
+func (d *driver) faultDisk(x *exchange) bool {
+	call := abi.NameOf(judge.DiskCall(x.call.Op))
+	if call.Size == 0 || isOutput(x) || string(call.Text()) != "sync" && d.mannerOf(x.record.FD) > synchronous {
+		return false
+	}
+	rule := d.faults.Disk(d.clock.fleet(), x.call.Op)
+	switch {
+	case rule == nil:
+	case rule.By == 0:
+		d.fire(x, rule, -rule.Errno, false, call.Text())
+	case d.offload(x):
+		// A slow sync is a job like any other. The fault is the answer that ends it.
+		d.workers.state[x.record.Result].notBefore = d.clock.mono + rule.By
+		workerAt(x.record.Result).slowed = *rule
+	default:
+		kernel.Sleep(rule.By)
+		d.run(x)
+		d.fire(x, rule, x.record.Result, false, call.Text())
+	}
+	return rule != nil
+}
+
+// faultCollect answers the second asking of job n with the fault that slowed it, if one did.
+func (d *driver) faultCollect(x *exchange, n int64) {
+	if state := &d.workers.state[n]; state.notBefore != 0 {
+		call := abi.NameOf(judge.DiskCall(x.call.Op))
+		d.fire(x, &workerAt(n).slowed, x.record.Result, false, call.Text())
+		state.notBefore = 0
+	}
+}
