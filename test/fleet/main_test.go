@@ -38,6 +38,7 @@ func build() error {
 		{".", reprise, "build", "-o", program("peer"), "./peer"},
 		{".", "go", "build", "-o", program("peer-stock"), "./peer"},
 		{".", reprise, "build", "-o", program("gossip"), "./gossip"},
+		{".", reprise, "build", "-o", program("witness"), "./witness"},
 	} {
 		cmd := exec.Command(step[1], step[2:]...)
 		cmd.Dir, cmd.Env = step[0], append(os.Environ(), "CGO_ENABLED=0")
