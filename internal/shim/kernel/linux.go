@@ -98,9 +98,10 @@ const (
 	ECONNRESET   = 104
 	ECONNREFUSED = 111
 	EINPROGRESS  = 115
-
-	SigKill = 9
 )
+
+// SigKill is the signal that a process cannot catch.
+const SigKill = 9
 
 // Flags and commands, under the names that the manual gives them.
 const (
