@@ -84,6 +84,10 @@ The real faults came from striking a running fleet at random, and from reading i
 With 24 Larkspur processes under load and 68 faults in 120 s (42 kills, 11 freezes, 7 emptied disks, 8 rollbacks), all of the time sealed and replayed exactly.
 The seal lagged by 2.3 s at the median and by 9 s at worst. With the disks of an agent and a recorder full for 30 s, and both killed meanwhile, nothing was lost either.
 
+A harsher run of 150 s froze one cluster's third recorder throughout and killed the other two nine times; killed all three of another cluster at once, 17 times; and 23 times flipped bits
+in one recorder's packs, index and etcd. Again everything sealed and replayed exactly, but the lag reached 40 s. While one recorder is silent, each restart of another stops its
+cluster's cuts for 4 to 7 s, since the member must first find out that it is needed. That is the price of not trusting its disk.
+
 ## Retention
 
 Deleting the oldest pack is wrong, since a binary that was stored a month ago is named by today's summaries.

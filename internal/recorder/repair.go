@@ -148,7 +148,7 @@ func (r *recorder) scrub(ctx context.Context) {
 		for _, label := range page.GetLabels() {
 			it, err := r.disk.Get(api.ID(label.Id))
 			if err != nil && !errors.Is(err, pack.ErrDamaged) && !errors.Is(err, disk.ErrNotFound) {
-				r.Log.Warn("cannot scrub an item", "error", err)
+				r.Log.Warn("cannot scrub an item", "error", err.Error())
 			}
 			if owed += time.Duration(len(it.GetBody())+4096) * time.Second / scrubRate; owed > 20*time.Millisecond {
 				if !sleep(ctx, owed) {

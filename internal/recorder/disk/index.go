@@ -96,7 +96,7 @@ func (d *Disk) openIndex() error {
 	if err == nil || errors.Is(err, pack.ErrSync) {
 		return err
 	}
-	d.log.Warn("building the index again", "reason", err)
+	d.log.Warn("building the index again", "reason", err.Error()) // a Pebble error itself prints a stack
 	if err := d.fs.RemoveAll(d.indexPath()); err != nil {
 		return err
 	}

@@ -158,7 +158,7 @@ func (m *Member) Run(ctx context.Context) {
 }
 
 func (m *Member) survey(ctx context.Context) []State {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	states := make([]State, len(m.Peers))
 	var asking sync.WaitGroup
