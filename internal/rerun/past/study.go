@@ -17,14 +17,7 @@ import (
 // Study returns the lives that a rerun from one time to another must run. They begin with the
 // epoch in which the earliest of them then is, since those segments need nothing older.
 func Study(w *window.Window, from, until int64) ([]*Life, error) {
-	first := int64(math.MaxInt64)
-	for _, p := range w.Processes {
-		for _, s := range p.Segments {
-			if s.To >= from || s.Next != nil && s.Next.From > from || s.Next == nil && !exits(w, s) {
-				first = min(first, s.Epoch)
-			}
-		}
-	}
+	first := firstEpoch(w, from)
 	var lives []*Life
 	for _, p := range w.Processes {
 		var life *Life
@@ -53,6 +46,25 @@ func Study(w *window.Window, from, until int64) ([]*Life, error) {
 	}
 	join(lives)
 	return lives, nil
+}
+
+// firstEpoch is the latest epoch that leaves out only segments which are over by a time, and
+// of each process only its earliest. A lost image joins epochs, so they need not rise with time.
+func firstEpoch(w *window.Window, from int64) int64 {
+	first := int64(math.MaxInt64)
+	for lowered := true; lowered; {
+		lowered = false
+		for _, p := range w.Processes {
+			begun := false
+			for _, s := range p.Segments {
+				begun = begun || s.Epoch >= first || s.To >= from || s.Next != nil && s.Next.From > from || s.Next == nil && !exits(w, s)
+				if begun && s.Epoch < first {
+					first, lowered = s.Epoch, true
+				}
+			}
+		}
+	}
+	return first
 }
 
 // exits reports whether nothing of a process can follow s. Damage is left for the study to find.

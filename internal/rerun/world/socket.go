@@ -236,6 +236,8 @@ func (s *socket) answer(q *Question, r *abi.Record) (payload []byte, ok bool) {
 			errno = 0
 		}
 		r.Data = pieces(int32Bytes(int(errno)), int32Bytes(4))
+	case q.Op == unix.SYS_GETSOCKOPT && unset(q.Args[1], q.Args[2]):
+		r.Data = pieces(make([]byte, binary.LittleEndian.Uint32(append(q.Input(0), 0, 0, 0, 0))%1024), q.Input(0))
 	case q.Op == unix.SYS_SHUTDOWN:
 		if q.Args[1] != unix.SHUT_RD {
 			s.shutdown(false)
@@ -248,6 +250,12 @@ func (s *socket) answer(q *Question, r *abi.Record) (payload []byte, ok bool) {
 		return nil, false
 	}
 	return nil, true
+}
+
+// unset reports whether an option is all zeros on a simulated socket. gRPC reads these for channelz.
+func unset(level, option uint64) bool {
+	return level == unix.SOL_SOCKET && (option == unix.SO_LINGER || option == unix.SO_RCVTIMEO || option == unix.SO_SNDTIMEO) ||
+		level == unix.SOL_TCP && option == unix.TCP_INFO
 }
 
 func (s *socket) setOption(q *Question) {
