@@ -47,6 +47,10 @@ The saved offset had no checksum, since it was "only a hint". It was believed at
 test flipped one bit of it, which put a host 13 minutes ahead; its tags then made holes all over the fleet, and nothing healed. Now it has a checksum, and a node that starts
 listens for half a second and takes the recorders' time if that is far from its own. The same question, asked of our other files, found that the roster in etcd had no checksum either.
 
+The same test then froze recorders and agents together. A call that had spanned the freeze of 10 s was the only fresh sample, its "halfway" was 5 s wrong, and the agent leapt 5 s
+ahead. We had counted on the call's timeout, which a frozen caller does not see. Such samples are now dropped, and no answer is taken to have been more than 200 ms on its way back, so none can cause a false leap.
+Both bugs were in the steps, and none in the slewing that the simulation covers.
+
 ## What remains
 
 - The page that services read holds an offset and no rate, so slowing a clock is a step back of at most 110 µs, ten times a second. Stamps and promises never fall, since each is also at least the last.

@@ -16,6 +16,7 @@ import (
 
 const (
 	sampleEvery = time.Second
+	callTimeout = 2 * time.Second
 	steerEvery  = 100 * time.Millisecond
 )
 
@@ -134,7 +135,7 @@ func (c *Clock) sample(ctx context.Context, source int) {
 	// A call that follows a failure must first connect, which makes its way out longer than its
 	// way back. So it is not used.
 	for connected := false; ; {
-		callCtx, cancel := context.WithTimeout(ctx, 2*sampleEvery)
+		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 		asked := monotonic()
 		fleet, wall, err := c.Sources[source](callCtx)
 		s := newSample(asked, monotonic(), fleet, wall)
@@ -146,7 +147,7 @@ func (c *Clock) sample(ctx context.Context, source int) {
 		}
 		if err == nil && !connected {
 			pause = 0
-		} else if err == nil {
+		} else if err == nil && s.Trip < callTimeout.Microseconds() { // a frozen caller outlasts its timeout
 			c.mu.Lock()
 			c.histories[source] = append(c.histories[source], s)
 			c.mu.Unlock()

@@ -23,6 +23,11 @@ const (
 	pullPPM = 100
 	// leap is how far behind a clock must be, in µs, to step forward: its machine was suspended.
 	leap = 500_000
+	// longestWay is the most that an answer is taken to have spent on its way back, in µs. A longer
+	// call was held up, in a direction that cannot be known: either end may have been frozen. So
+	// no sample is ahead by more than this, which is less than a leap. One that is behind is
+	// harmless, since a clock never steps back.
+	longestWay = 200_000
 	// fresh is how long a sample counts, in µs.
 	fresh = 8_000_000
 
@@ -43,7 +48,7 @@ type sample struct {
 
 // newSample makes a sample from a reading that was asked for and received at two monotonic times.
 func newSample(asked, received, fleet, wall int64) sample {
-	middle := asked + (received-asked)/2
+	middle := received - min((received-asked)/2, longestWay)
 	s := sample{At: received, Trip: received - asked, Wall: wall - middle}
 	if fleet != 0 {
 		s.Fleet = fleet - middle

@@ -123,6 +123,20 @@ func TestAWildClockThatStartsFirstFoundsNothing(t *testing.T) {
 	}
 }
 
+func TestACallThatWasFrozenNeverPutsAClockAhead(t *testing.T) {
+	for _, trip := range []int64{1e6, 1.9e6, 12e6} {
+		for _, readAt := range []int64{0, trip / 2, trip} {
+			v := view{peers: 3, heard: []sample{newSample(0, trip, epoch+readAt, 0)}}
+			if moved := v.steer(epoch, 100_000) - epoch; distance(moved, 0) > 100 {
+				t.Errorf("read %d µs into a call of %d, it moved a clock by %d", readAt, trip, moved)
+			}
+			if ahead := v.begin(0, 0) - epoch; ahead > longestWay {
+				t.Errorf("read %d µs into a call of %d, it began a clock %d ahead", readAt, trip, ahead)
+			}
+		}
+	}
+}
+
 func TestASavedOffsetYieldsToTheFleets(t *testing.T) {
 	v := view{peers: 3, heard: []sample{{Fleet: epoch}}}
 	if near, far := v.begin(epoch+300, 0), v.begin(epoch+780e6, 0); near != epoch+300 || far != epoch {
@@ -148,7 +162,7 @@ func TestAnAgentIgnoresItsWallClockAndRemembersTheTime(t *testing.T) {
 		func(context.Context) (int64, int64, error) { return monotonic() + offset, 1, nil },
 	}}
 	first := learn(t, c)
-	if wrong := distance(first.Offset(), offset); wrong > 2*sampleEvery.Microseconds() {
+	if wrong := distance(first.Offset(), offset); wrong > callTimeout.Microseconds() {
 		t.Fatalf("the clock is wrong by %d µs", wrong)
 	}
 	c.Sources = nil
