@@ -9,6 +9,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,6 +48,10 @@ type Options struct {
 	// Only the stand-in sets these.
 	WallSkew time.Duration
 	Links    string // the path of a links file
+
+	// Only a simulation sets these, in place of the machine's disk and its monotonic clock, in µs.
+	FS        vfs.FS
+	Monotonic func() int64
 }
 
 type agent struct {
@@ -72,11 +77,12 @@ func Run(ctx context.Context, o Options) (err error) {
 		return err
 	}
 	defer fleet.Close()
+	o.FS = cmp.Or(o.FS, vfs.Default)
 	a := &agent{Options: o, cluster: fleet.Cluster(o.Cluster), troubles: troubles{log: o.Log}, chunksLost: make(chan struct{}, 1)}
-	if err := pack.MakeFolder(vfs.Default, o.Dir); err != nil {
+	if err := pack.MakeFolder(a.FS, o.Dir); err != nil {
 		return err
 	}
-	lock, err := vfs.Default.Lock(filepath.Join(o.Dir, "lock"))
+	lock, err := a.FS.Lock(filepath.Join(o.Dir, "lock"))
 	if err != nil {
 		return fmt.Errorf("%s is in use; is another agent running there? %w", o.Dir, err)
 	}
@@ -86,7 +92,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	}
 	defer func() { err = errors.Join(err, a.spool.Close()) }()
 
-	clock := fleettime.Config{WallSkew: o.WallSkew, File: filepath.Join(o.Dir, "clock")}
+	clock := fleettime.Config{WallSkew: o.WallSkew, File: filepath.Join(o.Dir, "clock"), Monotonic: o.Monotonic}
 	for _, r := range a.cluster.Recorders {
 		clock.Sources = append(clock.Sources, r.ReadClock)
 	}
@@ -124,7 +130,7 @@ func (a *agent) openSpool() error {
 	if err != nil {
 		return err
 	}
-	s, latest, err := spool.Open(vfs.Default, filepath.Join(a.Dir, "spool"), int64(a.Config.SpoolSize))
+	s, latest, err := spool.Open(a.FS, filepath.Join(a.Dir, "spool"), int64(a.Config.SpoolSize))
 	if err != nil {
 		return err
 	}
@@ -232,7 +238,7 @@ func (a *agent) openHostDir() (*hostdir.Dir, error) {
 	return hostdir.Open(a.HostDir, hostdir.Config{
 		Name: a.Host, Secret: secret, Cluster: uint64(place), Clusters: clusters, ClockOffset: a.clock.Offset(),
 		Epoch: a.Config.CheckpointEvery, Stagger: a.Config.Stagger(), MaxAhead: fleettime.MaxAhead,
-		RingSize: uint64(a.Config.RingSize), Spread: timeToSpread(a.Config),
+		RingSize: uint64(a.Config.RingSize), Spread: timeToSpread(a.Config), Monotonic: a.Monotonic,
 		FirstPort: uint64(a.Config.CompanionPorts.First), LastPort: uint64(a.Config.CompanionPorts.Last),
 	})
 }

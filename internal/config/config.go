@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"time"
@@ -27,6 +28,9 @@ type Config struct {
 
 	// Tags name a cluster by its place in this list, so new ones go at the end.
 	Clusters []Cluster `yaml:"clusters"`
+
+	// Network, which only a simulation sets, carries calls to recorders in place of TCP and TLS.
+	Network http.RoundTripper `yaml:"-"`
 }
 
 // Recording holds the settings that trade cost against slack. A topology has them too.

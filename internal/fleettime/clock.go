@@ -31,6 +31,8 @@ type Config struct {
 	// File keeps the offset, so that a node that restarts goes on from where it was, even if it
 	// can reach nobody. It is of no use after the machine restarts, and so is never synced.
 	File string
+	// Monotonic, if not nil, stands in for CLOCK_MONOTONIC, in µs.
+	Monotonic func() int64
 }
 
 // A Clock tells the fleet's time, once it is Known.
@@ -46,6 +48,9 @@ type Clock struct {
 
 // New returns a clock, which keeps time while Run runs.
 func New(c Config) *Clock {
+	if c.Monotonic == nil {
+		c.Monotonic = monotonic
+	}
 	return &Clock{Config: c, known: make(chan struct{}), histories: make([]history, len(c.Sources))}
 }
 
@@ -60,7 +65,7 @@ func (c *Clock) Now() int64 {
 	offset := c.Offset()
 	for offset != 0 {
 		latest := c.latest.Load()
-		if now := max(latest, monotonic()+offset); c.latest.CompareAndSwap(latest, now) {
+		if now := max(latest, c.Monotonic()+offset); c.latest.CompareAndSwap(latest, now) {
 			return now
 		}
 	}
@@ -121,7 +126,7 @@ func (c *Clock) save(offset int64) error {
 func (c *Clock) view() view {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	now := monotonic()
+	now := c.Monotonic()
 	v := view{peers: len(c.Sources), votes: c.Recorder, wall: c.Wall() - now}
 	for i := range c.histories {
 		if c.histories[i] = c.histories[i].since(now); len(c.histories[i]) > 0 {
@@ -136,9 +141,9 @@ func (c *Clock) sample(ctx context.Context, source int) {
 	// way back. So it is not used.
 	for connected := false; ; {
 		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
-		asked := monotonic()
+		asked := c.Monotonic()
 		fleet, wall, err := c.Sources[source](callCtx)
-		s := newSample(asked, monotonic(), fleet, wall)
+		s := newSample(asked, c.Monotonic(), fleet, wall)
 		cancel()
 
 		pause := sampleEvery

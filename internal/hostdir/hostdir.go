@@ -57,6 +57,9 @@ type Config struct {
 
 	// Listeners, if set, is a listeners folder to share with other hosts on this network stack.
 	Listeners string
+
+	// Monotonic, if not nil, stands in for CLOCK_MONOTONIC, in µs.
+	Monotonic func() int64
 }
 
 func (c Config) withDefaults() Config {
@@ -65,6 +68,9 @@ func (c Config) withDefaults() Config {
 	c.MaxAhead = cmp.Or(c.MaxAhead, 5*time.Second)
 	c.RingSize = cmp.Or(c.RingSize, 64<<20)
 	c.FirstPort, c.LastPort = cmp.Or(c.FirstPort, 61000), cmp.Or(c.LastPort, 65535) // above the kernel's own range
+	if c.Monotonic == nil {
+		c.Monotonic = monotonic
+	}
 	return c
 }
 
@@ -81,6 +87,8 @@ type Dir struct {
 	lock *os.File
 	page []byte
 	host *abi.Host // in page
+
+	monotonic func() int64
 }
 
 // Open makes the host folder at path, or takes it over as an earlier agent left it.
@@ -96,7 +104,7 @@ func Open(path string, c Config) (*Dir, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Dir{path: path, boot: boot}
+	d := &Dir{path: path, boot: boot, monotonic: c.Monotonic}
 	if err := d.open(c); err != nil {
 		return nil, errors.Join(fmt.Errorf("host folder %s: %w", path, err), d.Close())
 	}
@@ -135,7 +143,7 @@ func (d *Dir) open(c Config) (err error) {
 	if len(old) != abi.HostSize || binary.LittleEndian.Uint64(old) == 0 {
 		page := make([]byte, abi.HostSize)
 		h := (*abi.Host)(unsafe.Pointer(&page[0]))
-		h.Magic, h.ClockOffset = abi.HostMagic, cmp.Or(c.ClockOffset, time.Now().UnixMicro()-monotonic())
+		h.Magic, h.ClockOffset = abi.HostMagic, cmp.Or(c.ClockOffset, time.Now().UnixMicro()-d.monotonic())
 		configure(h, c)
 		if err := replace(d.file(hostFile), page); err != nil {
 			return err
@@ -202,7 +210,7 @@ func monotonic() int64 {
 }
 
 // Now returns the fleet's time as this host's services see it, in µs.
-func (d *Dir) Now() int64 { return monotonic() + d.ClockOffset() }
+func (d *Dir) Now() int64 { return d.monotonic() + d.ClockOffset() }
 
 // ClockOffset returns what turns CLOCK_MONOTONIC into the fleet's time, in µs. In a new folder
 // that is the wall clock.

@@ -6,6 +6,7 @@
 package recorder
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -44,6 +45,13 @@ type Options struct {
 	// Serve is called once the recorder is ready: it knows the time, and can change the roster.
 	// It is given the recorder's cluster and its place there, and must return when ctx ends.
 	Serve func(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int)
+
+	// Only a simulation sets these, in place of the machine's disk, its monotonic clock in µs, its
+	// port, and etcd. Listen passes calls to a handler until ctx ends.
+	FS        vfs.FS
+	Monotonic func() int64
+	Listen    func(ctx context.Context, calls http.Handler) error
+	Etcd      clientv3.KV
 }
 
 type recorder struct {
@@ -81,14 +89,17 @@ func Run(ctx context.Context, o Options) (err error) {
 	defer fleet.Close()
 
 	r := &recorder{Options: o, fleet: fleet, cluster: fleet.Cluster(cluster.Name), changes: make(chan *rosterChange, 1024)}
-	if r.disk, err = disk.Open(vfs.Default, o.Dir, o.Log); err != nil {
+	if r.disk, err = disk.Open(cmp.Or(o.FS, vfs.Default), o.Dir, o.Log); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.disk.Close()) }()
 	others := r.meet(fleet)
-	if len(cluster.Etcd) == 0 {
+	switch {
+	case o.Etcd != nil:
+		r.kv = func() (clientv3.KV, error) { return o.Etcd, nil }
+	case len(cluster.Etcd) == 0:
 		r.embedEtcd(cluster)
-	} else {
+	default:
 		operators, err := etcd.Connect(cluster.Etcd, secure)
 		if err != nil {
 			return err
@@ -96,21 +107,26 @@ func Run(ctx context.Context, o Options) (err error) {
 		defer operators.Close()
 		r.kv = func() (clientv3.KV, error) { return operators, nil }
 	}
-	listener, err := net.Listen("tcp", self.Address)
-	if err != nil {
-		return err
+	if r.Listen == nil {
+		listener, err := net.Listen("tcp", self.Address)
+		if err != nil {
+			return err
+		}
+		r.Listen = func(ctx context.Context, calls http.Handler) error {
+			return r.listen(ctx, tls.NewListener(listener, secure), calls)
+		}
 	}
 	o.Log.Info("listening", "address", self.Address, "disk", r.disk.ID(), "stored_bytes", r.disk.Bytes())
-	return r.run(ctx, tls.NewListener(listener, secure), others)
+	return r.run(ctx, others)
 }
 
-func (r *recorder) run(ctx context.Context, listener net.Listener, others []*client.Recorder) error {
+func (r *recorder) run(ctx context.Context, others []*client.Recorder) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancel()
 	served := make(chan error, 1)
-	tasks.Go(func() { served <- r.serve(ctx, listener) })
+	tasks.Go(func() { served <- r.serve(ctx) })
 	tasks.Go(func() { r.clock.Run(ctx) })
 	tasks.Go(func() { r.fetchWanted(ctx) })
 	tasks.Go(func() { r.scrub(ctx) })
@@ -136,7 +152,7 @@ func (r *recorder) run(ctx context.Context, listener net.Listener, others []*cli
 
 // meet sets up what depends on the other recorders, and returns those of all clusters.
 func (r *recorder) meet(fleet *client.Fleet) (others []*client.Recorder) {
-	clock := fleettime.Config{Recorder: true, WallSkew: r.WallSkew, File: filepath.Join(r.Dir, "clock")}
+	clock := fleettime.Config{Recorder: true, WallSkew: r.WallSkew, File: filepath.Join(r.Dir, "clock"), Monotonic: r.Monotonic}
 	for _, cluster := range fleet.Clusters {
 		for _, other := range cluster.Recorders {
 			if other.Name == r.Name {
@@ -179,35 +195,40 @@ func (r *recorder) announce(ctx context.Context) {
 }
 
 // serve answers calls until ctx ends, and returns once none is using the disk.
-func (r *recorder) serve(ctx context.Context, listener net.Listener) error {
+func (r *recorder) serve(ctx context.Context) error {
 	calls := connect.NewServer()
 	api.RegisterRecorderHandler(calls, r)
 	mux := http.NewServeMux()
 	connecthttp.Mount(mux, calls, client.Options()...)
 
 	var open sync.RWMutex
+	defer open.Lock() // and never unlock
+	return r.Listen(ctx, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		switch role, path := config.RoleOf(request.TLS), request.URL.Path; {
+		case !allowed(role, path):
+			http.Error(w, fmt.Sprintf("the role %q may not call %s", role, path), http.StatusForbidden)
+		case r.member != nil && !strings.HasPrefix(path, "/"+api.RecorderName):
+			r.member.ServeHTTP(w, request)
+		case open.TryRLock():
+			defer open.RUnlock()
+			mux.ServeHTTP(w, request)
+		default:
+			http.Error(w, "the recorder is stopping", http.StatusServiceUnavailable)
+		}
+	}))
+}
+
+// listen passes the calls that come to a port to a handler, until ctx ends.
+func (r *recorder) listen(ctx context.Context, listener net.Listener, calls http.Handler) error {
 	server := &http.Server{
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: client.CallTimeout,
 		IdleTimeout:       2 * time.Minute, // longer than the callers', so that they are the ones to close
 		ErrorLog:          slog.NewLogLogger(r.Log.Handler(), slog.LevelDebug),
-		Handler: http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-			switch role, path := config.RoleOf(request.TLS), request.URL.Path; {
-			case !allowed(role, path):
-				http.Error(w, fmt.Sprintf("the role %q may not call %s", role, path), http.StatusForbidden)
-			case r.member != nil && !strings.HasPrefix(path, "/"+api.RecorderName):
-				r.member.ServeHTTP(w, request)
-			case open.TryRLock():
-				defer open.RUnlock()
-				mux.ServeHTTP(w, request)
-			default:
-				http.Error(w, "the recorder is stopping", http.StatusServiceUnavailable)
-			}
-		}),
+		Handler:           calls,
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	err := server.Serve(listener)
-	open.Lock() // and never unlock
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil
 	}

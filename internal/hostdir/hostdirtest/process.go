@@ -32,6 +32,8 @@ type Process struct {
 	head uint64
 	next uint64
 	time int64
+
+	monotonic func() int64
 }
 
 // Start makes a process in the host folder dir, and commits its Start. It lives until it is
@@ -46,7 +48,17 @@ func Start(t testing.TB, dir, name string) *Process {
 // Born is Start up to the point where the ring has its name, and no record.
 func Born(t testing.TB, dir, name string) *Process {
 	t.Helper()
-	p := &Process{ID: format.ProcessID(rand.Uint64() | 1), t: t, dir: dir}
+	return BornAs(t, dir, name, format.ProcessID(rand.Uint64()|1), func() int64 {
+		var now unix.Timespec
+		_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // every Linux has this clock
+		return now.Nano() / 1000
+	})
+}
+
+// BornAs is Born with nothing left to chance: the id is given, and so is the monotonic clock, in µs.
+func BornAs(t testing.TB, dir, name string, id format.ProcessID, monotonic func() int64) *Process {
+	t.Helper()
+	p := &Process{ID: id, t: t, dir: dir, monotonic: monotonic}
 	host, err := os.OpenFile(filepath.Join(dir, "host"), os.O_RDWR, 0)
 	p.must(err)
 	defer host.Close()
@@ -91,10 +103,8 @@ func (p *Process) Stamp(r abi.Record) *Stamped {
 }
 
 func (s *Stamped) stamp() {
-	var now unix.Timespec
-	s.p.must(unix.ClockGettime(unix.CLOCK_MONOTONIC, &now))
 	s.commit = atomic.LoadUint64(&s.p.Header.Commit)
-	s.Mono = now.Nano() / 1000
+	s.Mono = s.p.monotonic()
 	s.Time = max(s.Time, s.p.time, s.Mono+atomic.LoadInt64(&s.p.host.ClockOffset), atomic.LoadInt64(&s.p.Header.Floor)+1)
 }
 

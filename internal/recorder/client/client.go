@@ -7,6 +7,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -66,7 +67,7 @@ func Dial(cfg *config.Config, role config.Role, from string) (*Fleet, error) {
 		return nil, err
 	}
 	f := &Fleet{transport: newTransport(tlsConfig)}
-	caller := &http.Client{Transport: f.transport}
+	caller := &http.Client{Transport: cmp.Or[http.RoundTripper](cfg.Network, f.transport)}
 	for _, cluster := range cfg.Clusters {
 		c := &Cluster{Name: cluster.Name, keys: keys}
 		for _, r := range cluster.Recorders {
