@@ -6,10 +6,16 @@ ROOT := $(if $(filter 0,$(shell id -u)),root)
 
 export CGO_ENABLED := 0
 
-.PHONY: build test lint bench clean
+.PHONY: build demo test lint bench clean
 
 build: ## one static binary, bin/reprise
 	go build -trimpath -o bin/reprise ./cmd/reprise
+
+demo: build ## from a double booking to its cause, in three clusters on this machine; pass flags in ARGS
+	go -C examples/larkspur build -o ../../bin/ ./cmd/larkspur-load ./cmd/larkspur-topology
+	cd examples/larkspur && ../../bin/reprise build -o ../../bin/larkspur ./cmd/larkspur
+	go build -o bin/demo ./examples/demo
+	bin/demo $(ARGS)
 
 # The conformance suite and whole fleets run by themselves, after the rest, so that a small machine
 # holds one at a time. They build what they test, which Go's test cache cannot see.
@@ -20,6 +26,7 @@ test: build lint ## everything, the end-to-end tests included
 	done
 	go test -timeout 40m -count 1 -parallel $$(($$(nproc) + 2)) ./test/conformance
 	go test -timeout 40m -count 1 -tags "$(ROOT)" ./test/fleet
+	$(MAKE) demo
 
 lint: bin/golangci-lint ## gofmt, go vet, staticcheck and more: see .golangci.yml
 	@set -e; for module in $(MODULES); do \

@@ -32,6 +32,7 @@ func build() error {
 	reprise := program("reprise")
 	for _, step := range [][]string{
 		{root, "go", "build", "-trimpath", "-o", reprise, "./cmd/reprise"},
+		{root, "go", "build", "-o", program("demo"), "./examples/demo"},
 		{larkspur, "go", "build", "-o", binaries + "/", "./cmd/larkspur-load", "./cmd/larkspur-topology"},
 		{larkspur, reprise, "build", "-o", program("larkspur"), "./cmd/larkspur"},
 		{larkspur, reprise, "build", "-o", program("larkspur-v2"), "-ldflags", "-X main.version=v2", "./cmd/larkspur"},
