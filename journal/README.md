@@ -1,0 +1,32 @@
+# The journal
+
+Why Reprise is as it is. Each page takes one decision: the problem, the options with their numbers, the choice, and what failed on the way.
+For what was built, see [the architecture](../ARCHITECTURE.md). A test fails if a page is missing from this list.
+
+## One process
+
+- [interposition.md](interposition.md): where to get between a service and the world. Start here.
+- [building.md](building.md): getting the shim into a build, with no source touched and Go's cache still working.
+- [preemption.md](preemption.md): stopping a goroutine at a place that a replay can find.
+- [rpc-hooks.md](rpc-hooks.md): naming messages above TLS and framing.
+- [proving-exactness.md](proving-exactness.md): what a passing replay has to mean.
+- [stray-word.md](stray-word.md): one word of memory that differed, and why.
+
+## A fleet
+
+- [agreeing-on-tags.md](agreeing-on-tags.md): how two processes agree to use tags, with no round trip.
+- [clock.md](clock.md): order, cuts and happened-before, without vector clocks.
+- [clock-sync.md](clock-sync.md): keeping the fleet's time when wall clocks are wrong.
+- [collecting.md](collecting.md): from rings to chunks, with promises that survive a crash.
+- [log-format.md](log-format.md): the stored log, byte by byte.
+- [store.md](store.md): recorders whose disks may be lost, rolled back or damaged.
+- [cut.md](cut.md): how a window is known to be whole.
+
+## Afterwards
+
+- [replay.md](replay.md): the sandbox, the schedule, and what they cost.
+
+## Measuring and testing
+
+- [workload.md](workload.md): Larkspur, and keeping it from flattering the recorder.
+- [standin.md](standin.md): three clusters on one machine, without root.
