@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"reprise.dev/reprise/internal/fault"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/inspect"
 	"reprise.dev/reprise/internal/rerun"
@@ -17,11 +18,11 @@ import (
 
 func rerunCommand(a *app) *cobra.Command {
 	var delays []string
-	var dir string
+	var dir, faults string
 	var options rerun.Options
 	cmd := &cobra.Command{
-		Use:   "rerun WINDOW --delay EVENT=DURATION -o NEW",
-		Short: "Run a window again with one message late, and keep what happens as a new window",
+		Use:   "rerun WINDOW (--delay EVENT=DURATION | --faults FILE) -o NEW",
+		Short: "Run a window again with one message late, or with faults, and keep what happens as a new window",
 		Long: `Rerun runs the real processes again under a simulated kernel and network. Each follows its
 log until the change reaches it, and from there really does whatever it then would: timeouts
 fire, retries go out, connections open. Files go to a scratch layer.
@@ -38,6 +39,9 @@ The new window is marked as derived, and every command works on it.`,
 				return err
 			}
 			change, err := delaying(in, delays)
+			if err == nil && faults != "" {
+				err = addFaults(&change, in, faults)
+			}
 			if err != nil {
 				return err
 			}
@@ -58,7 +62,8 @@ The new window is marked as derived, and every command works on it.`,
 	cmd.Flags().StringArrayVar(&delays, "delay", nil, "make a message late, given its send or its delivery, as `EVENT=1s`")
 	cmd.Flags().StringVarP(&dir, "output", "o", "", "write the new window in this `folder`")
 	cmd.Flags().DurationVar(&options.For, "for", 0, "follow the change for this long (default: to the window's end)")
-	cmd.MarkFlagsOneRequired("delay")
+	cmd.Flags().StringVar(&faults, "faults", "", "apply the faults in this `file`, as if at the window's start")
+	cmd.MarkFlagsOneRequired("delay", "faults")
 	cmd.MarkFlagsOneRequired("output")
 	return cmd
 }
@@ -67,6 +72,14 @@ func sameFolder(a, b string) bool {
 	first, err := os.Stat(a)
 	second, other := os.Stat(b)
 	return err == nil && other == nil && os.SameFile(first, second)
+}
+
+func addFaults(change *rerun.Change, in *inspect.Inspector, path string) error {
+	faults, err := fault.Load(path)
+	if err != nil {
+		return err
+	}
+	return change.AddFaults(in.Window, faults)
 }
 
 // delaying reads the values of --delay.

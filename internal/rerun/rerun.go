@@ -14,12 +14,14 @@ import (
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/rerun/past"
 	"reprise.dev/reprise/internal/rerun/world"
+	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
 
 // A Change is what a rerun does differently.
 type Change struct {
 	Delays []world.Delay
+	Faults []abi.Rule
 	At     int64  // when the first of it takes effect
 	Label  string // in words, for the derived window
 }
@@ -80,7 +82,9 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 		defer a.close()
 		cast, actors, start = append(cast, a), append(actors, a), min(start, life.Segments[0].From)
 	}
-	outcome, err := world.New(lives, cast, change.Delays).Run(ctx, until, func(now int64) {
+	simulation := world.New(lives, cast, change.Delays)
+	simulation.Inject(change.Faults, w.Processes)
+	outcome, err := simulation.Run(ctx, until, func(now int64) {
 		if o.Progress != nil {
 			o.Progress(now-start, until-start)
 		}

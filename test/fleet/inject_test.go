@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"regexp"
 	"slices"
@@ -146,7 +147,7 @@ var effects = []struct {
 }
 
 func (f *fleet) faultFile(faults ...string) string {
-	path := f.path(fmt.Sprintf("faults-%d.yaml", time.Now().UnixNano()))
+	path := f.path(fmt.Sprintf("faults-%x.yaml", rand.Uint64()))
 	f.must(os.WriteFile(path, []byte("faults:\n  - "+strings.Join(faults, "\n  - ")+"\n"), 0o644))
 	return path
 }
@@ -205,6 +206,9 @@ func TestEachFaultTakesEffectAndReplays(t *testing.T) {
 			fired := f.firings(w.path, effect.event)
 			if replayed := testimonyOf(outputs["ledger-1"] + outputs["booking-1"]); effect.name != "partition" && !effect.seen(replayed) {
 				t.Error("the replay does not show the fault")
+			}
+			if o := f.rerun(w.path, "--faults", f.faultFile(`{kind: drop, to: "*", probability: 0}`)); o.FirstDifference != nil {
+				t.Errorf("a rerun with no change differs at %s", *o.FirstDifference)
 			}
 			story := func() string { return f.ok("events", w.path, "--kind", "fault,output").stdout }
 			if story() != story() {

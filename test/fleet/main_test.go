@@ -40,6 +40,7 @@ func build() error {
 		{".", "go", "build", "-o", program("peer-stock"), "./peer"},
 		{".", reprise, "build", "-o", program("gossip"), "./gossip"},
 		{".", reprise, "build", "-o", program("witness"), "./witness"},
+		{"../conformance/programs", reprise, "build", "-o", program("voter"), "./voter"},
 	} {
 		cmd := exec.Command(step[1], step[2:]...)
 		cmd.Dir, cmd.Env = step[0], append(os.Environ(), "CGO_ENABLED=0")

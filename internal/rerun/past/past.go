@@ -25,6 +25,8 @@ type Life struct {
 	Fates []abi.Record
 	// Ends is set if the log stops before the window does: by an exit, or at a gap.
 	Ends bool
+	// LastFault is the last event that is an injected fault, or 0.
+	LastFault uint64
 
 	Pace      int64 // the usual time from one event to the next, in µs
 	HighestFD int32

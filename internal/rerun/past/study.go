@@ -116,6 +116,8 @@ func (st *student) read(r *abi.Record) {
 			st.inherit(r)
 		}
 		st.Fates = append(st.Fates, *r)
+	case abi.Fault:
+		st.LastFault = r.Seq
 	case abi.Signal:
 		st.Fates = append(st.Fates, *r)
 	case abi.Exit:

@@ -21,6 +21,9 @@ func (p *process) follow(recorded *abi.Record) error {
 		p.leave(r.Time, why)
 		return nil
 	}
+	if p.sentenced(r.Time, p.try(&r)) {
+		return nil
+	}
 
 	var q *Question
 	if needsQuestion(&r) {

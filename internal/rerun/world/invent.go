@@ -27,7 +27,7 @@ func (p *process) dueFor(q *Question) int64 {
 	default:
 		return soonest
 	}
-	due := p.deadline(q)
+	due := min(p.deadline(q), p.nextNotice())
 	for _, j := range p.jobs {
 		due = min(due, j.done)
 	}
@@ -73,8 +73,11 @@ func (p *process) invent(now int64) error {
 	}
 
 	r.Kind, r.Op, r.FD, r.Stream, r.Offset, r.Digest = abi.Syscall, q.Op, q.FD, q.Stream, q.Offset, q.Digest
-	r.Flags = q.Flags & (abi.Collect | abi.Carrier | abi.Reply)
-	payload := p.answer(q, &r)
+	r.Flags = q.Flags & (abi.Collect | abi.Carrier | abi.Reply | abi.Once)
+	var payload []byte
+	if !p.fault(q, &r) {
+		payload = p.answer(q, &r)
+	}
 	if past.IsWrite(r.Op) {
 		r.Digest = 0
 		if r.Kind != abi.Pending && r.Result > 0 {

@@ -41,6 +41,7 @@ type process struct {
 	sockets     []*socket // among the descriptors, in a fixed order
 	opened      map[uint64]*past.Opening
 	disk        *disk
+	faults
 }
 
 // A descriptor is a *socket, which devices are too, or a *handle.
@@ -79,6 +80,9 @@ func (p *process) plan() error {
 			return err
 		}
 		due, asked = p.dueFor(q), q.Op == abi.OpWait
+		if until := p.pausedUntil(); until > p.last.Time {
+			due, asked = max(until, p.last.Time+p.Pace), false
+		}
 	default:
 		next, err := p.actor.Peek(0)
 		if err != nil {
@@ -93,7 +97,7 @@ func (p *process) plan() error {
 		}
 		// A process that is yet to start, or about to be killed, hears nothing.
 		if asked = p.last.Kind > abi.Start && (answer == nil && !p.Ends || answer != nil && answer.Op == abi.OpWait); asked {
-			due = min(due, max(p.news, p.last.Time))
+			due = min(due, max(min(p.news, p.nextNotice()), p.last.Time))
 		}
 	}
 	p.due, p.asked = due, asked
@@ -135,11 +139,14 @@ func (p *process) step() error {
 	if err != nil {
 		return err
 	}
-	if p.news <= now && (p.asked || r.Op == abi.OpPreempt) {
+	switch looks := p.asked || r.Op == abi.OpPreempt; {
+	case looks && p.noticed(now):
+	case looks && p.news <= now:
 		p.leave(now, "something arrived that had not, or not then")
-		return nil
+	case r != nil && r.Time <= now: // or else a fault was due, and did not fire
+		return p.follow(r)
 	}
-	return p.follow(r)
+	return nil
 }
 
 // leave ends the process's reliance on its log, and sets the model to where the log had come.
@@ -148,6 +155,9 @@ func (p *process) leave(now int64, why string) {
 	p.world.outcome.Departures = append(p.world.outcome.Departures,
 		Departure{p.Process.Name, p.Process.Event(p.seq), window.Time(now), why})
 
+	if p.LastFault >= p.seq {
+		p.assume("injected faults", "those that fired later in the recording were taken not to")
+	}
 	for _, r := range p.Fates {
 		if r.Seq >= p.seq {
 			p.fates = append(p.fates, r)
@@ -189,7 +199,7 @@ func (p *process) happen(r *abi.Record, payload []byte, checks uint64) error {
 
 // killedAsRecorded reports whether the process is killed in the recording, and so here too.
 func (p *process) killedAsRecorded() bool {
-	return len(p.Fates) > 0 && p.Fates[len(p.Fates)-1].Kind == abi.Exit && (!p.dead || p.last.Op != abi.OpExit)
+	return !p.crashed && len(p.Fates) > 0 && p.Fates[len(p.Fates)-1].Kind == abi.Exit && (!p.dead || p.last.Op != abi.OpExit)
 }
 
 // mourn says what was asked for and never came: a delay, or a life to follow this one.
@@ -232,7 +242,9 @@ func (p *process) close(fd int32) {
 	}
 	if s.descriptors--; s.descriptors == 0 {
 		p.sockets = slices.DeleteFunc(p.sockets, func(other *socket) bool { return other == s })
-		s.close()
+		if s.close(); p.closed != nil && s.peer != nil {
+			p.closed[s.conn] = uint64(s.peer.owner.Process.ID)
+		}
 	}
 	for other, d := range p.descriptors {
 		if d == descriptor(s) && (s.fd == fd || other < s.fd) {

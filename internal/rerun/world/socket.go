@@ -64,6 +64,9 @@ type frame struct {
 	// process gets the chance to do so first, or a burst could break the protocol's manners.
 	turn bool
 
+	judged bool  // a fault has fired on it
+	held   int64 // and it cannot be read before this time
+
 	end    bool
 	result int64 // of the read that finds the end
 	reset  bool  // the peer has closed, and not just stopped writing
@@ -171,7 +174,7 @@ func (s *socket) firstInput() int64 {
 	case len(s.backlog) > 0:
 		return s.backlog[0].at
 	case len(s.inbox) > 0 && !s.paused:
-		return s.inbox[0].at
+		return max(s.inbox[0].at, s.inbox[0].held)
 	}
 	return never
 }

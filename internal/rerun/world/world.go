@@ -24,6 +24,7 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/rerun/past"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/judge"
 )
 
 // An Actor is a real process under the world's direction, and the log that it is making.
@@ -98,6 +99,7 @@ type World struct {
 	processes []*process
 	agenda    agenda
 	delays    []Delay
+	parties   map[uint64]*judge.Party // by process; 0 is the outside
 	network   network
 	outside   map[string]*outsider
 	disks     map[string]*disk // by the name of the process, so that its lives share one
