@@ -27,6 +27,7 @@ type faultsBench struct {
 	*fleet
 	windows, epochs int
 	epoch           time.Duration
+	injectEvery     time.Duration
 	share           float64
 	seed            uint64
 	deploys         int
@@ -41,6 +42,7 @@ func faultsBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures) 
 	flags.DurationVar(&b.epoch, "checkpoint-every", 5*time.Second, "the length of an epoch")
 	flags.Float64Var(&b.share, "load", 1, "the `share` of 75 messages a second to send for each process")
 	flags.Uint64Var(&b.seed, "seed", publishedSeed, "the schedule's seed; only the default gives the published figure")
+	flags.DurationVar(&b.injectEvery, "inject-every", 0, "besides the schedule, apply a live fault at least this often")
 	return func(ctx context.Context, r *rig, f *figures) (err error) {
 		if b.fleet, err = r.newFleet(ctx, r.recorded[0], *processes, "-checkpoint-every", b.epoch.String()); err != nil {
 			return err
@@ -69,6 +71,13 @@ func (b *faultsBench) live(ctx context.Context, f *figures, start time.Time) err
 		seen, err = b.drive(ctx, length, b.share)
 		return err
 	})
+	if b.injectEvery > 0 {
+		group.Go(func() error {
+			applied, err := b.inject(ctx, start.Add(length))
+			f.add("injected faults", float64(applied))
+			return err
+		})
+	}
 	group.Go(func() error {
 		defer b.undoing.Wait()
 		for _, s := range strikes {

@@ -72,7 +72,7 @@ func (f *Fault) Lasts() time.Duration {
 	case kind != abi.Crash && kind != abi.Pause, f.From != "", f.Method != "", f.Nth != 0:
 		return usual
 	}
-	return cmp.Or(f.By.Abs(), brief)
+	return max(f.By, brief)
 }
 
 // Rule is the fault as applied at a time. The id tells it from every other.

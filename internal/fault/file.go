@@ -68,7 +68,7 @@ func (f *Fault) check(at yamlfile.Place) {
 	if f.After < 0 {
 		at.At("after").Errorf("after cannot be negative")
 	}
-	if at.Has("for") && f.For < time.Microsecond || f.For > Longest-max(f.After, 0) {
+	if at.Has("for") && f.For < time.Microsecond || f.Lasts() > Longest-max(f.After, 0) {
 		at.At("for").Errorf("a fault must last a while, and be over within %v", Longest)
 	}
 	if p := f.Probability; p != nil && !(0 <= *p && *p <= 1) {

@@ -130,3 +130,28 @@ func TestDelayingARaftLeaderCausesAnElection(t *testing.T) {
 		t.Errorf("%s led in term %d, and after a short delay %s leads in term %d", leader, term, name, later)
 	}
 }
+
+func TestADelayDoubleBooksLiveAsInARerun(t *testing.T) {
+	t.Parallel()
+	const late = `{kind: delay, method: Booking/Announce, by: 600ms, for: 10m}`
+	f, w, miss, _ := incident(t)
+	if o := f.rerun(w.path, "--faults", f.faultFile(late)); !f.doubleBooks(o, miss.Shipment) {
+		t.Errorf("%s, missed by %v ms, was not double-booked in the rerun", miss.Shipment, miss.MarginMS)
+	}
+
+	f = larkspur(t, 12)
+	f.inject(late)
+	from := time.Now()
+	r := f.load("-for", "20s")(false)
+	// No link takes 100 ms, so a rival as late as this would have been a miss.
+	if !slices.ContainsFunc(r.DoubleBookings, func(d race) bool { return d.Rival.Sent.Sub(d.First.Answered) > 150*time.Millisecond }) {
+		t.Errorf("live, no late rival double-booked: %+v", r.DoubleBookings)
+	}
+	// A margin counts from when the notice came, so there are still near misses, but only later ones.
+	for _, miss := range r.NearMisses {
+		if heard := miss.Rival.Answered.Sub(miss.First.Sent) - time.Duration(miss.MarginMS*float64(time.Millisecond)); heard < 600*time.Millisecond {
+			t.Errorf("live, the notice of %s came within %v", miss.Shipment, heard)
+		}
+	}
+	f.proves(since(from))
+}

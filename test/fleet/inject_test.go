@@ -204,6 +204,7 @@ func TestEachFaultTakesEffectAndReplays(t *testing.T) {
 			// These are the same in two replays, with no plan at hand, and the same as live.
 			outputs := f.replaysExactly(w, f.services())
 			fired := f.firings(w.path, effect.event)
+			// What a partition held is served once it heals, so by the end it no longer looks lost.
 			if replayed := testimonyOf(outputs["ledger-1"] + outputs["booking-1"]); effect.name != "partition" && !effect.seen(replayed) {
 				t.Error("the replay does not show the fault")
 			}
