@@ -65,6 +65,11 @@ A host that is silent for `fence_after` leaves the roster, and a cluster does wh
 then partial. A fence discards nothing: if the promises come after all, the spans are sealed. So nothing hangs on the decision being
 right, which is why it needs no agreement between clusters.
 
+At first something did hang on it. Events that depended on a fenced host were called broken, and `pull --wait` gave up on them. Then a
+test thawed a cluster's frozen recorders, which at once fenced everyone that they had not heard from, and a pull was refused a span that
+was sealed a second later. Such events are now open; a recorder blames nobody for the time that it missed its own turns; and a cluster's
+fence names the time that it has been silent since, so that anyone who has seen a later cut refutes it.
+
 ## Wrong guesses
 
 Random fleets run against a twin that replays the truth one event at a time. It checks that whatever is sealed replays, that more evidence

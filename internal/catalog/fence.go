@@ -47,7 +47,7 @@ func (p *publisher) sightOthers(now int64) {
 		seen := p.manifest.Others[name].Merge(w.latest())
 		if !seen.IsFenced() && p.overdue(seen.Through, now, time.Time{}) {
 			p.log.Warn("fencing a silent cluster", "cluster", name)
-			seen.Fenced = now
+			seen.Fenced = now - p.settings.FenceAfter.Microseconds()
 		}
 		p.manifest.Others[name] = seen
 	}

@@ -38,16 +38,17 @@ type publisher struct {
 
 	manifest seal.Manifest
 	others   []*watch
-	// steady is since when this recorder has published without fail. Nobody is blamed for
-	// silence before that.
+	// steady is since when this recorder has taken its turns, neither frozen nor failing. Nobody
+	// is blamed for silence before that.
 	steady time.Time
+	turned time.Time            // its last turn
 	heard  map[string]time.Time // when each host's last summary came
 }
 
 // Publish takes a recorder's turns at publishing its cluster's manifests, until ctx ends. Place is
 // the recorder's place in the cluster. No turn waits for another cluster.
 func Publish(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int, settings config.Recording, log *slog.Logger) {
-	p := &publisher{cluster: cluster, settings: settings, place: place, log: log, steady: time.Now(), heard: map[string]time.Time{}}
+	p := &publisher{cluster: cluster, settings: settings, place: place, log: log, heard: map[string]time.Time{}}
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	for _, other := range fleet.Clusters {
@@ -76,9 +77,6 @@ func Publish(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, 
 			return
 		}
 		err := p.publish(ctx, &offset)
-		if err != nil {
-			p.steady = time.Now()
-		}
 		if err != nil && !failing && ctx.Err() == nil {
 			log.Warn("cannot publish manifests; still trying", "error", err)
 		} else if err == nil && failing {
@@ -90,8 +88,12 @@ func Publish(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, 
 
 // nextTurn returns how long it is from now, in the fleet's time, until this recorder's turn.
 func (p *publisher) nextTurn(now time.Time) time.Duration {
-	round := p.settings.CutEvery * time.Duration(len(p.cluster.Recorders))
-	return round - (time.Duration(now.UnixNano())-p.settings.CutEvery*time.Duration(p.place))%round
+	return p.round() - (time.Duration(now.UnixNano())-p.settings.CutEvery*time.Duration(p.place))%p.round()
+}
+
+// round is the time between one recorder's turns.
+func (p *publisher) round() time.Duration {
+	return p.settings.CutEvery * time.Duration(len(p.cluster.Recorders))
 }
 
 // listen notes the summaries that reach a quorum, for a while.
@@ -133,6 +135,10 @@ func (p *publisher) publish(ctx context.Context, offset *time.Duration) error {
 		return err
 	}
 	p.manifest = p.manifest.Merge(others).Merge(seal.Manifest{Roster: closed})
+	if time.Since(p.turned) > p.round()+p.settings.FenceAfter/2 {
+		p.steady = time.Now()
+	}
+	p.turned = time.Now()
 	p.sightOthers(now)
 	text := p.manifest.Encode()
 	if err := p.cluster.Put(ctx, client.Item{ID: format.Sum(text), Topic: topicManifests, Time: now, Summary: text}); err != nil {

@@ -114,9 +114,6 @@ func (h *host) lossAfter(t int64) *format.Summary {
 	return nil
 }
 
-// fenced reports whether the host is off the roster now.
-func (h *host) fenced() bool { return h.members[len(h.members)-1].Until != 0 }
-
 // blockUnlessFenced is block for something that a host lacks. Wherever it was off the roster,
 // the host is merely absent.
 func (v *Verdict) blockUnlessFenced(h *host, from, to int64, o obstacle) {

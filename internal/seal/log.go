@@ -178,8 +178,6 @@ func (v *Verdict) addTail(l *log, first uint64, from int64) {
 	case l.abandoned != nil:
 		o = l.lost(first, first, from, l.abandoned.Since, l.abandoned.Lost)
 		v.blockUnlessFenced(l.host, from, l.abandoned.Since, o)
-	case l.host.fenced():
-		o = l.lost(first, first, from, from, "its host fell silent, and was fenced")
 	}
 	l.parts = append(l.parts, part{first: first, last: math.MaxUint64, from: from, missing: &o})
 }
@@ -247,8 +245,6 @@ func (l *log) image(checkpoint uint64) (State, string) {
 		return Broken, l.lossOf(checkpoint).Lost
 	case l.abandoned != nil:
 		return Broken, l.abandoned.Lost
-	case l.host.fenced():
-		return Broken, "its host was fenced"
 	}
 	return Open, ""
 }

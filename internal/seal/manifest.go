@@ -30,8 +30,8 @@ type Manifest struct {
 type Sighting struct {
 	Through int64    `json:"through"` // its latest cut
 	Hosts   []string `json:"hosts"`
-	// Fenced is when it was last decided to do without the cluster. The decision stands until
-	// anyone sees a later cut, so one cut link is not enough to fence a cluster.
+	// Fenced is a decision to do without the cluster, since no cut was seen from this time on, for
+	// long. It falls if anyone has seen one, so neither a cut link nor one bad observer can fence.
 	Fenced int64 `json:"fenced,omitempty"`
 }
 
