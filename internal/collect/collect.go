@@ -54,6 +54,7 @@ type Collector struct {
 	sink   Sink
 	config Config
 	images *imager
+	maxLog int
 
 	mu     sync.Mutex // held throughout a flush
 	saved  bookmark   // as of the last commit
@@ -66,7 +67,7 @@ type Collector struct {
 func New(dir *hostdir.Dir, sink Sink, config Config) (*Collector, error) {
 	config.Every = cmp.Or(config.Every, 2*time.Second)
 	c := &Collector{
-		dir: dir, sink: sink, config: config,
+		dir: dir, sink: sink, config: config, maxLog: maxLog,
 		images: newImager(dir, sink),
 		rings:  map[format.ProcessID]*hostdir.Ring{},
 		buffer: new([hostdir.ReadBuffer]byte),

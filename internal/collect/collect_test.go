@@ -278,18 +278,29 @@ func TestBusyRingsAreEmptiedEarly(t *testing.T) {
 
 // TestKilledAtAnyStep lets processes be born, pause, checkpoint and die while the collector is
 // killed, or its sink fails, at random steps. Nothing may be lost, and no promise may be false.
+// Each seed runs again with small chunks, so that the kills fall in the midst of backlogs too.
 func TestKilledAtAnyStep(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			killAtRandom(t, seed)
+			killAtRandom(t, newHost(t), seed)
+		})
+		t.Run(fmt.Sprint(seed, "-backlog"), func(t *testing.T) {
+			t.Parallel()
+			h := newHost(t)
+			h.maxLog = 100_000
+			h.collector.SetMaxLog(h.maxLog)
+			killAtRandom(t, h, seed)
+			if !slices.ContainsFunc(h.summaries, func(s *format.Summary) bool { return s.Since == s.Time && s.Log != format.Hash{} }) {
+				t.Error("no backlog was reached")
+			}
 		})
 	}
 }
 
-func killAtRandom(t *testing.T, seed uint64) {
+func killAtRandom(t *testing.T, h *host, seed uint64) {
 	rng, sinkRNG := rand.New(rand.NewPCG(seed, 0)), rand.New(rand.NewPCG(seed, 1))
-	h, killed := newHost(t), errors.New("killed")
+	killed := errors.New("killed")
 	h.failWith(func(string) error { return []error{killed, nil, nil, nil, nil}[sinkRNG.IntN(5)] })
 
 	var all, living []*hostdirtest.Process

@@ -82,7 +82,7 @@ func (f *flush) read(id format.ProcessID) (full bool) {
 	}
 	var refused, err error
 	m.At, err = ring.Read(m.At, f.views[id].Head, f.buffer, func(r *abi.Record) bool {
-		switch full = f.log.Size() >= maxLog; {
+		switch full = f.log.Size() >= f.maxLog; {
 		case full || m.Exited:
 			return false
 		case r.Seq > maxSeq:

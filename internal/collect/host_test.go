@@ -34,6 +34,7 @@ type host struct {
 	dir       *hostdir.Dir
 	collector *collect.Collector
 	joined    int64
+	maxLog    int // if not 0, it replaces the usual bound
 
 	mu        sync.Mutex
 	chunks    map[format.Hash][]byte
@@ -70,7 +71,9 @@ func (h *host) restart(last *format.Summary) {
 	}
 	var err error
 	h.collector, err = collect.New(h.dir, h, config)
-	ok(h.t, err)
+	if ok(h.t, err); h.maxLog != 0 {
+		h.collector.SetMaxLog(h.maxLog)
+	}
 }
 
 func (h *host) failWith(fail func(step string) error) {
