@@ -22,7 +22,7 @@ type checkpoints struct {
 }
 
 const (
-	backlog    = 8    // images that may wait for the agent
+	backlog    = 3    // images that may wait for the agent; each is as much memory again as the process has
 	writerPoll = 2000 // µs between looks at the writer
 )
 
