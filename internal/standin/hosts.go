@@ -135,7 +135,7 @@ func recordedGroups(hostDir string) (groups []int) {
 			continue // just drained and removed
 		}
 		var header abi.Ring
-		if binary.Read(f, binary.NativeEndian, &header) == nil {
+		if binary.Read(f, binary.NativeEndian, &header) == nil && header.Magic != abi.UnrecordedMagic {
 			group, err := unix.Getpgid(int(header.Pid))
 			if err != nil {
 				group = int(header.Pid) // it has exited already

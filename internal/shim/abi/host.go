@@ -3,7 +3,8 @@ package abi
 // A service and its agent never talk. They share a host folder, best kept on tmpfs, which
 // outlives both; so either may start, stop or die at any instant without the other.
 // Only a folder that no agent has yet made holds a service up: it waits ten seconds for one, and
-// then says so and runs as stock Go, an outside peer.
+// then says so and runs as stock Go. It leaves a Ring with UnrecordedMagic, no bytes, and the
+// reason in LostCause, so that its life is a hole.
 //
 //	host                     a Host, written by the agent and mapped by every service
 //	bell                     a named pipe that nobody empties; the agent writes to it when the Plan changes
@@ -31,6 +32,8 @@ const (
 	HostMagic  = 0x74736f68727072 | Version<<56 // "rprhost"
 	RingMagic  = 0x676e6972727072 | Version<<56 // "rprring"
 	ImageMagic = 0x67616d69727072 | Version<<56 // "rprimag"
+
+	UnrecordedMagic = 0x656e6f6e727072 | Version<<56 // "rprnone"
 )
 
 // A Host is what an agent tells its services. The file is HostSize bytes, is complete before

@@ -61,9 +61,11 @@ const (
 	SysEpollWait     = 232
 	SysEpollCtl      = 233
 	SysOpenat        = 257
+	SysMkdirat       = 258
 	SysFstatat       = 262
 	SysUnlinkat      = 263
 	SysRenameat      = 264
+	SysFchmodat      = 268
 	SysFaccessat     = 269
 	SysSplice        = 275
 	SysFallocate     = 285
@@ -114,6 +116,8 @@ const (
 	ODataSync  = 0x1000
 	ODirect    = 0x4000
 	OCloexec   = 0x80000
+
+	AtFDCWD = -100
 
 	FDupFD        = 0
 	FGetFlags     = 3

@@ -55,3 +55,10 @@ func Open(folder int64, path string, flags uintptr) int64 {
 	t.Add(path)
 	return t.Open(folder, flags)
 }
+
+// MakeFolder makes a folder, if there is none, for its group to share. Path is a C string.
+func MakeFolder(in int64, path uintptr) {
+	if Call3(SysMkdirat, uintptr(in), path, 0o770) == 0 {
+		Call3(SysFchmodat, uintptr(in), path, 0o770) // whatever the umask
+	}
+}

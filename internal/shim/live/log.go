@@ -29,11 +29,18 @@ const (
 
 func ring() *abi.Ring { return kernel.At[abi.Ring](ringAt) }
 
-func (l *log) create(folder int64, setup *port.Setup) bool {
+func (l *log) chooseID() bool {
 	for l.process == 0 {
 		if kernel.Call3(kernel.SysGetrandom, kernel.Addr(&l.process), 8, 0) < 0 {
 			return false
 		}
+	}
+	return true
+}
+
+func (l *log) create(folder int64, setup *port.Setup) bool {
+	if !l.chooseID() {
+		return false
 	}
 	l.size = host().RingSize
 	name := l.name(".")
@@ -54,8 +61,14 @@ func (l *log) create(folder int64, setup *port.Setup) bool {
 	kernel.Call3(kernel.SysMadvise, ringAt, abi.RingHeader+2*size, kernel.MadvDontFork)
 
 	r := ring()
-	r.Magic, r.Process, r.Size, r.Features = abi.RingMagic, l.process, l.size, port.Features()
-	r.Pid = uint64(kernel.Call3(kernel.SysGetpid, 0, 0, 0))
+	r.Magic, r.Size, r.Features = abi.RingMagic, l.size, port.Features()
+	l.label(r, setup)
+	return true
+}
+
+// label says whose ring r is.
+func (l *log) label(r *abi.Ring, setup *port.Setup) {
+	r.Process, r.Pid = l.process, uint64(kernel.Call3(kernel.SysGetpid, 0, 0, 0))
 	copy(r.Name[:], kernel.CString(setup.Name))
 	copy(r.Service[:], kernel.CString(setup.Service))
 	binary := binaryName()
@@ -64,12 +77,13 @@ func (l *log) create(folder int64, setup *port.Setup) bool {
 		kernel.Read(boot, r.Boot[:36])
 		kernel.Close(boot)
 	}
-	return true
 }
+
+const processesFolder = "processes/"
 
 // path begins the name of each of the process's files.
 func (l *log) path(prefix string) (t kernel.Text) {
-	t.Add("processes/")
+	t.Add(processesFolder)
 	t.Add(prefix)
 	t.AddHex(l.process, 16)
 	return t

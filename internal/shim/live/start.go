@@ -7,7 +7,7 @@ import (
 )
 
 // open takes all that recording needs, before the runtime has started. If anything is missing
-// it says so, and the service runs as stock Go: an outside peer to everyone else.
+// it says so, and the service runs as stock Go, with its whole life a hole.
 func (d *driver) open(setup *port.Setup) int64 {
 	d.setup = *setup
 	d.clock.vdso = setup.Clock
@@ -31,7 +31,30 @@ func (d *driver) open(setup *port.Setup) int64 {
 	t.Add(why)
 	t.Add("\n")
 	kernel.WriteAll(2, t.Bytes())
+	d.confess(why)
 	return -1
+}
+
+// confess leaves the agent a ring with no events, which says why. Without it, windows would be
+// sealed as though the process had never run. The file stays open, and so locked, until it dies.
+func (d *driver) confess(why string) {
+	kernel.MakeFolder(kernel.AtFDCWD, d.setup.Host)
+	if d.folder = kernel.Call3(kernel.SysOpen, d.setup.Host, kernel.OCloexec, 0); d.folder < 0 || !d.log.chooseID() {
+		return
+	}
+	var processes kernel.Text
+	processes.Add(processesFolder)
+	kernel.MakeFolder(d.folder, processes.C())
+
+	r := kernel.At[abi.Ring](kernel.Addr(&d.stage.Payload))
+	*r = abi.Ring{Magic: abi.UnrecordedMagic}
+	d.log.label(r, &d.setup)
+	copy(r.LostCause[:], why)
+	hidden, shown := d.log.name("."), d.log.name("")
+	fd := hidden.Open(d.folder, kernel.OReadWrite|kernel.OCreate)
+	kernel.Call3(kernel.SysFlock, uintptr(fd), kernel.LockExclusive, 0)
+	kernel.WriteAll(fd, kernel.BytesOf(r)) // if there is no room, an empty file is a hole too
+	hidden.Rename(d.folder, &shown)
 }
 
 // awaitHost opens the host folder and its page. After a reboot a service may start before its
