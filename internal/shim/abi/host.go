@@ -49,7 +49,7 @@ type Host struct {
 	// Floor is below every stamp of a process born later. The agent raises it, then lists the
 	// rings; a process names its ring, then reads this.
 	Floor int64
-	// MaxAhead is how far ahead of the fleet's time a tag may be. One beyond it makes a hole.
+	// MaxAhead is how far ahead of the fleet's time a tag may be. One beyond it makes a hole until its time.
 	MaxAhead int64
 	// WallSkew is added to the wall clock that services see. Only the stand-in sets it.
 	WallSkew int64
