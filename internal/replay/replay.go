@@ -61,7 +61,7 @@ func Run(ctx context.Context, w *window.Window, o Options) (*Report, error) {
 	defer s.Close()
 
 	epochs := s.epochs()
-	logs, err := openLogs(o.Logs, w)
+	logs, err := openLogs(o.Logs, w, epochs)
 	if err != nil {
 		return nil, err
 	}
@@ -98,13 +98,13 @@ func Run(ctx context.Context, w *window.Window, o Options) (*Report, error) {
 			} else if !ok && err != nil {
 				return err
 			}
-			// Output is written in order of epoch, and stops with the first that diverges.
+			// Output is handed over in order of epoch, and stops with the first that diverges.
 			for finished[i] = true; written < len(epochs) && finished[written]; written++ {
 				if first != nil && earliest(epochs[written]) > first.time {
 					break
 				}
 				for _, g := range epochs[written] {
-					if err := logs.add(g.segment.Process.Name, outcomes[g.segment]); err != nil {
+					if err := logs.add(g.segment, outcomes[g.segment]); err != nil {
 						return err
 					}
 				}
