@@ -21,11 +21,12 @@ demo: build ## from a double booking to its cause, in three clusters on this mac
 # holds one at a time. They build what they test, which Go's test cache cannot see.
 test: build lint ## everything, the end-to-end tests included
 	@set -e; for module in $(MODULES); do \
-		packages=$$(go -C $$module list ./... | grep -Ev '/test/(conformance|fleet)$$'); \
+		packages=$$(go -C $$module list ./... | grep -Ev '/test/(conformance|fleet)$$|/promises$$'); \
 		go -C $$module test -timeout 30m $$packages; \
 	done
 	go test -timeout 40m -count 1 -parallel $$(($$(nproc) + 2)) ./test/conformance
 	go test -timeout 40m -count 1 -tags "$(ROOT)" ./test/fleet
+	go -C test/promises test -timeout 40m -count 1 -parallel 4 .
 	$(MAKE) demo
 
 lint: bin/golangci-lint ## gofmt, go vet, staticcheck and more: see .golangci.yml

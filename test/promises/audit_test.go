@@ -1,0 +1,218 @@
+package promises
+
+import (
+	"bytes"
+	"encoding/json"
+	"maps"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"time"
+
+	"reprise.dev/promises/fact"
+)
+
+// margin is how far the fleet's time may be from the true time. It blurs only the outer edges of
+// what is sealed: where two windows touch, the check is exact.
+const margin = 250 * time.Millisecond
+
+// A testimony is all that the lives of one witness printed.
+type testimony struct {
+	lines [][]byte
+	facts []fact.Fact
+	place map[fact.ID]int
+}
+
+func (f *fleet) readTestimony(path string) *testimony {
+	text, _ := os.ReadFile(path) // one that is missing says nothing
+	t := &testimony{place: map[fact.ID]int{}}
+	t.add(f, text)
+	return t
+}
+
+// add takes in the whole lines of a text, and returns their length.
+func (t *testimony) add(f *fleet, text []byte) (taken int) {
+	for line := range bytes.Lines(text[:bytes.LastIndexByte(text, '\n')+1]) {
+		taken += len(line)
+		// A kill can cut a write short, and the next life then carries on in the same line.
+		line = line[max(0, bytes.LastIndex(line, []byte(`{"name"`))):]
+		var said fact.Fact
+		if err := json.Unmarshal(line, &said); err != nil {
+			f.Errorf("FALSE STORY: no witness says %q", line)
+			continue
+		}
+		t.place[said.ID] = len(t.facts)
+		t.lines, t.facts = append(t.lines, line), append(t.facts, said)
+	}
+	return taken
+}
+
+// written returns a span that surely holds the writing of a line. A witness may be paused between
+// reading the clock and writing, so only its next line shows that it had finished.
+func (t *testimony) written(i int) span {
+	if i+1 == len(t.facts) {
+		return span{From: wall(t.facts[i].At), To: now()}
+	}
+	return span{From: wall(t.facts[i].At), To: wall(t.facts[i+1].At)}
+}
+
+// truth is the live testimony of each recorded witness, as far as it has been read.
+type truth struct {
+	of   map[string]*testimony
+	read map[string]int
+}
+
+func (f *fleet) readTruth() map[string]*testimony {
+	if f.truth.of == nil {
+		f.truth = truth{map[string]*testimony{}, map[string]int{}}
+	}
+	for _, n := range f.nodes(func(n node) bool { return slices.Contains(recorded, n.Name) }) {
+		if f.truth.of[n.Name] == nil {
+			f.truth.of[n.Name] = &testimony{place: map[fact.ID]int{}}
+		}
+		text, err := os.ReadFile(n.Stdout)
+		must(f.T, err)
+		f.truth.read[n.Name] += f.truth.of[n.Name].add(f, text[f.truth.read[n.Name]:])
+	}
+	return f.truth.of
+}
+
+// An extent says, for each witness, which of its live lines are the first and last of a replay.
+type extent map[string][2]int
+
+// audit checks a window against what the witnesses printed and their client was told.
+func (f *fleet) audit(w window, c *client) extent {
+	failed := f.Failed()
+	defer func() {
+		if f.Failed() == failed {
+			os.RemoveAll(w.dir)
+			os.RemoveAll(w.dir + ".logs")
+		}
+	}()
+	f.count("windows", 1)
+	if o := run("check", w.dir); o.code != 0 {
+		f.Errorf("FALSE SEAL: %v does not pass its own check: %v", w, o)
+	}
+	replayed := f.replayTwice(w)
+	if replayed == nil {
+		return nil
+	}
+	live, found := f.readTruth(), extent{}
+	for name := range live {
+		if first, last, any := f.checkTestimony(w, name, live[name], replayed[name]); any {
+			found[name] = [2]int{first, last}
+		}
+	}
+	if c != nil {
+		f.checkCalls(w, c, replayed)
+	}
+	f.checkOrder(w, live, replayed)
+	return found
+}
+
+// replayTwice returns what the witnesses print in a replay, once a second one has agreed with it.
+func (f *fleet) replayTwice(w window) map[string]*testimony {
+	type report struct {
+		Deliveries int
+		Processes  []struct {
+			Name     string
+			Messages string `json:"message_digest"`
+			State    string `json:"state_digest"`
+		}
+	}
+	var reports [2]report
+	var said [2]map[string]*testimony
+	for i, flags := range [][]string{nil, {"--epochs-at-once", "1"}} {
+		o := run(append([]string{"replay", w.dir, "--logs", w.dir + ".logs"}, flags...)...)
+		if o.code != 0 {
+			f.Errorf("NOT EXACT: %v does not replay: %v", w, o)
+			return nil
+		}
+		reports[i], said[i] = one[report](f.T, o), map[string]*testimony{}
+		for _, name := range recorded {
+			said[i][name] = f.readTestimony(filepath.Join(w.dir+".logs", name+".out"))
+		}
+	}
+	same := func(a, b *testimony) bool { return slices.EqualFunc(a.lines, b.lines, bytes.Equal) }
+	if !reflect.DeepEqual(reports[0], reports[1]) || !maps.EqualFunc(said[0], said[1], same) {
+		f.Errorf("NOT EXACT: two replays of %v differ: %v and %v", w, reports[0], reports[1])
+	}
+	f.count("deliveries", reports[0].Deliveries)
+	return said[0]
+}
+
+// checkTestimony checks that a replay prints just what a witness printed live in a window's time:
+// the same bytes, in the same order, with none left out. It returns where they are among the live lines.
+func (f *fleet) checkTestimony(w window, name string, live, replayed *testimony) (first, last int, any bool) {
+	absent := slices.Contains(w.Absent, hostOf(name))
+	outer := span{From: w.From.Add(-margin), To: w.To.Add(margin)}
+	for i, said := range replayed.facts {
+		at, printed := live.place[said.ID]
+		switch {
+		case !printed || !bytes.Equal(live.lines[at], replayed.lines[i]):
+			f.Errorf("FALSE STORY: the replay of %v prints what was never printed live: %s", w, replayed.lines[i])
+			return 0, 0, false
+		case !outer.overlaps(live.written(at)):
+			f.Errorf("FALSE STORY: the replay of %v prints %v, which is from %s", w, said.ID, show(wall(said.At)))
+			return 0, 0, false
+		case any && at <= last:
+			f.Errorf("FALSE STORY: the replay of %v prints %v after %v", w, said.ID, live.facts[last].ID)
+			return 0, 0, false
+		case any && at != last+1 && !absent:
+			f.Errorf("FALSE SEAL: the replay of %v goes from %v to %v, and lacks %d lines from %s on",
+				w, live.facts[last].ID, said.ID, at-last-1, show(wall(live.facts[last+1].At)))
+		}
+		if last = at; !any {
+			first, any = at, true
+		}
+	}
+	f.count("lines", len(replayed.facts))
+	for i, said := range live.facts {
+		if _, found := replayed.place[said.ID]; !absent && w.inner().covers(live.written(i)) && !found {
+			f.Errorf("FALSE SEAL: the replay of %v lacks %v, printed at %s", w, said.ID, show(wall(said.At)))
+			break
+		}
+	}
+	return first, last, any
+}
+
+// inner is the true time that is surely within a window.
+func (w window) inner() span { return span{From: w.From.Add(margin), To: w.To.Add(-margin)} }
+
+// checkSeam checks that no line falls between two windows that touch, and that none is in both.
+// It returns the extent of the two together.
+func (f *fleet) checkSeam(before, after extent, w window) extent {
+	if after == nil {
+		return nil
+	}
+	for name, lines := range before {
+		if next, any := after[name]; !any {
+			after[name] = lines
+		} else if next[0] != lines[1]+1 {
+			facts := f.truth.of[name].facts
+			f.Errorf("FALSE SEAL: %v begins with %v, but the one before ends with %v, %d lines earlier", w, facts[next[0]].ID, facts[lines[1]].ID, next[0]-lines[1])
+		}
+	}
+	return after
+}
+
+// checkCalls checks that whatever the client was told within a window happens in its replay.
+func (f *fleet) checkCalls(w window, c *client, replayed map[string]*testimony) {
+	for _, made := range c.between(w.inner()) {
+		if !w.inner().holds(made.done) || made.trail == nil {
+			continue
+		}
+		f.count("calls", 1)
+		for _, told := range made.trail {
+			t := replayed[told.Name]
+			if t == nil || slices.Contains(w.Absent, hostOf(told.Name)) {
+				continue
+			}
+			if i, found := t.place[told.ID]; !found || t.facts[i].State != told.State || t.facts[i].Message != told.Message {
+				f.Errorf("FALSE SEAL: the answer to %s told of %+v, which is not in the replay of %v", made.id, told, w)
+				return
+			}
+		}
+	}
+}

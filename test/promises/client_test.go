@@ -1,0 +1,111 @@
+package promises
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"reprise.dev/promises/fact"
+)
+
+// usualRate is in requests a second. Each makes up to three hops and fourteen facts.
+const usualRate = 30
+
+// A call is what the client sent, and what it got back.
+type call struct {
+	id        string
+	due, done time.Time
+	trail     []fact.Fact
+	err       error
+}
+
+// A client is outside the recording. It sends each request when it is due, whatever has become of
+// the earlier ones, and counts latency from then.
+type client struct {
+	rate atomic.Int64
+	stop func()
+
+	mu    sync.Mutex
+	calls []call
+}
+
+// load starts a client that sends requests along random routes among some witnesses.
+func (f *fleet) load(witnesses []string, protocols ...string) *client {
+	if protocols == nil {
+		protocols = []string{"http", "grpc", "grpc", "tcp", "udp"}
+	}
+	c, dice := &client{}, f.dice("load")
+	c.rate.Store(usualRate)
+	web := &http.Client{Timeout: 8 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 8}}
+	c.stop = background(func(stopped <-chan struct{}) {
+		var waiting sync.WaitGroup
+		defer web.CloseIdleConnections()
+		defer waiting.Wait()
+		for n, due := 0, now(); sleep(due.Sub(now()), stopped); n++ {
+			request := fact.Message{ID: fmt.Sprint("request-", n, "."), Padding: strings.Repeat(fmt.Sprint(dice.Uint32()), 1<<dice.IntN(11))}
+			for range 2 + dice.IntN(3) {
+				request.Route = append(request.Route, fact.Hop{IP: f.ip(pick(dice, witnesses)), Via: pick(dice, protocols)})
+			}
+			made := call{id: request.ID, due: due}
+			waiting.Go(func() {
+				made.trail, made.err = post(web, request)
+				made.done = now()
+				c.mu.Lock()
+				defer c.mu.Unlock()
+				c.calls = append(c.calls, made)
+			})
+			due = due.Add(time.Duration(dice.ExpFloat64() * float64(time.Second) / float64(c.rate.Load())))
+		}
+	})
+	f.Cleanup(c.stop)
+	return c
+}
+
+// post hands a request to the first witness on its route.
+func post(web *http.Client, request fact.Message) ([]fact.Fact, error) {
+	url := "http://" + request.Route[0].IP + fact.Ports["http"]
+	request.Route = request.Route[1:]
+	body, err := json.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	response, err := web.Post(url, "application/json", bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	var answer fact.Message
+	if err := json.NewDecoder(response.Body).Decode(&answer); err != nil {
+		return nil, err
+	}
+	if answer.Failed != "" {
+		err = errors.New(answer.Failed)
+	}
+	return answer.Trail, err
+}
+
+// between returns the finished calls that were due in a span.
+func (c *client) between(s span) []call {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(c.calls), func(made call) bool { return !s.holds(made.due) })
+}
+
+// latencies describes how long some calls took.
+func latencies(calls []call) string {
+	var took []time.Duration
+	for _, c := range calls {
+		took = append(took, c.done.Sub(c.due))
+	}
+	if slices.Sort(took); took == nil {
+		return "no calls"
+	}
+	return fmt.Sprintf("%d calls, p50 %v, p99 %v, max %v", len(took), took[len(took)/2], took[len(took)*99/100], took[len(took)-1])
+}

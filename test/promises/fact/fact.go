@@ -1,0 +1,71 @@
+// Package fact is what witnesses say: to each other, to their client, and on standard output.
+package fact
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+// An ID names the Nth fact of one life of a witness. A life is named by when it began.
+type ID struct {
+	Name string `json:"name"`
+	Life int64  `json:"life"`
+	N    int64  `json:"n"`
+}
+
+func (id ID) String() string { return fmt.Sprintf("%s/%d/%d", id.Name, id.Life, id.N) }
+
+// A Clock is a vector clock: for each witness, the life and number of its latest known fact.
+// Only the latest life is kept, so a clock may forget a cause, but never invents one.
+type Clock map[string][2]int64
+
+// Merge adds what another clock knows.
+func (c Clock) Merge(other Clock) {
+	for name, theirs := range other {
+		if ours := c[name]; theirs[0] > ours[0] || theirs[0] == ours[0] && theirs[1] > ours[1] {
+			c[name] = theirs
+		}
+	}
+}
+
+// Knows reports whether messages have surely carried word of a fact.
+func (c Clock) Knows(id ID) bool { return c[id.Name][0] == id.Life && c[id.Name][1] >= id.N }
+
+// A Fact is one line of a witness's output. A send is printed before it is made, and a delivery
+// after it, so the lines are ordered as their clocks say.
+type Fact struct {
+	ID
+	At      int64  `json:"at"`  // Now, before the line was written
+	Did     string `json:"did"` // began, ticked, got, sent, heard, failed or answered
+	Message string `json:"message,omitempty"`
+	Clock   Clock  `json:"clock"`
+	// State is a hash of all that this life has heard, and of the dice that it has thrown.
+	State uint32 `json:"state"`
+}
+
+// A Message is a request, or the answer to one.
+type Message struct {
+	ID      string `json:"id"`
+	Route   []Hop  `json:"route,omitempty"` // where it has yet to go
+	Padding string `json:"padding,omitempty"`
+	Clock   Clock  `json:"clock,omitempty"`
+
+	// An answer has the facts that each witness printed as it got the request and as it answered.
+	Trail  []Fact `json:"trail,omitempty"`
+	Failed string `json:"failed,omitempty"`
+}
+
+// A Hop is the address of a witness, and the protocol to reach it by.
+type Hop struct{ IP, Via string }
+
+// Ports are where a witness listens for each protocol.
+var Ports = map[string]string{"http": ":7001", "grpc": ":7002", "tcp": ":7003", "udp": ":7004"}
+
+// Now reads the machine's monotonic clock, in µs. All the nodes of a stand-in share it, whatever
+// their wall clocks say, so it is the true time.
+func Now() int64 {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &t) // this clock cannot fail
+	return t.Nano() / 1000
+}

@@ -1,0 +1,236 @@
+package promises
+
+import (
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Every fault here comes from outside: none relies on Reprise to do itself harm. Each lasts as
+// long as its function, and leaves its victim free to recover.
+
+func pick[T any](dice *rand.Rand, among []T) T { return among[dice.IntN(len(among))] }
+
+func upTo(dice *rand.Rand, d time.Duration) time.Duration {
+	return time.Duration(dice.Int64N(int64(d)))
+}
+
+// signal signals the nodes that are running. One that has just died is left to its supervisor.
+func signal(s syscall.Signal, nodes ...node) {
+	for _, n := range nodes {
+		if n.Running {
+			_ = syscall.Kill(n.Pid, s)
+		}
+	}
+}
+
+// alive waits for a node to be running, which it soon is after any fault.
+func (f *fleet) alive(name string) (n node) {
+	if !within(time.Minute, func() bool { n = f.node(name); return n.Running && syscall.Kill(n.Pid, 0) == nil }) {
+		f.Errorf("%s is not started again", name)
+	}
+	return n
+}
+
+// freeze stops nodes, and returns once none of their threads can write.
+func freeze(nodes ...node) {
+	signal(syscall.SIGSTOP, nodes...)
+	for _, n := range nodes {
+		within(time.Minute, func() bool {
+			threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", n.Pid))
+			for _, path := range threads {
+				stat, _ := os.ReadFile(path) // a thread that is gone writes nothing
+				if _, state, ok := strings.Cut(string(stat), ") "); ok && !strings.ContainsAny(state[:1], "TtZX") {
+					return false
+				}
+			}
+			return true
+		})
+	}
+}
+
+func pause(d time.Duration, nodes ...node) {
+	signal(syscall.SIGSTOP, nodes...)
+	time.Sleep(d)
+	signal(syscall.SIGCONT, nodes...)
+}
+
+// stutter lets a node run for a twentieth of the time.
+func stutter(d time.Duration, n node) {
+	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		pause(190*time.Millisecond, n)
+	}
+}
+
+// keepDead kills the chosen nodes as fast as they are started again.
+func (f *fleet) keepDead(d time.Duration, chosen func(node) bool) {
+	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		signal(syscall.SIGKILL, f.nodes(chosen)...)
+	}
+}
+
+// checkpointer waits for a witness to fork, and returns the process that is writing its image.
+func checkpointer(n node) (writer node) {
+	for end := time.Now().Add(2 * epoch); time.Now().Before(end); time.Sleep(500 * time.Microsecond) {
+		lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", n.Pid))
+		for _, path := range lists {
+			children, _ := os.ReadFile(path)
+			if _, err := fmt.Sscan(string(children), &writer.Pid); err == nil {
+				writer.Running = true
+				return writer
+			}
+		}
+	}
+	return writer
+}
+
+// awaitWrite returns the moment that a node has written to a file, which is before it has synced.
+func awaitWrite(n node) {
+	watcher, err := unix.InotifyInit1(unix.IN_CLOEXEC)
+	if err != nil {
+		return // then the instant is merely random
+	}
+	defer unix.Close(watcher)
+	_ = filepath.WalkDir(n.DataDir, func(path string, e fs.DirEntry, err error) error {
+		if err == nil && e.IsDir() && path != n.DataDir {
+			_, _ = unix.InotifyAddWatch(watcher, path, unix.IN_MODIFY)
+		}
+		return nil
+	})
+	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(watcher), Events: unix.POLLIN}}, 2000)
+}
+
+// tamper kills a node, whose next life finds its disk changed.
+func tamper(n node, change func(dir string)) {
+	freeze(n)
+	change(n.DataDir)
+	signal(syscall.SIGKILL, n)
+}
+
+func (f *fleet) empty(dir string) {
+	entries, _ := os.ReadDir(dir) // a folder that is gone is as empty as can be
+	for _, e := range entries {
+		if err := os.RemoveAll(filepath.Join(dir, e.Name())); err != nil {
+			f.Error(err)
+		}
+	}
+}
+
+func (f *fleet) copy(from, to string) {
+	if out, err := exec.Command("cp", "-a", "--sparse=always", from+"/.", to).CombinedOutput(); err != nil {
+		f.Errorf("%v: %s", err, out)
+	}
+}
+
+// rollBack takes a backup of a node's disk, and some time later restores it.
+func (f *fleet) rollBack(n node, after time.Duration) {
+	backup := filepath.Join(f.dir, "backup-"+n.Name)
+	defer os.RemoveAll(backup)
+	freeze(n)
+	f.copy(n.DataDir, backup)
+	signal(syscall.SIGCONT, n)
+	time.Sleep(after)
+	tamper(f.alive(n.Name), func(dir string) {
+		f.empty(dir)
+		f.copy(backup, dir)
+	})
+}
+
+// flipBits flips a few bits in every file under a folder.
+func flipBits(dice *rand.Rand, dir string) {
+	dice = rand.New(rand.NewPCG(dice.Uint64(), 0)) // the number of files must not change later faults
+	_ = filepath.WalkDir(dir, func(path string, e fs.DirEntry, err error) error {
+		if err == nil && e.Type().IsRegular() {
+			for range 1 + dice.IntN(3) {
+				flipBit(dice, path)
+			}
+		}
+		return nil
+	})
+}
+
+// flipBit flips one bit of a file, if it has any, and returns a function that flips it back.
+func flipBit(dice *rand.Rand, path string) (undo func()) {
+	info, err := os.Stat(path)
+	if err != nil || info.Size() == 0 {
+		return func() {}
+	}
+	at, bit := dice.Int64N(info.Size()), byte(1)<<dice.IntN(8)
+	flip := func() {
+		_ = os.Chmod(path, info.Mode()|0o200)
+		if file, err := os.OpenFile(path, os.O_RDWR, 0); err == nil {
+			defer file.Close()
+			var b [1]byte
+			if _, err := file.ReadAt(b[:], at); err == nil {
+				_, _ = file.WriteAt([]byte{b[0] ^ bit}, at)
+			}
+		}
+	}
+	flip()
+	return flip
+}
+
+// fillDisk makes every write to a file fail, by a limit on their size, which needs no root.
+func fillDisk(d time.Duration, nodes ...node) {
+	limit := func(size uint64) {
+		for _, n := range nodes {
+			_ = unix.Prlimit(n.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: size, Max: unix.RLIM_INFINITY}, nil) // it may have exited
+		}
+	}
+	limit(0)
+	time.Sleep(d)
+	limit(unix.RLIM_INFINITY)
+}
+
+// meddle has strace delay or fail some of a node's system calls.
+func (f *fleet) meddle(d time.Duration, n node, calls, how string) {
+	cmd := exec.Command("strace", "-f", "-o", os.DevNull, "-p", strconv.Itoa(n.Pid), "-e", "trace="+calls, "-e", "inject="+calls+":"+how)
+	if err := cmd.Start(); err != nil {
+		f.Error(err)
+		return
+	}
+	time.Sleep(d)
+	_ = cmd.Process.Signal(syscall.SIGTERM)
+	_ = cmd.Wait() // it ends by that signal, or with its victim
+}
+
+// reboot takes a host down with all that it held in memory, and perhaps with its disk.
+func (f *fleet) reboot(host string, loseDisk bool) {
+	agent := f.alive(f.agentOf(host))
+	nodes := f.nodes(func(n node) bool { return n.Host == host })
+	freeze(nodes...)
+	if loseDisk {
+		f.empty(agent.DataDir)
+	}
+	entries, _ := os.ReadDir(agent.HostDir)
+	for _, e := range entries {
+		if e.Type()&fs.ModeSymlink == 0 { // the stand-in's link is the network, not the host
+			os.RemoveAll(filepath.Join(agent.HostDir, e.Name()))
+		}
+	}
+	signal(syscall.SIGKILL, nodes...)
+}
+
+func (f *fleet) agentOf(host string) string {
+	return f.nodes(func(n node) bool { return n.Kind == "agent" && n.Host == host })[0].Name
+}
+
+func (f *fleet) cut(d time.Duration, a, b string, flags ...string) {
+	link := func(verb string) {
+		if o := run(append([]string{"link", verb, a, b, "--dir", f.standIn()}, flags...)...); o.code != 0 {
+			f.Error(o)
+		}
+	}
+	link("cut")
+	time.Sleep(d)
+	link("heal")
+}

@@ -1,0 +1,164 @@
+package promises
+
+import (
+	"encoding/json"
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+const epoch = 3 * time.Second
+
+var (
+	clusters = []string{"us", "eu", "ap"}
+	// Each host's wall clock is wrong, and one's wildly.
+	hosts = map[string]string{"us-1": "-100ms", "us-2": "100ms", "eu-1": "-37h", "ap-1": "200ms"}
+	// A witness is named for its host. The stock builds are outside the recording.
+	recorded = []string{"us-1a", "us-1b", "us-2a", "eu-1a", "eu-1b", "ap-1a"}
+	stock    = []string{"us-1s", "us-1t", "us-2s"}
+)
+
+func hostOf(witness string) string { return witness[:len(witness)-1] }
+
+type object = map[string]any
+
+// A fleet is a running stand-in.
+type fleet struct {
+	*testing.T
+	dir     string
+	subnet  string
+	began   time.Time
+	windows atomic.Int64 // how many have been pulled
+	truth   truth
+
+	mu    sync.Mutex
+	diary []string // the faults, for whoever must explain a failure
+	tally map[string]int
+}
+
+// A node is one line of `reprise ps`.
+type node struct {
+	Name, Kind, Cluster, Host string
+	Pid                       int
+	Running                   bool
+	Stdout, Stderr            string
+	DataDir                   string `json:"data_dir"`
+	HostDir                   string `json:"host_dir"`
+}
+
+// up starts three clusters, with some witnesses, and with settings that override the usual ones.
+func up(t *testing.T, witnesses []string, settings object) *fleet {
+	t.Parallel()
+	f := &fleet{T: t, dir: folder(t), subnet: fmt.Sprintf("127.%d.%d.", 16+rand.N(48), rand.N(256)), tally: map[string]int{}}
+	var hostList, processes []object
+	for _, name := range slices.Sorted(maps.Keys(hosts)) {
+		hostList = append(hostList, object{"name": name, "cluster": name[:2], "clock_offset": hosts[name]})
+	}
+	for _, name := range witnesses {
+		program, record := stockWitness, slices.Contains(recorded, name)
+		if record {
+			program = recordedWitness
+		}
+		processes = append(processes, object{"name": name, "host": hostOf(name), "command": []string{program, name, f.ip(name)}, "record": record})
+	}
+	topology := object{
+		"checkpoint_every": epoch.String(), "hosts": hostList, "processes": processes,
+		"clusters": []object{{"name": "us", "recorders": 3}, {"name": "eu", "recorders": 3}, {"name": "ap", "recorders": 3}},
+		"links":    []object{{"between": []string{"us", "eu"}, "delay": "20ms"}, {"between": []string{"us", "ap"}, "delay": "40ms"}},
+	}
+	maps.Copy(topology, settings)
+	t.Cleanup(f.down)
+	if o := run("up", f.write("topology.yaml", topology), "--dir", f.standIn()); o.code != 0 {
+		t.Fatal(o)
+	}
+	f.began = now()
+	return f
+}
+
+func (f *fleet) down() {
+	if o := run("down", "--dir", f.standIn()); o.code != 0 {
+		f.Error(o)
+	}
+	f.Logf("seed %d: %v", *seed, f.tally)
+	if f.Failed() {
+		f.Log("what was done:\n" + strings.Join(f.diary, "\n"))
+	}
+}
+
+func (f *fleet) standIn() string { return filepath.Join(f.dir, "fleet") }
+
+func (f *fleet) ip(witness string) string {
+	return fmt.Sprint(f.subnet, 1+slices.Index(slices.Concat(recorded, stock), witness))
+}
+
+// write stores a value as JSON, which is YAML too, and returns the file's path.
+func (f *fleet) write(name string, v any) string {
+	text, err := json.Marshal(v)
+	must(f.T, err)
+	path := filepath.Join(f.dir, name)
+	must(f.T, os.WriteFile(path, text, 0o644))
+	return path
+}
+
+// ask runs a command against the fleet's recorders.
+func (f *fleet) ask(args ...string) outcome {
+	return run(append(args, "--config", filepath.Join(f.standIn(), "config.yaml"))...)
+}
+
+// nodes lists the nodes that some test holds for.
+func (f *fleet) nodes(chosen func(node) bool) []node {
+	return slices.DeleteFunc(list[node](f.T, run("ps", "--dir", f.standIn())), func(n node) bool { return !chosen(n) })
+}
+
+func (f *fleet) node(name string) node {
+	return f.nodes(func(n node) bool { return n.Name == name })[0]
+}
+
+// dice returns the random source for one purpose, which depends on the seed and on nothing else.
+func (f *fleet) dice(purpose string) *rand.Rand {
+	return rand.New(rand.NewPCG(*seed, uint64(crc32.ChecksumIEEE([]byte(f.Name()+purpose)))))
+}
+
+// note enters a fault in the diary.
+func (f *fleet) note(what string, whom ...any) {
+	f.count(what, 1)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.diary = append(f.diary, fmt.Sprint(show(now()), " ", what, " ", whom))
+}
+
+func (f *fleet) count(what string, n int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.tally[what] += n
+}
+
+// background calls work until stop is called, which waits for it.
+func background(work func(stopped <-chan struct{})) (stop func()) {
+	stopped := make(chan struct{})
+	var running sync.WaitGroup
+	running.Go(func() { work(stopped) })
+	return sync.OnceFunc(func() {
+		close(stopped)
+		running.Wait()
+	})
+}
+
+// sleep reports whether it slept its time out.
+func sleep(d time.Duration, stopped <-chan struct{}) bool {
+	select {
+	case <-stopped:
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

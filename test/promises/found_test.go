@@ -1,0 +1,102 @@
+package promises
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// Each scenario here once broke a promise.
+
+// A host that restarts while its recorders are away starts its services before its agent is ready.
+// Whether or not they are recorded, no window may be sealed as though they had not run.
+func TestHostReturnsBeforeItsRecorders(t *testing.T) {
+	f := up(t, recorded, nil)
+	c, w := f.load(recorded), f.watch()
+	time.Sleep(epoch)
+	recorders := f.nodes(func(n node) bool { return n.Kind == "recorder" && n.Cluster == "eu" })
+	freeze(recorders...)
+	f.note("replace host", "eu-1")
+	f.reboot("eu-1", true)
+	pause(15*time.Second, recorders...)
+
+	// Those that gave up waiting are a hole for as long as they live, and the refusal must say so.
+	late := f.nodes(func(n node) bool {
+		complaint, _ := os.ReadFile(n.Stderr)
+		return n.Kind == "service" && strings.Contains(string(complaint), "not recording")
+	})
+	time.Sleep(epoch)
+	lately := span{From: now().Truncate(time.Microsecond), To: now().Add(epoch).Truncate(time.Microsecond)}
+	got, o := f.pull(lately, "--wait", healing.String())
+	for _, n := range late {
+		if o.code != refused || !slices.ContainsFunc(got.Holes, func(h hole) bool { return h.Host == n.Host }) {
+			t.Errorf("FALSE SEAL: %s is running unrecorded: %v", n.Name, o)
+		}
+	}
+	signal(syscall.SIGKILL, late...)
+	f.auditAll(f.awaitSealing(), w, c)
+}
+
+// One flipped bit in the time that a node has saved once put its host 13 minutes ahead, and its tags
+// then made holes in every process of the fleet.
+func TestDamagedClockFiles(t *testing.T) {
+	f := up(t, recorded, nil)
+	c, w := f.load(recorded), f.watch()
+	time.Sleep(epoch)
+	for _, n := range f.nodes(func(n node) bool { return n.Name == f.agentOf("ap-1") || n.Name == "recorder-us-1" }) {
+		f.note("flip a bit of the clock", n.Name)
+		tamper(n, func(dir string) {
+			path := filepath.Join(dir, "clock")
+			text, err := os.ReadFile(path)
+			must(t, err)
+			text[regexp.MustCompile(`\d{16}`).FindIndex(text)[0]+6] ^= 1 // a thousand seconds
+			must(t, os.WriteFile(path, text, 0o600))
+		})
+	}
+	f.auditAll(f.awaitWhole(), w, c)
+}
+
+// A segment that runs on past a lost image ties later epochs to an earlier one. A replay once
+// printed their lines in that order, and not in the order of time.
+func TestLostImageKeepsOutputInOrder(t *testing.T) {
+	f := up(t, recorded, nil)
+	c, w := f.load(recorded), f.watch()
+	victim := f.node("ap-1a")
+	for range 3 {
+		time.Sleep(epoch)
+		f.note("pause service, then kill checkpoint", victim.Name)
+		pause(2*epoch, victim)
+		signal(syscall.SIGKILL, checkpointer(victim))
+	}
+	spans := f.awaitWhole()
+	if whole, o := f.pull(spans[0]); o.code != 0 {
+		t.Errorf("LOST: %v", o)
+	} else {
+		f.audit(whole, c)
+	}
+	w.stop()
+}
+
+// An agent that was frozen while it asked for the time once took the answer to be from the middle of
+// its long wait, and leapt ahead of the fleet for good.
+func TestAgentsFrozenWhileAskingTheTime(t *testing.T) {
+	f := up(t, recorded, nil)
+	c, w := f.load(recorded), f.watch()
+	recorders := f.nodes(func(n node) bool { return n.Kind == "recorder" })
+	agents := f.nodes(func(n node) bool { return n.Kind == "agent" })
+	time.Sleep(epoch)
+	f.note("pause all recorders, then all agents")
+	freeze(recorders...)
+	time.Sleep(1200 * time.Millisecond)
+	freeze(agents...)
+	time.Sleep(4 * epoch)
+	signal(syscall.SIGCONT, recorders...)
+	time.Sleep(200 * time.Millisecond)
+	signal(syscall.SIGCONT, agents...)
+	f.auditAll(f.awaitWhole(), w, c)
+}

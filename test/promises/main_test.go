@@ -1,0 +1,150 @@
+package promises
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"reprise.dev/promises/fact"
+)
+
+var (
+	seed    = flag.Uint64("seed", 1, "chooses the faults, their instants and the requests")
+	long    = flag.Duration("long", 0, "run each storm for this long, with longer faults and with those that need strace")
+	reprise = flag.String("reprise", "", "the program to check (default: build this repository's)")
+	keep    = flag.String("keep", "", "put the fleets in this folder, and leave those that fail")
+)
+
+// The witness, as reprise build and go build make it.
+var recordedWitness, stockWitness string
+
+func TestMain(m *testing.M) {
+	flag.Parse()
+	bin, err := os.MkdirTemp("", "promises-bin-")
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer os.RemoveAll(bin)
+	recordedWitness, stockWitness = filepath.Join(bin, "witness"), filepath.Join(bin, "stock")
+	if *reprise == "" {
+		*reprise = filepath.Join(bin, "reprise")
+		err = build("go", "-C", "../..", "build", "-o", *reprise, "./cmd/reprise")
+	}
+	if err := errors.Join(err, build(*reprise, "build", "-o", recordedWitness, "./witness"), build("go", "build", "-o", stockWitness, "./witness")); err != nil {
+		os.RemoveAll(bin)
+		log.Fatal(err)
+	}
+	m.Run()
+}
+
+func build(program string, args ...string) error {
+	cmd := exec.Command(program, args...)
+	cmd.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("%v: %w\n%s", cmd, err, out)
+	}
+	return nil
+}
+
+// The exit codes that the command line promises.
+const (
+	refused  = 3
+	diverged = 4
+	damaged  = 5
+)
+
+// An outcome is how a command ended.
+type outcome struct {
+	command, stderr string
+	stdout          []byte
+	code            int
+}
+
+func (o outcome) String() string {
+	return fmt.Sprintf("`reprise %s` exited %d: %.1500s %.1500s", o.command, o.code, o.stdout, o.stderr)
+}
+
+// run runs a command of Reprise's, and asks for JSON. One that hangs is killed, and so fails.
+func run(args ...string) outcome {
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
+	defer cancel()
+	var stderr bytes.Buffer
+	cmd := exec.CommandContext(ctx, *reprise, append([]string{"--json"}, args...)...)
+	cmd.Stderr = &stderr
+	stdout, _ := cmd.Output() // the exit code tells
+	return outcome{strings.Join(args, " "), stderr.String(), stdout, cmd.ProcessState.ExitCode()}
+}
+
+// list decodes an answer of one object a line.
+func list[T any](t *testing.T, o outcome) (all []T) {
+	for in := json.NewDecoder(bytes.NewReader(o.stdout)); ; {
+		var v T
+		if err := in.Decode(&v); err == io.EOF {
+			return all
+		} else if err != nil {
+			t.Errorf("the answer is not JSON: %v: %v", err, o)
+			return all
+		}
+		all = append(all, v)
+	}
+}
+
+// one decodes an answer of one object.
+func one[T any](t *testing.T, o outcome) (v T) {
+	all := list[T](t, o)
+	if len(all) != 1 {
+		t.Errorf("the answer is not one object: %v", o)
+		return v
+	}
+	return all[0]
+}
+
+func must(t *testing.T, err error) {
+	if t.Helper(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// folder returns a folder for one test.
+func folder(t *testing.T) string {
+	dir, err := os.MkdirTemp(*keep, "promises-")
+	must(t, err)
+	t.Cleanup(func() {
+		if t.Failed() && *keep != "" {
+			t.Log("kept", dir)
+		} else {
+			os.RemoveAll(dir)
+		}
+	})
+	return dir
+}
+
+// boot is the wall time at which the true clock read 0.
+var boot = time.Now().UnixMicro() - fact.Now()
+
+func wall(trueTime int64) time.Time { return time.UnixMicro(boot + trueTime).UTC() }
+
+func now() time.Time { return wall(fact.Now()) }
+
+func show(t time.Time) string { return t.Format("15:04:05.000000") }
+
+// within reports whether something comes true in time.
+func within(patience time.Duration, done func() bool) bool {
+	for deadline := time.Now().Add(patience); !done(); time.Sleep(200 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,87 @@
+//go:build planted
+
+package promises
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// Each bug replaces some text in one of Reprise's files, and one test must then say what is broken.
+var planted = []struct {
+	name           string
+	file, old, new string
+	test, verdict  string
+}{
+	{"a dropped tail", "collect/flush.go",
+		"case full || m.Exited:", "case full || m.Exited || !f.views[id].alive && r.Kind == abi.Output && r.Time > f.views[id].Floor:",
+		"TestStorm", "FALSE SEAL|NOT SEALED"},
+	{"the last 50 ms of a window left out", "replay/report.go",
+		"r.Time >= w.From {", "r.Time >= w.From && r.Time < w.To-50_000 {",
+		"TestStorm", "FALSE SEAL"},
+	{"a process missing from the roster", "collect/collect.go",
+		"ring.Host, ring.Cluster =", "if ring.Name == \"ap-1a\" {\ncontinue\n}\nring.Host, ring.Cluster =",
+		"TestStorm", "FALSE SEAL|NOT SEALED"},
+	{"a host missing from the roster", "seal/host.go",
+		`v.blockUnlessFenced(h, covered+1, never, h.awaited(""))`, "",
+		"TestLostHost", "FALSE SEAL"},
+	{"order by wall clock", "inspect/event.go",
+		"Seq: r.Seq}, Time: r.Time}", "Seq: r.Seq}, Time: r.Mono + r.Wall}",
+		"TestLostHost", "INVERSION"},
+	{"a cause through a client denied", "inspect/why.go",
+		"if !tagged {\n\t\t\treturn leaves", "if false {\n\t\t\treturn leaves",
+		"TestLostHost", "DENIED"},
+	{"a swallowed divergence", "replay/replay.go",
+		"if first != nil {\n\t\treturn nil, first", "if false {\n\t\treturn nil, first",
+		"TestChangedOutputDiverges", "SILENT DIVERGENCE"},
+	{"a swallowed difference in memory", "replay/compare.go",
+		"d.Bytes == 0 {", "d.Bytes >= 0 {",
+		"TestChangedMemoryDiverges", "SILENT DIVERGENCE"},
+	{"an ack before the write", "recorder/calls.go",
+		"if err := put(request.Items...); err != nil {",
+		"time.AfterFunc(2*time.Second, func() { _ = put(request.Items...) })\nif err := error(nil); err != nil {",
+		"TestStorm", "NO HEALING|NOT SEALED|LOST"},
+	{"an absent host accepted unasked", "catalog/pull.go",
+		"seal.Partial && accepted:", "seal.Partial && (accepted || true):",
+		"TestLostHost", "PASSED OFF"},
+}
+
+// TestPlanted shows that the checker can fail. The repository is not touched: go build lays each
+// bug over it.
+func TestPlanted(t *testing.T) {
+	for _, bug := range planted {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			path, err := filepath.Abs("../../internal/" + bug.file)
+			must(t, err)
+			text, err := os.ReadFile(path)
+			must(t, err)
+			if strings.Count(string(text), bug.old) != 1 {
+				t.Fatalf("%s has changed; plant this bug afresh", bug.file)
+			}
+			source := strings.Replace(string(text), bug.old, bug.new, 1)
+			if strings.Contains(bug.new, "time.") && !strings.Contains(source, `"time"`) {
+				source = strings.Replace(source, "import (", "import (\n\"time\"", 1)
+			}
+			dir := t.TempDir()
+			changed, overlay, program := filepath.Join(dir, "bug.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "reprise")
+			replacements, err := json.Marshal(object{"Replace": object{path: changed}})
+			must(t, err)
+			must(t, os.WriteFile(changed, []byte(source), 0o644))
+			must(t, os.WriteFile(overlay, replacements, 0o644))
+			must(t, build("go", "-C", "../..", "build", "-overlay", overlay, "-o", program, "./cmd/reprise"))
+
+			out, _ := exec.Command(os.Args[0], "-test.run", "^"+bug.test+"$", "-reprise", program).CombinedOutput() // it should fail
+			if caught := regexp.MustCompile("(" + bug.verdict + "):.{0,200}").Find(out); caught != nil {
+				t.Logf("%s", caught)
+			} else {
+				t.Errorf("%s did not catch it:\n%.3000s", bug.test, out)
+			}
+		})
+	}
+}

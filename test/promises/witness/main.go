@@ -1,0 +1,88 @@
+// Witness passes requests along their routes, and prints a fact for everything that it does.
+//
+//	witness NAME IP
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"hash/crc32"
+	"log"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"time"
+
+	"reprise.dev/promises/fact"
+)
+
+// The checker changes these from outside, behind the recording's back. One shows in the next fact,
+// and the other only in memory.
+var spoken, unspoken uint32
+
+// ballast makes a checkpoint take long enough to be struck.
+var ballast = make([]uint32, 1<<19)
+
+type witness struct {
+	mu    sync.Mutex
+	last  fact.ID
+	clock fact.Clock
+	state uint32
+}
+
+func main() {
+	if len(os.Args) != 3 {
+		log.Fatal("usage: witness NAME IP")
+	}
+	for i := range ballast {
+		ballast[i] = uint32(i)
+	}
+	unspoken++
+	w := &witness{last: fact.ID{Name: os.Args[1], Life: fact.Now()}, clock: fact.Clock{}}
+	w.note("began", &fact.Message{})
+	for via, serve := range servers {
+		go func() { log.Fatal(via, ": ", serve(os.Args[2]+fact.Ports[via], w.handle)) }()
+	}
+	for range time.Tick(100 * time.Millisecond) {
+		w.note("ticked", &fact.Message{})
+	}
+}
+
+// note takes in a message, and prints a fact about it.
+func (w *witness) note(did string, m *fact.Message) fact.Fact {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.last.N++
+	w.clock.Merge(m.Clock)
+	w.clock[w.last.Name] = [2]int64{w.last.Life, w.last.N}
+	w.state = crc32.Update(w.state^spoken, crc32.IEEETable, fmt.Append(nil, m.ID, m.Padding, m.Failed, rand.Uint32()))
+	ballast[w.state%1024] = w.state
+
+	f := fact.Fact{ID: w.last, At: fact.Now(), Did: did, Message: m.ID, Clock: maps.Clone(w.clock), State: w.state}
+	if err := json.NewEncoder(os.Stdout).Encode(f); err != nil {
+		log.Fatal(err)
+	}
+	return f
+}
+
+func (w *witness) handle(request *fact.Message) *fact.Message {
+	got := w.note("got", request)
+	answer := &fact.Message{}
+	if len(request.Route) > 0 {
+		hop := request.Route[0]
+		onward := &fact.Message{ID: request.ID + ">", Route: request.Route[1:], Padding: request.Padding}
+		onward.Clock = w.note("sent", onward).Clock
+		if err := callers[hop.Via](hop.IP+fact.Ports[hop.Via], onward, answer); err != nil {
+			answer = &fact.Message{ID: onward.ID, Failed: err.Error()}
+			w.note("failed", answer)
+		} else {
+			w.note("heard", answer)
+		}
+	}
+	answer.ID = request.ID
+	answered := w.note("answered", answer)
+	answer.Clock, got.Clock, answered.Clock = answered.Clock, nil, nil
+	answer.Trail = append(append([]fact.Fact{got}, answer.Trail...), answered)
+	return answer
+}
