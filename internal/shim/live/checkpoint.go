@@ -22,7 +22,11 @@ type checkpoints struct {
 }
 
 const (
-	backlog    = 3    // images that may wait for the agent; each is as much memory again as the process has
+	// Each image that waits for the agent is as much memory again as the process has, so few may.
+	// Short epochs get more, up to backlog, since even a healthy agent takes some seconds.
+	backlog, leastBacklog = 8, 3
+	agentPatience         = 8e6 // µs
+
 	writerPoll = 2000 // µs between looks at the writer
 )
 
@@ -78,8 +82,9 @@ func (d *driver) askWriter() {
 // backlogged reports whether the agent has left so many images that another must wait.
 // Being late is safe: the process falls out of step with its peers, so payloads are kept.
 func (d *driver) backlogged() bool {
-	oldest := d.imageName(d.checkpoints.recent[0], ".image")
-	return d.checkpoints.recent[0] != 0 && oldest.Exists(d.folder)
+	seq := d.checkpoints.recent[backlog-min(max(agentPatience/host().Epoch, leastBacklog), backlog)]
+	oldest := d.imageName(seq, ".image")
+	return seq != 0 && oldest.Exists(d.folder)
 }
 
 func (d *driver) imageName(seq uint64, suffix string) kernel.Text {
