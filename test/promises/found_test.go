@@ -1,6 +1,8 @@
 package promises
 
 import (
+	"encoding/binary"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -9,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"reprise.dev/promises/fact"
 )
 
 // Each scenario here once broke a promise.
@@ -99,4 +103,37 @@ func TestAgentsFrozenWhileAskingTheTime(t *testing.T) {
 	time.Sleep(200 * time.Millisecond)
 	signal(syscall.SIGCONT, agents...)
 	f.auditAll(f.awaitWhole(), w, c)
+}
+
+// A process that heard a tag from the future once ended its hole at once, so that a sealed window
+// had its later events before the send that caused them.
+func TestTagFromTheFuture(t *testing.T) {
+	f := up(t, recorded, nil)
+	time.Sleep(epoch)
+	agent := f.node(f.agentOf("us-2"))
+	freeze(agent)
+	f.note("put a host's reading of the fleet's time ahead", agent.Host)
+	page, err := os.OpenFile(filepath.Join(agent.HostDir, "host"), os.O_RDWR, 0)
+	must(t, err)
+	defer page.Close()
+	var words [16]int64
+	must(t, binary.Read(page, binary.LittleEndian, &words))
+	offset := slices.IndexFunc(words[:], func(w int64) bool { return w > boot-1e6 && w < boot+1e6 })
+	_, err = page.WriteAt(binary.LittleEndian.AppendUint64(nil, uint64(words[offset]+10e6)), 8*int64(offset))
+	must(t, err)
+	_, err = post(http.DefaultClient, fact.Message{ID: "ahead", Route: []fact.Hop{{IP: f.ip("us-2a")}, {IP: f.ip("us-1a"), Via: "tcp"}}})
+	must(t, err)
+	signal(syscall.SIGCONT, agent)
+	time.Sleep(10 * time.Second)
+
+	// The fleet's time is far from the true time here, so only the order is judged.
+	for _, s := range f.awaitSealing() {
+		if s.State != "sealed" {
+			f.checkRefusal(s)
+		} else if w, o := f.pull(s); o.code != 0 {
+			t.Errorf("LOST: %v", o)
+		} else if replayed := f.replayTwice(w); replayed != nil {
+			f.checkOrder(w, f.readTruth(), replayed)
+		}
+	}
 }

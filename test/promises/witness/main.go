@@ -11,6 +11,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"sync"
 	"time"
 
@@ -38,6 +39,7 @@ func main() {
 	for i := range ballast {
 		ballast[i] = uint32(i)
 	}
+	runtime.KeepAlive(&unspoken)
 	unspoken++
 	w := &witness{last: fact.ID{Name: os.Args[1], Life: fact.Now()}, clock: fact.Clock{}}
 	w.note("began", &fact.Message{})

@@ -1,0 +1,43 @@
+# Checking from outside
+
+**The problem.** Reprise's own tests believe its own stamps, rosters and digests. A false seal is just the case in which those agree with each other and
+are wrong. So the checker needs a truth that Reprise had no hand in. [docs/promises.md](../docs/promises.md) has what is checked; this is why.
+
+## What is true?
+
+| Option | For | Against |
+|---|---|---|
+| Read the stored log, and check it against itself | exact, and cheap | cannot see a process or a tail that was never stored |
+| Capture packets | independent | needs root, and says nothing of the order inside a process |
+| **Services print their own facts** | independent; one line gives content, order and cause | the services are ours, and simple |
+
+Three details mattered.
+
+- **Time.** The stand-in falsifies wall clocks, but all its nodes share `CLOCK_MONOTONIC`, so facts carry that. A process can be paused between reading the
+  clock and writing the line, so a line counts as surely written only by the time in the *next* one.
+- **Edges.** The fleet's time is not the true time, so the outer 250 ms of a span cannot be judged, and a dropped tail could hide there. So sealed time is pulled
+  in pieces that touch, at random microseconds, and the pieces' lines must join with none lost or doubled. That needs no clock at all.
+- **Lives.** A vector clock with an entry for each life would grow with every kill. It keeps only each name's latest life, so it may forget a cause and never invents one.
+
+Faults need no root: a limit on file size is a full disk, and a checkpoint is struck by watching `/proc` for the fork. Faults are dealt from shuffled decks,
+and not drawn, so that 30 s sees most of them.
+
+## What it found
+
+The first storm passed: 41 s, all sealed, 29,476 lines and 276,642 causes checked. Neither kills nor lost disks ever broke a promise. The six bugs were elsewhere.
+
+- **Three were about the fleet's time**, of which the design says that no answer depends on it. A flipped bit in a saved offset, and a sample taken across a ten-second freeze,
+  each put one host ahead. A clock steps forward and only creeps back, so neither healed, and its tags made holes in everyone. The second then showed that answers did
+  depend on it: a receiver refused the tag, took a checkpoint, and was whole again 40 ms before its next hole, with an effect stamped five seconds before its cause.
+  The hole now lasts until the tag's time. So a tag from far ahead costs that process's recording until then, or until it restarts; the other choice was a false story.
+- **One was a decision that read well**: a service with no agent runs as stock Go, "an outside peer". But nobody asked for that, and a window without it was called sealed.
+  It is now a hole with a name. The price is that no window seals until it is restarted.
+- **One needed length.** Output in the wrong order showed once in 24 windows of a 150 s storm, where a pause and a lost image met. Aimed at, it shows every time.
+- **One was a number.** Eight images could wait on tmpfs: 140 MB for two services of 10 MB each. With three it is 80 MB, of which 18 are the binary.
+
+## Wrong guesses
+
+- That a SIGKILL between a write and its record would leave a printed line out of the replay. The check allows no such line, and has not met one.
+- That a dropped tail or an overlooked process would show as a false seal. Sealing caught both first, since others had heard from them. The checker failed only because
+  it also demands that harmless faults leave *every* instant sealed. Without that, a Reprise that sealed nothing would pass.
+- That latency could be judged here. With a load average above 100, stock builds had a p99 of 25 to 229 ms.
