@@ -1,0 +1,66 @@
+# How a rerun is simulated
+
+## The problem
+
+After one message is delayed, the logs stop being true: first for its receiver, and within a third of a second for everyone. Something
+must then answer the processes' questions, the same way every time, without changing anything that the delay has not reached, and
+without passing off a guess as a fact.
+
+## One engine, with the log as its advice
+
+| Option | Why not, or why |
+|---|---|
+| Replay up to the change, then hand every process to a simulator | Processes that the change never reaches would differ, by the simulator's guesses at timing. A delay of zero could not give the original. |
+| Replay and simulation as two modes, chosen for each process | The simulator must take over sockets in mid-stream that it has never seen, and a delay of zero would test only the replay. |
+| **One simulated network that carries every byte from the first event, with the log supplying timings while it agrees** | Chosen. |
+
+So the simulated scheduler is always on, and there is no switch to force it. A recorded read happens only if the write that it names
+has crossed the simulated network and is at the head of that socket's queue, and its bytes come from there. The log gives what would
+otherwise be guessed: how long each step took, and which wakeups came together. A process leaves its log when an input is missing, or
+one arrives that the log lacks. Be clear about what a delay of zero proves, then: the network, the order and the bytes, and not the
+model that answers a process after it has left. That model is tested by running the conformance programs through it, since they check
+their own bytes, and by replaying each derived window.
+
+A checkpoint holds memory and not the kernel's state, which a replay never needs. A rerun does: which descriptor listens where, and how
+much of a stream had been read. Each Checkpoint record now lists the open descriptors.
+
+## Outside TLS clients: the design was wrong, in our favour
+
+We had planned to rebuild outside calls from their plain messages, believing that recorded TLS and HTTP/2 bytes cannot drive a server
+that has diverged. That needs a second client for every protocol. But a TLS client's bytes depend on the server only through the
+handshake, and the server's half of that depends only on its random bytes. So each goroutine remembers the connection that it last read,
+`getrandom` is recorded with it, and a rerun gives each connection the random bytes that it had. The keys come out the same.
+
+| Outside client of the conformance suite, with a new connection after the change | Result |
+|---|---|
+| Recorded bytes, fresh random numbers | `tls: bad record MAC` |
+| Recorded bytes, that connection's random numbers | Served: TLS and HTTP/1 in the suite, and Larkspur's HTTPS gateway |
+
+Established connections, HTTP/2 and gRPC among them, needed only manners. A gRPC server hangs up on a client that pings three times
+with no reply between, and a burst of recorded input looked like that. Input that followed a write in the recording now waits until the
+process has written or gone idle. The price of the shortcut is that a recorded client cannot react: it will not retry a call that now
+fails, or grant more flow-control window than it did. That is why all that it does after a different reply is called assumed.
+
+## Speed
+
+Once a process has left its log, each event is a round trip to it. A 12-process Larkspur window of 17 s and 185,000 events, changed
+4 s in, on a shared machine at load 50, three runs each, alternating:
+
+| | Wall time | CPU |
+|---|---|---|
+| Wherever the kernel puts them | 13.1, 13.6, 13.9 s | 10.6-11.0 s |
+| The scheduler and all its processes on one processor | 4.4, 4.7, 5.0 s | 5.3-5.9 s |
+
+They take strict turns, so a second processor only adds a wake-up. At 120 processes, 10 s took 50 s (load 180). That is about 30 µs an
+event and grows with the fleet, so 2,400 processes would take a quarter of an hour, against a goal of two minutes. The way there is to run
+processes side by side within the shortest latency, and to let a process read its own simulated clock, which is half of all events.
+Neither is built.
+
+## What went wrong
+
+- Reads whose writes lay beyond the end of the rerun were taken for bytes in flight at its start, and blocked the stream. The process
+  left its log *before* the change, and the rerun told a plausible, false story. Larkspur never showed it, since those tests ran to the
+  window's end. A rerun now fails outright if anything departs before the change.
+- Empty datagrams had no tag, so they looked like the outside's, and arrived twice: once from the log and once from their sender.
+- `diff` first listed every differing line. After any change nearly every line differs, by its timestamp. It now counts those, and
+  pairs each client's two replies, the most different first.
