@@ -2,9 +2,11 @@ package fleet
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -13,8 +15,9 @@ import (
 )
 
 type message struct {
-	ID, Process, Kind, Peer, Method, Text, Body string
-	Reply                                       bool
+	ID, Process, Kind, Peer, Method, Text, Body, Detail string
+	Time                                                time.Time
+	Reply                                               bool
 }
 
 type outcome struct {
@@ -185,18 +188,54 @@ func (f *fleet) confinesChange(original string, changed outcome, miss race) {
 		f.Error("diff does not show the rival's new reply")
 	}
 
-	number := func(id string) (n int) {
-		_, _ = fmt.Sscan(id[strings.LastIndex(id, ".")+1:], &n)
-		return n
-	}
+	// The future is built up a process at a time, since one link of a chain may be a message that
+	// no longer comes, which only the original has, and the next a new one, which only the rerun has.
+	reached := map[string]string{d.Spread[0].Process: d.Spread[0].Event}
 	for _, parting := range d.Spread[1:] {
 		caused := slices.ContainsFunc([]string{original, changed.path}, func(path string) bool {
-			reads := list[message](f, f.ok("events", path, "--kind", "read", "--process", parting.Process))
-			i := slices.IndexFunc(reads, func(m message) bool { return m.Peer != "outside" && number(m.ID) >= number(parting.Event) })
-			return i >= 0 && one[struct{ Relation string }](f, f.ok("why", path, d.FirstDifference, reads[i].ID)).Relation == "before"
+			return slices.ContainsFunc(f.inputsAt(path, parting.Process, parting.Event), func(in message) bool {
+				if in.Kind == "read" {
+					cause := reached[in.Peer]
+					return cause != "" && one[struct{ Relation string }](f, f.ok("why", path, cause, in.ID)).Relation == "before"
+				}
+				// A connection has no tag until it carries something, so the most to ask is that one was dialled.
+				return slices.ContainsFunc(slices.Collect(maps.Keys(reached)), func(process string) bool {
+					return slices.ContainsFunc(f.eventsFrom(path, process, reached[process]), func(m message) bool {
+						return strings.HasPrefix(m.Detail, connects) && m.Time.Sub(in.Time).Abs() < blur
+					})
+				})
+			})
 		})
 		if !caused {
-			f.Errorf("%s differs, though the change does not lead to its next read in either run", parting.Event)
+			f.Errorf("%s differs, though nothing that it takes in there, in either run, comes of the change", parting.Event)
+		}
+		reached[parting.Process] = parting.Event
+	}
+}
+
+// How events describes two system calls.
+const connects, accepts = "call 42 ", "call 288 "
+
+// eventsFrom lists a process's dealings with the kernel from an event on.
+func (f *fleet) eventsFrom(path, process, event string) []message {
+	number := func(id string) int {
+		n, err := strconv.Atoi(id[strings.LastIndex(id, ".")+1:])
+		f.must(err)
+		return n
+	}
+	all := list[message](f, f.ok("events", path, "--kind", "read,poll,syscall", "--process", process))
+	return slices.DeleteFunc(all, func(m message) bool { return number(m.ID) < number(event) })
+}
+
+// inputsAt lists the bytes and connections that a process takes from an event on, until it next looks for more.
+func (f *fleet) inputsAt(path, process, event string) (inputs []message) {
+	for _, m := range f.eventsFrom(path, process, event) {
+		if m.Kind == "poll" && len(inputs) > 0 {
+			break
+		}
+		if m.Kind == "read" || strings.HasPrefix(m.Detail, accepts) && !strings.Contains(m.Detail, "returned -") {
+			inputs = append(inputs, m)
 		}
 	}
+	return inputs
 }
