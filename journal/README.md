@@ -25,6 +25,7 @@ For what was built, see [the architecture](../ARCHITECTURE.md). A test fails if 
 ## Afterwards
 
 - [replay.md](replay.md): the sandbox, the schedule, and what they cost.
+- [rerun.md](rerun.md): what answers a process once its log is no longer true.
 
 ## Measuring and testing
 
