@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"reprise.dev/reprise/internal/collect"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/hostdir"
@@ -133,7 +135,9 @@ func supervise(cmd *exec.Cmd, pidFile string) (exitCode int, err error) {
 	for {
 		select {
 		case s := <-signals:
-			_ = cmd.Process.Signal(s) // it fails only if the command has just ended
+			if !fromTerminal(s) {
+				_ = cmd.Process.Signal(s) // it fails only if the command has just ended
+			}
 		case err := <-ended:
 			if cmd.ProcessState == nil {
 				return 0, err
@@ -144,6 +148,13 @@ func supervise(cmd *exec.Cmd, pidFile string) (exitCode int, err error) {
 			return cmd.ProcessState.ExitCode(), nil
 		}
 	}
+}
+
+// fromTerminal reports whether a signal was probably typed, in which case the command has had
+// it too. Many servers take a second interrupt as an order to stop without draining.
+func fromTerminal(s os.Signal) bool {
+	foreground, err := unix.IoctlGetInt(0, unix.TIOCGPGRP)
+	return (s == syscall.SIGINT || s == syscall.SIGQUIT) && err == nil && int32(foreground) == int32(unix.Getpgrp())
 }
 
 // drain collects until the process that ended has its Exit, and returns a time that the recording

@@ -232,6 +232,7 @@ func (f *fleet) restart(signal syscall.Signal, nodes ...node) {
 
 // A report is what Larkspur's customers saw.
 type report struct {
+	Seed                    uint64
 	Requests, Errors, Wrong int
 	DoubleBookings          []race `json:"double_bookings"`
 	NearMisses              []race `json:"near_misses"`

@@ -61,23 +61,23 @@ func (f *fleet) first(path, text string, wanted func(message) bool) message {
 }
 
 // incident records Larkspur until it has had a double booking and a near miss, and stops it.
-func incident(t *testing.T) (*fleet, window, race, race) {
-	f := larkspur(t, 12)
+func incident(t *testing.T) (f *fleet, w window, seed string, miss, double race) {
+	f = larkspur(t, 12)
 	time.Sleep(epoch)
 	began := time.Now()
 	r := f.load("-until-race")(false)
 	if len(r.DoubleBookings) == 0 || len(r.NearMisses) == 0 {
 		t.Fatalf("the load ended without both: %+v", r)
 	}
-	w := f.pull(span{From: began.Add(-blur), To: time.Now().Add(epoch)})
+	w = f.pull(span{From: began.Add(-blur), To: time.Now().Add(epoch)})
 	f.down()
 	// The widest miss is the one that a small delay surely leaves a miss.
-	return f, w, slices.MaxFunc(r.NearMisses, func(a, b race) int { return int(1000 * (a.MarginMS - b.MarginMS)) }), r.DoubleBookings[0]
+	return f, w, fmt.Sprint(r.Seed), slices.MaxFunc(r.NearMisses, func(a, b race) int { return int(1000 * (a.MarginMS - b.MarginMS)) }), r.DoubleBookings[0]
 }
 
 func TestRerun(t *testing.T) {
 	t.Parallel()
-	f, w, miss, double := incident(t)
+	f, w, seed, miss, double := incident(t)
 	notice := f.first(w.path, miss.Shipment, func(m message) bool {
 		return m.Kind == "send" && m.Method == "/larkspur.Booking/Announce" && m.Peer == miss.Rival.DecidedBy && !m.Reply
 	})
@@ -91,6 +91,19 @@ func TestRerun(t *testing.T) {
 	run("enough delay makes a near miss a double booking", func(f *fleet) {
 		if !f.doubleBooks(changed, miss.Shipment) || len(changed.Unanswered) > 0 {
 			f.Errorf("%s was not double-booked, or not soundly: %+v", miss.Shipment, changed)
+		}
+	})
+	t.Run("and so it does live", func(t *testing.T) {
+		// The seed gives a new fleet the same orders at the same times.
+		live := larkspur(t, 12)
+		time.Sleep(epoch)
+		plan := fmt.Sprintf("faults: [{kind: delay, from: %s, to: %s, method: %s, by: %v, for: 5m}]",
+			notice.Process, notice.Peer, notice.Method, margin+blur)
+		live.must(os.WriteFile(live.path("faults.yaml"), []byte(plan), 0o644))
+		live.ok("fault", "apply", live.path("faults.yaml"))
+		r := live.load("-seed", seed, "-for", w.To.Sub(w.From).String())(false)
+		if !slices.ContainsFunc(r.DoubleBookings, func(r race) bool { return r.Shipment == miss.Shipment }) {
+			t.Errorf("%s was not double-booked", miss.Shipment)
 		}
 	})
 	run("a little does not", func(f *fleet) {

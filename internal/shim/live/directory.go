@@ -171,6 +171,27 @@ func (d *driver) announce(s *socket, a *address, companion uint16) {
 	kernel.Call(kernel.SysPwrite, uintptr(s.entry), kernel.Base(b), uintptr(len(b)), 0, 0, 0)
 }
 
+// handOver withdraws the listeners that a control message passes to another process, which
+// will accept on their own ports and never on their companions.
+func (d *driver) handOver(control []byte) {
+	const head, rights = 16, 1
+	for len(control) >= head {
+		h := kernel.At[struct {
+			size        uint64
+			level, kind int32
+		}](kernel.Base(control))
+		if h.size < head || h.size > uint64(len(control)) {
+			return
+		}
+		for at := uint64(head); at+4 <= h.size && h.level == kernel.SolSocket && h.kind == rights; at += 4 {
+			if s := d.socketOf(*kernel.At[int32](kernel.Base(control[at:]))); s != nil {
+				d.withdraw(s)
+			}
+		}
+		control = control[min((h.size+7)&^7, uint64(len(control))):]
+	}
+}
+
 // withdraw stops inviting tags to s's address.
 func (d *driver) withdraw(s *socket) {
 	if s.entry != 0 {

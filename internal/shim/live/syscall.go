@@ -67,6 +67,9 @@ func (d *driver) syscall(x *exchange) {
 	}
 
 	d.stage.Load(c, &x.shape)
+	if c.Op == kernel.SysSendmsg {
+		d.handOver(kernel.Bytes(d.stage.Msg.Control, d.stage.Msg.ControlLen))
+	}
 	switch c.Op {
 	case kernel.SysSendfile, kernel.SysSplice, kernel.SysCopyFileRange:
 		// These would move bytes past the port. Refused, Go copies them itself.

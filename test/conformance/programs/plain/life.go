@@ -147,16 +147,34 @@ func signallingClient(ctx context.Context) {
 // handoff gives its listener to a child, as a server that upgrades itself does, and dials it.
 func handoff(ctx context.Context) {
 	const childFlag = "HANDOFF_CHILD"
-	if os.Getenv(childFlag) != "" {
-		c := Must(Must(net.FileListener(os.NewFile(3, "listener"))).Accept())
+	if road := os.Getenv(childFlag); road != "" {
+		fd := 3
+		if road == "socket" {
+			control := make([]byte, 100)
+			_, size, _, _, err := syscall.Recvmsg(fd, make([]byte, 1), control, 0)
+			Check(err)
+			fd = Must(syscall.ParseUnixRights(&Must(syscall.ParseSocketControlMessage(control[:size]))[0]))[0]
+		}
+		c := Must(Must(net.FileListener(os.NewFile(uintptr(fd), "listener"))).Accept())
 		Must(c.Write([]byte("from the child")))
 		os.Exit(0)
 	}
-	Repeat(ctx, func(int) {
+	Repeat(ctx, func(i int) {
 		l := Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
-		file := Must(l.File())
+		var file *os.File
+		road := []string{"descriptor", "socket"}[i%2]
+		if road == "socket" {
+			pair := Must(syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0))
+			Check(Must(l.SyscallConn()).Control(func(fd uintptr) {
+				Check(syscall.Sendmsg(pair[0], []byte{0}, syscall.UnixRights(int(fd)), nil, 0))
+			}))
+			Check(syscall.Close(pair[0]))
+			file = os.NewFile(uintptr(pair[1]), "socket")
+		} else {
+			file = Must(l.File())
+		}
 		child := exec.Command(Must(os.Executable()), os.Args[1:]...)
-		child.Env, child.ExtraFiles = append(os.Environ(), childFlag+"=1"), []*os.File{file}
+		child.Env, child.ExtraFiles = append(os.Environ(), childFlag+"="+road), []*os.File{file}
 		Check(child.Start())
 		defer func() { _ = child.Process.Kill() }()
 
