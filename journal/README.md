@@ -26,6 +26,7 @@ For what was built, see [the architecture](../ARCHITECTURE.md). A test fails if 
 
 - [replay.md](replay.md): the sandbox, the schedule, and what they cost.
 - [rerun.md](rerun.md): what answers a process once its log is no longer true.
+- [faults.md](faults.md): faults that take effect live, replay with no plan, and end by themselves.
 
 ## Measuring and testing
 

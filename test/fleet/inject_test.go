@@ -212,7 +212,7 @@ func TestEachFaultTakesEffectAndReplays(t *testing.T) {
 				t.Errorf("a rerun with no change differs at %s", *o.FirstDifference)
 			}
 			story := func() string { return f.ok("events", w.path, "--kind", "fault,output").stdout }
-			if story() != story() {
+			if first, second := story(), story(); first != second {
 				t.Error("two replays put the faults' effects at different events")
 			}
 			if n := len(heard().where("msg", "started")); effect.name == "crash" && (len(fired) != 1 || n != 1) {
