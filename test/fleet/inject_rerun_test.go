@@ -134,7 +134,7 @@ func TestDelayingARaftLeaderCausesAnElection(t *testing.T) {
 func TestADelayDoubleBooksLiveAsInARerun(t *testing.T) {
 	t.Parallel()
 	const late = `{kind: delay, method: Booking/Announce, by: 600ms, for: 10m}`
-	f, w, miss, _ := incident(t)
+	f, w, _, miss, _ := incident(t)
 	if o := f.rerun(w.path, "--faults", f.faultFile(late)); !f.doubleBooks(o, miss.Shipment) {
 		t.Errorf("%s, missed by %v ms, was not double-booked in the rerun", miss.Shipment, miss.MarginMS)
 	}
