@@ -36,7 +36,7 @@ const (
 	listenersFolder = "listeners"
 
 	// Services that run as other users share the folder through its group.
-	folderMode = 0o770
+	folderMode = 0o770 | os.ModeSetgid // so that a service's files take the folder's group
 	fileMode   = 0o660
 )
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -251,4 +252,36 @@ func (f *fleet) inputsAt(path, process, event string) (inputs []message) {
 		}
 	}
 	return inputs
+}
+
+// Lives that begin and end, and connections that break and are made again, are the most that a
+// recording asks of the simulated network.
+func TestRerunAcrossKillsAndACut(t *testing.T) {
+	t.Parallel()
+	f := larkspur(t, 12)
+	finish := f.load()
+	time.Sleep(epoch)
+	began := time.Now()
+	time.Sleep(time.Second)
+	f.ok("link", "cut", "us", "eu", "--for", "2s", "--dir", f.path("fleet"))
+	f.restart(syscall.SIGKILL, f.node("pricing-us-1"), f.node("gateway-ap-1"))
+	f.restart(syscall.SIGTERM, f.node("ledger-ap-1"), f.node("booking-eu-1"))
+	time.Sleep(2 * epoch)
+	w := f.pull(since(began))
+	finish(true)
+	f.down()
+
+	all := list[message](f, f.ok("events", w.path, "--kind", "deliver", "--process", "booking-us-1"))
+	early := all[slices.IndexFunc(all, func(m message) bool { return m.Time.After(began) })]
+	original := one[replayed](f, f.ok("replay", w.path))
+	if diff := cmp.Diff(original, one[replayed](f, f.ok("replay", f.rerun(w.path, "--delay="+early.ID+"=0s").path))); diff != "" {
+		t.Errorf("no delay changed the digests:\n%s", diff)
+	}
+	o := f.rerun(w.path, "--delay="+early.ID+"=20ms")
+	changed := one[replayed](f, f.ok("replay", o.path))
+	if len(changed.Processes) != len(original.Processes) || changed.Deliveries < original.Deliveries*8/10 {
+		t.Errorf("%d lives made %d deliveries, and in the rerun %d made %d: %+v",
+			len(original.Processes), original.Deliveries, len(changed.Processes), changed.Deliveries, o.Unanswered)
+	}
+	t.Logf("%d deliveries, and %d in the rerun; unanswered: %+v", original.Deliveries, changed.Deliveries, o.Unanswered)
 }

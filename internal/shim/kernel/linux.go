@@ -49,6 +49,7 @@ const (
 	SysFcntl         = 72
 	SysFlock         = 73
 	SysFtruncate     = 77
+	SysFchmod        = 91
 	SysGettimeofday  = 96
 	SysSetpgid       = 109
 	SysSigaltstack   = 131

@@ -35,7 +35,12 @@ func (t *Text) C() uintptr { return Addr(&t.bytes) }
 
 // Open opens the file that t names, relative to a folder. Children do not inherit it.
 func (t *Text) Open(folder int64, flags uintptr) int64 {
-	return Call(SysOpenat, uintptr(folder), t.C(), flags|OCloexec, 0o660, 0, 0)
+	const shared = 0o660 // with the agent, which may be another user of the folder's group
+	fd := Call(SysOpenat, uintptr(folder), t.C(), flags|OCloexec, shared, 0, 0)
+	if flags&OCreate != 0 {
+		Call3(SysFchmod, uintptr(fd), shared, 0) // whatever the umask
+	}
+	return fd
 }
 
 // Exists reports whether the folder holds the file that t names.
@@ -59,6 +64,6 @@ func Open(folder int64, path string, flags uintptr) int64 {
 // MakeFolder makes a folder, if there is none, for its group to share. Path is a C string.
 func MakeFolder(in int64, path uintptr) {
 	if Call3(SysMkdirat, uintptr(in), path, 0o770) == 0 {
-		Call3(SysFchmodat, uintptr(in), path, 0o770) // whatever the umask
+		Call3(SysFchmodat, uintptr(in), path, 0o2770) // whatever the umask; what is made in it takes its group
 	}
 }
