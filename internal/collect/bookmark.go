@@ -25,6 +25,7 @@ type mark struct {
 	Gap     *format.Hole // open
 	Damaged bool         // the ring is of no more use, so the Gap lasts until the process dies
 	Unborn  bool         // the process died before its first event, and so did nothing
+	Died    int64        // when it was first found dead with its Gap open
 
 	TagBytes, TaggedWrites uint64 // the ring's counts, as far as they were reported
 }
@@ -69,9 +70,16 @@ func (c *Collector) resume() error {
 			c.saved.Promised, c.saved.Lost = c.dir.Now(), lostFolder
 		}
 		if last != nil {
-			c.saved.Promised = max(c.saved.Promised, last.Time)
+			c.saved.Promised = max(c.saved.Promised, last.Time+1)
+			if err := c.openRings(); err != nil {
+				return err
+			}
+			// Of a process that went with its ring, nothing more is said, and Lost accounts for it. The
+			// sink may have lost its latest summaries too, and an end made from this one would belie them.
 			for _, r := range last.Reports {
-				c.recall(r, last.Time)
+				if c.rings[r.ID] != nil {
+					c.recall(r, last.Time)
+				}
 			}
 		}
 	case c.saved.aheadOf(last):
@@ -93,7 +101,7 @@ func (b *bookmark) aheadOf(last *format.Summary) bool {
 	return b.Promised > last.Time
 }
 
-// recall takes the sink's word for how far a process had come when the folder was lost.
+// recall takes the sink's word for how far a process had come when the bookmark was lost.
 func (c *Collector) recall(r format.Report, promised int64) {
 	m := mark{Process: r.Process, Pending: r.Pending, Gap: r.Gap}
 	m.Next, m.Time, m.Exited = r.Next, promised, r.Exited

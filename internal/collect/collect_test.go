@@ -213,12 +213,41 @@ func TestMachineRestarts(t *testing.T) {
 				ok(t, errors.Join(err, bookmark.Close()))
 			}
 			h.restart(last)
-			if s := h.flush(); s.Lost == "" || !s.Reports[0].Exited || len(h.files()) != 0 {
+			if s := h.flush(); s.Lost == "" || len(s.Reports) != 0 || len(h.files()) != 0 {
 				t.Errorf("got %+v, and the files %v", s, h.files())
 			}
 			h.verify()
-			h.wantHoles("a lost events 2 to 2: the host restarted, or lost its host folder")
+			h.wantSealedHoles(last.Time+1, "a lost events 2 to 2: the host restarted, or lost its host folder")
 		})
+	}
+}
+
+// The last summary that the sink knows of is not the last that it shipped.
+func TestMachineRestartsWithAnOldSpool(t *testing.T) {
+	h := newHost(t)
+	p := h.start("a")
+	old := h.drain()
+	p.Add(tick)
+	last := h.drain()
+	p.Kill()
+	h.open(t.TempDir())
+	h.restart(old)
+	h.flush()
+	h.verify()
+	h.wantSealedHoles(last.Time+1, "a lost events 3 to 3: the host restarted, or lost its host folder")
+}
+
+// The ring does not say for how long the process ran on unrecorded.
+func TestDeathInAHoleEndsItNoSooner(t *testing.T) {
+	h := newHost(t)
+	p := h.start("a")
+	p.Lose(1, "its ring was full")
+	h.drain()
+	time.Sleep(time.Millisecond)
+	alive := h.dir.Now()
+	p.Kill()
+	if hole := h.flush().Reports[0].Runs[0].Hole; hole.To < alive {
+		t.Errorf("the hole ends %d µs before the process did", alive-hole.To)
 	}
 }
 

@@ -140,7 +140,12 @@ func (f *flush) settle(id format.ProcessID) error {
 	// ring, and not the clock, so that a collector which says it again says the same.
 	end := abi.Record{Seq: m.Next, Time: max(m.Time, min(v.Floor, f.time)+1, f.saved.Promised+1), Mono: m.Mono, Wall: m.Wall}
 	if gap := m.Gap; gap != nil {
-		end.Time = max(end.Time, gap.From)
+		if m.Died == 0 && ring != nil {
+			if err := f.noteDeath(&m); err != nil {
+				return err
+			}
+		}
+		end.Time = max(end.Time, gap.From, m.Died)
 		hole := end
 		hole.Kind, hole.Sent, hole.Result, hole.Data = abi.Hole, m.Next, gap.From, []byte(gap.Cause)
 		if err := f.add(&m, &hole); err != nil {
@@ -149,6 +154,17 @@ func (f *flush) settle(id format.ProcessID) error {
 	}
 	end.Kind, end.Seq, end.Result = abi.Exit, m.Next, -int64(syscall.SIGKILL)
 	return f.add(&m, &end)
+}
+
+// noteDeath fixes when a process died in a hole. Its ring does not say for how long it ran on
+// unrecorded, so the hole lasts until now. That goes in the bookmark before it is said, so that a
+// collector which says it again says the same.
+func (f *flush) noteDeath(m *mark) error {
+	m.Died = f.dir.Now()
+	saved := f.saved.Marks[m.Process.ID]
+	saved.Process, saved.Died = m.Process, m.Died
+	f.saved.Marks[m.Process.ID] = saved
+	return f.save(f.saved)
 }
 
 // commit hands the sink what has been read, with a promise up to a time.

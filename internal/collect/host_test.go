@@ -11,11 +11,14 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"reprise.dev/reprise/internal/collect"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/hostdir"
 	"reprise.dev/reprise/internal/hostdir/hostdirtest"
+	"reprise.dev/reprise/internal/roster"
+	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 	"reprise.dev/reprise/internal/window/windowtest"
@@ -236,5 +239,25 @@ func (h *host) wantHoles(want ...string) {
 	h.t.Helper()
 	if got := fmt.Sprint(h.window().Holes); got != "["+strings.Join(want, " ")+"]" {
 		h.t.Errorf("got the holes %s, want %q", got, want)
+	}
+}
+
+// wantSealedHoles checks that the host's time is sealed up to an instant and not at it, and the
+// holes of its processes that the seal names.
+func (h *host) wantSealedHoles(from int64, want ...string) {
+	h.t.Helper()
+	last := h.summaries[len(h.summaries)-1]
+	verdict := seal.Judge(seal.Evidence{Summaries: h.summaries, RunUp: time.Hour.Microseconds(), Manifests: []seal.Manifest{{
+		Cluster: last.Cluster, Stored: map[string]int64{last.Host: last.Time},
+		Roster: roster.Roster{Through: last.Time, Members: []roster.Member{{Host: last.Host, Since: h.joined}}},
+	}}})
+	var got []string
+	for _, hole := range verdict.Span(from, from).Holes {
+		if hole.Process.ID != 0 {
+			got = append(got, window.Hole{Process: hole.Process.Name, First: hole.First, Last: hole.Last, Cause: hole.Cause}.String())
+		}
+	}
+	if before := verdict.Span(h.joined+1, from-1); before.State != seal.Sealed || !slices.Equal(got, want) {
+		h.t.Errorf("got %+v and then the holes %q, want a seal and then %q", before, got, want)
 	}
 }
