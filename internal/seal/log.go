@@ -50,6 +50,18 @@ func (l *log) find(seq uint64) int {
 	return i
 }
 
+// holeAt returns the reported hole that a part's events fell in, if any. An agent that ends a log
+// with a hole cannot count what was lost, so that hole also has every number after the exit.
+func (l *log) holeAt(i int) *format.Hole {
+	if i > 0 && l.parts[i].from == never {
+		i--
+	}
+	if run := l.parts[i].run; run != nil {
+		return run.Hole
+	}
+	return nil
+}
+
 // gatherLogs pieces together each process's log, and blocks its holes and its missing parts.
 func (v *Verdict) gatherLogs() {
 	v.logs = map[format.ProcessID]*log{}

@@ -165,7 +165,9 @@ func (v *Verdict) checkHeard(s *segment, settled int64) {
 			first, last := sender.find(h.FirstNeeded), sender.find(h.LastNeeded)
 			for i := min(first, last); i <= last; i++ {
 				// A read is later than its write, so the need begins no sooner than the part does.
-				switch p := &sender.parts[i]; {
+				switch p, hole := &sender.parts[i], sender.holeAt(i); {
+				case hole != nil && hole.From < run.To && (i == first || i == last):
+					v.lacks(s, max(run.From, hole.From), sender.lost(hole.First, hole.Last, hole.From, hole.To, hole.Cause))
 				case p.from >= run.To, p.run != nil && p.segment == nil && (i == first || i == last):
 					v.lacks(s, run.From, s.flaw(fmt.Sprintf("it read writes of %s that its log denies", sender.Name)))
 				case p.missing != nil:
