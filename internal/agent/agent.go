@@ -64,6 +64,7 @@ type agent struct {
 	troubles troubles
 
 	lost       string        // a loss that the next summary to be shipped must own up to
+	doubting   time.Time     // since when a majority has lacked a chunk that was shipped
 	chunksLost chan struct{} // tells the collector that what it stored before cannot be relied on
 }
 

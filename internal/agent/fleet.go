@@ -46,26 +46,31 @@ func (a *agent) enlist(ctx context.Context) (joined int64, ok bool) {
 		}
 		return false
 	}
-	// A host that is on the roster already has lost its data, and cannot say that it ran nothing.
-	var known bool
+	// A host that is on the roster already has lost its data, and cannot say that it ran nothing;
+	// unless its folder shows that the last agent died between joining and opening it.
 	var since int64
 	if !retry(func() error {
 		r, err := a.cluster.Roster(ctx, 0)
-		_, known = r.Latest(a.Host)
+		if _, known := r.Latest(a.Host); err == nil && !known {
+			return hostdir.MarkUnused(a.HostDir)
+		}
 		return err
 	}) || !retry(func() error {
 		r, err := a.cluster.Join(ctx, a.Host)
-		member, _ := r.Latest(a.Host)
-		since = member.Since
+		for _, member := range slices.Backward(r.Members) {
+			if member.Host == a.Host {
+				joined, since = member.Since, max(since, member.Since)
+			}
+		}
 		return err
 	}) {
 		return 0, false
 	}
 	time.Sleep(time.Duration(since+1-a.clock.Now()) * time.Microsecond)
-	if known {
+	if !hostdir.Unused(a.HostDir) {
 		return 0, true
 	}
-	return since, true
+	return joined, true
 }
 
 // stayOnRoster joins again if the host was fenced while it was silent.

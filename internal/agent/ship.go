@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"reprise.dev/reprise/internal/agent/spool"
 	"reprise.dev/reprise/internal/format"
@@ -22,6 +23,9 @@ const (
 
 // batchItems bounds the items that are shipped in one call.
 const batchItems = 256
+
+// lastCopyWait is how long a silent recorder is waited for, when it may hold the last copy of a chunk.
+const lastCopyWait = 45 * time.Second
 
 // ship empties one lane of the spool, batch by batch, until ctx ends. It never gives up on one.
 // A call to send returns how many of the entries it has dealt with.
@@ -157,20 +161,31 @@ func chunksOf(s *format.Summary) (ids []api.ID) {
 
 // missing returns those of some chunks, all gone from the spool, that no recorder has. It fails
 // while any is short of a quorum and may yet reach one, as the recorders repair themselves.
+//
+// A majority's word is not enough to give a chunk up: one of them may have been emptied, and the
+// other copy be on the recorder that is silent. So that one is waited for, though not for ever.
 func (a *agent) missing(ctx context.Context, ids []api.ID) (map[format.Hash]bool, error) {
 	short := func(copies int) bool { return copies < a.cluster.Quorum() }
 	if copies, err := a.cluster.Copies(ctx, ids); err != nil || !slices.ContainsFunc(copies, short) {
+		if err == nil {
+			a.doubting = time.Time{}
+		}
 		return nil, err
 	}
 	copies, answered, err := a.cluster.Census(ctx, ids)
+	if a.doubting.IsZero() || answered < a.cluster.Quorum() {
+		a.doubting = time.Now()
+	}
+	sure := answered == len(a.cluster.Recorders) || time.Since(a.doubting) > lastCopyWait
 	missing := map[format.Hash]bool{}
 	for i, n := range copies {
-		if n == 0 && answered >= a.cluster.Quorum() {
+		if n == 0 && sure {
 			missing[ids[i]] = true
 		} else if short(n) {
 			return nil, fmt.Errorf("chunk %x is on %d of the %d recorders that answer", ids[i], n, answered)
 		}
 	}
+	a.doubting = time.Time{}
 	return missing, err
 }
 

@@ -1,8 +1,9 @@
 // Package hostdir is the agent's side of a host folder, whose layout and protocols package abi
-// describes. The agent adds two files of its own:
+// describes. The agent adds three files of its own:
 //
 //	lock        locked by the one agent that has the folder open
 //	bookmark    whatever the agent needs in order to carry on after a restart
+//	unused      the folder has not been opened since its host was found to be new
 //
 // Services write to the folder too, and are not trusted. Nothing that they put there may crash or
 // hang the agent, or make it read a file elsewhere.
@@ -31,6 +32,7 @@ const (
 	hostFile        = "host"
 	lockFile        = "lock"
 	bookmarkFile    = "bookmark"
+	unusedFile      = "unused"
 	processesFolder = "processes"
 	binariesFolder  = "binaries"
 	listenersFolder = "listeners"
@@ -120,6 +122,9 @@ func (d *Dir) open(c Config) (err error) {
 	}
 	if err := unix.Flock(int(d.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return fmt.Errorf("another agent has it; stop that one, or choose another folder: %w", err)
+	}
+	if err := ignoreMissing(os.Remove(d.file(unusedFile))); err != nil {
+		return err
 	}
 	if c.Listeners != "" {
 		err := errors.Join(makeFolder(c.Listeners), os.Symlink(c.Listeners, d.file(listenersFolder)))
