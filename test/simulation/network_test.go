@@ -1,0 +1,177 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+var (
+	errRefused = errors.New("connection refused")
+	errReset   = errors.New("connection reset")
+)
+
+// RoundTrip carries a call from this life to a recorder. Once it is sent it goes on whether or not
+// the caller still waits, or lives, so it may take effect long after it was given up.
+func (l *life) RoundTrip(request *http.Request) (*http.Response, error) {
+	body, err := io.ReadAll(request.Body)
+	if err := errors.Join(err, request.Body.Close()); err != nil {
+		return nil, err
+	}
+	if !l.step() {
+		return nil, errReset
+	}
+	answer := httptest.NewRecorder()
+	done := make(chan error, 1)
+	go func() { done <- l.call(request, body, answer) }()
+	select {
+	case err = <-done:
+	case <-request.Context().Done():
+		err = request.Context().Err()
+	}
+	if err == nil && !l.step() {
+		err = errReset
+	}
+	if err != nil {
+		return nil, err
+	}
+	return answer.Result(), nil
+}
+
+func (l *life) call(request *http.Request, body []byte, answer http.ResponseWriter) error {
+	w, to := l.world, l.world.nodes[request.URL.Hostname()]
+	dice := w.dice(l.name, to.name, request.URL.Path, strconv.FormatInt(time.Now().UnixNano(), 10))
+	if !w.carry(l.node, to, dice) {
+		return errReset
+	}
+	var server *life
+	var calls http.Handler
+	w.locked(func() {
+		if server = to.life; server != nil && !server.dead {
+			calls = server.calls
+		}
+	})
+	if calls == nil {
+		return errRefused
+	}
+	arrived := request.WithContext(server.ctx)
+	arrived.Body = io.NopCloser(bytes.NewReader(body))
+	arrived.TLS = &tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{{{Subject: pkix.Name{CommonName: string(l.role)}}}}}
+	calls.ServeHTTP(answer, arrived)
+	if !server.step() || !w.carry(to, l.node, dice) {
+		return errReset
+	}
+	return nil
+}
+
+// carry takes as long as a message does from one node to another, and reports whether it arrived.
+// As with TCP, a message that cannot pass is either held until it can, or ends its connection.
+func (w *world) carry(from, to *node, dice dice) bool {
+	delay := 100*time.Microsecond + dice.upTo(2*time.Millisecond)
+	if from.cluster != to.cluster {
+		delay += 40 * time.Millisecond
+	}
+	for ; delay > 0; delay += dice.upTo(delay/100 + 1) {
+		if !sleep(w.ctx, delay) {
+			return false
+		}
+		var cut, lost bool
+		w.locked(func() {
+			delay = max(time.Until(w.cuts[[2]*node{from, to}]), time.Until(from.pausedUntil), time.Until(to.pausedUntil), 0)
+			cut = time.Until(w.cuts[[2]*node{from, to}]) > 0
+			lost = time.Now().Before(w.lossEnds) && dice.chance(w.loss)
+		})
+		if lost || cut && dice.chance(0.5) {
+			sleep(w.ctx, dice.upTo(time.Second))
+			return false
+		}
+	}
+	return true
+}
+
+// A register stands in for a cluster's etcd, of which the roster needs one key.
+type register struct {
+	value    []byte
+	revision int64
+}
+
+// An etcdClient is a recorder's way to its cluster's register. It has only the calls that the
+// roster makes, and they work while the recorder is in touch with a majority.
+type etcdClient struct {
+	clientv3.KV
+	from *life
+}
+
+var errNoLeader = errors.New("etcd has no leader")
+
+// reach runs f on the register. As with the real thing, an error does not say that it did not.
+func (c etcdClient) reach(ctx context.Context, f func(*register)) error {
+	l, w := c.from, c.from.world
+	dice := w.dice(l.name, "etcd", strconv.FormatInt(time.Now().UnixNano(), 10))
+	for _, act := range []func(*register){f, func(*register) {}} {
+		if !sleep(ctx, dice.upTo(3*time.Millisecond)) || !l.step() {
+			return errNoLeader
+		}
+		inTouch := 0
+		w.locked(func() {
+			for _, peer := range l.cluster.recorders {
+				if peer.running() && time.Until(w.cuts[[2]*node{l.node, peer}]) <= 0 && time.Until(w.cuts[[2]*node{peer, l.node}]) <= 0 {
+					inTouch++
+				}
+			}
+			if inTouch >= 2 {
+				act(&l.cluster.etcd)
+			}
+		})
+		if inTouch < 2 {
+			return errNoLeader
+		}
+	}
+	return nil
+}
+
+func (c etcdClient) Get(ctx context.Context, _ string, _ ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	got := &clientv3.GetResponse{}
+	return got, c.reach(ctx, func(r *register) { got.Kvs = []*mvccpb.KeyValue{{Value: r.value, ModRevision: r.revision}} })
+}
+
+func (c etcdClient) Txn(ctx context.Context) clientv3.Txn { return &swap{client: c, ctx: ctx} }
+
+// A swap is the one transaction that the roster makes: a put, if the revision is as it was.
+type swap struct {
+	clientv3.Txn
+	client   etcdClient
+	ctx      context.Context
+	revision int64
+	value    []byte
+}
+
+func (s *swap) If(conditions ...clientv3.Cmp) clientv3.Txn {
+	s.revision = conditions[0].GetCompare().GetModRevision()
+	return s
+}
+
+func (s *swap) Then(ops ...clientv3.Op) clientv3.Txn {
+	s.value = ops[0].ValueBytes()
+	return s
+}
+
+func (s *swap) Commit() (*clientv3.TxnResponse, error) {
+	done := &clientv3.TxnResponse{}
+	return done, s.client.reach(s.ctx, func(r *register) {
+		if done.Succeeded = r.revision == s.revision; done.Succeeded {
+			r.value, r.revision = s.value, r.revision+1
+		}
+	})
+}

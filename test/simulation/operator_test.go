@@ -1,0 +1,177 @@
+package simulation
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"reprise.dev/reprise/internal/catalog"
+	"reprise.dev/reprise/internal/seal"
+)
+
+// An operator uses the fleet as the command line would, and holds it to its word.
+type operator struct {
+	*world
+	catalog *catalog.Catalog
+	dice    dice
+	sealed  seal.Stretches // all that it was ever told is sealed
+	pulls   int
+}
+
+// operate is the course of one run.
+func (w *world) operate() error {
+	var l *life
+	w.locked(func() { l = w.operator.newLife() })
+	c, err := catalog.Open(l.config())
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	o := &operator{world: w, catalog: c, dice: w.dice("operator")}
+	for _, phase := range []func() error{o.weatherStorm, o.awaitSealing, o.leaveOneCopy, o.pullAll} {
+		if err := phase(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// look asks for the state of all time so far. It returns nothing if the fleet does not answer.
+func (o *operator) look() ([]seal.Span, error) {
+	spans, _ := o.catalog.Spans(o.ctx, time.Hour)
+	line := ""
+	for _, s := range spans {
+		line += fmt.Sprintf(" %s %v", o.show(s.From), s.State)
+		if s.State == seal.Broken && !slices.Equal(o.sealed.Around(s.From, s.To), seal.Stretches{{From: s.From, To: s.To}}) {
+			return nil, fmt.Errorf("a seal was taken back: %s", o.describe(s))
+		}
+		if s.State == seal.Sealed {
+			o.sealed = o.sealed.With(seal.Stretch{From: s.From, To: s.To})
+		}
+	}
+	o.locked(func() { o.tell("SPANS%s", line) })
+	return spans, nil
+}
+
+// weatherStorm looks on while the faults strike, and now and then pulls what has just been sealed,
+// or is partial. A pull may fail in a storm, but one that does not must be true.
+func (o *operator) weatherStorm() error {
+	for sleep(o.ctx, o.dice.upTo(3*time.Second)) && o.stormy() {
+		spans, err := o.look()
+		if err != nil {
+			return err
+		}
+		spans = slices.DeleteFunc(spans, func(s seal.Span) bool { return s.State > seal.Partial })
+		if len(spans) == 0 || !o.dice.chance(0.2) {
+			continue
+		}
+		s := spans[len(spans)-1]
+		if dir, err := o.pull(max(s.From, s.To-epoch.Microseconds()), s.To, s.Absent, 0); err == nil {
+			if err := o.verify(dir); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// awaitSealing waits until the storm's time has been accounted for, and the time after it seals.
+func (o *operator) awaitSealing() error {
+	var spans []seal.Span
+	for ; time.Since(o.calm()) < resumeWithin; sleep(o.ctx, time.Second) {
+		var err error
+		if spans, err = o.look(); err != nil {
+			return err
+		}
+		// Only the present is ever open for long.
+		open := slices.IndexFunc(spans, func(s seal.Span) bool { return s.State == seal.Open })
+		if open < 1 {
+			continue
+		}
+		last := spans[open-1]
+		if last.State == seal.Sealed && last.To > max(last.From, o.calm().UnixMicro())+time.Second.Microseconds() && o.settled(spans[:open]) == nil {
+			return nil
+		}
+	}
+	if err := o.settled(spans); err != nil {
+		return err
+	}
+	text := ""
+	for _, s := range spans {
+		text += "\n\t" + o.describe(s)
+	}
+	return fmt.Errorf("sealing has not resumed, %v after the last fault healed:%s", resumeWithin, text)
+}
+
+// settled says what is wrong with the spans, if they are the fleet's last word.
+func (o *operator) settled(spans []seal.Span) error {
+	for _, s := range spans {
+		if !o.harsh && (s.State == seal.Broken || s.State == seal.Partial) {
+			return fmt.Errorf("nothing was destroyed, and yet: %s", o.describe(s))
+		}
+		if s.State == seal.Broken && (len(s.Holes) == 0 || slices.ContainsFunc(s.Holes, func(h seal.Hole) bool { return h.Process.Host == "" || h.Cause == "" })) {
+			return fmt.Errorf("a hole has no host, or no cause: %s", o.describe(s))
+		}
+		if err := o.holesAreNamed(s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// leaveOneCopy does the worst that a seal must outlast. Every host is lost for good, every recorder
+// loses its power, and one in each cluster its disk.
+func (o *operator) leaveOneCopy() error {
+	o.locked(func() {
+		o.tell("FAULT leaves one copy")
+		for _, h := range o.hosts {
+			h.cutPower(o.dice, time.Now().Add(24*time.Hour))
+		}
+		for _, c := range o.clusters {
+			c.blackOut(o.dice, time.Now)
+			empty(c.unlucky, o.dice, time.Now())
+		}
+	})
+	return nil
+}
+
+// pullAll pulls all that was ever sealed, and a little window from within it, whose run-up is its own.
+func (o *operator) pullAll() error {
+	around := pick(o.dice, o.sealed...)
+	from := around.From + o.dice.Int64N(around.To-around.From+1)
+	for _, s := range append(o.sealed, seal.Stretch{From: from, To: min(around.To, from+o.dice.Int64N(epoch.Microseconds()))}) {
+		dir, err := o.pull(s.From, s.To, nil, resumeWithin)
+		if err == nil {
+			err = o.verify(dir)
+		} else if o.nothingHappened(s.From, s.To) {
+			continue
+		} else if refusal, refused := err.(*catalog.Refusal); refused {
+			err = fmt.Errorf("a seal was taken back: %s", o.describe(refusal.Span))
+		}
+		if err != nil {
+			return fmt.Errorf("the sealed span %s to %s: %w", o.show(s.From), o.show(s.To), err)
+		}
+		o.locked(func() { o.counts["sealed seconds"] += int((s.To - s.From + 5e5) / 1e6) })
+	}
+	return nil
+}
+
+func (o *operator) pull(from, to int64, absent []string, wait time.Duration) (dir string, err error) {
+	o.pulls++
+	dir = filepath.Join(o.folder, fmt.Sprint("window", o.pulls))
+	_, _, err = o.catalog.Pull(o.ctx, catalog.Request{
+		Span: func(int64) (int64, int64) { return from, to }, Wait: wait, AcceptAbsent: absent, Dir: dir,
+		Waiting: func(seal.Span) {}, Fetched: func(int, int, int64) {},
+	})
+	o.locked(func() { o.tell("PULL %s to %s: %v", o.show(from), o.show(to), err) })
+	return dir, err
+}
+
+func (w *world) describe(s seal.Span) string {
+	text := fmt.Sprintf("%s to %s is %v", w.show(s.From), w.show(s.To), s.State)
+	for _, h := range s.Holes {
+		text += fmt.Sprintf("; %s %s lost %d to %d (%s to %s): %s", h.Process.Host, h.Process.Name, h.First, h.Last, w.show(h.From), w.show(h.To), h.Cause)
+	}
+	return fmt.Sprintf("%s; waits %v; absent %v", text, s.Waits, s.Absent)
+}

@@ -1,0 +1,79 @@
+//go:build planted
+
+package simulation
+
+import (
+	"context"
+	"strings"
+	"testing"
+)
+
+// Each of these bugs, planted in the product, must fail some seed with the complaint that is given.
+// They quote the product's code, and each costs a build, so they are not part of every run.
+var planted = map[string]struct {
+	complaint string
+	edits     []edit
+}{
+	"a recorder never syncs": {"", []edit{
+		{"recorder/disk/disk.go", "\tif err := d.packs.Sync(); err != nil {\n\t\treturn err\n\t}\n\tif err := batch.Commit", "\tif err := batch.Commit"},
+	}},
+	"a recorder acks 20 ms before it syncs": {"", []edit{
+		{"recorder/disk/disk.go", "\t\"sync/atomic\"\n", "\t\"sync/atomic\"\n\t\"time\"\n"},
+		{"recorder/disk/disk.go", "\tif err := d.packs.Sync(); err != nil {\n\t\treturn err\n\t}\n\tif err := batch.Commit",
+			"\ttime.AfterFunc(20*time.Millisecond, func() { d.writing.Lock(); defer d.writing.Unlock(); _ = d.packs.Sync() })\n\tif err := batch.Commit"},
+	}},
+	"one disk is a quorum": {"", []edit{
+		{"recorder/client/client.go", "return len(c.Recorders)/2 + 1", "return 1"},
+	}},
+	"the tail of a dead process is dropped": {"false s", []edit{
+		{"collect/flush.go", "if m.Damaged || m.Exited || ring == nil {", "if m.Damaged || m.Exited || ring == nil || !f.views[id].alive {"},
+	}},
+	"the tail that a host lost is passed over": {"false seal", []edit{
+		{"collect/bookmark.go", "\t\t\tc.saved.Promised = max(c.saved.Promised, last.Time+1)\n", "\t\t\tc.saved.Promised, c.saved.Lost = last.Time, \"\"\n"},
+	}},
+	"a host records before it is on the roster": {"false seal", []edit{
+		{"agent/fleet.go", "\tif a.sink.latest != nil {\n\t\treturn 0, true\n\t}\n", "\tif true {\n\t\treturn a.clock.Now(), true\n\t}\n"},
+	}},
+	"a host that was never heard from is missing from the roster": {"false seal", []edit{
+		{"seal/host.go", "\t\t\tif seen.IsFenced() && member.Until == 0 {\n", "\t\t\tif m.Stored[member.Host] == 0 {\n\t\t\t\tcontinue\n\t\t\t}\n\t\t\tif seen.IsFenced() && member.Until == 0 {\n"},
+	}},
+	"a new process is missing from its host's promise": {"false seal", []edit{
+		{"collect/flush.go", "\t\talive := ring.Alive()\n", "\t\talive := ring.Alive()\n\t\tif f.saved.Flushed && f.marks[id].Next == 0 && alive && f.time/1e6%3 != 0 {\n\t\t\tcontinue\n\t\t}\n"},
+	}},
+	"a promise does not raise the floor": {"false seal", []edit{
+		{"collect/flush.go", "\t\t\tring.RaiseFloor(f.time)\n", ""},
+	}},
+	"events are ordered by wall clock": {"before the write that it read", []edit{
+		{"inspect/order.go", "l.at = stamp(l.segments[0], &l.Record)\n", "l.at = stamp(l.segments[0], &l.Record)\nif l.Record.Wall != 0 { l.at.Time = l.Record.Mono + l.Record.Wall }\n"},
+	}},
+	"a window is cut by wall clock": {"", []edit{
+		{"window/write.go", "c.Record.Time <= w.To {", "c.Record.Time <= w.To && c.Record.Mono+c.Record.Wall <= w.To {"},
+	}},
+	"a window lacks the senders that it needs": {"no replay of its epoch", []edit{
+		{"seal/segment.go", "\t\t\tif h.LastNeeded == 0 {\n", "\t\t\tif true {\n"},
+	}},
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	seeds := make([]int, 2000)
+	for i := range seeds {
+		seeds[i] = *first + i
+	}
+	for name, bug := range planted {
+		t.Run(name, func(t *testing.T) {
+			ctx, caught := context.WithCancel(t.Context())
+			defer caught()
+			tried := 0
+			runEach(ctx, build(t, bug.edits...), seeds, func(seed int, output string, err error) {
+				said := complaint(output)
+				if tried++; err != nil && said != output && strings.Contains(said, bug.complaint) {
+					t.Logf("caught after %d seeds, by seed %d: %.300s", tried, seed, said)
+					caught()
+				}
+			})
+			if ctx.Err() == nil {
+				t.Errorf("%d seeds missed it", tried)
+			}
+		})
+	}
+}

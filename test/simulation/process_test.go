@@ -1,0 +1,197 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/hostdir/hostdirtest"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// noEpoch is that of a process whose image is not finished, or that is in a hole.
+const noEpoch = -1
+
+// A process does as the shim would: it writes to others and reads what they wrote, takes a
+// checkpoint in each epoch, and keeps the payloads from other epochs. What it logs is the truth.
+type process struct {
+	*hostdirtest.Process
+	name string
+	host *host
+	ctx  context.Context // ends when it is killed
+	stop context.CancelFunc
+	dice dice
+
+	inbox  []message
+	lost   []abi.Record      // the events that fell in its holes
+	images map[uint64][]byte // by checkpoint
+
+	epoch, due int64 // the one that it is in, and the next for which it owes a checkpoint
+	writing    *hostdirtest.Image
+	losing     bool
+}
+
+// A message is a write, and what its tag says.
+type message struct {
+	from  format.ProcessID
+	write abi.Record
+	epoch int64
+	due   time.Time
+}
+
+// keepRunning runs one service on the host, life after life.
+func (h *host) keepRunning(name string) {
+	w := h.world
+	dice := w.dice("service", name)
+	for lives := 0; sleep(w.ctx, dice.upTo(time.Second)); lives++ {
+		p := &process{name: name, host: h, dice: w.dice("process", name, strconv.Itoa(lives)), images: map[uint64][]byte{}, epoch: noEpoch}
+		p.ctx, p.stop = context.WithCancel(w.ctx)
+		w.locked(func() {
+			if h.opened == h.boot+1 {
+				p.Process = hostdirtest.BornAs(w.t, h.folder(h.boot), name, format.ProcessID(p.dice.Uint64()|1), h.clock(h.boot))
+				p.Header.Pid = 1 // the real one differs from run to run
+				w.processes[p.ID], w.living = p, append(w.living, p)
+				w.tell("%s is born as %v", name, p.ID)
+			}
+		})
+		if p.Process != nil {
+			p.live()
+		}
+		p.stop()
+	}
+}
+
+func (p *process) live() {
+	w := p.host.world
+	defer w.locked(func() {
+		if p.writing != nil {
+			p.writing.Abandon()
+		}
+		p.Kill()
+		w.living = slices.DeleteFunc(w.living, func(other *process) bool { return other == p })
+		w.tell("%s is dead", p.name)
+	})
+	// It may be slow to stamp its first event, with its ring in plain sight.
+	if !sleep(p.ctx, p.hesitation()) {
+		return
+	}
+	w.locked(func() {
+		p.Add(p.event(abi.Record{Kind: abi.Start, Data: []byte(p.name)}))
+		p.checkpoint()
+	})
+	for sleep(p.ctx, p.dice.upTo(300*time.Millisecond)) {
+		var commit func()
+		w.locked(func() { commit = p.act() })
+		if commit != nil && sleep(p.ctx, p.hesitation()) {
+			w.locked(commit)
+		}
+	}
+}
+
+// hesitation is how long the process is paused between stamping an event and committing it.
+func (p *process) hesitation() time.Duration {
+	if w := p.host.world; w.stormy() && p.dice.chance(0.02) {
+		return time.Until(w.healing(p.dice.while()))
+	}
+	return 0
+}
+
+// event gives a record the wall clock of the host, which is wrong.
+func (p *process) event(r abi.Record) abi.Record {
+	h := p.host
+	r.Wall = time.Now().Add(h.skew).UnixMicro() - h.clock(h.boot)()
+	return r
+}
+
+// act does the next thing. If that is to stamp an event, it returns the rest of the work.
+func (p *process) act() (commit func()) {
+	w, dice := p.host.world, p.dice
+	trouble := func(chance float64) bool { return w.stormy() && dice.chance(chance) }
+	switch {
+	case p.losing && (!w.stormy() || dice.chance(0.1)):
+		w.tell("%s ends its hole at %s", p.name, w.show(p.Recover().Time))
+		p.losing = false
+		p.checkpoint()
+	case p.losing || w.harsh && p.writing == nil && trouble(0.004):
+		p.lose()
+	case p.writing != nil && w.harsh && trouble(0.02):
+		w.tell("%s gives up the image of checkpoint %d", p.name, p.writing.Seq)
+		w.counts["images abandoned"]++
+		p.writing.Abandon()
+		p.writing = nil
+	case p.writing != nil && dice.chance(0.6):
+		p.finishImage()
+	case p.writing == nil && p.Stamp(abi.Record{}).Time/epoch.Microseconds() >= p.due:
+		p.checkpoint()
+	case p.writing == nil && trouble(0.003):
+		p.Exit(0)
+		p.stop()
+	case len(p.inbox) > 0 && !time.Now().Before(p.inbox[0].due):
+		return p.read()
+	default:
+		write := p.Stamp(p.event(abi.Record{Kind: abi.Write, FD: 3, Result: 8, Digest: dice.Uint32()}))
+		return func() { p.send(write.Commit()) }
+	}
+	return nil
+}
+
+func (p *process) checkpoint() {
+	p.writing = p.BeginCheckpoint()
+	p.images[p.writing.Seq], p.epoch, p.due = p.writing.Stream, noEpoch, p.writing.Result+1
+	// A first image that is lost makes a hole, which only a harsh world may have.
+	if !p.host.world.harsh && len(p.images) == 1 {
+		p.finishImage()
+	}
+}
+
+func (p *process) finishImage() {
+	p.writing.Finish()
+	p.epoch, p.writing = p.writing.Result, nil
+}
+
+// lose makes a write that is not logged.
+func (p *process) lose() {
+	w := p.host.world
+	write := p.Stamp(abi.Record{Kind: abi.Write}).Record
+	p.Lose(1, "its ring was full")
+	if !p.losing {
+		w.tell("%s begins a hole at %s", p.name, w.show(write.Time))
+		w.counts["holes"]++
+	}
+	p.losing, p.epoch, p.lost = true, noEpoch, append(p.lost, write)
+	p.send(write)
+}
+
+// scribble spoils whatever the agent has yet to read.
+func (p *process) scribble() {
+	ring, err := os.OpenFile(p.RingFile(), os.O_WRONLY, 0)
+	if err == nil {
+		_, err = ring.WriteAt(bytes.Repeat([]byte{0xff}, 64<<10), abi.RingHeader)
+		err = errors.Join(err, ring.Close())
+	}
+	if err != nil {
+		p.host.world.t.Error(err)
+	}
+}
+
+func (p *process) send(write abi.Record) {
+	to := pick(p.dice, p.host.world.living...)
+	to.inbox = append(to.inbox, message{from: p.ID, write: write, epoch: p.epoch, due: time.Now().Add(p.dice.upTo(50 * time.Millisecond))})
+}
+
+func (p *process) read() (commit func()) {
+	m := p.inbox[0]
+	p.inbox = p.inbox[1:]
+	r := abi.Record{Kind: abi.Read, Flags: abi.Tagged, FD: 4, Result: 8, Peer: uint64(m.from), Sent: m.write.Seq, Time: m.write.Time + 1}
+	if m.epoch != p.epoch || m.epoch == noEpoch {
+		r.Flags, r.Data = r.Flags|abi.Kept, fmt.Appendf(nil, "%08x", m.write.Digest)
+	}
+	read := p.Stamp(p.event(r))
+	return func() { read.Commit() }
+}

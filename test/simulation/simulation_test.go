@@ -1,0 +1,157 @@
+package simulation
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"regexp"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"testing/cryptotest"
+	"testing/synctest"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+	"golang.org/x/sync/errgroup"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/format"
+)
+
+var (
+	seeds = flag.Int("seeds", 48*runtime.NumCPU(), "how many seeds TestSeeds runs")
+	first = flag.Int("first", 1, "the first of them")
+	seed  = flag.Int("seed", 0, "the seed whose story TestStory tells")
+)
+
+// These seeds once showed a bug, and are run whatever the number of cores. A seed's run changes with
+// the code, so each bug also has a test of its own beside its fix.
+var kept = map[int]string{}
+
+func TestSeeds(t *testing.T) {
+	all := slices.Sorted(maps.Keys(kept))
+	for seed := *first; seed < *first+*seeds; seed++ {
+		if kept[seed] == "" {
+			all = append(all, seed)
+		}
+	}
+	counts := map[string]int{}
+	runEach(t.Context(), build(t), all, func(seed int, output string, err error) {
+		if err != nil {
+			t.Errorf("seed %d: %s\nto see its story: go test ./test/simulation -run Story -v -seed %d", seed, complaint(output), seed)
+		}
+		for _, count := range countLine.FindAllStringSubmatch(output, -1) {
+			n, _ := strconv.Atoi(count[1])
+			counts[count[2]] += n
+		}
+	})
+	for _, what := range slices.Sorted(maps.Keys(counts)) {
+		t.Logf("%9d %s", counts[what], what)
+	}
+	if counts["events verified"] == 0 {
+		t.Error("no event was verified")
+	}
+}
+
+// A seed tells one story, to the microsecond.
+func TestStory(t *testing.T) {
+	var stories []string
+	runEach(t.Context(), build(t), []int{*seed, *seed}, func(_ int, output string, err error) {
+		if stories = append(stories, output); err != nil {
+			t.Error(complaint(output))
+		}
+	})
+	t.Log("\n" + stories[0])
+	if diff := cmp.Diff(stories[0], stories[1]); diff != "" {
+		t.Errorf("two runs differ:\n%s", diff)
+	}
+}
+
+var countLine = regexp.MustCompile(`(?m)^count (\d+) (.*)$`)
+
+const endOfStory = "the end\n"
+
+// complaint returns what a run said after its story, or all that it said if it crashed.
+func complaint(output string) string {
+	if _, after, found := strings.Cut(output, endOfStory); found {
+		return after
+	}
+	return output
+}
+
+// envSeed makes the program run one seed, in place of its tests.
+const envSeed = "REPRISE_SIMULATION_SEED"
+
+// runEach runs each seed in a process of its own, so that it owes nothing to the seeds before it,
+// and a panic names its seed. It reports on one at a time.
+func runEach(ctx context.Context, program string, seeds []int, report func(seed int, output string, err error)) {
+	var reporting sync.Mutex
+	var running errgroup.Group
+	running.SetLimit(runtime.NumCPU())
+	for _, seed := range seeds {
+		if ctx.Err() != nil {
+			break // those that have begun are not killed, or they would leave their folders behind
+		}
+		running.Go(func() error {
+			c := exec.Command(program, "-test.timeout=5m")
+			// Garbage is not collected, since that too would stir the goroutines. A run makes some 200 MB.
+			c.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", fmt.Sprint(envSeed, "=", seed))
+			output, err := c.CombinedOutput()
+			reporting.Lock()
+			defer reporting.Unlock()
+			if ctx.Err() == nil {
+				report(seed, string(output), err)
+			}
+			return nil
+		})
+	}
+	_ = running.Wait()
+}
+
+func TestMain(m *testing.M) {
+	if seed, err := strconv.ParseUint(os.Getenv(envSeed), 10, 64); err == nil {
+		everything := func(string, string) (bool, error) { return true, nil }
+		testing.Main(everything, []testing.InternalTest{{Name: "Run", F: func(t *testing.T) { run(t, seed) }}}, nil, nil)
+	}
+	m.Run()
+}
+
+// run runs one seed, and prints its story.
+func run(t *testing.T, seed uint64) {
+	cryptotest.SetGlobalRandom(t, seed)
+	keys := config.Keys(t.TempDir())
+	must(t, keys.Generate())
+	// The compressors make their channels when first used, and those must not belong to the bubble.
+	format.EncodePiece([]byte("warm"))
+	_, err := format.ParseSummary(new(format.Summary).Encode())
+	must(t, err)
+
+	synctest.Test(t, func(t *testing.T) {
+		ctx, end := context.WithCancel(t.Context())
+		w := newWorld(ctx, t, seed, keys)
+		w.start()
+		w.tasks.Go(w.rage)
+		err := w.operate()
+		w.locked(func() {
+			fmt.Print(strings.ReplaceAll(w.story.String(), w.folder, ""), endOfStory)
+			if err != nil {
+				fmt.Println(err)
+				t.Fail()
+				return
+			}
+			for _, what := range slices.Sorted(maps.Keys(w.counts)) {
+				fmt.Println("count", w.counts[what], what)
+			}
+		})
+		end()
+		w.tasks.Wait()
+		time.Sleep(time.Minute) // for the calls that were given up
+	})
+}
