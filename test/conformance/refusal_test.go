@@ -13,6 +13,7 @@ import (
 
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
+	"reprise.dev/reprise/internal/window/windowtest"
 )
 
 func TestDamageIsRefused(t *testing.T) {
@@ -59,6 +60,7 @@ func TestMisfitsAreRefused(t *testing.T) {
 		change func(p, other *window.Process)
 		code   int
 		word   string
+		apart  bool // each process first gets log chunks of its own
 	}{
 		"the wrong binary": {code: 5, word: "binary", change: func(p, other *window.Process) {
 			p.Executable = other.Executable
@@ -66,7 +68,7 @@ func TestMisfitsAreRefused(t *testing.T) {
 		"half a binary": {code: 5, word: "binary", change: func(p, _ *window.Process) {
 			p.Executable = p.Executable[:len(p.Executable)/2]
 		}},
-		"half a checkpoint": {code: 5, word: "checkpoint cannot be restored", change: func(p, _ *window.Process) {
+		"half a checkpoint": {code: 5, word: "checkpoint cannot be restored: malformed image: it is cut short", change: func(p, _ *window.Process) {
 			s := p.Segments[0]
 			s.Image = s.Image[:len(s.Image)/2]
 		}},
@@ -75,6 +77,9 @@ func TestMisfitsAreRefused(t *testing.T) {
 		}},
 		"a later checkpoint": {code: 5, word: "image", change: func(p, _ *window.Process) {
 			p.Segments[0].Image = p.Segments[1].Image
+		}},
+		"another's log": {code: 5, word: "where the manifest puts it", apart: true, change: func(p, other *window.Process) {
+			p.Segments[1].Logs[0].Chunk = other.Segments[1].Logs[0].Chunk
 		}},
 		"a log that ends early": {code: 5, word: "damaged", change: func(p, _ *window.Process) {
 			s := p.Segments[len(p.Segments)-1]
@@ -89,8 +94,11 @@ func TestMisfitsAreRefused(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			misfit := rewritten(t, w, func(m *window.Manifest) { c.change(m.Processes[0], m.Processes[1]) })
-			reprise(t, "replay", misfit.Dir()).expect(t, c.code, c.word)
+			edit := windowtest.Edit{Manifest: func(m *window.Manifest) { c.change(m.Processes[0], m.Processes[1]) }}
+			if c.apart {
+				edit.Record = func(*window.Segment, *abi.Record) {}
+			}
+			reprise(t, "replay", windowtest.Rewrite(t, w.Dir(), edit)).expect(t, c.code, c.word)
 		})
 	}
 }
