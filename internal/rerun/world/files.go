@@ -174,6 +174,10 @@ func (p *process) pathCall(q *Question, r *abi.Record) bool {
 			p.assume(name, "it was taken not to exist, since the recording never opened it")
 		}
 		p.fileAt(name).gone = true
+	case strings.HasPrefix(name, "/etc/"):
+		// Told that the hosts file is gone, Go's resolver forgets what it held. After an error it does not.
+		p.cannotAnswer(name, "looking at it failed, since the recording never did")
+		r.Result = failure(unix.EIO)
 	default:
 		p.cannotAnswer(name, "it was not found, since the recording never looked for it")
 		r.Result = failure(unix.ENOENT)

@@ -41,5 +41,8 @@ func FuzzParse(f *testing.F) {
 		for rest, ok := r.Data, true; ok && len(rest) > 0; {
 			_, rest, ok = NextPiece(rest)
 		}
+		for rest, ok := r.Data, true; ok; {
+			_, _, _, rest, ok = NextDescriptor(rest)
+		}
 	})
 }

@@ -1,0 +1,141 @@
+package world
+
+import (
+	"cmp"
+	"slices"
+
+	"reprise.dev/reprise/internal/rerun/past"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// A frame is one write on its way, or the end of the stream.
+type frame struct {
+	at       int64 // when it arrives
+	recorded bool  // the reader's log may expect it: it was sent in step
+	bytes    []byte
+	read     int
+	sender   []byte // a datagram's
+
+	process, seq uint64 // of the write, if a recorded process made it
+	offset       int    // where bytes begins in that write
+	epoch        int64  // the writer's, or -1 if a replay could not regenerate it
+	event        uint64 // the reader's recorded event, if nobody sent it
+
+	// turn is set if an outside client said this only after the process had written to it. The
+	// process gets the chance to do so first, or a burst could break the protocol's manners.
+	turn bool
+
+	judged bool  // a fault has fired on it
+	held   int64 // and it cannot be read before this time
+
+	end    bool
+	result int64 // of the read that finds the end
+	reset  bool  // the peer has closed, and not just stopped writing
+	doubt  string
+}
+
+// replayed is a recorded input, arriving at a time.
+func (s *socket) replayed(in *past.Input, at int64) *frame {
+	return &frame{
+		at: at, recorded: true, bytes: in.Payload, sender: in.Sender(), event: in.Seq,
+		process: in.Peer, seq: in.Sent, offset: int(in.Offset), epoch: -1, end: in.Result < 0 || in.Result == 0 && s.kind != abi.Datagrams, result: min(in.Result, 0),
+	}
+}
+
+// receive queues a frame. On a stream it cannot arrive before those ahead of it.
+func (s *socket) receive(f *frame) {
+	if s.closed {
+		return
+	}
+	i := len(s.inbox)
+	if s.kind == abi.Datagrams {
+		for i > 0 && s.inbox[i-1].at > f.at {
+			i--
+		}
+	} else if i > 0 {
+		f.at = max(f.at, s.inbox[i-1].at)
+	}
+	s.inbox = slices.Insert(s.inbox, i, f)
+	s.owner.notify(f.at, f.recorded)
+}
+
+// expected is the frame that a recorded read took, if it has come.
+func (s *socket) expected(r *abi.Record) *frame {
+	for i, f := range s.inbox {
+		if f.recorded && !f.end && (f.event == r.Seq || f.event == 0 && f.process == r.Peer && f.seq == r.Sent) {
+			return f
+		}
+		if s.kind != abi.Datagrams && i == 0 {
+			break
+		}
+	}
+	return nil
+}
+
+func (s *socket) endedAsRecorded() bool {
+	return s.peer.owner.dead && s.peer.owner.killedAsRecorded() || len(s.inbox) > 0 && s.inbox[0].end && s.inbox[0].recorded
+}
+
+// take reads up to n bytes of a frame.
+func (s *socket) take(f *frame, n int, peek bool) []byte {
+	f.read = min(max(f.read, 0), len(f.bytes))
+	b := f.bytes[f.read:min(f.read+n, len(f.bytes))]
+	if peek {
+		return b
+	}
+	f.read += len(b)
+	s.heard, s.part = f.seq, f.offset+f.read
+	if f.read == len(f.bytes) || s.kind == abi.Datagrams {
+		i := slices.Index(s.inbox, f)
+		copy(s.inbox[1:], s.inbox[:i])
+		s.inbox[0], s.inbox = nil, s.inbox[1:]
+	}
+	return b
+}
+
+// postpone holds the frame that a recorded read took until a time.
+func (s *socket) postpone(read *abi.Record, until int64) {
+	s.told = false
+	if s.kind != abi.Datagrams {
+		for _, f := range s.inbox {
+			f.at = max(f.at, until)
+		}
+	} else if f := s.expected(read); f != nil {
+		f.at = until
+		slices.SortStableFunc(s.inbox, func(a, b *frame) int { return cmp.Compare(a.at, b.at) })
+	}
+}
+
+// firstInput is when the process can next read or accept something.
+func (s *socket) firstInput() int64 {
+	switch {
+	case len(s.backlog) > 0:
+		return s.backlog[0].at
+	case len(s.inbox) > 0 && !s.paused:
+		return max(s.inbox[0].at, s.inbox[0].held)
+	}
+	return never
+}
+
+// nextWakeup is when the process is next woken for this socket.
+func (s *socket) nextWakeup() int64 {
+	switch {
+	case s.stuck:
+		return 0
+	case s.connectAt != 0:
+		return s.connectAt
+	case s.told || s.recorded != nil && s.recorded.Blocks:
+		return never
+	}
+	return s.firstInput()
+}
+
+func (s *socket) wake(now int64) (bits abi.Wakeup) {
+	if s.stuck || s.connectAt != 0 {
+		bits, s.stuck, s.connectAt = abi.Writable, false, 0
+	}
+	if s.firstInput() <= now {
+		bits, s.told = bits|abi.Readable, true
+	}
+	return bits
+}
