@@ -20,6 +20,7 @@ For what was built, see [the architecture](../ARCHITECTURE.md). A test fails if 
 - [collecting.md](collecting.md): from rings to chunks, with promises that survive a crash.
 - [log-format.md](log-format.md): the stored log, byte by byte.
 - [store.md](store.md): recorders whose disks may be lost, rolled back or damaged.
+- [archive.md](archive.md): a copy that outlives its cluster.
 - [cut.md](cut.md): how a window is known to be whole.
 
 ## Afterwards

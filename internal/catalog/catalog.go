@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"reprise.dev/reprise/internal/archive"
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/recorder/client"
@@ -26,6 +27,7 @@ const (
 // A Catalog reads what a fleet has recorded. It is for one goroutine.
 type Catalog struct {
 	fleet    *client.Fleet
+	archives []*archive.Archive // by cluster, or nil
 	settings config.Recording
 	parsed   map[client.ID]*format.Summary // those of the last listing, which the next mostly repeats
 }
@@ -36,11 +38,24 @@ func Open(cfg *config.Config) (*Catalog, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Catalog{fleet: fleet, settings: cfg.Recording}, nil
+	c := &Catalog{fleet: fleet, settings: cfg.Recording}
+	for i := 0; cfg.Archive != "" && i < len(fleet.Clusters); i++ {
+		a, err := archive.Open(cfg.Archive, fleet.Clusters[i])
+		if err != nil {
+			return nil, err
+		}
+		c.archives = append(c.archives, a)
+	}
+	return c, nil
 }
 
 // Close closes the catalog's connections.
-func (c *Catalog) Close() { c.fleet.Close() }
+func (c *Catalog) Close() {
+	c.fleet.Close()
+	for _, a := range c.archives {
+		a.Close()
+	}
+}
 
 // A view is what the clusters had published at one moment.
 type view struct {
@@ -48,14 +63,15 @@ type view struct {
 	began     int64           // when the first host joined, or now
 	manifests []seal.Manifest // by cluster
 	failures  []error         // by cluster: why it could not be read
+	copies    []Copied        // by cluster
 	sealed    seal.Stretches  // what was found sealed before
 	expired   seal.Stretches  // what some cluster no longer keeps
 }
 
-// look reads every cluster's manifest. It fails only if no cluster answers.
+// look reads every cluster's manifest. It fails only if none can be had, even from the archive.
 func (c *Catalog) look(ctx context.Context) (*view, error) {
 	n := len(c.fleet.Clusters)
-	v := &view{manifests: make([]seal.Manifest, n), failures: make([]error, n)}
+	v := &view{manifests: make([]seal.Manifest, n), failures: make([]error, n), copies: make([]Copied, n)}
 	nows, sealed, gone := make([]int64, n), make([]seal.Stretches, n), make([]seal.Stretches, n)
 	c.eachCluster(func(i int, cluster *client.Cluster) {
 		reach, cancel := context.WithTimeout(ctx, reachTimeout)
@@ -67,13 +83,17 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 			kept, _ := retention.Read(reach, cluster) // failing that, what has expired shows as awaited
 			gone[i] = expired(kept)
 		})
+		copied := c.consult(ctx, i)
 		v.manifests[i], v.failures[i] = latestManifest(reach, cluster)
 		if errors.Is(v.failures[i], context.DeadlineExceeded) {
 			v.failures[i] = fmt.Errorf("cluster %s: no recorder answered within %v", cluster.Name, reachTimeout)
 		}
+		if v.copies[i] = copied(v.manifests[i], v.failures[i]); v.copies[i].Needed {
+			v.manifests[i] = v.manifests[i].Merge(v.copies[i].Manifest)
+		}
 		wg.Wait()
 	})
-	if !slices.Contains(v.failures, nil) {
+	if !slices.Contains(v.failures, nil) && !slices.ContainsFunc(v.copies, func(c Copied) bool { return c.Needed }) {
 		return nil, fmt.Errorf("no cluster can be read: %w", errors.Join(v.failures...))
 	}
 	v.now, v.sealed = slices.Max(nows), seal.Stretches{}.With(slices.Concat(sealed...)...)
@@ -133,7 +153,7 @@ func (c *Catalog) judge(ctx context.Context, v *view, from, to int64) (*seal.Ver
 // unreachable reports whether some cluster cannot be read, and is still waited for.
 func (v *view) unreachable() bool {
 	for i, m := range v.manifests {
-		if v.failures[i] != nil && !seal.Sight(v.manifests, m.Cluster).IsFenced() {
+		if v.failures[i] != nil && !v.copies[i].Needed && !seal.Sight(v.manifests, m.Cluster).IsFenced() {
 			return true
 		}
 	}
@@ -159,17 +179,20 @@ func (v *view) storedAfter(s seal.Span, t int64) bool {
 func (c *Catalog) summaries(ctx context.Context, v *view, from, to int64) ([]*format.Summary, error) {
 	listings := make([]client.Listing, len(c.fleet.Clusters))
 	c.eachCluster(func(i int, cluster *client.Cluster) {
-		if v.failures[i] != nil {
-			return
+		if v.failures[i] == nil {
+			if listings[i], v.failures[i] = cluster.List(ctx, client.TopicSummaries, from, to); v.failures[i] != nil {
+				v.manifests[i] = seal.Manifest{Cluster: cluster.Name}
+			}
 		}
-		if listings[i], v.failures[i] = cluster.List(ctx, client.TopicSummaries, from, to); v.failures[i] != nil {
-			v.manifests[i] = seal.Manifest{Cluster: cluster.Name}
-		}
+		listings[i].Entries = append(listings[i].Entries, c.archived(ctx, v, i, from, to)...)
 	})
 	var all []*format.Summary
 	parsed := map[client.ID]*format.Summary{}
 	for i, listing := range listings {
 		for _, e := range listing.Entries {
+			if parsed[e.ID] != nil {
+				continue
+			}
 			s := c.parsed[e.ID]
 			if s == nil {
 				var err error

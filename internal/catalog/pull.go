@@ -56,7 +56,7 @@ func (c *Catalog) Pull(ctx context.Context, r Request) (*window.Manifest, int64,
 	if err := window.Replaceable(r.Dir); err != nil {
 		return nil, 0, err
 	}
-	verdict, span, err := c.await(ctx, r)
+	v, verdict, span, err := c.await(ctx, r)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -82,7 +82,7 @@ func (c *Catalog) Pull(ctx context.Context, r Request) (*window.Manifest, int64,
 		return nil, 0, err
 	}
 	defer os.RemoveAll(scratch)
-	size, err := window.Write(ctx, scratch, m, c.fetcher(r, summaries, len(m.Chunks())))
+	size, err := window.Write(ctx, scratch, m, c.fetcher(v, r, summaries, len(m.Chunks())))
 	if err != nil {
 		return nil, 0, err
 	}
@@ -93,7 +93,7 @@ func (c *Catalog) Pull(ctx context.Context, r Request) (*window.Manifest, int64,
 }
 
 // await returns once the span is sealed, or lacks only the hosts that are accepted as absent.
-func (c *Catalog) await(ctx context.Context, r Request) (*seal.Verdict, seal.Span, error) {
+func (c *Catalog) await(ctx context.Context, r Request) (*view, *seal.Verdict, seal.Span, error) {
 	deadline := time.Now().Add(r.Wait)
 	var from, to int64
 	for {
@@ -102,34 +102,34 @@ func (c *Catalog) await(ctx context.Context, r Request) (*seal.Verdict, seal.Spa
 			if client.Pause(ctx); ctx.Err() == nil && time.Now().Before(deadline) {
 				continue
 			}
-			return nil, seal.Span{}, err
+			return nil, nil, seal.Span{}, err
 		}
 		if to == 0 {
 			from, to = r.Span(v.now)
 		}
 		if err := v.checkKept(from, to); err != nil {
-			return nil, seal.Span{}, err
+			return nil, nil, seal.Span{}, err
 		}
 		verdict, err := c.judge(ctx, v, max(from, min(v.began, to)), to)
 		if err != nil {
-			return nil, seal.Span{}, err
+			return nil, nil, seal.Span{}, err
 		}
 		span := verdict.Span(max(from, min(v.began, to)), to)
 		accepted := !slices.ContainsFunc(span.Absent, func(host string) bool { return !slices.Contains(r.AcceptAbsent, host) })
 		switch {
 		case span.State == seal.Sealed && to < v.began:
-			return nil, span, fmt.Errorf("nothing was recorded then: the recording begins at %s", window.Time(v.began).Format(time.RFC3339Nano))
+			return nil, nil, span, fmt.Errorf("nothing was recorded then: the recording begins at %s", window.Time(v.began).Format(time.RFC3339Nano))
 		case span.State <= seal.Partial && accepted:
 			c.storeSeals(ctx, v, span)
-			return verdict, span, nil
+			return v, verdict, span, nil
 		case span.State == seal.Broken || time.Until(deadline).Microseconds() <= max(0, to-v.now):
-			return nil, span, c.refuse(ctx, v, span)
+			return nil, nil, span, c.refuse(ctx, v, span)
 		}
 		r.Waiting(span)
 		select {
 		case <-time.After(poll):
 		case <-ctx.Done():
-			return nil, span, ctx.Err()
+			return nil, nil, span, ctx.Err()
 		}
 	}
 }
@@ -155,17 +155,18 @@ func (c *Catalog) refuse(ctx context.Context, v *view, span seal.Span) error {
 	return r
 }
 
-// fetcher returns a function that fetches a chunk from a cluster whose summaries name it.
-func (c *Catalog) fetcher(r Request, summaries []*format.Summary, total int) func(context.Context, format.Hash) ([]byte, error) {
-	homes := map[format.Hash][]*client.Cluster{}
-	for _, cluster := range c.fleet.Clusters { // the nearest is first, for the binaries that all of them hold
+// fetcher returns a function that fetches a chunk from a cluster whose summaries name it, or from its archive.
+func (c *Catalog) fetcher(v *view, r Request, summaries []*format.Summary, total int) func(context.Context, format.Hash) ([]byte, error) {
+	homes := map[format.Hash][]source{}
+	for i, cluster := range c.fleet.Clusters { // the nearest is first, for the binaries that all of them hold
+		sources := c.sources(v, i)
 		for _, s := range summaries {
 			if s.Cluster != cluster.Name {
 				continue
 			}
 			for _, name := range s.Chunks() {
-				if !slices.Contains(homes[name], cluster) {
-					homes[name] = append(homes[name], cluster)
+				if !slices.Contains(homes[name], sources[0]) {
+					homes[name] = append(homes[name], sources...)
 				}
 			}
 		}
@@ -174,8 +175,8 @@ func (c *Catalog) fetcher(r Request, summaries []*format.Summary, total int) fun
 	return func(ctx context.Context, name format.Hash) ([]byte, error) {
 		for deadline := time.Now().Add(r.Wait + fetchPatience); ; client.Pause(ctx) {
 			var failures error
-			for _, cluster := range homes[name] {
-				chunk, err := cluster.Get(ctx, name)
+			for _, home := range homes[name] {
+				chunk, err := home.Get(ctx, name)
 				if err == nil {
 					r.Fetched(int(chunks.Add(1)), total, bytes.Add(int64(len(chunk))))
 					return chunk, nil

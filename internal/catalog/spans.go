@@ -143,6 +143,7 @@ type ClusterStatus struct {
 	Manifest  seal.Manifest
 	Failure   error // why it could not be read
 	Recorders []client.Health
+	Copied    *Copied // nil if there is no archive
 }
 
 // Status finds the latest sealed instant, and who holds the seal back.
@@ -184,6 +185,9 @@ func (c *Catalog) Status(ctx context.Context) (*Status, error) {
 	}
 	for i, m := range v.manifests {
 		status.Clusters = append(status.Clusters, ClusterStatus{Manifest: m, Failure: v.failures[i], Recorders: health[i]})
+		if c.archives != nil {
+			status.Clusters[i].Copied = &v.copies[i]
+		}
 	}
 	return status, nil
 }

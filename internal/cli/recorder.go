@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"log/slog"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -31,6 +32,9 @@ replace a disk, start the recorder on an empty folder: it fetches everything fro
 				o.Dir, o.WallSkew, o.Log = n.dir, n.wallSkew, log
 				o.Serve = func(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int) {
 					ready()
+					var copying sync.WaitGroup
+					defer copying.Wait()
+					copying.Go(func() { catalog.Copy(ctx, cluster, place, o.Config.Recording, log) })
 					catalog.Publish(ctx, fleet, cluster, place, o.Config.Recording, log)
 				}
 				return recorder.Run(cmd.Context(), o)

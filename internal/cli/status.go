@@ -48,6 +48,13 @@ type clusterReport struct {
 	Problem   string           `json:"problem,omitempty"`
 	Recorders []recorderReport `json:"recorders"`
 	Hosts     []hostReport     `json:"hosts"`
+	Archive   *archiveReport   `json:"archive,omitempty"`
+}
+
+type archiveReport struct {
+	CopiedThrough time.Time `json:"copied_through"` // the year 1 if nothing is known to be copied
+	InUse         bool      `json:"in_use"`         // it is read in place of the recorders
+	Problem       string    `json:"problem,omitempty"`
 }
 
 type recorderReport struct {
@@ -72,7 +79,7 @@ func reportStatus(s *catalog.Status) statusReport {
 		r.SealedThrough = window.Time(s.SealedThrough)
 	}
 	for _, c := range s.Clusters {
-		cluster := clusterReport{Name: c.Manifest.Cluster, Hosts: []hostReport{}}
+		cluster := clusterReport{Name: c.Manifest.Cluster, Hosts: []hostReport{}, Archive: reportArchive(c.Copied)}
 		if c.Failure != nil {
 			cluster.Problem = c.Failure.Error()
 		}
@@ -98,6 +105,35 @@ func reportStatus(s *catalog.Status) statusReport {
 	return r
 }
 
+func reportArchive(c *catalog.Copied) *archiveReport {
+	if c == nil {
+		return nil
+	}
+	r := &archiveReport{InUse: c.Needed}
+	if c.Through != 0 {
+		r.CopiedThrough = window.Time(c.Through)
+	}
+	if c.Failure != nil {
+		r.Problem = c.Failure.Error()
+	}
+	return r
+}
+
+// lag says how far the archive is behind a time.
+func (r *archiveReport) lag(now int64) string {
+	switch {
+	case r == nil:
+		return "none"
+	case r.Problem != "":
+		return "unreadable"
+	case r.CopiedThrough.IsZero():
+		return "nothing yet"
+	case r.InUse:
+		return "in use; through " + showTime(r.CopiedThrough.UnixMicro())
+	}
+	return fmt.Sprint(showLength(now-r.CopiedThrough.UnixMicro()), " behind")
+}
+
 func reportRecorder(h client.Health) recorderReport {
 	r := recorderReport{Name: h.Recorder, State: "up", StoredBytes: h.GetStoredBytes(), Problem: h.GetProblem()}
 	if h.HealthResponse == nil {
@@ -119,7 +155,7 @@ func (a *app) printStatus(s *catalog.Status) error {
 	}
 
 	table := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\nCLUSTER\tRECORDERS\tSTORED\tHOSTS\tSLOWEST HOST")
+	fmt.Fprintln(table, "\nCLUSTER\tRECORDERS\tSTORED\tHOSTS\tSLOWEST HOST\tARCHIVE")
 	var problems []string
 	problem := func(whose, what string) {
 		if what != "" {
@@ -143,7 +179,10 @@ func (a *app) printStatus(s *catalog.Status) error {
 			}
 			problem("host "+h.Name, h.Problem)
 		}
-		fmt.Fprintf(table, "%s\t%d of %d up\t%s\t%d\t%s\n", c.Name, up, len(c.Recorders), showBytes(stored), len(c.Hosts), slowest)
+		fmt.Fprintf(table, "%s\t%d of %d up\t%s\t%d\t%s\t%s\n", c.Name, up, len(c.Recorders), showBytes(stored), len(c.Hosts), slowest, c.Archive.lag(s.Now))
+		if c.Archive != nil {
+			problem("the archive of "+c.Name, c.Archive.Problem)
+		}
 	}
 	if len(problems) > 0 {
 		fmt.Fprintf(table, "\n%s\n", strings.Join(problems, "\n"))

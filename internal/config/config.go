@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v4"
@@ -35,13 +36,14 @@ type Config struct {
 
 // Recording holds the settings that trade cost against slack. A topology has them too.
 type Recording struct {
-	CheckpointEvery time.Duration `yaml:"checkpoint_every"` // the length of an epoch
-	CutEvery        time.Duration `yaml:"cut_every"`        // how often each cluster publishes a cut
-	FenceAfter      time.Duration `yaml:"fence_after"`      // how long a host or cluster may stay silent
-	RingSize        Size          `yaml:"ring_size"`        // for each process
-	SpoolSize       Size          `yaml:"spool_size"`       // for each agent
-	KeepFor         time.Duration `yaml:"keep_for"`         // how long a window is kept, unless it is pinned
-	KeepSize        Size          `yaml:"keep_size"`        // for each recorder: beyond this, the oldest go sooner; 0 for no limit
+	CheckpointEvery time.Duration `yaml:"checkpoint_every"`  // the length of an epoch
+	CutEvery        time.Duration `yaml:"cut_every"`         // how often each cluster publishes a cut
+	FenceAfter      time.Duration `yaml:"fence_after"`       // how long a host or cluster may stay silent
+	RingSize        Size          `yaml:"ring_size"`         // for each process
+	SpoolSize       Size          `yaml:"spool_size"`        // for each agent
+	KeepFor         time.Duration `yaml:"keep_for"`          // how long a window is kept, unless it is pinned
+	KeepSize        Size          `yaml:"keep_size"`         // for each recorder: beyond this, the oldest go sooner; 0 for no limit
+	Archive         string        `yaml:"archive,omitempty"` // the URL of an S3 bucket that everything is copied to
 	CompanionPorts  PortRange     `yaml:"companion_ports,flow"`
 }
 
@@ -159,6 +161,9 @@ func (r Recording) Check(p yamlfile.Place) {
 	}
 	if r.SpoolSize < MiB {
 		p.At("spool_size").Errorf("spool_size must be at least %v", MiB)
+	}
+	if r.Archive != "" && !strings.HasPrefix(r.Archive, "s3://") {
+		p.At("archive").Errorf("archive must be a URL such as s3://BUCKET?region=REGION")
 	}
 	if ports := r.CompanionPorts; ports.First == 0 || ports.First > ports.Last {
 		p.At("companion_ports").Errorf("companion_ports needs a first port above 0, and a last that is no lower")

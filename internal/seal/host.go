@@ -37,9 +37,8 @@ func (v *Verdict) gatherHosts(e Evidence) {
 		}
 	}
 	for _, s := range e.Summaries {
-		// Summaries that relieve a backlog repeat the Time of the last promise, and come after it.
 		key := s.Cluster + "/" + s.Host
-		if v.hosts[key] != nil && s.Time <= stored[key] && s.Since < stored[key] && sensible(s) {
+		if v.hosts[key] != nil && Vouches(stored[key], s) && sensible(s) {
 			v.hosts[key].summaries = append(v.hosts[key].summaries, s)
 		}
 	}

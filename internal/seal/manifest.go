@@ -26,6 +26,10 @@ type Manifest struct {
 	Others map[string]Sighting `json:"others,omitempty"`
 }
 
+// Vouches reports whether a host's time in Stored speaks for one of its summaries. Those that
+// relieve a backlog repeat the Time of the last promise, and come after it.
+func Vouches(stored int64, s *format.Summary) bool { return s.Time <= stored && s.Since < stored }
+
 // A Sighting is what one cluster knows of another.
 type Sighting struct {
 	Through int64    `json:"through"` // its latest cut

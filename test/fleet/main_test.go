@@ -24,6 +24,12 @@ func TestMain(m *testing.M) {
 	if err != nil {
 		panic(err)
 	}
+	// The S3 server's only account, for it and for everything that calls it.
+	for _, name := range []string{"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "ROOT_ACCESS_KEY", "ROOT_SECRET_KEY"} {
+		if err := os.Setenv(name, "larkspur"); err != nil {
+			panic(err)
+		}
+	}
 	m.Run()
 }
 
@@ -33,6 +39,7 @@ func build() error {
 	for _, step := range [][]string{
 		{root, "go", "build", "-trimpath", "-o", reprise, "./cmd/reprise"},
 		{root, "go", "build", "-o", program("demo"), "./examples/demo"},
+		{root + "/tools/s3", "go", "build", "-o", binaries + "/", "github.com/versity/versitygw/cmd/versitygw"},
 		{larkspur, "go", "build", "-o", binaries + "/", "./cmd/larkspur-load", "./cmd/larkspur-topology"},
 		{larkspur, reprise, "build", "-o", program("larkspur"), "./cmd/larkspur"},
 		{larkspur, reprise, "build", "-o", program("larkspur-v2"), "-ldflags", "-X main.version=v2", "./cmd/larkspur"},

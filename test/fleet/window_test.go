@@ -45,6 +45,13 @@ func (f *fleet) states(s span) (states []string) {
 type status struct {
 	SealedThrough time.Time         `json:"sealed_through"`
 	WaitingFor    []json.RawMessage `json:"waiting_for"`
+	Clusters      []struct {
+		Archive struct {
+			CopiedThrough time.Time `json:"copied_through"`
+			InUse         bool      `json:"in_use"`
+			Problem       string
+		}
+	}
 }
 
 func (f *fleet) status() status { return one[status](f, f.ok("status")) }

@@ -23,7 +23,7 @@ var layers = [][]string{
 	{"shim", "format", "fault", "config", "roster"},
 	{"instrument", "hostdir", "recorder/api", "window"},
 	{"collect", "recorder/client", "roster/etcd", "seal", "check"},
-	{"recorder/board", "retention"},
+	{"recorder/board", "retention", "archive"},
 	{"record", "recorder", "catalog", "replay"},
 	{"agent", "inject", "rerun"},
 	{"inspect", "standin"},
@@ -33,7 +33,7 @@ var layers = [][]string{
 
 // A window replays with every node stopped, so the two sides know nothing of each other.
 var (
-	recording = []string{"hostdir", "collect", "record", "agent", "recorder", "catalog", "inject", "standin"}
+	recording = []string{"hostdir", "collect", "record", "agent", "recorder", "catalog", "archive", "inject", "standin"}
 	replaying = []string{"check", "replay", "rerun", "inspect", "diff"}
 )
 

@@ -102,14 +102,25 @@ func (c *Cluster) Get(ctx context.Context, id ID) ([]byte, error) {
 
 // Item returns a whole item, verified and decrypted, from any recorder with a sound copy.
 func (c *Cluster) Item(ctx context.Context, id ID) (Item, error) {
-	it, failures := first(ctx, c, int(id[0]), func(ctx context.Context, r *Recorder) (Item, error) {
+	return fetch(ctx, c, id, func(stored *api.Item) (Item, error) { return c.Unwrap(id, stored) })
+}
+
+// Stored is Item for those who hold no key to the body, which stays encrypted.
+func (c *Cluster) Stored(ctx context.Context, id ID) (*api.Item, error) {
+	return fetch(ctx, c, id, func(stored *api.Item) (*api.Item, error) { return stored, c.verifyAs(id, stored) })
+}
+
+// fetch returns the first copy of an item that accept takes.
+func fetch[T any](ctx context.Context, c *Cluster, id ID, accept func(*api.Item) (T, error)) (T, error) {
+	var none T
+	it, failures := first(ctx, c, int(id[0]), func(ctx context.Context, r *Recorder) (T, error) {
 		answer, err := r.Get(ctx, &api.GetRequest{Id: id[:]})
 		if err != nil {
-			return Item{}, err
+			return none, err
 		}
-		it, err := c.unwrap(id, answer.Item)
+		it, err := accept(answer.Item)
 		if err != nil {
-			return Item{}, connect.NewError(connect.CodeDataLoss, err.Error())
+			return none, connect.NewError(connect.CodeDataLoss, err.Error())
 		}
 		return it, nil
 	})
@@ -123,10 +134,10 @@ func (c *Cluster) Item(ctx context.Context, id ID) (Item, error) {
 		case connect.CodeDataLoss:
 			verdict = fmt.Errorf("%w: %w", ErrUnknown, err)
 		default:
-			return Item{}, fmt.Errorf("item %x: %w", id, c.noQuorum(failures))
+			return none, fmt.Errorf("item %x: %w", id, c.noQuorum(failures))
 		}
 	}
-	return Item{}, fmt.Errorf("item %x in cluster %s: %w", id, c.Name, verdict)
+	return none, fmt.Errorf("item %x in cluster %s: %w", id, c.Name, verdict)
 }
 
 // Copies counts, for each item, the distinct disks that are seen to hold it.

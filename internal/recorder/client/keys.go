@@ -81,15 +81,21 @@ func (c *Cluster) Verify(stored *api.Item) error {
 	return nil
 }
 
-// unwrap checks that a stored item is the one asked for, and returns it in plain.
-func (c *Cluster) unwrap(id ID, stored *api.Item) (Item, error) {
-	if err := c.Verify(stored); err != nil {
+// verifyAs is Verify for an item that must be the one asked for.
+func (c *Cluster) verifyAs(id ID, stored *api.Item) error {
+	err := c.Verify(stored)
+	if err == nil && ID(stored.Label.Id) != id {
+		return fmt.Errorf("asked for item %x, and was given %x", id, stored.Label.Id)
+	}
+	return err
+}
+
+// Unwrap checks that a stored item is the one asked for, and returns it in plain.
+func (c *Cluster) Unwrap(id ID, stored *api.Item) (Item, error) {
+	if err := c.verifyAs(id, stored); err != nil {
 		return Item{}, err
 	}
 	k, l := c.keys, stored.Label
-	if ID(l.Id) != id {
-		return Item{}, fmt.Errorf("asked for item %x, and was given %x", id, l.Id)
-	}
 	it := Item{ID: id, Topic: l.Topic, Time: l.Time, Summary: l.Summary}
 	if len(stored.Body) == 0 {
 		return it, nil

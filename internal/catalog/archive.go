@@ -1,0 +1,109 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"reprise.dev/reprise/internal/archive"
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/seal"
+)
+
+const (
+	// cutsPerCopy spaces the turns at copying to the archive: five seconds apart, by default.
+	cutsPerCopy = 5
+	// archivePatience is how long a reader waits for an archive that it seems not to need.
+	archivePatience = time.Second
+)
+
+// Copy does a recorder's part in copying its cluster to the archive, if there is one, until ctx ends.
+func Copy(ctx context.Context, cluster *client.Cluster, place int, settings config.Recording, log *slog.Logger) {
+	if settings.Archive == "" {
+		return
+	}
+	a, err := archive.Open(settings.Archive, cluster)
+	if err != nil {
+		log.Error("nothing will be copied to the archive", "error", err)
+		return
+	}
+	defer a.Close()
+	(&archive.Copier{Archive: a, Place: place, Every: cutsPerCopy * settings.CutEvery, Log: log, Latest: latestManifest}).Run(ctx)
+}
+
+// A Copied is what the archive holds of one cluster.
+type Copied struct {
+	archive.Mark
+	Failure error // why it could not be read
+	// Needed says that the cluster's recorders do not answer, or have all been emptied since, so
+	// that the archive is read in their place.
+	Needed bool
+}
+
+// consult starts to read a cluster's archive. The result is to be called with what its recorders
+// said, and waits longer if that was nothing.
+func (c *Catalog) consult(ctx context.Context, i int) func(live seal.Manifest, failure error) Copied {
+	if c.archives == nil {
+		return func(seal.Manifest, error) Copied { return Copied{} }
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	answer := make(chan Copied, 1)
+	go func() {
+		mark, err := c.archives[i].Mark(ctx)
+		answer <- Copied{Mark: mark, Failure: err}
+	}()
+	return func(live seal.Manifest, failure error) Copied {
+		defer cancel()
+		patience := archivePatience
+		if failure != nil {
+			patience = reachTimeout
+		}
+		select {
+		case copied := <-answer:
+			copied.Needed = copied.Turn > 0 && (failure != nil || forgets(live, copied.Manifest))
+			return copied
+		case <-time.After(patience):
+			return Copied{Failure: fmt.Errorf("it did not answer within %v", patience)}
+		}
+	}
+}
+
+// forgets reports whether a manifest lacks a membership that a copy has.
+func forgets(live, copied seal.Manifest) bool {
+	return live.Roster.Through == 0 || len(live.Roster.Merge(copied.Roster).Members) > len(live.Roster.Members)
+}
+
+// archived lists a cluster's summaries from its archive. If that fails, they show as a gap.
+func (c *Catalog) archived(ctx context.Context, v *view, i int, from, to int64) (entries []client.Entry) {
+	copied := &v.copies[i]
+	if !copied.Needed || len(copied.Manifest.Stored) == 0 {
+		return nil
+	}
+	items, err := c.archives[i].Summaries(ctx, max(from, v.began-1), min(to, slices.Max(slices.Collect(maps.Values(copied.Manifest.Stored)))))
+	copied.Failure = cmp.Or(copied.Failure, err)
+	for _, it := range items {
+		entries = append(entries, client.Entry{ID: it.ID, Time: it.Time, Summary: it.Summary})
+	}
+	return entries
+}
+
+// A source is where chunks may be had: a cluster's recorders, or its archive.
+type source interface {
+	Get(context.Context, client.ID) ([]byte, error)
+}
+
+// sources returns a cluster's sources, the likelier first.
+func (c *Catalog) sources(v *view, i int) []source {
+	switch {
+	case c.archives == nil:
+		return []source{c.fleet.Clusters[i]}
+	case v.copies[i].Needed:
+		return []source{c.archives[i], c.fleet.Clusters[i]}
+	}
+	return []source{c.fleet.Clusters[i], c.archives[i]}
+}

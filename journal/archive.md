@@ -1,0 +1,43 @@
+# The archive
+
+## The problem
+
+A cluster's three recorders share a site. When that is lost, so is the cluster's part of every window, and with it every window: a replay needs all clusters.
+A copy must be somewhere else, must never hold up a seal, and must be readable with no recorder left to say what is in it.
+
+## What is copied
+
+| Option | Against |
+|---|---|
+| Each recorder's finished packs | Three copies of everything, in three different orders. A quiet cluster takes many minutes to finish a pack, and a reader needs an index of them all. |
+| Windows, as `pull` makes them | Needs the key to the data, which recorders must not have, and a verdict on the whole fleet, which a cut link holds up. |
+| Follow one disk's order of arrival, as repair does | The cursor dies with that disk, and says nothing about how much time is whole. |
+| Recorders of another cluster | Doubles their disks, and their retention must then know of strangers' summaries. |
+| **What a manifest vouches for: chunks, then summaries, then the manifest** | One object for each chunk, so about one request a second for each host's log. |
+
+None of the others was built. The last needs no new reasoning about seals. A manifest already means "these summaries are saved, and all the chunks that they name";
+the archive writes in the order that keeps that true of the bucket, and the same judge reads both. A mark is a manifest cut back to what has been copied.
+
+A turn takes at most two minutes of each host's time. Our first plan had one horizon for the whole cluster, until we saw that a host which came back after a week
+would drag it back by a week, and stop the copying of everyone else.
+
+## Who copies
+
+Any recorder may, since objects never change and each mark is true by itself. So there is no election. The first recorder always tries; another starts
+once the marks have stood still for four turns for each recorder before it, and stops when it sees somebody else's. The place to resume from is in the bucket and nowhere else.
+
+Marks are appended under keys that sort backwards, and one page of three keys finds the latest. A single key that is overwritten would be simpler, but a recorder that was frozen
+would wake and put it back to an earlier time than `status` had shown.
+
+With one recorder down and another restarted, no listing is known to be complete. Retention stops then. The archive must not, since that is when the cluster is nearest to being lost.
+It copies what there is, does not count that in `status`, and goes over it again once the recorders are sure.
+
+## Who reads it
+
+Readers ask the archive at the same time as the recorders, and give it one second more if those answer. Asking only after they fail would be cheaper, but recorders that
+all come back empty do answer, with a roster that knows of no earlier host. That would seal the past without them.
+
+## Only S3
+
+`gocloud.dev/blob` would give us a folder of files for one more import. Its driver never syncs, so after a power cut a mark could outlive the chunks that it vouches for. We left it out.
+The test runs against versitygw, a real server. That does not sync either, so the test shows our use of the protocol, and nothing about any store's durability.
