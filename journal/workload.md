@@ -47,3 +47,12 @@ A test measures all this on a running fleet, and `examples/larkspur/README.md` h
   Faults come from outside, as signals, except link cuts, which only the stand-in can make without root.
 - Windows begin wherever the run does, not on an epoch's boundary. Each is pulled once, with no waiting, a minute at most after the last fault ends.
   One counts as exact only if `pull`, `check` and `replay` all succeed and every line printed in replay was printed live, in that order.
+- The first runs were all exact, which a blind judge would also report. So two failures were planted in a run of six windows: a service's live
+  output was emptied early on, and an agent was frozen for good near the end. The two windows with that output failed, as did the three past the freeze.
+
+## Wrong guesses
+
+- That 200 windows at 120 processes would be limited by time. It is disk: short epochs multiply checkpoints, and a heap full of fresh paperwork,
+  garbage included, leaves little to deduplicate.
+- That a fleet would replay at about the cost of one service. One service with an outside client has all its inputs at hand and runs hot; a fleet takes turns, a message at a time.
+- That tags would be the same size at 12 processes as at 120. They are 7 and 11.5 bytes at full load. The comparison with 1,200 needs the same rate for each process, since that moves them too.
