@@ -208,15 +208,20 @@ func (f *fleet) confinesChange(original string, changed outcome, miss race) {
 	for _, parting := range d.Spread[1:] {
 		caused := slices.ContainsFunc([]string{original, changed.path}, func(path string) bool {
 			return slices.ContainsFunc(f.inputsAt(path, parting.Process, parting.Event), func(in message) bool {
-				if in.Kind == "read" {
-					cause := reached[in.Peer]
-					return cause != "" && one[struct{ Relation string }](f, f.ok("why", path, cause, in.ID)).Relation == "before"
+				ofTheChange := func(read message) bool {
+					cause := reached[read.Peer]
+					return cause != "" && one[struct{ Relation string }](f, f.ok("why", path, cause, read.ID)).Relation == "before"
 				}
-				// A connection has no tag until it carries something, so the most to ask is that one was dialled.
+				if in.Kind == "read" {
+					return ofTheChange(in)
+				}
+				// A connection has no tag until it carries something. So a changed process must have
+				// dialled about then, and what it went on to send must have come here.
+				later := f.eventsFrom(path, parting.Process, in.ID)
 				return slices.ContainsFunc(slices.Collect(maps.Keys(reached)), func(process string) bool {
 					return slices.ContainsFunc(f.eventsFrom(path, process, reached[process]), func(m message) bool {
 						return strings.HasPrefix(m.Detail, connects) && m.Time.Sub(in.Time).Abs() < blur
-					})
+					}) && slices.ContainsFunc(later, func(m message) bool { return m.Kind == "read" && m.Peer == process && ofTheChange(m) })
 				})
 			})
 		})
