@@ -16,7 +16,7 @@ type edit struct{ file, old, new string }
 // steady takes chance out of Go's runtime, which otherwise decides the order of a map, of a select,
 // of timers that are due together, and of goroutines that have run for a while.
 var steady = []edit{
-	{"rand.go", "\nvar readRandomFailed bool\n", `
+	{"runtime/rand.go", "\nvar readRandomFailed bool\n", `
 var readRandomFailed bool
 
 // steadyRand has no state, so that one draw more or fewer changes no other.
@@ -30,11 +30,19 @@ func steadyRand(salt int) uint64 {
 	return z ^ z>>27
 }
 `},
-	{"rand.go", "func maps_rand() uint64 {\n\treturn rand()", "func maps_rand() uint64 {\n\treturn steadyRand(0)"},
-	{"select.go", "cheaprandn(uint32(norder + 1))", "steadyRand(norder) % uint64(norder+1)"},
-	{"time.go", "t.rand = cheaprand()", "t.rand = uint32(steadyRand(0))"},
-	{"rand.go", "\tglobalRand.state.Init(*seed)\n", "\tglobalRand.state.Init([32]byte{})\n"},
-	{"proc.go", "\nfunc retake(now int64) uint32 {\n", "\nfunc retake(now int64) uint32 {\nif gomaxprocs == 1 { return 0 }\n"},
+	{"runtime/rand.go", "func maps_rand() uint64 {\n\treturn rand()", "func maps_rand() uint64 {\n\treturn steadyRand(0)"},
+	{"runtime/select.go", "cheaprandn(uint32(norder + 1))", "steadyRand(norder) % uint64(norder+1)"},
+	{"runtime/time.go", "t.rand = cheaprand()", "t.rand = uint32(steadyRand(0))"},
+	{"runtime/rand.go", "\tglobalRand.state.Init(*seed)\n", "\tglobalRand.state.Init([32]byte{})\n"},
+	{"runtime/proc.go", "\nfunc retake(now int64) uint32 {\n", "\nfunc retake(now int64) uint32 {\nif gomaxprocs == 1 { return 0 }\n"},
+
+	// A context cancels its children in the order of their addresses. This makes it that of their births.
+	{"context/context.go", "\t\"sync\"\n", "\t\"maps\"\n\t\"slices\"\n\t\"sync\"\n"},
+	{"context/context.go", "\tchildren map[canceler]struct{}", "\tbirths int\n\tchildren map[canceler]int"},
+	{"context/context.go", "make(map[canceler]struct{})", "make(map[canceler]int)"},
+	{"context/context.go", "p.children[child] = struct{}{}", "p.births++; p.children[child] = p.births"},
+	{"context/context.go", "for child := range c.children {",
+		"for _, child := range slices.SortedFunc(maps.Keys(c.children), func(a, b canceler) int { return c.children[a] - c.children[b] }) {"},
 }
 
 // build returns the path of this package's tests, built with a steady runtime, and with any edits
@@ -47,7 +55,7 @@ func build(t *testing.T, product ...edit) string {
 	must(t, err)
 
 	dir, replaced := t.TempDir(), map[string]string{}
-	for folder, edits := range map[string][]edit{strings.TrimSpace(string(root)) + "/src/runtime": steady, internal: product} {
+	for folder, edits := range map[string][]edit{strings.TrimSpace(string(root)) + "/src": steady, internal: product} {
 		for _, e := range edits {
 			path := filepath.Join(folder, e.file)
 			source := replaced[path]

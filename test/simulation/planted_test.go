@@ -52,6 +52,25 @@ var planted = map[string]struct {
 	"a window lacks the senders that it needs": {"no replay of its epoch", []edit{
 		{"seal/segment.go", "\t\t\tif h.LastNeeded == 0 {\n", "\t\t\tif true {\n"},
 	}},
+
+	// These were real.
+	"a death ends a hole too soon": {"", []edit{
+		{"collect/flush.go", "max(end.Time, gap.From, m.Died)", "max(end.Time, gap.From)"},
+	}},
+	"a read from a hole is one that the log denies": {"taken back", []edit{
+		{"seal/segment.go", "case hole != nil &&", "case false && hole != nil &&"},
+	}},
+	"an end is invented from an old spool": {"the sealed span", []edit{
+		{"collect/bookmark.go", "if c.rings[r.ID] != nil {", "if true {"},
+	}},
+	"a majority gives a chunk up": {"nothing was destroyed", []edit{
+		{"agent/ship.go", "answered == len(a.cluster.Recorders) ||", "answered >= a.cluster.Quorum() ||"},
+	}},
+	"a host that has only just joined has a past": {"nothing was destroyed", []edit{
+		{"agent/fleet.go", "return hostdir.MarkUnused(a.HostDir)\n\t\t}", "return hostdir.MarkUnused(a.HostDir)\n} else if known { forgotten = true }"},
+		{"agent/fleet.go", "\tvar since int64\n", "\tvar since int64\n\tvar forgotten bool\n"},
+		{"agent/fleet.go", "if !hostdir.Unused(a.HostDir) {", "if forgotten {"},
+	}},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
