@@ -38,13 +38,15 @@ const (
 	wakeupsField
 	wakeupField
 
+	grainField // is never coded; the shape says that the clock has moved by whole grains
+
 	firstExactField = shapeField
 )
 
 // A shape is a record's Kind, Flags and Op, and the set of its fields that are surprises. A chunk
 // has a few dozen different ones.
 //
-//	| surprises:8 | op:16 | flags:16 | kind:8 |
+//	| surprises:24 | op:16 | flags:16 | kind:8 |
 type shape uint64
 
 // A model turns the records of one process into numbers, and back. Reader and writer keep the same
@@ -141,7 +143,11 @@ func (m *model) code(r *abi.Record) {
 	kind := uint32(r.Kind) & 0x1f
 	r.Seq = uint64(m.near(seqField, int64(r.Seq), m.next))
 	m.next = int64(r.Seq + 1)
-	m.mono += int64(m.uint(monoField, m.monoHint(kind), uint64(r.Mono-m.mono)))
+	unit := int64(1)
+	if m.surprise(grainField, (r.Mono|m.mono)%abi.ClockGrain == 0) {
+		unit = abi.ClockGrain
+	}
+	m.mono += unit * int64(m.uint(monoField, m.monoHint(kind), uint64((r.Mono-m.mono)/unit)))
 	m.lead = m.near(leadField, r.Time-r.Mono, m.lead)
 	m.wall = m.near(wallField, r.Wall, m.wall)
 	r.Mono, r.Time, r.Wall = m.mono, m.mono+m.lead, m.wall

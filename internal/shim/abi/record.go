@@ -38,6 +38,10 @@ type Record struct {
 	Data []byte
 }
 
+// ClockGrain is how finely a recorded process is told the time, in µs. The bits below it would
+// be pure noise, and an eighth of the log.
+const ClockGrain = 4
+
 // A Kind says what sort of event a record is.
 type Kind uint8
 

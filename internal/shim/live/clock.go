@@ -19,7 +19,7 @@ type clock struct {
 }
 
 func (c *clock) read() {
-	c.mono = kernel.Now(c.vdso, kernel.ClockMonotonic) / 1000
+	c.mono = kernel.Now(c.vdso, kernel.ClockMonotonic) / 1000 &^ (abi.ClockGrain - 1)
 	if c.wall == 0 || c.mono-c.wallReadAt >= 1000 {
 		c.readWall()
 	}
