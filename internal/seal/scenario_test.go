@@ -148,6 +148,9 @@ func (s *story) printSpans(v *seal.Verdict, from int64) {
 			if h.Process.ID == 0 {
 				whose = "host " + h.Process.Host
 			}
+			if h.To > 2*s.now {
+				whose += ", until no time that can be shown"
+			}
 			fmt.Fprintf(&s.out, "    %s: %s\n", whose, h.Cause)
 		}
 		for _, w := range span.Waits {

@@ -141,6 +141,9 @@ func (v *Verdict) Span(from, to int64) Span {
 		}
 		switch s.State = max(s.State, o.state); o.state {
 		case Broken:
+			if o.hole.To == never { // its end is not known yet, and never is no time to show
+				o.hole.To = max(to, o.hole.From)
+			}
 			s.Holes = append(s.Holes, o.hole)
 		case Open:
 			s.Waits = append(s.Waits, o.wait)
