@@ -26,7 +26,7 @@ test: build lint ## everything, the end-to-end tests included
 	done
 	go test -timeout 40m -count 1 -parallel $$(($$(nproc) + 2)) ./test/conformance
 	go test -timeout 40m -count 1 -tags "$(ROOT)" ./test/fleet
-	go -C test/promises test -timeout 40m -count 1 -parallel 4 .
+	go -C test/promises test -timeout 40m -count 1 -parallel $$(($$(nproc) + 2)) .
 	$(MAKE) demo
 
 lint: bin/golangci-lint ## gofmt, go vet, staticcheck and more: see .golangci.yml

@@ -24,7 +24,7 @@ and not drawn, so that 30 s sees most of them.
 
 ## What it found
 
-The first storm passed: 41 s, all sealed, 29,476 lines and 276,642 causes checked. Neither kills nor lost disks ever broke a promise. The six bugs were elsewhere.
+The first storm passed: 41 s, all sealed, 29,476 lines and 276,642 causes checked. No kill, and no loss of a recorder's disk, has broken a promise since. The seven bugs were elsewhere.
 
 - **Three were about the fleet's time**, of which the design says that no answer depends on it. A flipped bit in a saved offset, and a sample taken across a ten-second freeze,
   each put one host ahead. A clock steps forward and only creeps back, so neither healed, and its tags made holes in everyone. The second then showed that answers did
@@ -34,10 +34,14 @@ The first storm passed: 41 s, all sealed, 29,476 lines and 276,642 causes checke
   It is now a hole with a name. The price is that no window seals until it is restarted.
 - **One needed length.** Output in the wrong order showed once in 24 windows of a 150 s storm, where a pause and a lost image met. Aimed at, it shows every time.
 - **One was a number.** Eight images could wait on tmpfs: 140 MB for two services of 10 MB each. With three it is 80 MB, of which 18 are the binary.
+- **One was found by a planted bug.** With recorders that ack too soon, `status` failed for another reason: a hole that ended "never". The checker had taken any failure
+  of `status` for a recorder out of reach. It no longer does, and a three-line scenario shows the same with nothing planted.
 
 ## Wrong guesses
 
 - That a SIGKILL between a write and its record would leave a printed line out of the replay. The check allows no such line, and has not met one.
 - That a dropped tail or an overlooked process would show as a false seal. Sealing caught both first, since others had heard from them. The checker failed only because
   it also demands that harmless faults leave *every* instant sealed. Without that, a Reprise that sealed nothing would pass.
+- That three images would do for any epoch. At half a second they outran a healthy collector, checkpoints were put off, and a changed variable had none to differ from.
+  Short epochs keep up to eight. A change to memory after a window's last checkpoint is seen only if it shows in an event.
 - That latency could be judged here. With a load average above 100, stock builds had a p99 of 25 to 229 ms.

@@ -72,7 +72,7 @@ func up(t *testing.T, witnesses []string, settings object) *fleet {
 	}
 	topology := object{
 		"checkpoint_every": epoch.String(), "hosts": hostList, "processes": processes,
-		"clusters": []object{{"name": "us", "recorders": 3}, {"name": "eu", "recorders": 3}, {"name": "ap", "recorders": 3}},
+		"clusters": []object{{"name": "us", "recorders": 3}, {"name": "eu", "recorders": 3, "clock_offset": "-100ms"}, {"name": "ap", "recorders": 3, "clock_offset": "5h"}},
 		"links":    []object{{"between": []string{"us", "eu"}, "delay": "20ms"}, {"between": []string{"us", "ap"}, "delay": "40ms"}},
 	}
 	maps.Copy(topology, settings)
@@ -111,7 +111,12 @@ func (f *fleet) write(name string, v any) string {
 
 // ask runs a command against the fleet's recorders.
 func (f *fleet) ask(args ...string) outcome {
-	return run(append(args, "--config", filepath.Join(f.standIn(), "config.yaml"))...)
+	o := run(append(args, "--config", filepath.Join(f.standIn(), "config.yaml"))...)
+	// These two are for when things are going wrong, so they may fail only for want of any recorder.
+	if (args[0] == "status" || args[0] == "windows") && o.code != 0 && !strings.Contains(o.stderr, "no cluster can be read") {
+		f.Errorf("UNEXPLAINED: %v", o)
+	}
+	return o
 }
 
 // nodes lists the nodes that some test holds for.
