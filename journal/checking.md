@@ -44,4 +44,4 @@ The first storm passed: 41 s, all sealed, 29,476 lines and 276,642 causes checke
   it also demands that harmless faults leave *every* instant sealed. Without that, a Reprise that sealed nothing would pass.
 - That three images would do for any epoch. At half a second they outran a healthy collector, checkpoints were put off, and a changed variable had none to differ from.
   Short epochs keep up to eight. A change to memory after a window's last checkpoint is seen only if it shows in an event.
-- That latency could be judged here. With a load average above 100, stock builds had a p99 of 25 to 229 ms.
+- That latency could be judged here. With a load average above 100, stock builds had a p99 of 25 to 452 ms.
