@@ -163,10 +163,32 @@ func (s *socket) latencyTo(to *socket, sent int64) int64 {
 	return cmp.Or(past.Median(known[there[0]]), past.Median(known[there[1]]), past.Median(known[back[1]]), nearby)
 }
 
+// resolve is where what s sends to an address goes. One with no host means s's own, or the
+// loopback address if s has none.
+func (s *socket) resolve(address []byte) []byte {
+	to, internet := past.AddrPort(address)
+	if !internet || !to.Addr().IsUnspecified() {
+		return address
+	}
+	ip := loopbackFor(to)
+	if own, bound := past.AddrPort(s.local); bound && !own.Addr().IsUnspecified() {
+		ip = own.Addr()
+	}
+	return past.Sockaddr(s.family, netip.AddrPortFrom(ip, to.Port()))
+}
+
+func loopbackFor(to netip.AddrPort) netip.Addr {
+	if to.Addr().Is4() {
+		return netip.AddrFrom4([4]byte{127, 0, 0, 1})
+	}
+	return netip.IPv6Loopback()
+}
+
 // find returns the open socket of a kind that receives at an address, as seen from s. If there
 // is none, it reports whether a recorded process has ever been there.
 func (s *socket) find(address []byte, kind abi.DescriptorType) (found *socket, ours bool) {
 	n := &s.owner.world.network
+	address = s.resolve(address)
 	to, internet := past.AddrPort(address)
 	best := 0
 	for _, candidate := range n.bound[to.Port()] {
@@ -177,7 +199,7 @@ func (s *socket) find(address []byte, kind abi.DescriptorType) (found *socket, o
 		case past.Address(candidate.local) == past.Address(address):
 			fit = 4
 		case !internet || !at.Addr().IsUnspecified():
-		case to.Addr().IsLoopback() || to.Addr().IsUnspecified():
+		case to.Addr().IsLoopback():
 			if fit = 1; host == s.owner.Process.Host {
 				fit = 2
 			}
@@ -250,7 +272,7 @@ func (s *socket) dial(address []byte, now int64) int64 {
 	switch listener, ours := s.find(address, abi.Listening); {
 	case listener != nil:
 		server := &socket{owner: listener.owner, kind: abi.Stream, family: listener.family, peer: s, conn: s.conn, local: listener.local}
-		if to, ok := past.AddrPort(address); ok {
+		if to, ok := past.AddrPort(s.resolve(address)); ok {
 			server.local = past.Sockaddr(listener.family, to)
 		}
 		server.remote, s.peer = s.addressAt(server), server
@@ -272,11 +294,7 @@ func (s *socket) chooseAddress(toward []byte) {
 	if own, _ := past.AddrPort(s.local); !internet || own.Port() != 0 {
 		return
 	}
-	ip := netip.IPv6Loopback()
-	if to.Addr().Is4() {
-		ip = netip.AddrFrom4([4]byte{127, 0, 0, 1})
-	}
-	s.bindTo(past.Sockaddr(s.family, netip.AddrPortFrom(ip, 0)))
+	s.bindTo(past.Sockaddr(s.family, netip.AddrPortFrom(loopbackFor(to), 0)))
 }
 
 func (s *socket) bindTo(address []byte) {

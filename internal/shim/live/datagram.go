@@ -45,7 +45,7 @@ func (d *driver) writeDatagram(x *exchange, s *socket) {
 		(x.call.Op != kernel.SysSendmsg || st.Msg.ControlLen == 0)
 	var entry abi.Listener
 	if plain {
-		entry, plain = d.lookUp(datagram, &to)
+		entry, plain = d.lookUp(s, &to)
 	}
 	if !plain || entry.Remote != 0 {
 		d.writeOutside(x, s)

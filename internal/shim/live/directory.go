@@ -103,16 +103,39 @@ func entryName(kind socketKind, a *address, wildcard bool) (t kernel.Text) {
 	return t
 }
 
-// lookUp finds the recorded process that receives at an address. When in doubt there is none.
-func (d *driver) lookUp(kind socketKind, a *address) (entry abi.Listener, ok bool) {
+// resolve is where the kernel takes what s sends to an address. One with no host, as in ":7001",
+// means s's own, or the loopback address if s has none.
+func (s *socket) resolve(to *address) address {
+	if !to.internet() || !to.wildcard() {
+		return *to
+	}
+	if own := localAddress(s.fd); !own.wildcard() {
+		own.setPort(to.port())
+		return own
+	}
+	a := *to
+	switch {
+	case a.family() == kernel.FamilyInet:
+		a.bytes[4], a.bytes[7] = 127, 1
+	case a.version4():
+		a.bytes[20], a.bytes[23] = 127, 1
+	default:
+		a.bytes[23] = 1
+	}
+	return a
+}
+
+// lookUp finds the recorded process that receives what s sends to an address. When in doubt there is none.
+func (d *driver) lookUp(s *socket, to *address) (entry abi.Listener, ok bool) {
 	if !d.begun || d.ownPoller {
 		return entry, false
 	}
-	name := entryName(kind, a, false)
+	a := s.resolve(to)
+	name := entryName(s.kind, &a, false)
 	if entry, ok = d.readEntry(&name); ok || !a.internet() || !a.local() {
 		return entry, ok
 	}
-	name = entryName(kind, a, true)
+	name = entryName(s.kind, &a, true)
 	entry, ok = d.readEntry(&name)
 	family := uint64(hears6)
 	if a.version4() {

@@ -147,13 +147,13 @@ func (d *driver) connect(x *exchange, s *socket) {
 		d.run(x)
 		return
 	}
-	entry, recorded := d.lookUp(stream, &s.target)
+	entry, recorded := d.lookUp(s, &s.target)
 	if !recorded {
 		// A recorded listener may have opened since we looked, as when two services start together.
 		// Its entry is there before its port, so a second look tells. Left so, the connection would
 		// count as outside for life.
 		if r.Result = d.stage.Run(); s.target.internet() && r.Result == -kernel.EINPROGRESS {
-			entry, recorded = d.lookUp(stream, &s.target)
+			entry, recorded = d.lookUp(s, &s.target)
 		}
 		if recorded = recorded && entry.Companion != 0; recorded {
 			s.dissolve()
@@ -188,7 +188,7 @@ func (d *driver) dialUnix(s *socket, entry *abi.Listener) int64 {
 	own := addressAt(name.C(), uintptr(len(name.Bytes())))
 	s.tagged = own.call(kernel.SysBind, int64(s.fd)) == 0
 	result := s.target.call(kernel.SysConnect, int64(s.fd))
-	if after, ok := d.lookUp(stream, &s.target); s.tagged && result == 0 && (!ok || after.Process != entry.Process) {
+	if after, ok := d.lookUp(s, &s.target); s.tagged && result == 0 && (!ok || after.Process != entry.Process) {
 		// The address changed hands as we dialled, so we cannot know who answered.
 		return -kernel.ECONNREFUSED
 	}
