@@ -16,7 +16,15 @@ import (
 )
 
 func faultCommand(a *app) *cobra.Command {
-	cmd := &cobra.Command{Use: "fault", Short: "Inject faults into the live fleet; each firing is an event, and replays"}
+	cmd := &cobra.Command{
+		Use:   "fault",
+		Short: "Inject faults into the live fleet; each firing is an event, and replays",
+		// Left to itself, cobra answers `fault claer` with help and success.
+		Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			return &exit{code: exitUsage, err: errors.New("say what to do: fault apply FILE, fault list or fault clear")}
+		},
+	}
 	cmd.AddCommand(&cobra.Command{
 		Use:   "apply FILE",
 		Short: "Put a file's faults in force, and wait until the hosts have them",
