@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -21,7 +22,7 @@ func stateCommand(a *app) *cobra.Command {
 		Short: "Show a process as it was at an event",
 		Long: `State replays an event's causal past, and stops its process as it reaches the event: all that
 came before has happened, and the event itself has not. It shows the digest of the process's memory,
-and its goroutines with their stacks.
+and its goroutines with their stacks. A binary stripped by -ldflags=-s or -w has only the digest.
 
 --print takes a Go expression, as Delve does: main.orders["a"].Total, or len(s.queue). Local variables
 are taken from the innermost frame that has them, in the running goroutine if possible.`,
@@ -45,10 +46,12 @@ are taken from the innermost frame that has them, in the running goroutine if po
 				return err
 			}
 			process, err := stepper.Core()
-			if err != nil {
-				return err
+			if err == nil {
+				report.Goroutines, err = process.Goroutines()
 			}
-			if report.Goroutines, err = process.Goroutines(); err != nil {
+			if errors.Is(err, core.ErrStripped) && expression == "" {
+				fmt.Fprintln(a.stderr, "Only the digest can be shown:", err)
+			} else if err != nil {
 				return err
 			}
 			if expression != "" {
@@ -63,7 +66,7 @@ are taken from the innermost frame that has them, in the running goroutine if po
 			}
 			if a.printState(report.State); report.Value != nil {
 				a.printValue(*report.Value)
-			} else {
+			} else if report.Goroutines != nil {
 				a.printGoroutines(report.Goroutines)
 			}
 			return nil

@@ -5,6 +5,7 @@ package core
 
 import (
 	"cmp"
+	"debug/elf"
 	"errors"
 	"fmt"
 	"go/constant"
@@ -24,8 +25,23 @@ type Core struct {
 	target *proc.Target
 }
 
+// ErrStripped is returned for a binary that has no debugging information.
+var ErrStripped = errors.New("the binary has no debugging information; to see goroutines and variables, build it without -ldflags=-s or -w")
+
+func stripped(executable string) bool {
+	f, err := elf.Open(executable)
+	if err != nil {
+		return false // Delve will say what is wrong with it
+	}
+	defer f.Close()
+	return f.Section(".debug_info") == nil
+}
+
 // Open freezes p, whose executable is at a path.
 func Open(p Process, executable string) (c *Core, err error) {
+	if stripped(executable) {
+		return nil, ErrStripped
+	}
 	fd, err := unix.MemfdCreate("core", unix.MFD_CLOEXEC)
 	if err != nil {
 		return nil, err
@@ -42,7 +58,7 @@ func Open(p Process, executable string) (c *Core, err error) {
 	}
 	group, err := delve.OpenCore(fmt.Sprintf("/proc/self/fd/%d", fd), executable, nil)
 	if err != nil {
-		return nil, fmt.Errorf("reading the binary's debugging information (it must be built without -ldflags=-s or -w): %w", err)
+		return nil, fmt.Errorf("reading the binary's debugging information: %w", err)
 	}
 	return &Core{file: file, target: group.Selected}, nil
 }
