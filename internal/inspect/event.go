@@ -35,6 +35,7 @@ type Event struct {
 	Method *string `json:"method,omitempty"`
 	Reply  bool    `json:"reply,omitempty"`
 	Bytes  int64   `json:"bytes,omitempty"`
+	FD     int32   `json:"descriptor,omitempty"` // for a read or a write
 
 	Text   *string `json:"text,omitempty"`   // for an output: what a replay wrote
 	Detail string  `json:"detail,omitempty"` // for the other kinds: the gist, in words
@@ -129,7 +130,7 @@ func (in *Inspector) Describe(s *window.Segment, r *abi.Record) Event {
 	case abi.Send, abi.Deliver:
 		e.Peer, e.Method, e.Reply = in.peer(s, r), new(string(r.Data)), r.Flags&abi.Reply != 0
 	case abi.Write, abi.Read:
-		e.Peer, e.Method, e.Bytes = in.peer(s, r), new(""), r.Result
+		e.Peer, e.Method, e.Bytes, e.FD = in.peer(s, r), new(""), r.Result, r.FD
 	case abi.Output:
 		e.Bytes = r.Result
 	case abi.Fault:

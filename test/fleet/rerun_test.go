@@ -19,6 +19,7 @@ type message struct {
 	ID, Process, Kind, Peer, Method, Text, Body, Detail string
 	Time                                                time.Time
 	Reply                                               bool
+	Descriptor                                          int
 }
 
 type outcome struct {
@@ -216,8 +217,12 @@ func (f *fleet) confinesChange(original string, changed outcome, miss race) {
 					return ofTheChange(in)
 				}
 				// A connection has no tag until it carries something. So a changed process must have
-				// dialled about then, and what it went on to send must have come here.
+				// dialled about then, and the first bytes to come over this very connection must be its.
+				// Only if none ever come will its bytes over another do.
 				later := f.eventsFrom(path, parting.Process, in.ID)
+				if first, ok := firstRead(in, later); ok {
+					later = []message{first}
+				}
 				return slices.ContainsFunc(slices.Collect(maps.Keys(reached)), func(process string) bool {
 					return slices.ContainsFunc(f.eventsFrom(path, process, reached[process]), func(m message) bool {
 						return strings.HasPrefix(m.Detail, connects) && m.Time.Sub(in.Time).Abs() < blur
@@ -232,8 +237,22 @@ func (f *fleet) confinesChange(original string, changed outcome, miss race) {
 	}
 }
 
-// How events describes two system calls.
-const connects, accepts = "call 42 ", "call 288 "
+// How events describes three system calls.
+const closes, connects, accepts = "call 3 ", "call 42 ", "call 288 "
+
+// firstRead finds, among later events, the first bytes of the connection that an accept returned.
+func firstRead(accept message, later []message) (message, bool) {
+	_, descriptor, _ := strings.Cut(accept.Detail, "returned ")
+	for _, m := range later {
+		if strings.HasPrefix(m.Detail, closes+"on descriptor "+descriptor+" ") {
+			break
+		}
+		if m.Kind == "read" && strconv.Itoa(m.Descriptor) == descriptor {
+			return m, true
+		}
+	}
+	return message{}, false
+}
 
 // eventsFrom lists a process's dealings with the kernel from an event on.
 func (f *fleet) eventsFrom(path, process, event string) []message {
