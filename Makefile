@@ -17,16 +17,20 @@ demo: build ## from a double booking to its cause, in three clusters on this mac
 	go build -o bin/demo ./examples/demo
 	bin/demo $(ARGS)
 
-# The conformance suite and whole fleets run by themselves, after the rest, so that a small machine
-# holds one at a time. They build what they test, which Go's test cache cannot see.
+# How many whole fleets a test may have up at once.
+FLEETS := $(shell echo $$(($$(nproc) / 6 + 1)))
+
+# The simulation, the conformance suite and whole fleets run by themselves, after the rest, so that
+# a small machine holds one at a time. The last two build what they test, which Go's test cache cannot see.
 test: build lint ## everything, the end-to-end tests included
 	@set -e; for module in $(MODULES); do \
-		packages=$$(go -C $$module list ./... | grep -Ev '/test/(conformance|fleet)$$|/promises$$'); \
+		packages=$$(go -C $$module list ./... | grep -Ev '/test/(simulation|conformance|fleet)$$|/promises$$'); \
 		go -C $$module test -timeout 30m $$packages; \
 	done
-	go test -timeout 40m -count 1 -parallel $$(($$(nproc) + 2)) ./test/conformance
-	go test -timeout 40m -count 1 -tags "$(ROOT)" ./test/fleet
-	go -C test/promises test -timeout 40m -count 1 -parallel $$(($$(nproc) + 2)) .
+	go test -timeout 40m ./test/simulation
+	go test -timeout 40m -count 1 -parallel $$(($$(nproc) / 2 + 2)) ./test/conformance
+	go test -timeout 60m -count 1 -parallel $(FLEETS) -tags "$(ROOT)" ./test/fleet
+	go -C test/promises test -timeout 60m -count 1 -parallel $(FLEETS) .
 	$(MAKE) demo
 
 lint: bin/golangci-lint ## gofmt, go vet, staticcheck and more: see .golangci.yml

@@ -153,6 +153,7 @@ func (st *student) inherit(checkpoint *abi.Record) {
 		}
 		o := st.add(d.FD, d.Type, &abi.Record{Time: checkpoint.Time})
 		o.Descriptor, o.Local, o.Remote, o.position = d, local, remote, d.Offset
+		o.Refused = d.Traits&abi.IsDialling != 0 // until it is seen to connect
 	}
 }
 

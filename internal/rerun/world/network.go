@@ -229,6 +229,7 @@ func (s *socket) ring(c call, recorded bool) {
 func (s *socket) awaitRecordedHandshake(began int64) {
 	if s.connectAt = began + 2*nearby; s.recorded.Refused {
 		s.connectErr = unix.ECONNREFUSED
+		s.owner.world.network.refused[past.Address(s.remote)] = true
 	}
 }
 
@@ -236,9 +237,6 @@ func (s *socket) awaitRecordedHandshake(began int64) {
 func (s *socket) dialRecorded(r *abi.Record) {
 	if r.Result == failure(unix.EINPROGRESS) {
 		s.awaitRecordedHandshake(r.Time)
-	}
-	if s.recorded.Refused {
-		s.owner.world.network.refused[past.Address(s.remote)] = true
 	}
 	server := s.peer
 	if server == nil || server.descriptors > 0 || server.closed || server.recorded.Listener == nil {

@@ -304,7 +304,7 @@ func (s *socket) describe(fd int32) *abi.Descriptor {
 	if s.dialled {
 		d.Traits |= abi.IsDialled
 	}
-	if s.connectAt != 0 {
+	if s.connectAt != 0 || s.connectErr != 0 {
 		d.Traits |= abi.IsDialling
 	}
 	return d

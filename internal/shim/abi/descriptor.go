@@ -38,7 +38,7 @@ type DescriptorTraits uint8
 const (
 	IsTagged   DescriptorTraits = 1 << iota
 	IsDialled                   // this end began the connection
-	IsDialling                  // and the handshake is not over
+	IsDialling                  // and the handshake is not over, or has failed
 	IsAppending
 )
 

@@ -40,7 +40,7 @@ func (s *socket) descriptor(fd int32) abi.Descriptor {
 	if s.dialled {
 		entry.Traits |= abi.IsDialled
 	}
-	if s.dialling {
+	if s.dialled && s.kind == stream && !s.connected {
 		entry.Traits |= abi.IsDialling
 	}
 	return entry

@@ -2,7 +2,8 @@
 //
 //	relay FOLDER NAME NEXT [SECONDS]
 //
-// The one that is given SECONDS starts the parcels, and ends the ring after that long. On its
+// The one that is given SECONDS starts the parcels, and ends the ring after that long and a
+// hundred parcels more, so that a slow machine still makes enough events. On its
 // way out, each makes one gRPC call and one HTTP call to itself.
 package main
 
@@ -57,11 +58,13 @@ func main() {
 		parcels <- "tiny 0 x"
 		parcels <- "large 0 " + strings.Repeat("x", 300_000)
 	}
-	lines, open := bufio.NewScanner(in), true
+	lines, open, more := bufio.NewScanner(in), true, 100
 	for lines.Buffer(nil, 1<<20); lines.Scan(); {
 		if !end.IsZero() && time.Now().After(end) && open {
-			close(parcels)
-			open = false
+			if more--; more == 0 {
+				close(parcels)
+				open = false
+			}
 		}
 		if open {
 			parcels <- stamp(lines.Text())
