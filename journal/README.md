@@ -31,6 +31,7 @@ For what was built, see [the architecture](../ARCHITECTURE.md). A test fails if 
 
 ## Measuring and testing
 
+- [baseline.md](baseline.md): the commit that later versions are measured against, and its figures.
 - [workload.md](workload.md): Larkspur, and keeping it from flattering the recorder.
 - [standin.md](standin.md): three clusters on one machine, without root.
 - [checking.md](checking.md): a truth that Reprise had no hand in, and the bugs that it showed.

@@ -86,8 +86,12 @@ changing the times in the same window:
 | ticking every 4 µs | 27.7 |
 | ticking every 16 µs | 24.7 |
 
-None was taken. The aim is met, and the log is the smallest part of a window: in the 120-process one, with 20 s epochs, it is 9.6 MB
+At first none was taken. The aim seemed met, and the log is the smallest part of a window: in the 120-process one, with 20 s epochs, it is 9.6 MB
 beside 25.8 MB of payloads and 273 MB of checkpoints. A coarser clock would change what every service sees to save under 1% of that.
+
+That window was a kind one. On a quiet machine the benchmark gave 32.9, 33.2 and 33.1 B, so the clock now ticks every 4 µs, and the codec counts in
+ticks. Alternating with those runs it gave 29.6, 30.1 and 29.6 B. No program in the conformance suite noticed; readings within one tick still differ,
+by a nanosecond each.
 
 ## Checkpoints
 
