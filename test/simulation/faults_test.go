@@ -39,6 +39,10 @@ var mildFaults = []fault{
 	{"empty a recorder's disk", at(unluckyRecorder, empty)},
 	{"roll a recorder's disk back", at(unluckyRecorder, rollBack)},
 	{"flip bits on a recorder's disk", at(unluckyRecorder, flipBits)},
+	{"flip bits in a recorder's index", at(unluckyRecorder, func(n *node, dice dice, until time.Time) {
+		kill(n, dice, until)
+		n.flipBitsIn(dice, "/index/")
+	})},
 	{"fill a recorder's disk", at(anyRecorder, fill)},
 	{"fill an agent's disk", at(anyHost, fill)},
 	{"cut a link", func(w *world, dice dice, until time.Time) string {
@@ -168,9 +172,12 @@ func rollBack(n *node, dice dice, until time.Time) {
 }
 
 // flipBits spoils the node's packs behind its back. Recent items, which matter most, get more than their share.
-func flipBits(n *node, dice dice, _ time.Time) {
-	for _, folder := range []string{n.dir() + "/packs/", n.dir() + "/spool/"} {
-		names, _ := n.disk.List(folder) // a node has only one of the two
+func flipBits(n *node, dice dice, _ time.Time) { n.flipBitsIn(dice, "/packs/", "/spool/") }
+
+func (n *node) flipBitsIn(dice dice, folders ...string) {
+	for _, folder := range folders {
+		folder = n.dir() + folder
+		names, _ := n.disk.List(folder) // it may have no such folder
 		slices.Sort(names)
 		for i := 0; i < 4 && len(names) > 0; i++ {
 			if err := flipBit(n.disk, folder+pick(dice, names[len(names)-1], pick(dice, names...)), dice); err != nil {

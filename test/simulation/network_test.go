@@ -65,7 +65,7 @@ func (l *life) call(request *http.Request, body []byte, answer http.ResponseWrit
 	if calls == nil {
 		return errRefused
 	}
-	arrived := request.WithContext(server.ctx)
+	arrived := request.WithContext(server.serving)
 	arrived.Body = io.NopCloser(bytes.NewReader(body))
 	arrived.TLS = &tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{{{Subject: pkix.Name{CommonName: string(l.role)}}}}}
 	calls.ServeHTTP(answer, arrived)

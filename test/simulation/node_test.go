@@ -52,8 +52,9 @@ type life struct {
 	boot int
 	fs   vfs.FS
 
-	calls http.Handler // a recorder's, while it listens
-	dead  bool
+	calls   http.Handler    // a recorder's, while it listens
+	serving context.Context // ends when it stops listening
+	dead    bool
 	// After so many more steps, doom strikes. A step is a write or a sync of a pack, or either end of a call.
 	steps int
 	doom  func()
@@ -77,7 +78,7 @@ func (w *world) newRecorder(name string, c *cluster) *node {
 			Config: cfg, Name: name, Dir: n.dir(), WallSkew: n.skew, Log: log,
 			FS: l.fs, Monotonic: n.clock(l.boot), Etcd: etcdClient{from: l},
 			Listen: func(ctx context.Context, calls http.Handler) error {
-				w.locked(func() { l.calls = calls })
+				w.locked(func() { l.calls, l.serving = calls, ctx })
 				<-ctx.Done()
 				w.locked(func() { l.calls = nil })
 				return nil

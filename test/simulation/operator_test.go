@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -29,12 +30,22 @@ func (w *world) operate() error {
 	}
 	defer c.Close()
 	o := &operator{world: w, catalog: c, dice: w.dice("operator")}
-	for _, phase := range []func() error{o.weatherStorm, o.awaitSealing, o.leaveOneCopy, o.pullAll} {
-		if err := phase(); err != nil {
-			return err
-		}
+	// Some runs lose all but one copy in mid-storm, straight after a verdict, before anything is mended.
+	until, sudden := w.calm(), o.dice.chance(0.25)
+	if sudden {
+		until = until.Add(-o.dice.upTo(storm / 2))
 	}
-	return nil
+	if err = o.weatherStorm(until); err == nil && sudden {
+		_, err = o.look()
+	} else if err == nil {
+		err = o.awaitSealing()
+	}
+	if err != nil {
+		return err
+	}
+	o.leaveOneCopy()
+	sleep(o.ctx, time.Until(w.calm()))
+	return o.pullAll()
 }
 
 // look asks for the state of all time so far. It returns nothing if the fleet does not answer.
@@ -56,8 +67,8 @@ func (o *operator) look() ([]seal.Span, error) {
 
 // weatherStorm looks on while the faults strike, and now and then pulls what has just been sealed,
 // or is partial. A pull may fail in a storm, but one that does not must be true.
-func (o *operator) weatherStorm() error {
-	for sleep(o.ctx, o.dice.upTo(3*time.Second)) && o.stormy() {
+func (o *operator) weatherStorm(until time.Time) error {
+	for sleep(o.ctx, o.dice.upTo(3*time.Second)) && time.Now().Before(until) {
 		spans, err := o.look()
 		if err != nil {
 			return err
@@ -122,7 +133,7 @@ func (o *operator) settled(spans []seal.Span) error {
 
 // leaveOneCopy does the worst that a seal must outlast. Every host is lost for good, every recorder
 // loses its power, and one in each cluster its disk.
-func (o *operator) leaveOneCopy() error {
+func (o *operator) leaveOneCopy() {
 	o.locked(func() {
 		o.tell("FAULT leaves one copy")
 		for _, h := range o.hosts {
@@ -133,11 +144,13 @@ func (o *operator) leaveOneCopy() error {
 			empty(c.unlucky, o.dice, time.Now())
 		}
 	})
-	return nil
 }
 
 // pullAll pulls all that was ever sealed, and a little window from within it, whose run-up is its own.
 func (o *operator) pullAll() error {
+	if len(o.sealed) == 0 {
+		return nil
+	}
 	around := pick(o.dice, o.sealed...)
 	from := around.From + o.dice.Int64N(around.To-around.From+1)
 	for _, s := range append(o.sealed, seal.Stretch{From: from, To: min(around.To, from+o.dice.Int64N(epoch.Microseconds()))}) {
@@ -146,7 +159,7 @@ func (o *operator) pullAll() error {
 			err = o.verify(dir)
 		} else if o.nothingHappened(s.From, s.To) {
 			continue
-		} else if refusal, refused := err.(*catalog.Refusal); refused {
+		} else if refusal, refused := errors.AsType[*catalog.Refusal](err); refused {
 			err = fmt.Errorf("a seal was taken back: %s", o.describe(refusal.Span))
 		}
 		if err != nil {

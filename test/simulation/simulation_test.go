@@ -26,14 +26,20 @@ import (
 )
 
 var (
-	seeds = flag.Int("seeds", 48*runtime.NumCPU(), "how many seeds TestSeeds runs")
+	seeds = flag.Int("seeds", 64*runtime.NumCPU(), "how many seeds TestSeeds runs")
 	first = flag.Int("first", 1, "the first of them")
 	seed  = flag.Int("seed", 0, "the seed whose story TestStory tells")
 )
 
 // These seeds once showed a bug, and are run whatever the number of cores. A seed's run changes with
-// the code, so each bug also has a test of its own beside its fix.
-var kept = map[int]string{}
+// the code, so each bug is also among those that are planted.
+var kept = map[int]string{
+	25:  "a process that was killed in a hole ran on in sealed time",
+	90:  "a read from a hole took back a seal",
+	143: "a host that had only just joined made a hole",
+	188: "a chunk was given up on the word of a rolled-back recorder",
+	468: "an end was invented from a rolled-back spool",
+}
 
 func TestSeeds(t *testing.T) {
 	all := slices.Sorted(maps.Keys(kept))
@@ -45,7 +51,7 @@ func TestSeeds(t *testing.T) {
 	counts := map[string]int{}
 	runEach(t.Context(), build(t), all, func(seed int, output string, err error) {
 		if err != nil {
-			t.Errorf("seed %d: %s\nto see its story: go test ./test/simulation -run Story -v -seed %d", seed, complaint(output), seed)
+			t.Errorf("seed %d, %v: %s\nto see its story: go test ./test/simulation -run Story -v -seed %d", seed, err, complaint(output), seed)
 		}
 		for _, count := range countLine.FindAllStringSubmatch(output, -1) {
 			n, _ := strconv.Atoi(count[1])

@@ -97,6 +97,9 @@ func newWorld(ctx context.Context, t *testing.T, seed uint64, keys config.Keys) 
 		}
 		w.hosts = append(w.hosts, h)
 	}
+	if wild := w.dice("wild clock"); wild.chance(0.2) {
+		pick(wild, anyHost, anyRecorder)(w, wild).skew = pick(wild, -time.Hour, time.Hour)
+	}
 	w.operator = w.newNode("operator", w.clusters[0], config.RoleClient)
 	return w
 }

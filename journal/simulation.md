@@ -1,0 +1,75 @@
+# Simulating the recording side
+
+Real fleets under real faults try a few dozen interleavings a minute, and cannot try one again. The bugs that matter here need two or
+three faults in the right order, so we wanted thousands of runs, each of which can be had again from its seed.
+
+## What runs
+
+| Option | Verdict |
+|---|---|
+| A model of the protocol | `internal/seal` has one, and it had passed thousands of seeds. It cannot show what the real collector says, and every bug below lay there or between two packages. |
+| Rewrite the nodes as state machines without I/O | The surest way to determinism, and a rewrite of all of them. Not tried. |
+| **The real nodes in a `testing/synctest` bubble** | `agent.Run`, `recorder.Run`, `catalog.Publish` and `Catalog.Pull` as they are. The seams are a file system, a monotonic clock, a transport and etcd's client. |
+
+A seed draws one or two clusters, two or three hosts, a spool size, skews (one wild clock in five seeds), and two to nine of 23 kinds of
+fault, which strike for 20 s: at once, or on a node's nth write, sync or call. Played processes keep the truth. An operator asks for
+spans throughout and pulls some. At the end, or in mid-storm, every host is lost, every recorder loses power and one in each cluster its
+disk; all that was ever called sealed must then pull, and hold the true events, images and binaries, each write before its read.
+Sealing must resume within a minute and an epoch, and holes must be named. Four seeds in ten destroy nothing, and may have no hole at all.
+That last rule found two of the five bugs.
+
+**Stood in for:** the shim, so its clock and its tags are played and not tested; etcd, as one register that needs a majority and may be
+emptied; TCP and TLS. Host folders are real files in `/dev/shm`.
+
+**Not simulated:** slow disks, and a pause of a node's timers, since time in a bubble stops while anyone waits for a mutex: a pause holds
+the node's messages. A kill keeps unsynced bytes as if they were synced. No agent dies between moving its bookmark and freeing a ring.
+Only one recorder of a cluster has its disk harmed. Runs are too short for retention, and have no archive.
+
+## One seed, one run
+
+Each row is how many seeds told the same story twice, log lines and all.
+
+| Step | Same |
+|---|---|
+| Every draw from a stream named by its purpose and the virtual time; one process a seed, on one thread | 0 of 50 |
+| An overlay that seeds the runtime's random numbers, and stops preemption | 1 of 48 |
+| Stateless draws for timers, selects and maps; no garbage collection; a fixed pid | 13 of 48 |
+| Contexts cancel their children in the order of birth | 96 of 96 |
+
+One shared stream was a wrong guess: the runtime also draws for its own bookkeeping, and one draw more shifts all the rest. So were the
+collector and the scheduler's global queue. The last cause showed in a trace of every lock: each first difference came just after a kill,
+because a context keeps its children in a map by address. The overlay is ten edits to Go 1.26, in `build_test.go`, and fails loudly if they
+stop fitting. A seed names a run of one commit only. Real files and large maps are still outside our control; we saw no effect of them.
+
+A seed costs about 0.75 s of CPU and 160 MB (1,500 seeds, on a shared and very busy machine). The default is 64 seeds a core.
+
+## What it found
+
+The first 400 seeds failed 13 times, for four reasons. A fifth showed in the next thousand.
+
+| Seed | Bug | Fix |
+|---|---|---|
+| 25 | **A false seal.** A process killed inside a hole had the hole end at its last floor. With its agent away, it could run unrecorded for minutes of sealed time. | The hole lasts until the process is found dead. That time goes in the bookmark first, so it is said the same twice. |
+| 90 | **A seal taken back.** A read of a write that fell in an agent's hole counted as one that the log denies, and spoiled its run from the start. | It spoils from the hole on. |
+| 468 | **A seal that would not pull.** After a restart with a rolled-back spool, the collector made up a hole and an exit whose numbers were those of stored events. | It says nothing of a process that went with its ring. `Lost` names the hole. |
+| 188 | **Saved data given up.** One recorder rolled back, one that never had the chunk, and the third silent: a majority said that it was gone. | All must answer, or 45 s pass. |
+| 143 | An agent killed just after joining came back as a host with a lost past, and made a hole. | A note in the host folder, which cannot be rolled back, says that it is unused. |
+
+The simulation had two bugs of its own: a delayed fault that ended before it began, and a call that outlived its recorder's listener, which hung seed 3028.
+
+## Planted bugs
+
+`go test ./test/simulation -tags planted -run Planted` plants each with an overlay, and counts the seeds that had finished when one failed.
+
+| Bug | Seeds |
+|---|---|
+| A recorder never syncs | 1 |
+| A recorder acks 20 ms before it syncs | 61 |
+| One disk is a quorum | 12 |
+| The tail of a dead process is dropped | 1 |
+| A promise does not raise the floor | 1 |
+| A host records before it is on the roster | 66 |
+| Events are ordered by wall clock | 1 |
+| A window is cut by wall clock | 1 |
+| A window lacks the senders that it needs | 8 |
+| The fixes for seeds 25, 143 and 468, each undone | 1, 195, 370 |
