@@ -38,7 +38,7 @@ Each row is how many seeds told the same story twice, log lines and all.
 
 One shared stream was a wrong guess: the runtime also draws for its own bookkeeping, and one draw more shifts all the rest. So were the
 collector and the scheduler's global queue. The last cause showed in a trace of every lock: each first difference came just after a kill,
-because a context keeps its children in a map by address. The overlay is ten edits to Go 1.26, in `build_test.go`, and fails loudly if they
+because a context keeps its children in a map by address. The overlay is a dozen edits to Go 1.26, in `build_test.go`, and fails loudly if they
 stop fitting. A seed names a run of one commit only. Real files and large maps are still outside our control; we saw no effect of them.
 
 A seed costs about 0.75 s of CPU and 160 MB (1,500 seeds, on a shared and very busy machine). The default is 64 seeds a core.
@@ -55,7 +55,9 @@ The first 400 seeds failed 13 times, for four reasons. A fifth showed in the nex
 | 188 | **Saved data given up.** One recorder rolled back, one that never had the chunk, and the third silent: a majority said that it was gone. | All must answer, or 45 s pass. |
 | 143 | An agent killed just after joining came back as a host with a lost past, and made a hole. | A note in the host folder, which cannot be rolled back, says that it is unused. |
 
-The simulation had two bugs of its own: a delayed fault that ended before it began, and a call that outlived its recorder's listener, which hung seed 3028.
+The simulation had three bugs of its own. A delayed fault ended before it began, and a call outlived its recorder's listener. And Pebble
+tries a failed compaction again at once, which with no preemption and no garbage collection filled the machine's memory (seeds 3028 and
+3450). Reads of the index now yield, and a run has a memory limit.
 
 ## Planted bugs
 

@@ -34,6 +34,7 @@ func steadyRand(salt int) uint64 {
 	{"runtime/select.go", "cheaprandn(uint32(norder + 1))", "steadyRand(norder) % uint64(norder+1)"},
 	{"runtime/time.go", "t.rand = cheaprand()", "t.rand = uint32(steadyRand(0))"},
 	{"runtime/rand.go", "\tglobalRand.state.Init(*seed)\n", "\tglobalRand.state.Init([32]byte{})\n"},
+	{"runtime/proc.go", "pp.schedtick%61 == 0 &&", "gomaxprocs > 1 && pp.schedtick%61 == 0 &&"},
 	{"runtime/proc.go", "\nfunc retake(now int64) uint32 {\n", "\nfunc retake(now int64) uint32 {\nif gomaxprocs == 1 { return 0 }\n"},
 
 	// A context cancels its children in the order of their addresses. This makes it that of their births.

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"time"
@@ -199,6 +200,10 @@ var (
 // touchDisk comes before each operation on the disk. The index is spared, since Pebble ends the
 // whole program when it fails to write.
 func (l *life) touchDisk(op errorfs.Op) (err error) {
+	// Pebble tries a failed compaction again at once, and would keep the thread from whoever is to close it.
+	if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") {
+		runtime.Gosched()
+	}
 	writes, syncs := op.Kind == errorfs.OpFileWriteAt, op.Kind == errorfs.OpFileSyncData
 	if !strings.HasSuffix(op.Path, ".pack") || !writes && !syncs {
 		return nil

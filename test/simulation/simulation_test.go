@@ -34,11 +34,13 @@ var (
 // These seeds once showed a bug, and are run whatever the number of cores. A seed's run changes with
 // the code, so each bug is also among those that are planted.
 var kept = map[int]string{
-	25:  "a process that was killed in a hole ran on in sealed time",
-	90:  "a read from a hole took back a seal",
-	143: "a host that had only just joined made a hole",
-	188: "a chunk was given up on the word of a rolled-back recorder",
-	468: "an end was invented from a rolled-back spool",
+	25:   "a process that was killed in a hole ran on in sealed time",
+	90:   "a read from a hole took back a seal",
+	143:  "a host that had only just joined made a hole",
+	188:  "a chunk was given up on the word of a rolled-back recorder",
+	468:  "an end was invented from a rolled-back spool",
+	3028: "a damaged index hung the simulation",
+	3450: "a damaged index made the simulation run away",
 }
 
 func TestSeeds(t *testing.T) {
@@ -107,8 +109,9 @@ func runEach(ctx context.Context, program string, seeds []int, report func(seed 
 		}
 		running.Go(func() error {
 			c := exec.Command(program, "-test.timeout=5m")
-			// Garbage is not collected, since that too would stir the goroutines. A run makes some 200 MB.
-			c.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", fmt.Sprint(envSeed, "=", seed))
+			// Garbage is not collected, since that too would stir the goroutines. A run makes some
+			// 200 MB, so the limit is met only by one that has run away.
+			c.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=512MiB", fmt.Sprint(envSeed, "=", seed))
 			output, err := c.CombinedOutput()
 			reporting.Lock()
 			defer reporting.Unlock()
