@@ -18,6 +18,7 @@ For what was built, see [the architecture](../ARCHITECTURE.md). A test fails if 
 - [clock.md](clock.md): order, cuts and happened-before, without vector clocks.
 - [clock-sync.md](clock-sync.md): keeping the fleet's time when wall clocks are wrong.
 - [collecting.md](collecting.md): from rings to chunks, with promises that survive a crash.
+- [simulation.md](simulation.md): whole fleets in virtual time, one run to a seed, and the five bugs that they showed.
 - [log-format.md](log-format.md): the stored log, byte by byte.
 - [store.md](store.md): recorders whose disks may be lost, rolled back or damaged.
 - [archive.md](archive.md): a copy that outlives its cluster.

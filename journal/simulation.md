@@ -71,7 +71,13 @@ tries a failed compaction again at once, which with no preemption and no garbage
 | The tail of a dead process is dropped | 1 |
 | A promise does not raise the floor | 1 |
 | A host records before it is on the roster | 66 |
+| The tail that a host lost is passed over | 33 |
+| A host that was never heard from is missing from the roster | 522 |
+| A new process is missing from its host's promise | 1 |
 | Events are ordered by wall clock | 1 |
 | A window is cut by wall clock | 1 |
 | A window lacks the senders that it needs | 8 |
-| The fixes for seeds 25, 143 and 468, each undone | 1, 195, 370 |
+| The fixes for seeds 25, 90, 143 and 468, each undone | 1, 352, 195, 370 |
+
+The fix for seed 188, undone, had not been caught when its run was cut off after less than a minute. It needs three faults at once, and still
+wants a scripted test.
