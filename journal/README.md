@@ -22,6 +22,7 @@ For what was built, see [the architecture](../ARCHITECTURE.md). A test fails if 
 - [log-format.md](log-format.md): the stored log, byte by byte.
 - [store.md](store.md): recorders whose disks may be lost, rolled back or damaged.
 - [archive.md](archive.md): a copy that outlives its cluster.
+- [rights.md](rights.md): who may write, read and inject; the audit log; signed cuts.
 - [cut.md](cut.md): how a window is known to be whole.
 
 ## Afterwards

@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/cli"
-	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/hostdir/hostdirtest"
 	"reprise.dev/reprise/internal/recorder/client"
@@ -111,7 +110,7 @@ func start(t *testing.T, clusters ...string) *fleet {
 			f.recorders = append(f.recorders, f.node(r.Name, "recorder", "--name", r.Name).start())
 		}
 	}
-	f.us = f.Dial(config.RoleClient).Cluster("us")
+	f.us = f.DialInsider().Cluster("us")
 	return f
 }
 

@@ -33,7 +33,6 @@ import (
 )
 
 const (
-	topicMarks = "marks"
 	// racing is how many of the latest marks are read, since writers may not know of each other's.
 	racing = 3
 	// parallel is how many objects are moved at once.
@@ -82,7 +81,7 @@ func (a *Archive) Mark(ctx context.Context) (Mark, error) {
 	if err != nil {
 		return Mark{}, err
 	}
-	items, err := a.readAll(ctx, objects, topicMarks)
+	items, err := a.readAll(ctx, objects, client.TopicMarks)
 	if err != nil {
 		return Mark{}, err
 	}

@@ -111,7 +111,7 @@ func (c *Copier) Turn(ctx context.Context, last Mark) (behind bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	return s.behind, c.writeInto(ctx, marksOf(next.Turn), client.Item{ID: format.Sum(text), Topic: topicMarks, Time: next.Turn, Summary: text})
+	return s.behind, c.writeInto(ctx, marksOf(next.Turn), client.Item{ID: format.Sum(text), Topic: client.TopicMarks, Time: next.Turn, Summary: text})
 }
 
 // A step is what one turn copies: the summaries that to vouches for and from does not.

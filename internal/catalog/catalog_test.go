@@ -72,7 +72,7 @@ func newPast(t *testing.T) past {
 		Cluster: "us", Stored: map[string]int64{"h": promised},
 		Roster: roster.Roster{Through: promised, Members: []roster.Member{{Host: "h", Since: p.began}}},
 	}.Encode()
-	check(t, f.Dial(config.RoleRecorder).Cluster("us").Put(t.Context(), client.Item{ID: format.Sum(text), Topic: topicManifests, Time: promised, Summary: text}))
+	check(t, f.Dial(config.RoleRecorder).Cluster("us").Put(t.Context(), client.Item{ID: format.Sum(text), Topic: client.TopicManifests, Time: promised, Summary: text}))
 	return p
 }
 

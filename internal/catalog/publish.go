@@ -16,12 +16,6 @@ import (
 	"reprise.dev/reprise/internal/seal"
 )
 
-// The topics that this package writes.
-const (
-	topicManifests = "manifests"
-	topicSeals     = "seals"
-)
-
 // turnTimeout bounds the publishing of one manifest. The next turn says all that it would have.
 const turnTimeout = 10 * time.Second
 
@@ -141,7 +135,7 @@ func (p *publisher) publish(ctx context.Context, offset *time.Duration) error {
 	p.turned = time.Now()
 	p.sightOthers(now)
 	text := p.manifest.Encode()
-	if err := p.cluster.Put(ctx, client.Item{ID: format.Sum(text), Topic: topicManifests, Time: now, Summary: text}); err != nil {
+	if err := p.cluster.Put(ctx, client.Item{ID: format.Sum(text), Topic: client.TopicManifests, Time: now, Summary: text}); err != nil {
 		return err
 	}
 	return errors.Join(p.fenceHosts(ctx, now), p.announceFences(ctx, now))
@@ -150,7 +144,7 @@ func (p *publisher) publish(ctx context.Context, offset *time.Duration) error {
 // latestManifest returns all that a cluster has published, which may be nothing yet.
 func latestManifest(ctx context.Context, c *client.Cluster) (seal.Manifest, error) {
 	m := seal.Manifest{Cluster: c.Name, Stored: map[string]int64{}}
-	listing, err := c.Last(ctx, topicManifests, math.MaxInt64, len(c.Recorders))
+	listing, err := c.Last(ctx, client.TopicManifests, math.MaxInt64, len(c.Recorders))
 	if err != nil {
 		return m, err
 	}

@@ -82,7 +82,8 @@ func (c *Catalog) Pull(ctx context.Context, r Request) (*window.Manifest, int64,
 		return nil, 0, err
 	}
 	defer os.RemoveAll(scratch)
-	size, err := window.Write(ctx, scratch, m, c.fetcher(v, r, summaries, len(m.Chunks())))
+	purpose := fmt.Sprintf("from %s to %s", window.Time(m.From).Format(time.RFC3339Nano), window.Time(m.To).Format(time.RFC3339Nano))
+	size, err := window.Write(client.WithPurpose(ctx, purpose), scratch, m, c.fetcher(v, r, summaries, len(m.Chunks())))
 	if err != nil {
 		return nil, 0, err
 	}

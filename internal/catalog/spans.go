@@ -91,7 +91,7 @@ func (c *Catalog) storeSeals(ctx context.Context, v *view, spans ...seal.Span) {
 			continue
 		}
 		put, cancel := context.WithTimeout(ctx, reachTimeout)
-		err := cluster.Put(put, client.Item{ID: format.Sum(text), Topic: topicSeals, Time: v.now, Summary: text})
+		err := cluster.Put(put, client.Item{ID: format.Sum(text), Topic: client.TopicSeals, Time: v.now, Summary: text})
 		if cancel(); err == nil {
 			return
 		}
@@ -101,7 +101,7 @@ func (c *Catalog) storeSeals(ctx context.Context, v *view, spans ...seal.Span) {
 // storedSeals returns what storeSeals has recorded in a cluster, as far as it can be read.
 func storedSeals(ctx context.Context, cluster *client.Cluster) seal.Stretches {
 	const racing = 8 // readers that store at once do not know of each other's finds
-	listing, _ := cluster.Last(ctx, topicSeals, math.MaxInt64, racing)
+	listing, _ := cluster.Last(ctx, client.TopicSeals, math.MaxInt64, racing)
 	var sealed seal.Stretches
 	for _, e := range listing.Entries {
 		var stretches []seal.Stretch

@@ -36,6 +36,7 @@ var commands = []func(*app) *cobra.Command{
 	pullCommand,
 	pinCommand,
 	faultCommand,
+	auditCommand,
 	recordCommand,
 	checkCommand,
 	replayCommand,

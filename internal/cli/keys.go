@@ -9,12 +9,13 @@ import (
 )
 
 func keysCommand(a *app) *cobra.Command {
-	return &cobra.Command{
+	var people []string
+	cmd := &cobra.Command{
 		Use:   "keys FOLDER",
 		Short: "Make a new fleet's keys and certificates",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			if err := config.Keys(args[0]).Generate(); err != nil {
+			if err := config.Keys(args[0]).GenerateFor(people); err != nil {
 				return err
 			}
 			if a.json {
@@ -24,4 +25,6 @@ func keysCommand(a *app) *cobra.Command {
 			return nil
 		},
 	}
+	cmd.Flags().StringSliceVar(&people, "for", nil, "also make certificates in a person's `name`, which the audit log shows; repeat for each")
+	return cmd
 }

@@ -129,9 +129,9 @@ func TestRecorderAdmitsOnlyItsFleet(t *testing.T) {
 		if server.Handshake() != nil {
 			return ""
 		}
-		return RoleOf(new(server.ConnectionState()))
+		return CallerOf(new(server.ConnectionState())).Role
 	}
-	for _, role := range []Role{RoleAgent, RoleRecorder, RoleClient} {
+	for _, role := range []Role{RoleAgent, RoleRecorder, RoleClient, RoleInjector} {
 		if got := admitted(must(k.ClientTLS(role))); got != role {
 			t.Errorf("%s was admitted as %q", role, got)
 		}

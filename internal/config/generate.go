@@ -12,6 +12,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -23,8 +24,12 @@ import (
 //
 // The folder appears whole or not at all, and is never overwritten: without its identity, all
 // that was recorded is lost.
-func (k Keys) Generate(hosts ...string) error {
-	files, err := newCertificates(append([]string{ServerName, "localhost", "127.0.0.1", "::1"}, hosts...))
+func (k Keys) Generate(hosts ...string) error { return k.GenerateFor(nil, hosts...) }
+
+// GenerateFor is Generate, with certificates in some people's own names as well: NAME.client.crt,
+// NAME.injector.crt and their keys.
+func (k Keys) GenerateFor(people []string, hosts ...string) error {
+	files, err := newCertificates(people, append([]string{ServerName, "localhost", "127.0.0.1", "::1"}, hosts...))
 	if err != nil {
 		return err
 	}
@@ -91,7 +96,7 @@ func randomKey() []byte {
 
 // newCertificates returns the files of a new authority and of each role. The authority's own key
 // is thrown away, so that nobody can steal it.
-func newCertificates(recorderNames []string) (map[string][]byte, error) {
+func newCertificates(people, recorderNames []string) (map[string][]byte, error) {
 	template := func(name string) *x509.Certificate {
 		return &x509.Certificate{
 			Subject:               pkix.Name{Organization: []string{"Reprise"}, CommonName: name},
@@ -115,10 +120,22 @@ func newCertificates(recorderNames []string) (map[string][]byte, error) {
 	}
 	files := map[string][]byte{authorityFile: encode("CERTIFICATE", der)}
 
-	for _, role := range []Role{RoleAgent, RoleRecorder, RoleClient} {
-		cert := template(string(role))
+	holders := map[string]string{} // their common names, by the names of their files
+	for _, role := range roles {
+		holders[string(role)] = string(role)
+	}
+	for _, person := range people {
+		if person == "" || strings.ContainsRune(person, '/') {
+			return nil, fmt.Errorf("%q cannot be part of a file's name", person)
+		}
+		for _, role := range []Role{RoleClient, RoleInjector} {
+			holders[person+"."+string(role)] = string(role) + ":" + person
+		}
+	}
+	for file, name := range holders {
+		cert := template(name)
 		cert.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
-		if role == RoleRecorder {
+		if Role(name) == RoleRecorder {
 			cert.ExtKeyUsage = append(cert.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 			for _, name := range recorderNames {
 				if ip := net.ParseIP(name); ip != nil {
@@ -137,8 +154,8 @@ func newCertificates(recorderNames []string) (map[string][]byte, error) {
 		if err := errors.Join(certErr, keyErr); err != nil {
 			return nil, err
 		}
-		files[string(role)+".crt"] = encode("CERTIFICATE", certDER)
-		files[string(role)+".key"] = encode("PRIVATE KEY", keyDER)
+		files[file+".crt"] = encode("CERTIFICATE", certDER)
+		files[file+".key"] = encode("PRIVATE KEY", keyDER)
 	}
 	return files, nil
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"filippo.io/age"
@@ -16,13 +17,13 @@ import (
 
 // Keys is the path of a folder of keys. Give each role only its own files:
 //
-//	                    agent  recorder  client
-//	ca.crt                x       x        x     the authority that all three trust
-//	ROLE.crt, ROLE.key    x       x        x     the role's own certificate
-//	fleet.key             x       x        x     marks tags and summaries as this fleet's
-//	hash.key              x                x     keys the hashes of plain bytes
-//	data.recipient        x                      encrypts chunks
-//	data.identity                          x     decrypts them
+//	                    agent  recorder  client  injector
+//	ca.crt                x       x        x        x     the authority that all trust
+//	ROLE.crt, ROLE.key    x       x        x        x     the role's own certificate
+//	fleet.key             x       x        x              marks tags and summaries as this fleet's
+//	hash.key              x                x              keys the hashes of plain bytes
+//	data.recipient        x                               encrypts chunks
+//	data.identity                          x              decrypts them
 type Keys string
 
 const (
@@ -33,15 +34,19 @@ const (
 	identityFile  = "data.identity"
 )
 
-// A Role is what a certificate entitles its holder to be. It is the certificate's common name.
+// A Role is what a certificate entitles its holder to be. The certificate's common name is the
+// role, and may go on with a colon and the holder's name.
 type Role string
 
-// The roles. A client is an engineer's command line.
+// The roles. A client is an engineer's command line, and an injector is that when it injects faults.
 const (
 	RoleAgent    Role = "agent"
 	RoleRecorder Role = "recorder"
 	RoleClient   Role = "client"
+	RoleInjector Role = "injector"
 )
+
+var roles = []Role{RoleAgent, RoleRecorder, RoleClient, RoleInjector}
 
 // ServerName is the name in every recorder's certificate. Callers check it instead of the
 // address that they dialled, which may be a relay's.
@@ -99,7 +104,7 @@ func (k Keys) ClientTLS(r Role) (*tls.Config, error) {
 	}, nil
 }
 
-// ServerTLS is for a recorder's listener. It admits any role; see RoleOf.
+// ServerTLS is for a recorder's listener. It admits any role; see CallerOf.
 func (k Keys) ServerTLS() (*tls.Config, error) {
 	c, err := k.ClientTLS(RoleRecorder)
 	if err != nil {
@@ -109,13 +114,28 @@ func (k Keys) ServerTLS() (*tls.Config, error) {
 	return c, nil
 }
 
-// RoleOf returns the role that a connection's peer has proved, or "".
-func RoleOf(c *tls.ConnectionState) Role {
-	if c == nil || len(c.VerifiedChains) == 0 {
-		return ""
-	}
-	return Role(c.VerifiedChains[0][0].Subject.CommonName)
+// A Caller is who a connection's peer has proved to be.
+type Caller struct {
+	Role        Role   // "" if it has proved nothing
+	Name        string // the whole common name
+	certificate []byte
 }
+
+// CallerOf returns the caller on a connection.
+func CallerOf(c *tls.ConnectionState) Caller {
+	if c == nil || len(c.VerifiedChains) == 0 {
+		return Caller{}
+	}
+	cert := c.VerifiedChains[0][0]
+	role, _, _ := strings.Cut(cert.Subject.CommonName, ":")
+	if !slices.Contains(roles, Role(role)) {
+		role = ""
+	}
+	return Caller{Role(role), cert.Subject.CommonName, cert.Raw}
+}
+
+// Fingerprint returns the SHA-256 of the caller's certificate, in hex.
+func (c Caller) Fingerprint() string { return fmt.Sprintf("%x", sha256.Sum256(c.certificate)) }
 
 func (k Keys) path(name string) string { return filepath.Join(string(k), name) }
 

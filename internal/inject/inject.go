@@ -39,7 +39,7 @@ type Controller struct {
 
 // Open returns the controller of a fleet. It connects when first used.
 func Open(cfg *config.Config) (*Controller, error) {
-	fleet, err := client.Dial(cfg, config.RoleClient, cfg.Home())
+	fleet, err := client.Dial(cfg, config.RoleInjector, cfg.Home())
 	return &Controller{fleet, cfg.Faults}, err
 }
 

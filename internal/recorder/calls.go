@@ -3,12 +3,14 @@ package recorder
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
 
+	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/recorder/api"
 	"reprise.dev/reprise/internal/recorder/disk"
 	"reprise.dev/reprise/internal/recorder/pack"
@@ -23,10 +25,13 @@ var errBadID = connect.NewError(connect.CodeInvalidArgument, "an id must be 32 b
 // unavailable passes an error's words on to the caller, who is a node of our own fleet.
 func unavailable(err error) error { return connect.NewError(connect.CodeUnavailable, err.Error()) }
 
-func (r *recorder) Put(_ context.Context, request *api.PutRequest) (*api.PutResponse, error) {
+func (r *recorder) Put(ctx context.Context, request *api.PutRequest) (*api.PutResponse, error) {
 	for _, it := range request.Items {
 		if err := r.cluster.Verify(it); err != nil {
 			return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
+		}
+		if role := callerOf(ctx).Role; !mayStore(role, it.Label) {
+			return nil, forbidden(role, fmt.Sprintf("store item %x in the topic %q", it.Label.Id, it.Label.Topic))
 		}
 	}
 	put := r.disk.Put
@@ -39,9 +44,12 @@ func (r *recorder) Put(_ context.Context, request *api.PutRequest) (*api.PutResp
 	return &api.PutResponse{Disk: r.disk.ID()}, nil
 }
 
-func (r *recorder) Get(_ context.Context, request *api.GetRequest) (*api.GetResponse, error) {
+func (r *recorder) Get(ctx context.Context, request *api.GetRequest) (*api.GetResponse, error) {
 	if len(request.Id) != len(api.ID{}) {
 		return nil, errBadID
+	}
+	if err := r.auditPull(ctx, request.Purpose); err != nil {
+		return nil, unavailable(fmt.Errorf("the pull cannot be put in the audit log: %w", err))
 	}
 	current := r.current() // first, or an item could be repaired between the two
 	it, err := r.disk.Get(api.ID(request.Id))
@@ -112,7 +120,18 @@ func (r *recorder) Clock(context.Context, *api.ClockRequest) (*api.ClockResponse
 	return &api.ClockResponse{Fleet: r.clock.Now(), Wall: r.clock.Wall()}, nil
 }
 
-func (r *recorder) Post(_ context.Context, request *api.PostRequest) (*api.PostResponse, error) {
+func (r *recorder) Post(ctx context.Context, request *api.PostRequest) (*api.PostResponse, error) {
+	role := callerOf(ctx).Role
+	for _, n := range request.Notices {
+		if !mayPost(role, n.Key) {
+			return nil, forbidden(role, fmt.Sprintf("post %q", n.Key))
+		}
+		if role == config.RoleInjector {
+			if err := r.auditFaults(ctx, n); err != nil {
+				return nil, unavailable(fmt.Errorf("the faults cannot be put in the audit log: %w", err))
+			}
+		}
+	}
 	r.board.Post(request.Notices...)
 	return &api.PostResponse{}, nil
 }

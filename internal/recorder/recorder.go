@@ -26,6 +26,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"reprise.dev/reprise/internal/audit"
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/fleettime"
 	"reprise.dev/reprise/internal/recorder/api"
@@ -67,6 +68,7 @@ type recorder struct {
 	kv      func() (clientv3.KV, error)
 	changes chan *rosterChange
 
+	pulls    pulls
 	caughtUp atomic.Int32 // with how many peers, since it started
 	repaired atomic.Int64
 	agents   sync.Map // by host, the latest *api.AgentHealth
@@ -89,6 +91,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	defer fleet.Close()
 
 	r := &recorder{Options: o, fleet: fleet, cluster: fleet.Cluster(cluster.Name), changes: make(chan *rosterChange, 1024)}
+	r.pulls.logged = map[audit.Deed]*loggedPull{}
 	if r.disk, err = disk.Open(cmp.Or(o.FS, vfs.Default), o.Dir, o.Log); err != nil {
 		return err
 	}
@@ -204,14 +207,15 @@ func (r *recorder) serve(ctx context.Context) error {
 	var open sync.RWMutex
 	defer open.Lock() // and never unlock
 	return r.Listen(ctx, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		switch role, path := config.RoleOf(request.TLS), request.URL.Path; {
-		case !allowed(role, path):
+		caller := config.CallerOf(request.TLS)
+		switch role, path := caller.Role, request.URL.Path; {
+		case !mayCall(role, path):
 			http.Error(w, fmt.Sprintf("the role %q may not call %s", role, path), http.StatusForbidden)
 		case r.member != nil && !strings.HasPrefix(path, "/"+api.RecorderName):
 			r.member.ServeHTTP(w, request)
 		case open.TryRLock():
 			defer open.RUnlock()
-			mux.ServeHTTP(w, request)
+			mux.ServeHTTP(w, request.WithContext(context.WithValue(request.Context(), callerKey{}, caller)))
 		default:
 			http.Error(w, "the recorder is stopping", http.StatusServiceUnavailable)
 		}
@@ -233,18 +237,4 @@ func (r *recorder) listen(ctx context.Context, listener net.Listener, calls http
 		return nil
 	}
 	return err
-}
-
-// allowed says who may call what. An agent cannot read back, and only recorders speak to etcd.
-func allowed(role config.Role, path string) bool {
-	switch path {
-	case api.RecorderPutProcedure, api.RecorderHasProcedure, api.RecorderRosterProcedure, api.RecorderClockProcedure,
-		api.RecorderPostProcedure, api.RecorderWatchProcedure, api.RecorderHealthProcedure:
-		return role != ""
-	case api.RecorderGetProcedure, api.RecorderListProcedure, api.RecorderFeedProcedure:
-		return role == config.RoleClient || role == config.RoleRecorder
-	case api.RecorderReportProcedure:
-		return role == config.RoleAgent
-	}
-	return role == config.RoleRecorder
 }

@@ -76,12 +76,12 @@ func awaitWhole(t *testing.T, c *client.Cluster, items []client.Item) {
 func start(t *testing.T) (*recordertest.Fleet, *client.Cluster) {
 	t.Parallel()
 	f := recordertest.Start(t, "us")
-	return f, f.Dial(config.RoleClient).Cluster("us")
+	return f, f.DialInsider().Cluster("us")
 }
 
 func TestItemsAreFoundByIDAndByTime(t *testing.T) {
 	f, c := start(t)
-	items := put(t, f.Dial(config.RoleAgent).Cluster("us"), 0, 50)
+	items := put(t, c, 0, 50)
 	awaitWhole(t, c, items)
 	for _, it := range items {
 		if got := must(c.Get(t.Context(), it.ID)); !bytes.Equal(got, it.Body) {
@@ -125,7 +125,7 @@ func TestRecordersRefuseWhatTheyShould(t *testing.T) {
 	if _, err := f.Dial(config.RoleAgent).Cluster("us").List(t.Context(), "t", 0, 1); err == nil {
 		t.Error("an agent was allowed to read")
 	}
-	if _, err := c.Recorders[0].Admit(t.Context(), &api.AdmitRequest{Recorder: "us-2"}); err == nil {
+	if _, err := f.Dial(config.RoleClient).Cluster("us").Recorders[0].Admit(t.Context(), &api.AdmitRequest{Recorder: "us-2"}); err == nil {
 		t.Error("a client was allowed to change etcd's members")
 	}
 }
@@ -203,7 +203,7 @@ func TestARecorderThatMayHaveLostDataSaysUnknown(t *testing.T) {
 	f.Start("us-2")
 	f.Start("us-3")
 
-	two := f.Dial(config.RoleClient).Cluster("us")
+	two := f.DialInsider().Cluster("us")
 	two.Recorders = two.Recorders[1:]
 	eventually(t, "an answer", func() error {
 		_, err := two.Get(t.Context(), lost.ID)

@@ -23,6 +23,9 @@ import (
 const rosterTimeout = 4 * time.Second
 
 func (r *recorder) Roster(ctx context.Context, request *api.RosterRequest) (*api.RosterResponse, error) {
+	if role := callerOf(ctx).Role; !mayChangeRoster(role, request) {
+		return nil, forbidden(role, "make that change to the roster")
+	}
 	now := r.clock.Now()
 	if now == 0 {
 		return nil, unavailable(errors.New("it is still learning the fleet's time"))

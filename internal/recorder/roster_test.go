@@ -30,7 +30,7 @@ func TestNoHostJoinsBehindAClosedRoster(t *testing.T) {
 	var handedOut []roster.Roster
 	var callers sync.WaitGroup
 	for i := range 6 {
-		via := f.Dial(config.RoleClient).Cluster("us")
+		via := f.DialInsider().Cluster("us")
 		via.Recorders = via.Recorders[i%3:][:1]
 		callers.Go(func() {
 			for n := 0; ctx.Err() == nil; n++ {

@@ -245,7 +245,7 @@ func (s *sweeper) examine(number uint64, expiry int64) (expired []*api.Label, er
 func (s *sweeper) neededUntil(r disk.Resident, pack uint64) (int64, error) {
 	l := r.Label
 	switch {
-	case s.pinned[api.ID(l.Id)] || l.Topic == retention.TopicPins:
+	case s.pinned[api.ID(l.Id)] || l.Topic == retention.TopicPins || l.Topic == client.TopicAudit:
 		return forever, nil
 	case l.Topic == "":
 		return cmp.Or(r.Needed, int64(pack)), nil // if no summary names it, one may be on its way

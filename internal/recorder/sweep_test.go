@@ -40,7 +40,7 @@ func newPast(t *testing.T) *past {
 	t.Parallel()
 	p := &past{t: t, f: recordertest.New(t, "us"), now: time.Now().UnixMicro(), binary: chunk(1000)}
 	p.f.Config.CutEvery = 5 * time.Millisecond
-	p.c = p.f.Dial(config.RoleClient).Cluster("us")
+	p.c = p.f.DialInsider().Cluster("us")
 	for ago := len(p.days) - 1; ago >= 0; ago-- {
 		if ago%2 == 1 {
 			p.restart(100*24*time.Hour, 0)

@@ -26,8 +26,9 @@ const (
 // A fleet is one test's stand-in. Its methods fail the test.
 type fleet struct {
 	*testing.T
-	dir    string
-	within []string // if set, a command that runs others on the fleet's machine
+	dir     string
+	within  []string // if set, a command that runs others on the fleet's machine
+	upFlags []string
 }
 
 func (f *fleet) command(args ...string) *exec.Cmd {
@@ -41,12 +42,16 @@ func loopback() string { return fmt.Sprintf("127.%d.%d", 16+rand.N(100), rand.N(
 // larkspur starts a Larkspur fleet. Settings are further lines for its topology.
 func larkspur(t *testing.T, processes int, settings ...string) *fleet {
 	f := &fleet{T: t, dir: t.ArtifactDir()}
+	f.startLarkspur(processes, settings...)
+	return f
+}
+
+func (f *fleet) startLarkspur(processes int, settings ...string) {
 	f.deploy("larkspur")
 	topology, err := exec.Command(program("larkspur-topology"), "-processes", fmt.Sprint(processes),
 		"-bin", f.dir, "-base", loopback()+".1", "-checkpoint-every", epoch.String()).Output()
 	f.must(err)
 	f.start(string(topology) + strings.Join(settings, "\n"))
-	return f
 }
 
 // deploy makes a program the one that Larkspur's processes run from their next start.
@@ -69,7 +74,9 @@ func (f *fleet) start(topology string) {
 	f.up()
 }
 
-func (f *fleet) up() { f.ok("up", f.path("topology.yaml"), "--dir", f.path("fleet")) }
+func (f *fleet) up() {
+	f.ok(append([]string{"up", f.path("topology.yaml"), "--dir", f.path("fleet")}, f.upFlags...)...)
+}
 
 // down stops the fleet, and checks that nothing of it is left.
 func (f *fleet) down() {

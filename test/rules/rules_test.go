@@ -23,7 +23,7 @@ var layers = [][]string{
 	{"shim", "format", "fault", "config", "roster"},
 	{"instrument", "hostdir", "recorder/api", "window"},
 	{"collect", "recorder/client", "roster/etcd", "seal", "check"},
-	{"recorder/board", "retention", "archive"},
+	{"recorder/board", "retention", "archive", "audit"},
 	{"record", "recorder", "catalog", "replay"},
 	{"agent", "inject", "rerun"},
 	{"inspect", "standin"},

@@ -90,6 +90,8 @@ type Label struct {
 	BodySize      int64                  `protobuf:"varint,5,opt,name=body_size,json=bodySize,proto3" json:"body_size,omitempty"`
 	BodyHash      []byte                 `protobuf:"bytes,6,opt,name=body_hash,json=bodyHash,proto3" json:"body_hash,omitempty"` // BLAKE3 of the body as stored
 	Mac           []byte                 `protobuf:"bytes,7,opt,name=mac,proto3" json:"mac,omitempty"`                           // of all the above, under the fleet's key
+	Signature     []byte                 `protobuf:"bytes,8,opt,name=signature,proto3" json:"signature,omitempty"`               // of the same, in the topics that only recorders may write
+	Signer        [][]byte               `protobuf:"bytes,9,rep,name=signer,proto3" json:"signer,omitempty"`                     // the recorder's certificate, and then any intermediate ones
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +171,20 @@ func (x *Label) GetBodyHash() []byte {
 func (x *Label) GetMac() []byte {
 	if x != nil {
 		return x.Mac
+	}
+	return nil
+}
+
+func (x *Label) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *Label) GetSigner() [][]byte {
+	if x != nil {
+		return x.Signer
 	}
 	return nil
 }
@@ -379,6 +395,7 @@ func (x *PutResponse) GetDisk() string {
 type GetRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Purpose       string                 `protobuf:"bytes,2,opt,name=purpose,proto3" json:"purpose,omitempty"` // for the audit log
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -418,6 +435,13 @@ func (x *GetRequest) GetId() []byte {
 		return x.Id
 	}
 	return nil
+}
+
+func (x *GetRequest) GetPurpose() string {
+	if x != nil {
+		return x.Purpose
+	}
+	return ""
 }
 
 type GetResponse struct {
@@ -1777,7 +1801,7 @@ var File_recorder_proto protoreflect.FileDescriptor
 
 const file_recorder_proto_rawDesc = "" +
 	"\n" +
-	"\x0erecorder.proto\x12\x13reprise.recorder.v1\"\xa7\x01\n" +
+	"\x0erecorder.proto\x12\x13reprise.recorder.v1\"\xdd\x01\n" +
 	"\x05Label\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05topic\x18\x02 \x01(\tR\x05topic\x12\x12\n" +
@@ -1785,7 +1809,9 @@ const file_recorder_proto_rawDesc = "" +
 	"\asummary\x18\x04 \x01(\fR\asummary\x12\x1b\n" +
 	"\tbody_size\x18\x05 \x01(\x03R\bbodySize\x12\x1b\n" +
 	"\tbody_hash\x18\x06 \x01(\fR\bbodyHash\x12\x10\n" +
-	"\x03mac\x18\a \x01(\fR\x03mac\"L\n" +
+	"\x03mac\x18\a \x01(\fR\x03mac\x12\x1c\n" +
+	"\tsignature\x18\b \x01(\fR\tsignature\x12\x16\n" +
+	"\x06signer\x18\t \x03(\fR\x06signer\"L\n" +
 	"\x04Item\x120\n" +
 	"\x05label\x18\x01 \x01(\v2\x1a.reprise.recorder.v1.LabelR\x05label\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\"D\n" +
@@ -1797,10 +1823,11 @@ const file_recorder_proto_rawDesc = "" +
 	"PutRequest\x12/\n" +
 	"\x05items\x18\x01 \x03(\v2\x19.reprise.recorder.v1.ItemR\x05items\"!\n" +
 	"\vPutResponse\x12\x12\n" +
-	"\x04disk\x18\x01 \x01(\tR\x04disk\"\x1c\n" +
+	"\x04disk\x18\x01 \x01(\tR\x04disk\"6\n" +
 	"\n" +
 	"GetRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\"<\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
+	"\apurpose\x18\x02 \x01(\tR\apurpose\"<\n" +
 	"\vGetResponse\x12-\n" +
 	"\x04item\x18\x01 \x01(\v2\x19.reprise.recorder.v1.ItemR\x04item\"4\n" +
 	"\n" +

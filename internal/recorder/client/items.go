@@ -24,10 +24,14 @@ type Item struct {
 	Body    []byte // and cannot read this
 }
 
-// The topics that agents and recorders write.
+// The topics that only one role may write.
 const (
 	TopicSummaries = "summaries" // all that an agent says about what it recorded
 	TopicRosters   = "rosters"   // each roster that was handed out, by its Height
+	TopicManifests = "manifests" // each cut that a recorder published
+	TopicSeals     = "seals"     // the time that a client has found to be sealed
+	TopicAudit     = "audit"     // the pulls and faults that a recorder has served
+	TopicMarks     = "marks"     // how much is copied; these are only in the archive
 )
 
 // The ways in which an item cannot be had. If some recorder did not answer, it is ErrNoQuorum.
@@ -94,6 +98,13 @@ func addDisk(disks []string, disk string) []string {
 	return append(disks, disk)
 }
 
+type purposeKey struct{}
+
+// WithPurpose returns a context in which items are fetched for a purpose, which recorders log.
+func WithPurpose(ctx context.Context, purpose string) context.Context {
+	return context.WithValue(ctx, purposeKey{}, purpose)
+}
+
 // Get returns an item's body, verified and decrypted.
 func (c *Cluster) Get(ctx context.Context, id ID) ([]byte, error) {
 	it, err := c.Item(ctx, id)
@@ -113,8 +124,9 @@ func (c *Cluster) Stored(ctx context.Context, id ID) (*api.Item, error) {
 // fetch returns the first copy of an item that accept takes.
 func fetch[T any](ctx context.Context, c *Cluster, id ID, accept func(*api.Item) (T, error)) (T, error) {
 	var none T
+	purpose, _ := ctx.Value(purposeKey{}).(string)
 	it, failures := first(ctx, c, int(id[0]), func(ctx context.Context, r *Recorder) (T, error) {
-		answer, err := r.Get(ctx, &api.GetRequest{Id: id[:]})
+		answer, err := r.Get(ctx, &api.GetRequest{Id: id[:], Purpose: purpose})
 		if err != nil {
 			return none, err
 		}

@@ -16,20 +16,27 @@ import (
 )
 
 // A keyring holds the keys of one role. A recorder can only sign labels, and an agent cannot
-// decrypt even what it wrote itself.
+// decrypt even what it wrote itself. An injector holds none.
 type keyring struct {
 	mac       []byte
+	notary    *notary
 	recipient age.Recipient
 	identity  age.Identity
 }
 
 func loadKeys(files config.Keys, role config.Role) (*keyring, error) {
+	if role == config.RoleInjector {
+		return &keyring{}, nil
+	}
 	fleetKey, err := files.FleetKey()
 	if err != nil {
 		return nil, err
 	}
 	k := &keyring{mac: make([]byte, 32)}
 	blake3.DeriveKey(k.mac, "reprise label mac 1", fleetKey[:])
+	if k.notary, err = loadNotary(files, role); err != nil {
+		return nil, err
+	}
 	if role == config.RoleRecorder {
 		return k, nil
 	}
@@ -47,6 +54,9 @@ func loadKeys(files config.Keys, role config.Role) (*keyring, error) {
 
 // Wrap returns an item as recorders store it: its body encrypted, and its label signed.
 func (c *Cluster) Wrap(it Item) (*api.Item, error) {
+	if c.keys.mac == nil {
+		return nil, errors.New("an injector has no key with which to sign an item")
+	}
 	var body bytes.Buffer
 	if len(it.Body) > 0 {
 		if c.keys.recipient == nil {
@@ -67,6 +77,11 @@ func (c *Cluster) Wrap(it Item) (*api.Item, error) {
 		BodySize: int64(body.Len()), BodyHash: api.HashBody(body.Bytes()),
 	}
 	label.Mac = c.keys.sign(label)
+	if needsSignature(it.Topic) {
+		if err := c.keys.notary.sign(label); err != nil {
+			return nil, err
+		}
+	}
 	return &api.Item{Label: label, Body: body.Bytes()}, label.Check()
 }
 
@@ -75,10 +90,7 @@ func (c *Cluster) Verify(stored *api.Item) error {
 	if err := stored.Check(); err != nil {
 		return err
 	}
-	if !c.keys.trusts(stored.Label) {
-		return fmt.Errorf("item %x is not signed with this fleet's key", stored.Label.Id)
-	}
-	return nil
+	return c.keys.check(stored.Label)
 }
 
 // verifyAs is Verify for an item that must be the one asked for.
@@ -113,18 +125,33 @@ func (c *Cluster) Unwrap(id ID, stored *api.Item) (Item, error) {
 	return it, err
 }
 
-// trusts reports whether a label is well formed and was written by a node of this fleet.
-func (k *keyring) trusts(l *api.Label) bool {
-	return l.Check() == nil && subtle.ConstantTimeCompare(l.Mac, k.sign(l)) == 1
+// trusts reports whether a label is well formed, and was written by a node of this fleet that may.
+func (k *keyring) trusts(l *api.Label) bool { return l.Check() == nil && k.check(l) == nil }
+
+func (k *keyring) check(l *api.Label) error {
+	if k.mac == nil || subtle.ConstantTimeCompare(l.Mac, k.sign(l)) != 1 {
+		return fmt.Errorf("item %x is not signed with this fleet's key", l.Id)
+	}
+	if needsSignature(l.Topic) {
+		if err := k.notary.check(l); err != nil {
+			return fmt.Errorf("item %x is not signed by a recorder of this fleet: %w", l.Id, err)
+		}
+	}
+	return nil
 }
 
 func (k *keyring) sign(l *api.Label) []byte {
+	h := blake3.New(16, k.mac)
+	_, _ = h.Write(fieldsOf(l)) // a hash never fails
+	return h.Sum(nil)
+}
+
+// fieldsOf returns all that a label says, in a form that no other label has.
+func fieldsOf(l *api.Label) []byte {
 	b := binary.AppendVarint(nil, l.Time)
 	b = binary.AppendVarint(b, l.BodySize)
 	for _, field := range [][]byte{l.Id, []byte(l.Topic), l.Summary, l.BodyHash} {
 		b = append(binary.AppendUvarint(b, uint64(len(field))), field...)
 	}
-	h := blake3.New(16, k.mac)
-	_, _ = h.Write(b) // a hash never fails
-	return h.Sum(nil)
+	return b
 }

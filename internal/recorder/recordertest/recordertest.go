@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -125,6 +126,20 @@ func (f *Fleet) Dial(role config.Role) *client.Fleet {
 	f.must(err)
 	f.t.Cleanup(fleet.Close)
 	return fleet
+}
+
+// DialInsider returns a client that may do all but inject faults: it has a recorder's certificate
+// and a client's keys.
+func (f *Fleet) DialInsider() *client.Fleet {
+	f.t.Helper()
+	insider, keys := *f, f.t.TempDir()
+	insider.Config = new(*f.Config)
+	insider.Config.Keys = config.Keys(keys)
+	f.must(os.CopyFS(keys, os.DirFS(string(f.Config.Keys))))
+	for _, file := range []string{".crt", ".key"} {
+		f.must(os.Rename(filepath.Join(keys, "recorder"+file), filepath.Join(keys, "client"+file)))
+	}
+	return insider.Dial(config.RoleClient)
 }
 
 func (f *Fleet) must(err error) {

@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"fmt"
+	"strconv"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"reprise.dev/reprise/internal/audit"
+	"reprise.dev/reprise/internal/catalog"
+	"reprise.dev/reprise/internal/window"
+)
+
+func auditCommand(a *app) *cobra.Command {
+	var last time.Duration
+	cmd := &cobra.Command{
+		Use:   "audit",
+		Short: "List who has pulled windows and injected faults, and when",
+		Long: `List who has pulled windows and injected faults, and when.
+
+If some cluster's log may be incomplete, what there is is listed, and the exit code is 1.`,
+		Args: cobra.NoArgs,
+		RunE: a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
+			entries, incomplete := c.Audit(cmd.Context(), last)
+			if err := a.printAudit(entries); err != nil {
+				return err
+			}
+			return incomplete
+		}),
+	}
+	cmd.Flags().DurationVar(&last, "last", 30*24*time.Hour, "how far back to list")
+	return cmd
+}
+
+func (a *app) printAudit(entries []audit.Entry) error {
+	table := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
+	if !a.json {
+		fmt.Fprintln(table, "TIME\tWHO\tCERTIFICATE\tACTION\tDETAIL")
+	}
+	for _, e := range entries {
+		report := struct {
+			audit.Entry
+			Time time.Time `json:"time"`
+		}{e, window.Time(e.Time)}
+		if !a.json { // the detail is quoted, since a caller could write lines of its own there
+			fmt.Fprintf(table, "%s\t%s\t%.12s\t%s\t%s\n", showTime(e.Time), e.Who, e.Certificate, e.Action, strconv.Quote(e.Detail))
+		} else if err := a.printJSON(report); err != nil {
+			return err
+		}
+	}
+	return table.Flush()
+}

@@ -1,0 +1,84 @@
+package recorder
+
+import (
+	"context"
+	"strings"
+
+	"connectrpc.com/connect/v2"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/recorder/api"
+	"reprise.dev/reprise/internal/recorder/board"
+	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/retention"
+)
+
+// An agent writes recordings, a client reads them, and an injector injects faults. None may do
+// another's part. A recorder may store what it likes, since its peers copy its disk in any case.
+
+type callerKey struct{}
+
+// callerOf returns who is making the call that ctx belongs to.
+func callerOf(ctx context.Context) config.Caller {
+	caller, _ := ctx.Value(callerKey{}).(config.Caller)
+	return caller
+}
+
+func forbidden(role config.Role, what string) error {
+	return connect.Errorf(connect.CodePermissionDenied, "the role %q may not %s", role, what)
+}
+
+// mayCall says who may call what. Only recorders speak to etcd.
+func mayCall(role config.Role, path string) bool {
+	switch path {
+	case api.RecorderPutProcedure, api.RecorderRosterProcedure, api.RecorderPostProcedure, // see below
+		api.RecorderClockProcedure, api.RecorderWatchProcedure, api.RecorderHealthProcedure:
+		return role != ""
+	case api.RecorderHasProcedure:
+		return role != "" && role != config.RoleInjector
+	case api.RecorderGetProcedure, api.RecorderListProcedure, api.RecorderFeedProcedure:
+		return role == config.RoleClient || role == config.RoleRecorder
+	case api.RecorderReportProcedure:
+		return role == config.RoleAgent
+	}
+	return role == config.RoleRecorder
+}
+
+// mayStore says who may store what. An item with a topic must be named by its own hash, so that it
+// cannot take the place of one that is yet to come.
+func mayStore(role config.Role, l *api.Label) bool {
+	switch {
+	case role == config.RoleRecorder:
+		return true
+	case l.Topic == "":
+		return role == config.RoleAgent
+	case api.ID(l.Id) != format.Sum(l.Summary) || l.BodySize > 0:
+		return false
+	case l.Topic == client.TopicSummaries:
+		return role == config.RoleAgent
+	}
+	return role == config.RoleClient && (l.Topic == client.TopicSeals || l.Topic == retention.TopicPins)
+}
+
+// mayPost says who may post under a key.
+func mayPost(role config.Role, key string) bool {
+	switch role {
+	case config.RoleAgent:
+		return strings.HasPrefix(key, board.Listeners) || strings.HasPrefix(key, board.Receipts)
+	case config.RoleRecorder:
+		return strings.HasPrefix(key, board.Fenced)
+	case config.RoleInjector:
+		return strings.HasPrefix(key, board.Faults)
+	}
+	return false
+}
+
+// mayChangeRoster lets anyone read it, agents join it, and only recorders close it or fence a host.
+func mayChangeRoster(role config.Role, request *api.RosterRequest) bool {
+	if _, joins := request.Change.(*api.RosterRequest_Join); joins && role == config.RoleAgent {
+		return true
+	}
+	_, closes := request.Change.(*api.RosterRequest_CloseThrough)
+	return role == config.RoleRecorder || closes && request.GetCloseThrough() == 0
+}
