@@ -21,6 +21,7 @@ For what was built, see [the architecture](../ARCHITECTURE.md). A test fails if 
 - [simulation.md](simulation.md): whole fleets in virtual time, one run to a seed, and the five bugs that they showed.
 - [log-format.md](log-format.md): the stored log, byte by byte.
 - [store.md](store.md): recorders whose disks may be lost, rolled back or damaged.
+- [changing-recorders.md](changing-recorders.md): adding and retiring them under load.
 - [archive.md](archive.md): a copy that outlives its cluster.
 - [rights.md](rights.md): who may write, read and inject; the audit log; signed cuts.
 - [cut.md](cut.md): how a window is known to be whole.

@@ -41,3 +41,9 @@ all come back empty do answer, with a roster that knows of no earlier host. That
 
 `gocloud.dev/blob` would give us a folder of files for one more import. Its driver never syncs, so after a power cut a mark could outlive the chunks that it vouches for. We left it out.
 The test runs against versitygw, a real server. That does not sync either, so the test shows our use of the protocol, and nothing about any store's durability.
+
+## Seen
+
+In `TestWindowsOutliveTheirRecorders`, on a shared machine with a load average of about 300, 12 Larkspur processes went on sealing while the store was absent, and then frozen. With the copying recorder
+frozen too, another had caught up 23 s later, of which 20 s is the standing by. With all nine recorders gone, a window of 23 s was pulled from the bucket in 6 s, 4 s of it spent waiting for them, and replayed exactly.
+We have not measured it at a large fleet's rate of data.

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"context"
 	"log/slog"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,13 +22,14 @@ func agentCommand(a *app) *cobra.Command {
 Start services once the agent is ready, with REPRISE_HOST set to the host folder. From then on
 either may be stopped or killed without the other. On SIGTERM the agent ships what it has.`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if o.Config, err = config.Load(a.config); err != nil {
-				return err
-			}
+		RunE: func(cmd *cobra.Command, _ []string) error {
 			return n.run(a, "host", o.Host, func(log *slog.Logger, ready func()) error {
 				o.Dir, o.WallSkew, o.Log, o.Ready = n.dir, n.wallSkew, log, ready
-				return agent.Run(cmd.Context(), o)
+				atOnce := func(*config.Config) time.Duration { return 0 }
+				return a.followConfig(cmd.Context(), log, atOnce, func(ctx context.Context, cfg *config.Config) error {
+					o.Config = cfg
+					return agent.Run(ctx, o)
+				})
 			})
 		},
 	}

@@ -49,6 +49,7 @@ var commands = []func(*app) *cobra.Command{
 	diffCommand,
 	agentCommand,
 	recorderCommand,
+	settleCommand,
 	upCommand,
 	psCommand,
 	linkCommand,

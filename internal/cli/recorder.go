@@ -3,7 +3,9 @@ package cli
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +14,20 @@ import (
 	"reprise.dev/reprise/internal/recorder"
 	"reprise.dev/reprise/internal/recorder/client"
 )
+
+// reloadGap is about as long as a recorder takes to start again, so that a cluster keeps its quorum.
+const reloadGap = 4 * time.Second
+
+// inTurn has a recorder take up a new config after those that come before it in its cluster.
+func inTurn(name string) func(*config.Config) time.Duration {
+	return func(cfg *config.Config) time.Duration {
+		_, cluster, err := cfg.Recorder(name)
+		if err != nil {
+			return 0
+		}
+		return reloadGap * time.Duration(max(0, slices.IndexFunc(cluster.Recorders, func(r config.Recorder) bool { return r.Name == name })))
+	}
+}
 
 func recorderCommand(a *app) *cobra.Command {
 	var n node
@@ -24,10 +40,7 @@ func recorderCommand(a *app) *cobra.Command {
 All of a new cluster's recorders must be up together once. After that a majority is enough. To
 replace a disk, start the recorder on an empty folder: it fetches everything from its peers.`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if o.Config, err = config.Load(a.config); err != nil {
-				return err
-			}
+		RunE: func(cmd *cobra.Command, _ []string) error {
 			return n.run(a, "recorder", o.Name, func(log *slog.Logger, ready func()) error {
 				o.Dir, o.WallSkew, o.Log = n.dir, n.wallSkew, log
 				o.Serve = func(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int) {
@@ -37,7 +50,10 @@ replace a disk, start the recorder on an empty folder: it fetches everything fro
 					copying.Go(func() { catalog.Copy(ctx, cluster, place, o.Config.Recording, log) })
 					catalog.Publish(ctx, fleet, cluster, place, o.Config.Recording, log)
 				}
-				return recorder.Run(cmd.Context(), o)
+				return a.followConfig(cmd.Context(), log, inTurn(o.Name), func(ctx context.Context, cfg *config.Config) error {
+					o.Config = cfg
+					return recorder.Run(ctx, o)
+				})
 			})
 		},
 	}

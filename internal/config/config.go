@@ -57,6 +57,8 @@ type PortRange struct {
 type Cluster struct {
 	Name      string     `yaml:"name"`
 	Recorders []Recorder `yaml:"recorders"`
+	// Retiring recorders count towards no quorum, and only hand over what they hold.
+	Retiring []Recorder `yaml:"retiring,omitempty"`
 	// Etcd lists the client URLs of the operator's etcd. Without it, the recorders embed one.
 	Etcd []string `yaml:"etcd,omitempty"`
 }
@@ -119,15 +121,39 @@ func (c *Config) Cluster(name string) (cluster *Cluster, place int, err error) {
 	return &c.Clusters[i], i, nil
 }
 
-// Recorder finds a recorder by name, and the cluster that it serves.
+// Recorder finds a recorder by name, retiring or not, and the cluster that it serves.
 func (c *Config) Recorder(name string) (*Recorder, *Cluster, error) {
 	for i := range c.Clusters {
 		cl := &c.Clusters[i]
-		if j := slices.IndexFunc(cl.Recorders, func(r Recorder) bool { return r.Name == name }); j >= 0 {
-			return &cl.Recorders[j], cl, nil
+		for _, r := range slices.Concat(cl.Recorders, cl.Retiring) {
+			if r.Name == name {
+				return &r, cl, nil
+			}
 		}
 	}
 	return nil, nil, fmt.Errorf("the config has no recorder named %q", name)
+}
+
+// Follows fails unless nodes with this config can safely run beside those with an older one. Their
+// majorities must share a disk, and they do as long as one recorder comes or goes at a time.
+func (c *Config) Follows(old *Config) error {
+	for i, before := range old.Clusters {
+		if i >= len(c.Clusters) || c.Clusters[i].Name != before.Name {
+			return fmt.Errorf("cluster %s has lost its place in the list", before.Name)
+		}
+		changed := map[string]bool{}
+		for _, r := range slices.Concat(before.Recorders, c.Clusters[i].Recorders) {
+			if key := r.Name + " at " + r.Address; changed[key] {
+				delete(changed, key)
+			} else {
+				changed[key] = true
+			}
+		}
+		if len(changed) > 1 {
+			return fmt.Errorf("cluster %s: add or retire one recorder at a time, and run 'reprise settle' after each", before.Name)
+		}
+	}
+	return nil
 }
 
 // Home names the cluster that the command line calls from.
@@ -184,8 +210,12 @@ func (c *Config) check(p yamlfile.Place) {
 		if len(cl.Recorders) == 0 {
 			p.At("clusters", i).Errorf("cluster %q has no recorders", cl.Name)
 		}
-		for j, r := range cl.Recorders {
-			p := p.At("clusters", i, "recorders", j)
+		for j, r := range slices.Concat(cl.Recorders, cl.Retiring) {
+			list := "recorders"
+			if j >= len(cl.Recorders) {
+				list, j = "retiring", j-len(cl.Recorders)
+			}
+			p := p.At("clusters", i, list, j)
 			recorders.Declare(p.At("name"), r.Name)
 			if _, port, err := net.SplitHostPort(r.Address); err != nil || port == "" {
 				p.At("address").Errorf("recorder %q needs its address as HOST:PORT, not %q", r.Name, r.Address)

@@ -157,9 +157,14 @@ func (r *recorder) Report(_ context.Context, request *api.ReportRequest) (*api.R
 }
 
 func (r *recorder) Health(context.Context, *api.HealthRequest) (*api.HealthResponse, error) {
+	followed := map[string]int64{} // first, so that what following has found wanting counts against Current
+	for peer, at := range r.followed.Range {
+		followed[peer.(string)] = at.(int64)
+	}
 	health := &api.HealthResponse{
 		Disk: r.disk.ID(), Current: r.current(),
 		StoredBytes: r.disk.Bytes(), RepairedItems: r.repaired.Load(), DamagedItems: r.disk.Damaged(),
+		Recorders: r.cluster.Names(), Followed: followed,
 	}
 	if _, err := r.kv(); err != nil {
 		health.Problem = err.Error()
@@ -169,6 +174,9 @@ func (r *recorder) Health(context.Context, *api.HealthRequest) (*api.HealthRespo
 	}
 	if r.member != nil {
 		health.Etcd = r.member.State()
+		if health.Problem == "" && r.member.Crowded() {
+			health.Problem = "a retiring recorder is still a member of etcd"
+		}
 	}
 	for _, agent := range r.agents.Range {
 		health.Agents = append(health.Agents, agent.(*api.AgentHealth))

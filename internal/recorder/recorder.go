@@ -71,6 +71,7 @@ type recorder struct {
 	pulls    pulls
 	caughtUp atomic.Int32 // with how many peers, since it started
 	repaired atomic.Int64
+	followed sync.Map // by peer, a time at which it held nothing that this disk has not fetched or wanted
 	agents   sync.Map // by host, the latest *api.AgentHealth
 }
 
@@ -98,6 +99,8 @@ func Run(ctx context.Context, o Options) (err error) {
 	defer func() { err = errors.Join(err, r.disk.Close()) }()
 	others := r.meet(fleet)
 	switch {
+	case r.retiring():
+		r.kv = func() (clientv3.KV, error) { return nil, errors.New("it is retiring") }
 	case o.Etcd != nil:
 		r.kv = func() (clientv3.KV, error) { return o.Etcd, nil }
 	case len(cluster.Etcd) == 0:
@@ -139,8 +142,10 @@ func (r *recorder) run(ctx context.Context, others []*client.Recorder) error {
 	if r.member != nil {
 		tasks.Go(func() { r.member.Run(ctx) })
 	}
-	for _, peer := range r.peers {
-		tasks.Go(func() { r.follow(ctx, peer) })
+	if !r.retiring() { // and so it never catches up, and never deletes
+		for _, peer := range r.sources() {
+			tasks.Go(func() { r.follow(ctx, peer) })
+		}
 	}
 	for _, other := range others {
 		tasks.Go(func() { other.WatchBoard(ctx, r.board.Post) })
@@ -152,6 +157,12 @@ func (r *recorder) run(ctx context.Context, others []*client.Recorder) error {
 		return fmt.Errorf("the disk is out of service; start the recorder again, on a new disk if this recurs: %w", r.disk.Err())
 	}
 }
+
+// retiring reports whether this recorder is only here to hand over what it holds.
+func (r *recorder) retiring() bool { return !slices.Contains(r.cluster.Names(), r.Name) }
+
+// sources returns the recorders that this one copies from.
+func (r *recorder) sources() []*client.Recorder { return slices.Concat(r.peers, r.cluster.Retiring) }
 
 // meet sets up what depends on the other recorders, and returns those of all clusters.
 func (r *recorder) meet(fleet *client.Fleet) (others []*client.Recorder) {

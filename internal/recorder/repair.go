@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -37,7 +38,11 @@ func (r *recorder) current() bool {
 // follow fetches whatever a peer has and this disk lacks, until ctx ends.
 func (r *recorder) follow(ctx context.Context, peer *client.Recorder) {
 	for caughtUp, failing := false, false; ctx.Err() == nil; {
+		asked := r.clock.Now()
 		more, err := r.followPage(ctx, peer, caughtUp)
+		if err == nil && !more {
+			r.followed.Store(peer.Name, asked)
+		}
 		if err != nil {
 			if !failing && ctx.Err() == nil {
 				r.Log.Warn("cannot follow a peer", "peer", peer.Name, "error", err)
@@ -45,7 +50,9 @@ func (r *recorder) follow(ctx context.Context, peer *client.Recorder) {
 			client.Pause(ctx)
 		} else if !more && !caughtUp {
 			caughtUp = true
-			r.caughtUp.Add(1)
+			if slices.Contains(r.peers, peer) {
+				r.caughtUp.Add(1)
+			}
 			r.Log.Info("caught up", "peer", peer.Name, "repaired_items", r.repaired.Load())
 		}
 		failing = err != nil
@@ -116,6 +123,13 @@ func (r *recorder) fetchWanted(ctx context.Context) {
 	for sleep(ctx, time.Second) {
 		wanted, _ := r.disk.Wanted(10_000) // an index that cannot be read takes the disk out
 		lacking := map[api.ID]int{}
+		for _, old := range r.cluster.Retiring { // it may be gone for good, so its word is not waited for
+			for _, id := range wanted {
+				if err := r.fetch(ctx, old, id); err != nil && !lacks(err) {
+					break
+				}
+			}
+		}
 		for _, peer := range r.peers {
 			for _, id := range wanted {
 				if err := r.fetch(ctx, peer, id); lacks(err) {

@@ -137,5 +137,5 @@ func (r *recorder) Admit(ctx context.Context, request *api.AdmitRequest) (*api.A
 	if err := r.member.Admit(ctx, request.Recorder); err != nil {
 		return nil, unavailable(err)
 	}
-	return &api.AdmitResponse{}, nil
+	return &api.AdmitResponse{Members: r.member.URLs()}, nil
 }

@@ -1068,6 +1068,7 @@ func (x *AdmitRequest) GetRecorder() string {
 
 type AdmitResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Members       []string               `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"` // the URLs of them all, which differ from the config while that changes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1100,6 +1101,13 @@ func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use AdmitResponse.ProtoReflect.Descriptor instead.
 func (*AdmitResponse) Descriptor() ([]byte, []int) {
 	return file_recorder_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *AdmitResponse) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
 }
 
 type ClockRequest struct {
@@ -1538,6 +1546,7 @@ type AgentHealth struct {
 	SpoolBytes     int64                  `protobuf:"varint,3,opt,name=spool_bytes,json=spoolBytes,proto3" json:"spool_bytes,omitempty"`
 	UnshippedBytes int64                  `protobuf:"varint,4,opt,name=unshipped_bytes,json=unshippedBytes,proto3" json:"unshipped_bytes,omitempty"` // not yet on a quorum
 	Problem        string                 `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
+	Recorders      []string               `protobuf:"bytes,6,rep,name=recorders,proto3" json:"recorders,omitempty"` // those that it ships to
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1607,6 +1616,13 @@ func (x *AgentHealth) GetProblem() string {
 	return ""
 }
 
+func (x *AgentHealth) GetRecorders() []string {
+	if x != nil {
+		return x.Recorders
+	}
+	return nil
+}
+
 type HealthRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1655,6 +1671,9 @@ type HealthResponse struct {
 	Problem       string         `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`
 	Etcd          EtcdState      `protobuf:"varint,7,opt,name=etcd,proto3,enum=reprise.recorder.v1.EtcdState" json:"etcd,omitempty"`
 	Agents        []*AgentHealth `protobuf:"bytes,8,rep,name=agents,proto3" json:"agents,omitempty"`
+	Recorders     []string       `protobuf:"bytes,9,rep,name=recorders,proto3" json:"recorders,omitempty"` // its cluster's, as its config has them
+	// By peer, retiring ones too: a time such that all that the peer held then is here, or is wanted.
+	Followed      map[string]int64 `protobuf:"bytes,10,rep,name=followed,proto3" json:"followed,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1741,6 +1760,20 @@ func (x *HealthResponse) GetEtcd() EtcdState {
 func (x *HealthResponse) GetAgents() []*AgentHealth {
 	if x != nil {
 		return x.Agents
+	}
+	return nil
+}
+
+func (x *HealthResponse) GetRecorders() []string {
+	if x != nil {
+		return x.Recorders
+	}
+	return nil
+}
+
+func (x *HealthResponse) GetFollowed() map[string]int64 {
+	if x != nil {
+		return x.Followed
 	}
 	return nil
 }
@@ -1870,8 +1903,9 @@ const file_recorder_proto_rawDesc = "" +
 	"\x0eRosterResponse\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\"*\n" +
 	"\fAdmitRequest\x12\x1a\n" +
-	"\brecorder\x18\x01 \x01(\tR\brecorder\"\x0f\n" +
-	"\rAdmitResponse\"\x0e\n" +
+	"\brecorder\x18\x01 \x01(\tR\brecorder\")\n" +
+	"\rAdmitResponse\x12\x18\n" +
+	"\amembers\x18\x01 \x03(\tR\amembers\"\x0e\n" +
 	"\fClockRequest\"9\n" +
 	"\rClockResponse\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\x03R\x05fleet\x12\x12\n" +
@@ -1893,15 +1927,16 @@ const file_recorder_proto_rawDesc = "" +
 	"\anotices\x18\x03 \x03(\v2\x1b.reprise.recorder.v1.NoticeR\anotices\"G\n" +
 	"\rReportRequest\x126\n" +
 	"\x05agent\x18\x01 \x01(\v2 .reprise.recorder.v1.AgentHealthR\x05agent\"\x10\n" +
-	"\x0eReportResponse\"\x99\x01\n" +
+	"\x0eReportResponse\"\xb7\x01\n" +
 	"\vAgentHealth\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1f\n" +
 	"\vspool_bytes\x18\x03 \x01(\x03R\n" +
 	"spoolBytes\x12'\n" +
 	"\x0funshipped_bytes\x18\x04 \x01(\x03R\x0eunshippedBytes\x12\x18\n" +
-	"\aproblem\x18\x05 \x01(\tR\aproblem\"\x0f\n" +
-	"\rHealthRequest\"\xb5\x02\n" +
+	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x1c\n" +
+	"\trecorders\x18\x06 \x03(\tR\trecorders\"\x0f\n" +
+	"\rHealthRequest\"\xdf\x03\n" +
 	"\x0eHealthResponse\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\tR\x04disk\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x12!\n" +
@@ -1910,7 +1945,13 @@ const file_recorder_proto_rawDesc = "" +
 	"\rdamaged_items\x18\x05 \x01(\x03R\fdamagedItems\x12\x18\n" +
 	"\aproblem\x18\x06 \x01(\tR\aproblem\x122\n" +
 	"\x04etcd\x18\a \x01(\x0e2\x1e.reprise.recorder.v1.EtcdStateR\x04etcd\x128\n" +
-	"\x06agents\x18\b \x03(\v2 .reprise.recorder.v1.AgentHealthR\x06agents*\x85\x01\n" +
+	"\x06agents\x18\b \x03(\v2 .reprise.recorder.v1.AgentHealthR\x06agents\x12\x1c\n" +
+	"\trecorders\x18\t \x03(\tR\trecorders\x12M\n" +
+	"\bfollowed\x18\n" +
+	" \x03(\v21.reprise.recorder.v1.HealthResponse.FollowedEntryR\bfollowed\x1a;\n" +
+	"\rFollowedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01*\x85\x01\n" +
 	"\tEtcdState\x12\x1a\n" +
 	"\x16ETCD_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10ETCD_STATE_FRESH\x10\x01\x12\x16\n" +
@@ -1944,7 +1985,7 @@ func file_recorder_proto_rawDescGZIP() []byte {
 }
 
 var file_recorder_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_recorder_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_recorder_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_recorder_proto_goTypes = []any{
 	(EtcdState)(0),              // 0: reprise.recorder.v1.EtcdState
 	(*Label)(nil),               // 1: reprise.recorder.v1.Label
@@ -1977,6 +2018,7 @@ var file_recorder_proto_goTypes = []any{
 	(*HealthRequest)(nil),       // 28: reprise.recorder.v1.HealthRequest
 	(*HealthResponse)(nil),      // 29: reprise.recorder.v1.HealthResponse
 	(*RosterRequest_Fence)(nil), // 30: reprise.recorder.v1.RosterRequest.Fence
+	nil,                         // 31: reprise.recorder.v1.HealthResponse.FollowedEntry
 }
 var file_recorder_proto_depIdxs = []int32{
 	1,  // 0: reprise.recorder.v1.Item.label:type_name -> reprise.recorder.v1.Label
@@ -1993,35 +2035,36 @@ var file_recorder_proto_depIdxs = []int32{
 	27, // 11: reprise.recorder.v1.ReportRequest.agent:type_name -> reprise.recorder.v1.AgentHealth
 	0,  // 12: reprise.recorder.v1.HealthResponse.etcd:type_name -> reprise.recorder.v1.EtcdState
 	27, // 13: reprise.recorder.v1.HealthResponse.agents:type_name -> reprise.recorder.v1.AgentHealth
-	4,  // 14: reprise.recorder.v1.Recorder.Put:input_type -> reprise.recorder.v1.PutRequest
-	6,  // 15: reprise.recorder.v1.Recorder.Get:input_type -> reprise.recorder.v1.GetRequest
-	8,  // 16: reprise.recorder.v1.Recorder.Has:input_type -> reprise.recorder.v1.HasRequest
-	10, // 17: reprise.recorder.v1.Recorder.List:input_type -> reprise.recorder.v1.ListRequest
-	12, // 18: reprise.recorder.v1.Recorder.Feed:input_type -> reprise.recorder.v1.FeedRequest
-	14, // 19: reprise.recorder.v1.Recorder.Roster:input_type -> reprise.recorder.v1.RosterRequest
-	16, // 20: reprise.recorder.v1.Recorder.Admit:input_type -> reprise.recorder.v1.AdmitRequest
-	18, // 21: reprise.recorder.v1.Recorder.Clock:input_type -> reprise.recorder.v1.ClockRequest
-	21, // 22: reprise.recorder.v1.Recorder.Post:input_type -> reprise.recorder.v1.PostRequest
-	23, // 23: reprise.recorder.v1.Recorder.Watch:input_type -> reprise.recorder.v1.WatchRequest
-	25, // 24: reprise.recorder.v1.Recorder.Report:input_type -> reprise.recorder.v1.ReportRequest
-	28, // 25: reprise.recorder.v1.Recorder.Health:input_type -> reprise.recorder.v1.HealthRequest
-	5,  // 26: reprise.recorder.v1.Recorder.Put:output_type -> reprise.recorder.v1.PutResponse
-	7,  // 27: reprise.recorder.v1.Recorder.Get:output_type -> reprise.recorder.v1.GetResponse
-	9,  // 28: reprise.recorder.v1.Recorder.Has:output_type -> reprise.recorder.v1.HasResponse
-	11, // 29: reprise.recorder.v1.Recorder.List:output_type -> reprise.recorder.v1.ListResponse
-	13, // 30: reprise.recorder.v1.Recorder.Feed:output_type -> reprise.recorder.v1.FeedResponse
-	15, // 31: reprise.recorder.v1.Recorder.Roster:output_type -> reprise.recorder.v1.RosterResponse
-	17, // 32: reprise.recorder.v1.Recorder.Admit:output_type -> reprise.recorder.v1.AdmitResponse
-	19, // 33: reprise.recorder.v1.Recorder.Clock:output_type -> reprise.recorder.v1.ClockResponse
-	22, // 34: reprise.recorder.v1.Recorder.Post:output_type -> reprise.recorder.v1.PostResponse
-	24, // 35: reprise.recorder.v1.Recorder.Watch:output_type -> reprise.recorder.v1.WatchResponse
-	26, // 36: reprise.recorder.v1.Recorder.Report:output_type -> reprise.recorder.v1.ReportResponse
-	29, // 37: reprise.recorder.v1.Recorder.Health:output_type -> reprise.recorder.v1.HealthResponse
-	26, // [26:38] is the sub-list for method output_type
-	14, // [14:26] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	31, // 14: reprise.recorder.v1.HealthResponse.followed:type_name -> reprise.recorder.v1.HealthResponse.FollowedEntry
+	4,  // 15: reprise.recorder.v1.Recorder.Put:input_type -> reprise.recorder.v1.PutRequest
+	6,  // 16: reprise.recorder.v1.Recorder.Get:input_type -> reprise.recorder.v1.GetRequest
+	8,  // 17: reprise.recorder.v1.Recorder.Has:input_type -> reprise.recorder.v1.HasRequest
+	10, // 18: reprise.recorder.v1.Recorder.List:input_type -> reprise.recorder.v1.ListRequest
+	12, // 19: reprise.recorder.v1.Recorder.Feed:input_type -> reprise.recorder.v1.FeedRequest
+	14, // 20: reprise.recorder.v1.Recorder.Roster:input_type -> reprise.recorder.v1.RosterRequest
+	16, // 21: reprise.recorder.v1.Recorder.Admit:input_type -> reprise.recorder.v1.AdmitRequest
+	18, // 22: reprise.recorder.v1.Recorder.Clock:input_type -> reprise.recorder.v1.ClockRequest
+	21, // 23: reprise.recorder.v1.Recorder.Post:input_type -> reprise.recorder.v1.PostRequest
+	23, // 24: reprise.recorder.v1.Recorder.Watch:input_type -> reprise.recorder.v1.WatchRequest
+	25, // 25: reprise.recorder.v1.Recorder.Report:input_type -> reprise.recorder.v1.ReportRequest
+	28, // 26: reprise.recorder.v1.Recorder.Health:input_type -> reprise.recorder.v1.HealthRequest
+	5,  // 27: reprise.recorder.v1.Recorder.Put:output_type -> reprise.recorder.v1.PutResponse
+	7,  // 28: reprise.recorder.v1.Recorder.Get:output_type -> reprise.recorder.v1.GetResponse
+	9,  // 29: reprise.recorder.v1.Recorder.Has:output_type -> reprise.recorder.v1.HasResponse
+	11, // 30: reprise.recorder.v1.Recorder.List:output_type -> reprise.recorder.v1.ListResponse
+	13, // 31: reprise.recorder.v1.Recorder.Feed:output_type -> reprise.recorder.v1.FeedResponse
+	15, // 32: reprise.recorder.v1.Recorder.Roster:output_type -> reprise.recorder.v1.RosterResponse
+	17, // 33: reprise.recorder.v1.Recorder.Admit:output_type -> reprise.recorder.v1.AdmitResponse
+	19, // 34: reprise.recorder.v1.Recorder.Clock:output_type -> reprise.recorder.v1.ClockResponse
+	22, // 35: reprise.recorder.v1.Recorder.Post:output_type -> reprise.recorder.v1.PostResponse
+	24, // 36: reprise.recorder.v1.Recorder.Watch:output_type -> reprise.recorder.v1.WatchResponse
+	26, // 37: reprise.recorder.v1.Recorder.Report:output_type -> reprise.recorder.v1.ReportResponse
+	29, // 38: reprise.recorder.v1.Recorder.Health:output_type -> reprise.recorder.v1.HealthResponse
+	27, // [27:39] is the sub-list for method output_type
+	15, // [15:27] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_recorder_proto_init() }
@@ -2040,7 +2083,7 @@ func file_recorder_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recorder_proto_rawDesc), len(file_recorder_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -44,6 +44,7 @@ type Fleet struct {
 type Cluster struct {
 	Name      string
 	Recorders []*Recorder
+	Retiring  []*Recorder // no call of the Cluster's goes to these
 	keys      *keyring
 	usual     atomic.Int64 // about how long an answer from one recorder has been taking, in ns
 }
@@ -68,13 +69,15 @@ func Dial(cfg *config.Config, role config.Role, from string) (*Fleet, error) {
 	}
 	f := &Fleet{transport: newTransport(tlsConfig)}
 	caller := &http.Client{Transport: cmp.Or[http.RoundTripper](cfg.Network, f.transport)}
-	for _, cluster := range cfg.Clusters {
-		c := &Cluster{Name: cluster.Name, keys: keys}
-		for _, r := range cluster.Recorders {
+	dial := func(listed []config.Recorder) (recorders []*Recorder) {
+		for _, r := range listed {
 			transport := connecthttp.NewTransport(caller, "https://"+r.AddressFrom(from), Options()...)
-			c.Recorders = append(c.Recorders, &Recorder{Name: r.Name, RecorderClient: api.NewRecorderClient(connect.NewClient(transport))})
+			recorders = append(recorders, &Recorder{Name: r.Name, RecorderClient: api.NewRecorderClient(connect.NewClient(transport))})
 		}
-		f.Clusters = append(f.Clusters, c)
+		return recorders
+	}
+	for _, cluster := range cfg.Clusters {
+		f.Clusters = append(f.Clusters, &Cluster{Name: cluster.Name, Recorders: dial(cluster.Recorders), Retiring: dial(cluster.Retiring), keys: keys})
 	}
 	return f, nil
 }
@@ -108,6 +111,14 @@ func (f *Fleet) Cluster(name string) *Cluster {
 		}
 	}
 	return nil
+}
+
+// Names lists the cluster's recorders.
+func (c *Cluster) Names() (names []string) {
+	for _, r := range c.Recorders {
+		names = append(names, r.Name)
+	}
+	return names
 }
 
 // Quorum is how many distinct disks must hold an item for it to be saved.

@@ -113,8 +113,9 @@ func (r *Recorder) WatchBoard(ctx context.Context, post func(...*api.Notice)) {
 	}
 }
 
-// Report tells every recorder that it can reach how an agent is doing.
+// Report tells every recorder that it can reach how an agent is doing, and whom it ships to.
 func (c *Cluster) Report(ctx context.Context, agent *api.AgentHealth) error {
+	agent.Recorders = c.Names()
 	_, err := gather(ctx, c, func(ctx context.Context, r *Recorder) (*api.ReportResponse, error) {
 		return r.Report(ctx, &api.ReportRequest{Agent: agent})
 	})

@@ -142,6 +142,9 @@ func (m *Member) Run(ctx context.Context) {
 		pause := 100 * time.Millisecond
 		if now.own == serving {
 			pause = time.Second
+			if err := m.dismiss(ctx); err != nil {
+				m.Log.Warn("cannot take a retiring recorder out of etcd; still trying", "error", err)
+			}
 		}
 		if a := now.decide(); a != wait && ctx.Err() == nil {
 			m.Log.Info("etcd member acts", "action", a, "state", now.own.String())
@@ -174,30 +177,36 @@ func (m *Member) survey(ctx context.Context) []State {
 
 func (m *Member) act(ctx context.Context, a action, peers []State) error {
 	m.stop()
+	var members []string
+	for _, r := range m.Cluster.Recorders {
+		members = append(members, new(peerURL(r)).String())
+	}
 	switch a {
 	case giveUp:
 		return nil
 	case forget:
 		return m.wipe()
 	case resume:
-		if err := m.start(embed.ClusterStateFlagExisting); err != nil {
+		if err := m.start(embed.ClusterStateFlagExisting, members); err != nil {
 			return errors.Join(err, m.wipe()) // data that cannot be read is no better than none
 		}
 		return nil
 	case rejoin:
 		ctx, cancel := context.WithTimeout(ctx, electionAllowance)
 		defer cancel()
-		if _, err := m.Peers[slices.Index(peers, serving)].Admit(ctx, &api.AdmitRequest{Recorder: m.Name}); err != nil {
+		admitted, err := m.Peers[slices.Index(peers, serving)].Admit(ctx, &api.AdmitRequest{Recorder: m.Name})
+		if err != nil {
 			return err
 		}
+		members = admitted.Members
 	}
 	if err := m.wipe(); err != nil {
 		return err
 	}
 	if a == found {
-		return m.start(embed.ClusterStateFlagNew)
+		return m.start(embed.ClusterStateFlagNew, members)
 	}
-	return m.start(embed.ClusterStateFlagExisting)
+	return m.start(embed.ClusterStateFlagExisting, members)
 }
 
 func (m *Member) wipe() error {
@@ -210,18 +219,20 @@ func (m *Member) wipe() error {
 
 func peerURL(r config.Recorder) url.URL { return url.URL{Scheme: "https", Host: r.Address} }
 
-func (m *Member) start(clusterState string) (err error) {
+func (m *Member) start(clusterState string, urls []string) (err error) {
 	c := embed.NewConfig()
 	c.Name, c.Dir, c.ClusterState = m.Name, m.Dir, clusterState
 	c.InitialClusterToken = m.Cluster.Name
 	c.ListenPeerUrls, c.ListenClientUrls = nil, nil
+	own := peerURL(m.Cluster.Recorders[m.place(m.Name)])
+	c.AdvertisePeerUrls, c.AdvertiseClientUrls = []url.URL{own}, []url.URL{own}
 	var members []string
-	for _, r := range m.Cluster.Recorders {
-		u := peerURL(r)
-		members = append(members, r.Name+"="+u.String())
-		if r.Name == m.Name {
-			c.AdvertisePeerUrls, c.AdvertiseClientUrls = []url.URL{u}, []url.URL{u}
+	for i, u := range urls { // etcd knows the others by their URLs, and needs only our own name
+		name := fmt.Sprint("#", i)
+		if u == own.String() {
+			name = m.Name
 		}
+		members = append(members, name+"="+u)
 	}
 	c.InitialCluster = strings.Join(members, ",")
 	authority, certificate, key := m.Keys.TLSFiles(config.RoleRecorder)
@@ -263,7 +274,7 @@ func (m *Member) stop() {
 func (m *Member) Admit(ctx context.Context, name string) error {
 	m.admitting.Lock()
 	defer m.admitting.Unlock()
-	i := slices.IndexFunc(m.Cluster.Recorders, func(r config.Recorder) bool { return r.Name == name })
+	i := m.place(name)
 	if i < 0 || name == m.Name {
 		return fmt.Errorf("%q is not a peer of %s; give every recorder the same config", name, m.Name)
 	}
@@ -277,17 +288,56 @@ func (m *Member) Admit(ctx context.Context, name string) error {
 		return err
 	}
 	urls := types.URLs{peerURL(m.Cluster.Recorders[i])}
-	for _, old := range s.Server.Cluster().Members() {
-		if slices.Equal(old.PeerURLs, urls.StringSlice()) {
-			if _, err := s.Server.RemoveMember(ctx, uint64(old.ID)); err != nil {
-				return err
-			}
-		}
+	if err := s.remove(ctx, m.Cluster.Recorders[i]); err != nil {
+		return err
 	}
 	_, err := s.Server.AddMember(ctx, membership.Member{
 		ID: types.ID(rand.Uint64()), RaftAttributes: membership.RaftAttributes{PeerURLs: urls.StringSlice()},
 	})
 	return err
+}
+
+func (m *Member) place(name string) int {
+	return slices.IndexFunc(m.Cluster.Recorders, func(r config.Recorder) bool { return r.Name == name })
+}
+
+// URLs lists the members that there are.
+func (m *Member) URLs() (urls []string) {
+	if s := m.server.Load(); s != nil {
+		for _, member := range s.Server.Cluster().Members() {
+			urls = append(urls, member.PeerURLs...)
+		}
+	}
+	return urls
+}
+
+// Crowded reports whether a retiring recorder still has a member.
+func (m *Member) Crowded() bool {
+	urls := m.URLs()
+	return slices.ContainsFunc(m.Cluster.Retiring, func(r config.Recorder) bool { return slices.Contains(urls, new(peerURL(r)).String()) })
+}
+
+// dismiss removes the members of retiring recorders. One that the config does not mention at all
+// stays, since it may be in a newer config than ours.
+func (m *Member) dismiss(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, electionAllowance)
+	defer cancel()
+	for _, r := range m.Cluster.Retiring {
+		err = errors.Join(err, m.server.Load().remove(ctx, r))
+	}
+	return err
+}
+
+// remove removes a recorder's member, if it has one.
+func (s *server) remove(ctx context.Context, r config.Recorder) error {
+	for _, old := range s.Server.Cluster().Members() {
+		if slices.Contains(old.PeerURLs, new(peerURL(r)).String()) {
+			if _, err := s.Server.RemoveMember(ctx, uint64(old.ID)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // A logWriter passes on etcd's errors.
