@@ -100,7 +100,7 @@ type source interface {
 // sources returns a cluster's sources, the likelier first.
 func (c *Catalog) sources(v *view, i int) []source {
 	switch {
-	case c.archives == nil:
+	case c.archives == nil, v.copies[i].Failure != nil && !v.copies[i].Needed: // one that hangs must not hold up a second try
 		return []source{c.fleet.Clusters[i]}
 	case v.copies[i].Needed:
 		return []source{c.archives[i], c.fleet.Clusters[i]}
