@@ -9,6 +9,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -53,10 +54,10 @@ func (e Entry) Item() client.Item {
 // Read returns a cluster's latest entries, and whether that is surely all that reached a quorum.
 func Read(ctx context.Context, c *client.Cluster, last time.Duration) (entries []Entry, sure bool, err error) {
 	now, err := c.Now(ctx)
-	if err != nil {
-		return nil, false, err
+	if err != nil { // recorders that have just started do not know the time, but have their logs
+		now = time.Now().UnixMicro()
 	}
-	listing, err := c.List(ctx, client.TopicAudit, now-last.Microseconds(), now+Again.Microseconds())
+	listing, err := c.List(ctx, client.TopicAudit, now-last.Microseconds(), math.MaxInt64)
 	for _, stored := range listing.Entries {
 		var e Entry
 		if err := json.Unmarshal(stored.Summary, &e); err != nil {
