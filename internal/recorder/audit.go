@@ -27,8 +27,9 @@ type pulls struct {
 }
 
 type loggedPull struct {
-	at  time.Time
-	log func() error
+	at   time.Time
+	done chan struct{}
+	err  error
 }
 
 // auditPull logs that a client is fetching chunks. One disk's word is enough, since a window must
@@ -40,20 +41,24 @@ func (r *recorder) auditPull(ctx context.Context, purpose string) error {
 	deed := deedOf(ctx, audit.Pull, fmt.Sprintf("%.200s", cmp.Or(purpose, "no purpose was given")))
 	r.pulls.mu.Lock()
 	maps.DeleteFunc(r.pulls.logged, func(_ audit.Deed, p *loggedPull) bool { return time.Since(p.at) > audit.Again })
-	p := r.pulls.logged[deed]
-	if p == nil {
-		p = &loggedPull{time.Now(), sync.OnceValue(func() error { return r.logHere(ctx, deed) })}
+	p, begun := r.pulls.logged[deed]
+	if !begun {
+		p = &loggedPull{at: time.Now(), done: make(chan struct{})}
 		r.pulls.logged[deed] = p
 	}
 	r.pulls.mu.Unlock()
 
-	err := p.log()
-	if err != nil {
+	if begun {
+		<-p.done
+		return p.err
+	}
+	defer close(p.done)
+	if p.err = r.logHere(ctx, deed); p.err != nil {
 		r.pulls.mu.Lock()
 		defer r.pulls.mu.Unlock()
 		delete(r.pulls.logged, deed)
 	}
-	return err
+	return p.err
 }
 
 // auditFaults logs a bulletin. Faults begin only once that is on a quorum, but nothing may stand
