@@ -9,9 +9,11 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -132,7 +134,8 @@ func newCertificates(people, recorderNames []string) (map[string][]byte, error) 
 			holders[person+"."+string(role)] = string(role) + ":" + person
 		}
 	}
-	for file, name := range holders {
+	for _, file := range slices.Sorted(maps.Keys(holders)) {
+		name := holders[file]
 		cert := template(name)
 		cert.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
 		if Role(name) == RoleRecorder {
