@@ -104,7 +104,7 @@ func (r *recorder) logHere(ctx context.Context, deed audit.Deed) error {
 		return err
 	}
 	here := r.disk.PutVital(item)
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), auditPatience)
+	ctx, cancel := context.WithTimeout(ctx, auditPatience)
 	defer cancel()
 	if err := r.cluster.PutWrapped(ctx, item); err != nil && here != nil {
 		return errors.Join(here, err)
