@@ -214,11 +214,11 @@ func (s *socket) write(q *Question, r *abi.Record) {
 	const maxFrame = 64 << 10
 	b := q.Input(0)
 	switch {
-	case s.kind == abi.Device || s.kind == abi.Stream && len(b) == 0:
-		r.Result = int64(len(b))
-		return
 	case s.kind == abi.Stream && (s.shut || s.broken || len(s.inbox) > 0 && s.inbox[0].reset && s.inbox[0].at <= r.Time):
 		r.Result = failure(unix.EPIPE)
+		return
+	case s.kind == abi.Device || s.kind == abi.Stream && len(b) == 0:
+		r.Result = int64(len(b))
 		return
 	case s.kind == abi.Stream:
 		b = b[:min(len(b), maxFrame)]

@@ -214,6 +214,8 @@ func (d *driver) readOutside(x *exchange, s *socket) {
 		if s.kind == stream && s.family != kernel.FamilyUnix && !s.hungUp && flagsOf(x) == 0 && uintptr(r.Result) < x.shape.Room {
 			r.Flags |= abi.Dry
 		}
+	} else if r.Result != -kernel.EAGAIN {
+		s.hungUp = true // epoll has yet to say so, and the next write must not be taken for granted
 	}
 }
 

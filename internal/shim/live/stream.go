@@ -169,7 +169,7 @@ func (s *socket) fill() {
 	case n == -kernel.EAGAIN:
 		s.more = false
 	case n != -kernel.EINTR:
-		in.ended, in.err = true, n
+		in.ended, in.err, s.hungUp = true, n, true
 	}
 }
 
