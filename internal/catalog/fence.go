@@ -60,7 +60,7 @@ func (p *publisher) announceFences(ctx context.Context, now int64) error {
 	for name, seen := range p.manifest.Others {
 		if seen.IsFenced() {
 			notices = append(notices, &api.Notice{
-				Key: board.Fenced + name + "/by/" + p.cluster.Name, Value: []byte(strings.Join(seen.Hosts, "\n")),
+				Key: board.Fenced + name + "/by/" + p.cluster.Name, Value: []byte(strings.Join(seen.Hosts(), "\n")),
 				Posted: now, Expires: now + (10*p.settings.CutEvery + turnTimeout).Microseconds(),
 			})
 		}

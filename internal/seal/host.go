@@ -23,7 +23,7 @@ func (v *Verdict) gatherHosts(e Evidence) {
 	for _, m := range e.Manifests {
 		seen := Sight(e.Manifests, m.Cluster)
 		v.blockCluster(m, seen)
-		for _, member := range m.Roster.Members {
+		for _, member := range m.Roster.Merge(roster.Roster{Members: m.forgotten(seen)}).Members {
 			if seen.IsFenced() && member.Until == 0 {
 				member.Until = m.Heard(member)
 			}
@@ -55,10 +55,11 @@ func (v *Verdict) blockCluster(m Manifest, seen Sighting) {
 	awaited := int64(never)
 	if seen.IsFenced() {
 		awaited = seen.Through
-		if len(seen.Hosts) == 0 { // none is known, so the cluster must be accepted by its own name
-			seen.Hosts = []string{m.Cluster}
+		hosts := seen.Hosts()
+		if len(hosts) == 0 { // none is known, so the cluster must be accepted by its own name
+			hosts = []string{m.Cluster}
 		}
-		for _, host := range seen.Hosts {
+		for _, host := range hosts {
 			v.block(awaited+1, never, obstacle{state: Partial, wait: Wait{Host: host}})
 		}
 	}

@@ -22,7 +22,7 @@ type Manifest struct {
 	// Stored holds, for each host, the Time of a summary that is on a quorum. A host ships in
 	// order, so its earlier summaries are too, and all the chunks that they name.
 	Stored map[string]int64 `json:"stored"`
-	// Others holds what this cluster last saw of each other one. It matters only if one falls silent.
+	// Others holds what this cluster last saw of each other one. It matters if one falls silent, or forgets.
 	Others map[string]Sighting `json:"others,omitempty"`
 }
 
@@ -32,28 +32,48 @@ func Vouches(stored int64, s *format.Summary) bool { return s.Time <= stored && 
 
 // A Sighting is what one cluster knows of another.
 type Sighting struct {
-	Through int64    `json:"through"` // its latest cut
-	Hosts   []string `json:"hosts"`
+	// Roster is closed through its latest cut. This copy outlives the loss of all its recorders.
+	roster.Roster
 	// Fenced is a decision to do without the cluster, since no cut was seen from this time on, for
 	// long. It falls if anyone has seen one, so neither a cut link nor one bad observer can fence.
 	Fenced int64 `json:"fenced,omitempty"`
 }
 
 // Sighting is what another cluster learns from m.
-func (m Manifest) Sighting() Sighting {
-	s := Sighting{Through: m.Roster.Through}
-	for _, member := range m.Roster.Members {
-		s.Hosts = append(s.Hosts, member.Host)
+func (m Manifest) Sighting() Sighting { return Sighting{Roster: m.Roster} }
+
+// Hosts lists every host that the cluster is known to have had.
+func (s Sighting) Hosts() (hosts []string) {
+	for _, member := range s.Members {
+		hosts = append(hosts, member.Host)
 	}
-	s.Hosts = slices.Compact(s.Hosts)
-	return s
+	return slices.Compact(hosts)
+}
+
+// forgotten lists the members that others have seen, and that m lacks though its cut is past their
+// joining. Only a cluster that has lost every disk forgets one. They count as fenced all along, so
+// that their time is sealed only by their own promises.
+func (m Manifest) forgotten(seen Sighting) (members []roster.Member) {
+	type key struct {
+		host  string
+		since int64
+	}
+	known := map[key]bool{}
+	for _, member := range m.Roster.Members {
+		known[key{member.Host, member.Since}] = true
+	}
+	for _, member := range seen.Members {
+		if member.Since < m.Roster.Through && !known[key{member.Host, member.Since}] {
+			member.Until = member.Since
+			members = append(members, member)
+		}
+	}
+	return members
 }
 
 // Merge returns all that either sighting says.
 func (s Sighting) Merge(other Sighting) Sighting {
-	hosts := slices.Concat(s.Hosts, other.Hosts)
-	slices.Sort(hosts)
-	return Sighting{Through: max(s.Through, other.Through), Hosts: slices.Compact(hosts), Fenced: max(s.Fenced, other.Fenced)}
+	return Sighting{Roster: s.Roster.Merge(other.Roster), Fenced: max(s.Fenced, other.Fenced)}
 }
 
 // IsFenced reports whether a decision to do without the cluster stands.

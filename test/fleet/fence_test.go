@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"encoding/json"
+	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -69,4 +70,34 @@ func TestSealIsRememberedAcrossACutLink(t *testing.T) {
 		t.Errorf("a span that was sealed is now %v, and the fleet is sealed through %v", states, through)
 	}
 	f.refused(s) // its chunks are behind the cut
+}
+
+// A cluster that starts again on empty disks has an empty roster. That must not read as a cluster
+// which never had a host, and whose part of every window is therefore complete.
+func TestClusterThatLostEveryDiskIsNotSealedWithout(t *testing.T) {
+	f := larkspur(t, 12) // with no load, nobody has heard from ap, and so nobody misses it
+	past := next(epoch)
+	f.pull(past)
+	time.Sleep(12 * time.Second) // the other clusters look every 10 s
+
+	recorders := f.nodes("recorder-ap-")
+	f.signal(syscall.SIGSTOP, recorders...)
+	for _, n := range recorders {
+		f.must(os.Rename(n.DataDir, f.path("lost-"+n.Name)))
+	}
+	f.restart(syscall.SIGKILL, recorders...)
+	restarted := time.Now()
+	f.eventually("sealing resumes", func() bool {
+		recent := span{From: time.Now().Add(-2 * epoch), To: time.Now().Add(-epoch)}
+		return recent.From.After(restarted) && slices.Equal(f.states(recent), []string{"sealed"})
+	})
+
+	if _, a := f.refused(past); !strings.Contains(a.stdout, "ap-1") {
+		t.Errorf("want ap-1 to be named by %v", a)
+	}
+	time.Sleep(2 * epoch)
+	again := f.pull(next(epoch))
+	if a := f.ok("replay", again.path); !strings.Contains(a.stdout, "ledger-ap-1") {
+		t.Errorf("%v after the loss, a sealed window lacks ap: %v", time.Since(restarted), a)
+	}
 }
