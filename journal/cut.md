@@ -96,3 +96,13 @@ summary left no trace. It is now reported until a promise covers its exit.
 - A cluster's chunks are only in that cluster. If it is lost for good, so are the windows from before that had not been pulled.
 - Judging is on one core, and a pull holds all its span's summaries in memory. At 2,400 processes, twenty minutes would take about 14 s by
   the table above. That has not been run.
+
+## A cluster that forgets
+
+A roster was trusted to be complete through its cut. When all three of a cluster's recorders came back on empty disks, the new roster was closed
+through the present and had no members, and a window from before the loss was pulled as sealed with 8 of its 12 processes. It was found by reading, and
+then provoked with an idle fleet, where no recorded read points at the missing hosts.
+
+Refusing all time before a roster's first member would have refused the past whenever a new cluster is added. Instead each cluster's manifest, which
+already listed the others' hosts for fencing, now keeps their whole rosters. A member that its own cluster has forgotten counts as fenced all along:
+its time is partial, unless its promises turn up. Manifests grow by about 50 bytes for each host of the fleet.

@@ -135,10 +135,13 @@ func (s *sweeper) mark(expiry int64) error {
 	}
 	cursor, err = s.eachSummary(cursor, func(id api.ID, summary *format.Summary) error {
 		s.notePinned(id, summary)
-		if _, to := extent(summary); to >= expiry || s.pinned[id] {
+		_, to := extent(summary)
+		if to >= expiry || s.pinned[id] {
 			return s.disk.Need(chunkIDs(summary), to)
 		}
-		return nil
+		// A peer moved the horizon first. With no date these chunks would pass for new ones, and
+		// newer windows would be given up to make room for them.
+		return s.disk.Needed(chunkIDs(summary), to)
 	})
 	if err != nil {
 		return err

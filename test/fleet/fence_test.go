@@ -75,6 +75,7 @@ func TestSealIsRememberedAcrossACutLink(t *testing.T) {
 // A cluster that starts again on empty disks has an empty roster. That must not read as a cluster
 // which never had a host, and whose part of every window is therefore complete.
 func TestClusterThatLostEveryDiskIsNotSealedWithout(t *testing.T) {
+	t.Parallel()
 	f := larkspur(t, 12) // with no load, nobody has heard from ap, and so nobody misses it
 	past := next(epoch)
 	f.pull(past)

@@ -23,21 +23,30 @@ type Resident struct {
 
 // Need notes that some items are needed by what happened at a time. Those that are not here
 // become wanted.
-func (d *Disk) Need(ids []api.ID, time int64) error {
+func (d *Disk) Need(ids []api.ID, time int64) error { return d.need(ids, time, true) }
+
+// Needed is Need for a time that has expired: what is held gets its date, and nothing is fetched.
+func (d *Disk) Needed(ids []api.ID, time int64) error { return d.need(ids, time, false) }
+
+func (d *Disk) need(ids []api.ID, time int64, fetch bool) error {
 	d.writing.Lock()
 	defer d.writing.Unlock()
 	b := d.index.NewBatch()
 	defer b.Close()
 	for _, id := range ids {
-		before, err := d.needed(id)
+		_, err := locate(d.index, id)
+		if errors.Is(err, ErrNotFound) {
+			if !fetch {
+				continue
+			}
+			err = b.Set(idKey(wanted, id), nil, nil)
+		}
+		var before int64
+		if err == nil {
+			before, err = d.needed(id)
+		}
 		if err == nil && before < time {
 			err = b.Set(idKey(needed, id), binary.BigEndian.AppendUint64(nil, uint64(time)), nil)
-		}
-		if err == nil {
-			_, err = locate(d.index, id)
-		}
-		if errors.Is(err, ErrNotFound) {
-			err = b.Set(idKey(wanted, id), nil, nil)
 		}
 		if err != nil {
 			return d.check(err)
