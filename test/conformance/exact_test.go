@@ -274,11 +274,18 @@ func killAndReplay(t *testing.T, p program, within time.Duration) {
 		_ = r.processes[role].Wait()
 	}
 	again := map[string]string{}
-	for _, p := range replay(t, r.finish().Dir()) {
-		again[p.Name] = p.stdout
+	w := r.finishIfBegun()
+	if w != nil {
+		for _, p := range replay(t, w.Dir()) {
+			again[p.Name] = p.stdout
+		}
 	}
 	for _, role := range roles {
-		requireAllButOneLine(t, read(t, r.in(role+".out")), again[role])
+		live := read(t, r.in(role+".out"))
+		if w == nil && live != "" {
+			t.Errorf("%s printed %d bytes, and nothing was recorded", role, len(live))
+		}
+		requireAllButOneLine(t, live, again[role])
 	}
 }
 

@@ -140,8 +140,20 @@ func record(t *testing.T, p pace, flags ...string) *recording {
 // finish ends the recording, and opens its window.
 func (r *recording) finish() *window.Window {
 	r.t.Helper()
+	w := r.finishIfBegun()
+	if w == nil {
+		r.t.Fatalf("reprise record: %s", &r.said)
+	}
+	return w
+}
+
+// finishIfBegun is finish, but returns nil if no process lived to take its first checkpoint.
+func (r *recording) finishIfBegun() *window.Window {
+	r.t.Helper()
 	must(r.t, r.release.Close())
-	if err := r.recorder.Wait(); err != nil {
+	if err := r.recorder.Wait(); err != nil && strings.Contains(r.said.String(), "recorded nothing") {
+		return nil
+	} else if err != nil {
 		r.t.Fatalf("reprise record: %v\n%s", err, &r.said)
 	}
 	return windowtest.Open(r.t, r.window)

@@ -105,7 +105,8 @@ func TestRerunOwnsUpToWhatItAssumes(t *testing.T) {
 	gap := time.Duration(b.Time-a.Time) * time.Microsecond
 	fromPostgres := func(d doubt) bool { return strings.HasSuffix(d.Peer, ":"+postgresPort) }
 
-	if d := rerun(t, w, w.Processes[0].Event(a.Seq), gap/10); slices.ContainsFunc(d.Assumed, fromPostgres) || len(d.Unanswered) > 0 {
+	// Run to the end, a rerun that is quicker than the live run gets to a round that was never recorded.
+	if d := rerun(t, w, w.Processes[0].Event(a.Seq), gap/10, "--for", (2 * gap).String()); slices.ContainsFunc(d.Assumed, fromPostgres) || len(d.Unanswered) > 0 {
 		t.Errorf("the database was asked the same things in the same order, yet: %+v %+v", d.Assumed, d.Unanswered)
 	}
 	d := rerun(t, w, w.Processes[0].Event(a.Seq), 2*gap)

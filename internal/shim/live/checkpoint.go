@@ -112,6 +112,18 @@ func (d *driver) checkpoint(c *port.Call) {
 	}
 	kernel.Call3(kernel.SysFlock, uintptr(fd), kernel.LockExclusive, 0)
 
+	// The fork comes before the record. A kill aborts a fork, and a first checkpoint that was
+	// recorded and never written would be a hole. The child has no exit signal, so the service's
+	// own SIGCHLD and wait never see it.
+	if fd >= 0 {
+		pid := kernel.Call3(kernel.SysClone, 0, 0, 0)
+		if pid == 0 {
+			d.writeImage(fd, seq)
+		}
+		kernel.Close(fd)
+		k.writer, k.askedAt = max(pid, 0), d.clock.mono
+	}
+
 	if d.log.lost {
 		d.endHole()
 	}
@@ -125,17 +137,6 @@ func (d *driver) checkpoint(c *port.Call) {
 	k.due = (k.epoch+1)*host().Epoch + int64(d.log.process>>1)%max(host().Stagger, 1)
 	copy(k.recent[:], k.recent[1:])
 	k.recent[backlog-1] = seq
-	if fd < 0 {
-		return
-	}
-
-	// The child has no exit signal, so the service's own SIGCHLD and wait never see it.
-	pid := kernel.Call3(kernel.SysClone, 0, 0, 0)
-	if pid == 0 {
-		d.writeImage(fd, seq)
-	}
-	kernel.Close(fd)
-	k.writer, k.askedAt = max(pid, 0), d.clock.mono
 
 	pause := kernel.Now(d.clock.vdso, kernel.ClockMonotonic) - began
 	ring().LastPause, ring().LongestPause = pause, max(pause, ring().LongestPause)
