@@ -41,9 +41,11 @@ A run of 10 s has ten requests beyond its p99.9, so that row is noisy. [Performa
 
 ## Where to dig first
 
+1. **The share of 20-minute windows.** One of three was lost to a ring that overflowed while its agent was paused ([performance](../docs/performance.md)). A
+   record takes about 50 bytes in the ring and 2 in a chunk, so a denser or larger ring would ride out much more. First find what made the events.
 1. **Large heaps.** A fork stops a 256 MB process for 20 to 28 ms, and that breaks the one promise that is always meant to hold. A checkpoint's child
    already is a whole copy of the process with a tape driver in it. If it lived on and followed the ring, it could write every later image, and the
    service would fork only at birth, while it is small. That costs twice the memory, and is not built.
-2. **Checkpoints are four fifths of what is stored**, and compressing them is the agent's largest cost. Cutting them finer does not help
+1. **Checkpoints are four fifths of what is stored**, and compressing them is the agent's largest cost. Cutting them finer does not help
    ([log-format.md](log-format.md)): a small heap is mostly new garbage each time. Leaving out free spans would, but then state no longer means every byte.
-3. **Replay hands over once a message**, with cold caches ([replay.md](replay.md)), and a rerun once an event ([rerun.md](rerun.md)).
+1. **Replay hands over once a message**, with cold caches ([replay.md](replay.md)), and a rerun once an event ([rerun.md](rerun.md)).

@@ -56,3 +56,6 @@ second program: the service's own binary reads the image from the tape, which is
   The first replay was killed by its sandbox at event 7, which is the sandbox doing a second job: a path around the port cannot go unnoticed.
 - Opening a file was taken to be quick unless it creates one. Opening a named pipe waits for the other end, which was a goroutine of
   the same process; the conformance program hung. An open now looks at the file's type first.
+- A write was taken for granted unless epoll had told of a hang-up. A read can learn of a reset first, and the write after it then seemed to succeed.
+- A checkpoint was recorded and then forked. A SIGKILL aborts a fork, so a process killed in its first millisecond left a checkpoint with no image and
+  nothing before it: a hole, in a window that had lost nothing. The fork now comes first, and an image that no record names is thrown away.

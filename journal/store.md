@@ -106,3 +106,6 @@ writes to a quorum and then reads what the other wrote. Deleting is the one thin
 
 With `keep_for: 1m`, the run-up cut to 24 s for the trial, and those 115 faults, each recorder levelled off at about 430 MB while taking 1.5 MB/s. That is twice what was needed, or so:
 packs go whole, and a recorder that keeps restarting seldom sweeps. A window pinned five minutes earlier, and the last 50 s, both replayed exactly.
+
+A recorder once skipped the summaries that a peer had already expired, so their chunks had no date and passed for new. It stayed over its budget, and moved
+the horizon again and again: its peers kept two days where four would fit. `TestTheOldestGoWhenRoomIsShort` showed it, though only now and then.

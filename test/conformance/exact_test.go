@@ -266,8 +266,10 @@ func killAndReplay(t *testing.T, p program, within time.Duration) {
 	p.launch(r.stage, "")
 	roles := p.roles()
 	rand.Shuffle(len(roles), func(i, j int) { roles[i], roles[j] = roles[j], roles[i] })
+	var lived time.Duration
 	for _, role := range roles {
 		after := rand.N(within)
+		lived += after
 		t.Logf("killing %s after %v", role, after)
 		time.Sleep(after)
 		_ = r.processes[role].Process.Kill() // it may have missed its peer, and gone
@@ -282,8 +284,8 @@ func killAndReplay(t *testing.T, p program, within time.Duration) {
 	}
 	for _, role := range roles {
 		live := read(t, r.in(role+".out"))
-		if w == nil && live != "" {
-			t.Errorf("%s printed %d bytes, and nothing was recorded", role, len(live))
+		if w == nil && (live != "" || lived > 20*time.Millisecond) {
+			t.Errorf("%s printed %d bytes in %v, and nothing was recorded", role, len(live), lived)
 		}
 		requireAllButOneLine(t, live, again[role])
 	}

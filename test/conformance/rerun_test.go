@@ -13,7 +13,10 @@ import (
 	"reprise.dev/reprise/internal/window/windowtest"
 )
 
-type doubt struct{ Process, Peer, Why string }
+type doubt struct {
+	Process, Peer, Why string
+	First              format.EventID
+}
 
 // A derived is a rerun that has passed check, and has been replayed.
 type derived struct {
@@ -95,21 +98,28 @@ func TestRerunOwnsUpToWhatItAssumes(t *testing.T) {
 	t.Parallel()
 	p := named("lastwrite")
 	_, w := p.record(t, usual, "")
-	var writes []abi.Record
-	for _, r := range deliveries(t, w, p.name) {
-		if string(r.Data) == "POST /write" && r.Flags&abi.Reply == 0 {
-			writes = append(writes, r)
-		}
+	writesIn := func(w *window.Window) []abi.Record {
+		return slices.DeleteFunc(deliveries(t, w, p.name), func(r abi.Record) bool {
+			return string(r.Data) != "POST /write" || r.Flags&abi.Reply != 0
+		})
 	}
+	writes := writesIn(w)
 	a, b := writes[len(writes)/4*2], writes[len(writes)/4*2+1]
 	gap := time.Duration(b.Time-a.Time) * time.Microsecond
 	fromPostgres := func(d doubt) bool { return strings.HasSuffix(d.Peer, ":"+postgresPort) }
 
-	// Run to the end, a rerun that is quicker than the live run gets to a round that was never recorded.
-	if d := rerun(t, w, w.Processes[0].Event(a.Seq), gap/10, "--for", (2 * gap).String()); slices.ContainsFunc(d.Assumed, fromPostgres) || len(d.Unanswered) > 0 {
-		t.Errorf("the database was asked the same things in the same order, yet: %+v %+v", d.Assumed, d.Unanswered)
+	// A rerun that is a little quicker than the live run may get to a round that was never recorded.
+	d := rerun(t, w, w.Processes[0].Event(a.Seq), gap/10)
+	doubts := slices.Concat(d.Unanswered, slices.DeleteFunc(d.Assumed, func(d doubt) bool { return !fromPostgres(d) }))
+	again := writesIn(d.window)
+	for _, doubt := range doubts {
+		if len(again) <= len(writes) || doubt.First.Seq < again[len(writes)].Seq {
+			t.Errorf("the database was asked the same things in the same order, yet: %+v", doubt)
+		} else {
+			t.Logf("beyond the recording: %+v", doubt)
+		}
 	}
-	d := rerun(t, w, w.Processes[0].Event(a.Seq), 2*gap)
+	d = rerun(t, w, w.Processes[0].Event(a.Seq), 2*gap)
 	if !slices.ContainsFunc(d.Assumed, fromPostgres) {
 		t.Errorf("the writes were reordered, and the database's answers were not called assumed: %+v", d.Assumed)
 	}
