@@ -42,7 +42,7 @@ A run of 10 s has ten requests beyond its p99.9, so that row is noisy. [Performa
 ## Where to dig first
 
 1. **The share of 20-minute windows.** One of three was lost to a ring that overflowed while its agent was paused ([performance](../docs/performance.md)). A
-   record takes about 50 bytes in the ring and 2 in a chunk, so a denser or larger ring would ride out much more. First find what made the events.
+   record takes about 50 bytes in the ring and 2 in a chunk, so a denser or larger ring would ride out much more. The burst itself came of a bug in the stand-in's links, since fixed; the hour needs running again.
 1. **Large heaps.** A fork stops a 256 MB process for 20 to 28 ms, and that breaks the one promise that is always meant to hold. A checkpoint's child
    already is a whole copy of the process with a tape driver in it. If it lived on and followed the ring, it could write every later image, and the
    service would fork only at birth, while it is small. That costs twice the memory, and is not built.

@@ -224,3 +224,20 @@ func TestRingOverflowBreaksTheSpan(t *testing.T) {
 	f.isBroken(overflow, gateway.Name, "ring")
 	f.recovers(before, finish)
 }
+
+// A reset once reached a writer across a cut link, while its reader still waited behind held
+// bytes. gRPC then retried in a tight loop, and filled a ring in ten seconds.
+func TestPeerKilledBehindACutCausesNoStorm(t *testing.T) {
+	f, finish := busy(t)
+	from := time.Now()
+	f.ok("link", "cut", "us", "eu", "--for", "6s", "--dir", f.path("fleet"))
+	time.Sleep(2 * time.Second)
+	f.restart(syscall.SIGKILL, f.node("booking-eu-1"))
+	time.Sleep(4 * time.Second)
+	w := f.pull(since(from))
+	finish(true)
+	// The storm made over half a million, and calm about twenty thousand.
+	if n := strings.Count(f.ok("events", w.path, "--all", "--no-text", "--process", "booking-us-1").stdout, "\n"); n > 100_000 {
+		t.Errorf("booking-us-1 made %d events", n)
+	}
+}

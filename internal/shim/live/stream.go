@@ -232,6 +232,9 @@ func (d *driver) writeStream(x *exchange, s *socket) {
 		s.tagged && control && kernel.Poll(int64(s.fd), kernel.PollOut, 0) == 0:
 		r.Result, out.wanted = -kernel.EAGAIN, true
 		return
+	case s.tagged && s.held && s.hungUp && s.in.start < s.in.end && x.shape.Room > 0:
+		// A reset may not cross a simulated link ahead of the bytes before it. gRPC retries without
+		// a pause for as long as its writer has failed and its reader has not.
 	case out.err != 0:
 		r.Result, out.err = out.err, -kernel.EPIPE
 		return
