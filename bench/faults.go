@@ -43,8 +43,11 @@ func faultsBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures) 
 	flags.Float64Var(&b.share, "load", 1, "the `share` of 75 messages a second to send for each process")
 	flags.Uint64Var(&b.seed, "seed", publishedSeed, "the schedule's seed; only the default gives the published figure")
 	flags.DurationVar(&b.injectEvery, "inject-every", 0, "besides the schedule, apply a live fault at least this often")
+	largeHeaps := flags.String("large-heaps", "0", "how many processes have a large heap")
+	heap := flags.String("heap", "256", "the size of a large heap, in `megabytes`")
 	return func(ctx context.Context, r *rig, f *figures) (err error) {
-		if b.fleet, err = r.newFleet(ctx, r.recorded[0], *processes, "-checkpoint-every", b.epoch.String()); err != nil {
+		options := []string{"-checkpoint-every", b.epoch.String(), "-large-heaps", *largeHeaps, "-heap", *heap}
+		if b.fleet, err = r.newFleet(ctx, r.recorded[0], *processes, options...); err != nil {
 			return err
 		}
 		defer b.down()

@@ -3,6 +3,7 @@
 //	go run ./bench service    one service, recorded and replayed, beside stock Go
 //	go run ./bench fleet      three clusters at several sizes, beside a stock fleet
 //	go run ./bench faults     the share of windows that seal and replay exactly, while things fail
+//	go run ./bench programs   build everything into a folder, for another machine
 //
 // Each builds what it needs, prints progress to stderr, and prints its figures last. A missed
 // target is a figure like any other; a wrong answer is an error. Later versions are compared with
@@ -14,20 +15,28 @@ import (
 	"errors"
 	"flag"
 	"log"
+	"maps"
 	"os"
 	"os/signal"
+	"slices"
+	"strings"
 	"syscall"
 )
 
 // A benchmark declares its flags, and returns what runs it.
 type benchmark func(*flag.FlagSet) func(context.Context, *rig, *figures) error
 
-var benchmarks = map[string]benchmark{"service": serviceBenchmark, "fleet": fleetBenchmark, "faults": faultsBenchmark}
+var benchmarks = map[string]benchmark{
+	"faults":   faultsBenchmark,
+	"fleet":    fleetBenchmark,
+	"programs": programsBenchmark,
+	"service":  serviceBenchmark,
+}
 
 func main() {
 	log.SetFlags(log.Ltime)
 	if len(os.Args) < 2 || benchmarks[os.Args[1]] == nil {
-		log.Fatal("usage: go run ./bench service|fleet|faults [-help] [flags]")
+		log.Fatalf("usage: go run ./bench %s [-help] [flags]", strings.Join(slices.Sorted(maps.Keys(benchmarks)), "|"))
 	}
 	if err := run(os.Args[1], os.Args[2:]); err != nil {
 		log.Fatal(err)
@@ -38,6 +47,7 @@ func run(name string, args []string) error {
 	flags := flag.NewFlagSet(name, flag.ExitOnError)
 	asJSON := flags.Bool("json", false, "print the figures as JSON")
 	keep := flags.Bool("keep", false, "keep the logs and recordings, in $TMPDIR")
+	programs := flags.String("programs", "", "build nothing, and use the `folder` that 'bench programs' filled")
 	measure := benchmarks[name](flags)
 	_ = flags.Parse(args) // it exits on an error
 
@@ -48,7 +58,12 @@ func run(name string, args []string) error {
 		return err
 	}
 	defer r.remove(r.dir)
-	if err := r.build(ctx); err != nil {
+	if *programs != "" {
+		err = os.CopyFS(r.dir, os.DirFS(*programs))
+	} else {
+		err = r.build(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	var f figures

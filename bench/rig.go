@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"log"
 	"math/rand/v2"
@@ -29,9 +30,6 @@ type rig struct {
 }
 
 func newRig(keep bool) (*rig, error) {
-	if _, err := os.Stat(larkspurSource); err != nil {
-		return nil, errors.New("run this from the repository's root")
-	}
 	dir, err := os.MkdirTemp("", "reprise-bench-")
 	if err != nil {
 		return nil, err
@@ -46,6 +44,9 @@ func newRig(keep bool) (*rig, error) {
 }
 
 func (r *rig) build(ctx context.Context) error {
+	if _, err := os.Stat(larkspurSource); err != nil {
+		return errors.New("run this from the repository's root, or give it -programs")
+	}
 	for _, step := range [][]string{
 		{".", "go", "build", "-o", r.reprise, "./cmd/reprise"},
 		{larkspurSource, "go", "build", "-o", r.dir, "./cmd/..."},
@@ -59,6 +60,27 @@ func (r *rig) build(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// programsBenchmark measures nothing. It leaves every program in a folder, this one included, for
+// a machine that has no Go, or to run an old version's programs under a new benchmark.
+func programsBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures) error {
+	dir := flags.String("o", "bin/programs", "the `folder` to fill")
+	return func(ctx context.Context, r *rig, _ *figures) error {
+		build := command(ctx, "go", "build", "-o", filepath.Join(r.dir, "bench"), "./bench")
+		build.Env = append(os.Environ(), "CGO_ENABLED=0")
+		if _, err := execute(build); err != nil {
+			return err
+		}
+		programs, err := os.ReadDir(r.dir)
+		if err != nil {
+			return err
+		}
+		for _, p := range programs {
+			_ = os.Remove(filepath.Join(*dir, p.Name())) // if that fails, so will the copy
+		}
+		return os.CopyFS(*dir, os.DirFS(r.dir))
+	}
 }
 
 // remove deletes a file or folder, unless everything is to be kept.
