@@ -54,7 +54,7 @@ not sealed is refused, with exit code 3. No flag fetches a window with a hole in
 		},
 		RunE: a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
 			say := a.progress()
-			r.Waiting = func(s seal.Span) { say("%s", strings.Join(reportSpan(s).reasons(1), "; ")) }
+			r.Waiting = func(s seal.Span) { say("%s", strings.Join(catalog.Report(s).Reasons(1), "; ")) }
 			r.Fetched = func(chunks, of int, bytes int64) { say("fetched %d of %d chunks, %s", chunks, of, showBytes(bytes)) }
 			m, size, err := c.Pull(cmd.Context(), r)
 			if refusal, ok := errors.AsType[*catalog.Refusal](err); ok {
@@ -103,13 +103,13 @@ func (a *app) printPulled(dir string, m *window.Manifest, size int64) error {
 // refused says why a span cannot be had, and what can.
 func refused(r *catalog.Refusal) error {
 	report := struct {
-		spanReport
-		Nearest []spanReport `json:"nearest"`
-	}{reportSpan(r.Span), []spanReport{}}
+		catalog.SpanReport
+		Nearest []catalog.SpanReport `json:"nearest"`
+	}{catalog.Report(r.Span), []catalog.SpanReport{}}
 
 	var text strings.Builder
 	fmt.Fprintf(&text, "the span from %s to %s is %v, not sealed:\n  %s\n", showTime(r.From), showTime(r.To), r.State,
-		strings.Join(report.reasons(8), "\n  "))
+		strings.Join(report.Reasons(8), "\n  "))
 	switch r.State {
 	case seal.Broken:
 		text.WriteString("Nothing replays across a hole.")
@@ -122,7 +122,7 @@ func refused(r *catalog.Refusal) error {
 		text.WriteString(" The nearest sealed spans are:")
 	}
 	for _, s := range r.Nearest {
-		report.Nearest = append(report.Nearest, reportSpan(s))
+		report.Nearest = append(report.Nearest, catalog.Report(s))
 		fmt.Fprintf(&text, "\n  --from %s --to %s  (%v)", showTime(s.From), showTime(s.To), showLength(s.To-s.From))
 	}
 	return &exit{code: exitUnsealed, err: errors.New(text.String()), report: report}

@@ -85,7 +85,6 @@ func addFaults(change *rerun.Change, in *inspect.Inspector, path string) error {
 // delaying reads the values of --delay.
 func delaying(in *inspect.Inspector, flags []string) (rerun.Change, error) {
 	change := rerun.Change{At: in.To}
-	var labels []string
 	for _, flag := range flags {
 		event, duration, _ := strings.Cut(flag, "=")
 		id, idErr := format.ParseEventID(event)
@@ -97,11 +96,8 @@ func delaying(in *inspect.Inspector, flags []string) (rerun.Change, error) {
 		if err != nil {
 			return change, err
 		}
-		change.Delays = append(change.Delays, world.Delay{Process: delivery.Segment.Process.ID, Seq: delivery.ID.Seq, By: by})
-		change.At = min(change.At, delivery.Record.Time)
-		labels = append(labels, fmt.Sprintf("%v delayed by %v", delivery.ID, by))
+		change.AddDelay(delivery.Segment.Process, &delivery.Record, by)
 	}
-	change.Label = strings.Join(labels, ", ")
 	return change, nil
 }
 

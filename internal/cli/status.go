@@ -35,12 +35,12 @@ func statusCommand(a *app) *cobra.Command {
 }
 
 type statusReport struct {
-	Now           time.Time       `json:"now"`
-	SealedThrough time.Time       `json:"sealed_through"` // the year 1 until something is sealed
-	WaitingFor    []seal.Wait     `json:"waiting_for"`
-	Holes         []holeReport    `json:"holes"`
-	Absent        []string        `json:"absent"`
-	Clusters      []clusterReport `json:"clusters"`
+	Now           time.Time            `json:"now"`
+	SealedThrough time.Time            `json:"sealed_through"` // the year 1 until something is sealed
+	WaitingFor    []seal.Wait          `json:"waiting_for"`
+	Holes         []catalog.HoleReport `json:"holes"`
+	Absent        []string             `json:"absent"`
+	Clusters      []clusterReport      `json:"clusters"`
 }
 
 type clusterReport struct {
@@ -73,7 +73,7 @@ type hostReport struct {
 }
 
 func reportStatus(s *catalog.Status) statusReport {
-	unsealed := reportSpan(s.Unsealed)
+	unsealed := catalog.Report(s.Unsealed)
 	r := statusReport{Now: window.Time(s.Now), WaitingFor: unsealed.WaitingFor, Holes: unsealed.Holes, Absent: unsealed.Absent}
 	if s.SealedThrough != 0 {
 		r.SealedThrough = window.Time(s.SealedThrough)
@@ -150,7 +150,7 @@ func (a *app) printStatus(s *catalog.Status) error {
 	} else {
 		fmt.Fprintf(a.stdout, "Sealed through %s, %v ago.\n", showTime(s.SealedThrough), showLength(s.Now-s.SealedThrough))
 	}
-	for _, reason := range reportSpan(s.Unsealed).reasons(5) {
+	for _, reason := range catalog.Report(s.Unsealed).Reasons(5) {
 		fmt.Fprintln(a.stdout, " ", reason)
 	}
 

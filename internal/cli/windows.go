@@ -10,7 +10,6 @@ import (
 
 	"reprise.dev/reprise/internal/catalog"
 	"reprise.dev/reprise/internal/config"
-	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -27,7 +26,7 @@ func windowsCommand(a *app) *cobra.Command {
 			}
 			if a.json {
 				for _, s := range spans {
-					if err := a.printJSON(reportSpan(s)); err != nil {
+					if err := a.printJSON(catalog.Report(s)); err != nil {
 						return err
 					}
 				}
@@ -37,7 +36,7 @@ func windowsCommand(a *app) *cobra.Command {
 			fmt.Fprintln(table, "FROM\tTO\tLENGTH\tSTATE\tWHY")
 			for _, s := range spans {
 				fmt.Fprintf(table, "%s\t%s\t%v\t%v\t%s\n", showTime(s.From), showTime(s.To), showLength(s.To-s.From), s.State,
-					strings.Join(reportSpan(s).reasons(1), "; "))
+					strings.Join(catalog.Report(s).Reasons(1), "; "))
 			}
 			return table.Flush()
 		}),
@@ -62,68 +61,8 @@ func (a *app) withCatalog(run func(*cobra.Command, *catalog.Catalog) error) func
 	}
 }
 
-// A spanReport is a span as scripts see it. Both ends are inclusive, and no list is null.
-type spanReport struct {
-	From       time.Time    `json:"from"`
-	To         time.Time    `json:"to"`
-	State      seal.State   `json:"state"`
-	Holes      []holeReport `json:"holes"`
-	Absent     []string     `json:"absent"`
-	WaitingFor []seal.Wait  `json:"waiting_for"`
-}
-
-type holeReport struct {
-	window.Hole
-	Host    string `json:"host"`
-	Cluster string `json:"cluster"`
-	KnockOn bool   `json:"knock_on,omitempty"`
-}
-
-func reportSpan(s seal.Span) spanReport {
-	r := spanReport{
-		From: window.Time(s.From), To: window.Time(s.To), State: s.State,
-		Holes: []holeReport{}, Absent: append([]string{}, s.Absent...), WaitingFor: append([]seal.Wait{}, s.Waits...),
-	}
-	for _, h := range s.Holes {
-		r.Holes = append(r.Holes, holeReport{Host: h.Process.Host, Cluster: h.Process.Cluster, KnockOn: h.KnockOn, Hole: window.Hole{
-			Process: h.Process.Name, ID: h.Process.ID, First: h.First, Last: h.Last,
-			From: window.Time(h.From), To: window.Time(h.To), Cause: h.Cause,
-		}})
-	}
-	return r
-}
-
-func (h holeReport) String() string {
-	switch {
-	case h.Process == "":
-		return fmt.Sprintf("host %s lost whatever it recorded from %s to %s: %s", h.Host, showTime(h.From.UnixMicro()), showTime(h.To.UnixMicro()), h.Cause)
-	case h.KnockOn:
-		return fmt.Sprintf("%s cannot replay events %d to %d: %s", h.Process, h.First, h.Last, h.Cause)
-	case h.First == h.Last:
-		return fmt.Sprintf("%s lost events from %d on: %s", h.Process, h.First, h.Cause)
-	}
-	return h.Hole.String()
-}
-
-// reasons says in words why a span is not sealed, with at most so many of each sort.
-func (r spanReport) reasons(most int) []string {
-	var lines []string
-	add := func(n int, line func(int) string) {
-		for i := range min(n, most) {
-			lines = append(lines, line(i))
-		}
-		if n > most {
-			lines[len(lines)-1] += fmt.Sprintf(" (and %d more)", n-most)
-		}
-	}
-	add(len(r.Holes), func(i int) string { return r.Holes[i].String() })
-	add(len(r.WaitingFor), func(i int) string { return "waiting for " + r.WaitingFor[i].String() })
-	add(len(r.Absent), func(i int) string { return "host " + r.Absent[i] + " was fenced, and is absent" })
-	return lines
-}
-
 // showTime writes a time to the microsecond, so that it can be pasted into --from or --to.
-func showTime(t int64) string { return window.Time(t).Format("2006-01-02T15:04:05.000000Z07:00") }
+func showTime(t int64) string { return window.Time(t).Format(catalog.TimeLayout) }
 
 func showLength(micros int64) time.Duration {
 	return (time.Duration(micros) * time.Microsecond).Round(time.Millisecond)

@@ -26,6 +26,15 @@ type Change struct {
 	Label  string // in words, for the derived window
 }
 
+// AddDelay makes one of a process's deliveries late.
+func (c *Change) AddDelay(p *window.Process, delivery *abi.Record, by time.Duration) {
+	c.Delays = append(c.Delays, world.Delay{Process: p.ID, Seq: delivery.Seq, By: by})
+	if c.At = min(c.At, delivery.Time); c.Label != "" {
+		c.Label += ", "
+	}
+	c.Label += fmt.Sprintf("%v delayed by %v", p.Event(delivery.Seq), by)
+}
+
 // Options adjust a rerun.
 type Options struct {
 	For      time.Duration           // how long to follow the change; by default, to the window's end
