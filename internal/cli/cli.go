@@ -40,6 +40,7 @@ var commands = []func(*app) *cobra.Command{
 	recordCommand,
 	checkCommand,
 	replayCommand,
+	mergeCommand,
 	eventsCommand,
 	findCommand,
 	whyCommand,

@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -13,6 +16,7 @@ import (
 
 func replayCommand(a *app) *cobra.Command {
 	var options replay.Options
+	var verdictFile string
 	cmd := &cobra.Command{
 		Use:   "replay WINDOW",
 		Short: "Run a window's processes again, and verify that they do what they did live",
@@ -21,7 +25,10 @@ Each write must match the live digest, and each epoch must end in the live check
 It exits 4 with the first differing event if not.
 
 The files that --logs writes cover the window from its start to its end, without the run-up
-from the checkpoints before it. The lives of one name follow each other in the same file.`,
+from the checkpoints before it. The lives of one name follow each other in the same file.
+
+To share the work among N machines, run each with its own --part I/N and a --verdict file, and
+give the files to "reprise merge". A machine needs only what "reprise pull --part I/N" fetches.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			w, err := window.Open(args[0])
@@ -29,24 +36,77 @@ from the checkpoints before it. The lives of one name follow each other in the s
 				return err
 			}
 			defer w.Close()
-			if err := w.Verify(cmd.Context()); err != nil {
-				return err
+			if options.Part.Of == 0 { // a part checks each chunk as it reads it, and has no others
+				if err := w.Verify(cmd.Context()); err != nil {
+					return err
+				}
 			}
 			a.label(w.Manifest)
 			options.Progress = a.replayProgress()
-			report, err := replay.Run(cmd.Context(), w, options)
+			verdict, err := judge(cmd.Context(), w, options, verdictFile)
 			if err != nil {
 				return err
 			}
-			if a.json {
-				return a.printJSON(report)
+			if options.Part.Of > 1 {
+				fmt.Fprintf(a.stderr, "This is part %v alone; `reprise merge` gives the verdict on the window.\n", options.Part)
 			}
-			return a.printReplay(report)
+			return a.printReplay(verdict.Result())
 		},
 	}
+	cmd.Flags().Var(&options.Part, "part", "replay only the epochs of part `I/N`")
+	cmd.Flags().StringVar(&verdictFile, "verdict", "", "write the verdict to `FILE`, for \"reprise merge\"")
 	cmd.Flags().StringVar(&options.Logs, "logs", "", "write the regenerated output to `DIR`/NAME.out and NAME.err")
 	cmd.Flags().IntVar(&options.Epochs, "epochs-at-once", 0, "replay at most `N` epochs at once (default: as cores and memory allow)")
 	return cmd
+}
+
+// judge replays, and leaves the verdict in a file if one is named. If it comes to none, it leaves
+// no file, so that an earlier run's cannot be taken for this one's.
+func judge(ctx context.Context, w *window.Window, o replay.Options, file string) (*replay.Verdict, error) {
+	if file == "" {
+		return replay.Judge(ctx, w, o)
+	}
+	f, err := os.Create(file)
+	if err != nil {
+		return nil, err
+	}
+	verdict, err := replay.Judge(ctx, w, o)
+	if err == nil {
+		err = json.NewEncoder(f).Encode(verdict)
+	}
+	if err = errors.Join(err, f.Close()); err != nil {
+		_ = os.Remove(file) // what is left of it would not merge
+	}
+	return verdict, err
+}
+
+func mergeCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "merge VERDICT...",
+		Short: "Give the verdict on a window that was replayed in parts",
+		Long: `Merge reads the files that "reprise replay --part I/N --verdict FILE" wrote, and answers as a replay
+of the whole window would have, exit code included. It needs no window. It refuses the files if a
+part is missing, is given twice, or is of another window.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(_ *cobra.Command, files []string) error {
+			verdicts := make([]*replay.Verdict, len(files))
+			for i, file := range files {
+				text, err := os.ReadFile(file)
+				if err != nil {
+					return err
+				}
+				verdicts[i] = new(replay.Verdict)
+				if err := json.Unmarshal(text, verdicts[i]); err != nil {
+					return fmt.Errorf("%s is not a verdict; replay its part again: %w", file, err)
+				}
+			}
+			report, err := replay.Merge(verdicts)
+			if err == nil {
+				a.label(&window.Manifest{Derived: report.Derived, Absent: report.Absent})
+			}
+			return a.printReplay(report, err)
+		},
+	}
 }
 
 // replayProgress says now and then how far a replay has got.
@@ -55,13 +115,19 @@ func (a *app) replayProgress() func(done, total uint64) {
 	return func(done, total uint64) { say("replaying: %d%% of %d events", 100*done/max(total, 1), total) }
 }
 
-func (a *app) printReplay(r *replay.Report) error {
+func (a *app) printReplay(r *replay.Report, err error) error {
+	if err != nil {
+		return err
+	}
+	if a.json {
+		return a.printJSON(r)
+	}
 	table := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "PROCESS\tEVENTS\tDELIVERIES\tCHECKPOINTS\tMESSAGES\tSTATE")
 	for _, p := range r.Processes {
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%.16s\t%.16s\n", p.Name, p.Events, p.Deliveries, p.Checkpoints, p.MessageDigest, p.StateDigest)
 	}
-	err := table.Flush()
+	err = table.Flush()
 	_, last := fmt.Fprintf(a.stdout, "Exact: %d events, %d deliveries and %d checkpoints' memory matched, in %.1f s (%.1f s of CPU).\n",
 		r.Events, r.Deliveries, r.Checkpoints, r.Seconds, r.CPUSeconds)
 	return errors.Join(err, last)

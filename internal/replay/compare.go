@@ -34,6 +34,11 @@ type hex uint64
 
 func (h hex) MarshalText() ([]byte, error) { return fmt.Appendf(nil, "%#x", uint64(h)), nil }
 
+func (h *hex) UnmarshalText(text []byte) error {
+	_, err := fmt.Sscanf(string(text), "0x%x", (*uint64)(h))
+	return err
+}
+
 const maxWords = 16
 
 // compare returns a *Divergence unless the lane's process is in the state of the next image.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+	"time"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/replay/puppet"
@@ -20,12 +21,15 @@ type Divergence struct {
 	Replayed string         `json:"replayed"`
 	Memory   *Difference    `json:"memory,omitempty"` // set if nothing differed but memory
 
-	time int64
-	id   format.ProcessID
+	// These place the event in the stored order.
+	Time      time.Time        `json:"time,omitzero"`
+	ProcessID format.ProcessID `json:"process_id"`
 }
 
 func newDivergence(p *window.Process, at *abi.Record, replayed string) *Divergence {
-	return &Divergence{Event: p.Event(at.Seq), Process: p.Name, Recorded: describe(at), Replayed: replayed, time: at.Time, id: p.ID}
+	return &Divergence{
+		Event: p.Event(at.Seq), Process: p.Name, Recorded: describe(at), Replayed: replayed, Time: window.Time(at.Time), ProcessID: p.ID,
+	}
 }
 
 func (d *Divergence) Error() string {
@@ -38,7 +42,7 @@ func (d *Divergence) Error() string {
 
 // before reports whether d comes before e in the stored order, or e is nil.
 func (d *Divergence) before(e *Divergence) bool {
-	return e == nil || cmp.Or(cmp.Compare(d.time, e.time), cmp.Compare(d.id, e.id), cmp.Compare(d.Event.Seq, e.Event.Seq)) < 0
+	return e == nil || cmp.Or(d.Time.Compare(e.Time), cmp.Compare(d.ProcessID, e.ProcessID), cmp.Compare(d.Event.Seq, e.Event.Seq)) < 0
 }
 
 // describe says what the process asked in a recorded event.

@@ -110,7 +110,7 @@ func (l *lane) hasRoom() bool {
 	return flying < 2*stride && l.puppet.Queued() < maxQueued && !l.stopped &&
 		(l.heldBytes < maxHeld || len(l.waiting) > 0) &&
 		(flying == 0 || !l.part.lockstep[l.segment]) &&
-		(l.part.first == nil || l.next.Time <= l.part.first.time) // nothing later can be the first divergence
+		(l.part.first == nil || l.next.Time <= l.part.first.Time.UnixMicro()) // nothing later can be the first divergence
 }
 
 // fill finds a read's payload. If that is yet to be regenerated it arranges to be woken.

@@ -11,6 +11,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -29,8 +30,10 @@ import (
 // An error ends the replay.
 type Observer func(s *window.Segment, r *abi.Record, bytes []byte) error
 
-// Options adjust a replay. None changes its verdict or its digests.
+// Options adjust a replay. None changes the verdict on a segment, or its digests.
 type Options struct {
+	// Part, if set, is the part of the window to replay. No chunk of any other need be there.
+	Part window.Share
 	// Only, if set, chooses the segments to replay. Others run, unobserved, as far as those need.
 	Only    func(*window.Segment) bool
 	Observe Observer
@@ -53,6 +56,16 @@ type Options struct {
 // a window with holes, a *window.Broken; one that contradicts itself, a *window.Damaged.
 // It reads only the chunks that it needs, so call Verify on the window to vouch for the rest.
 func Run(ctx context.Context, w *window.Window, o Options) (*Report, error) {
+	v, err := Judge(ctx, w, o)
+	if err != nil {
+		return nil, err
+	}
+	return v.Result()
+}
+
+// Judge is Run for one who will Merge the result with those of other parts. A divergence is then
+// a verdict, and not an error.
+func Judge(ctx context.Context, w *window.Window, o Options) (*Verdict, error) {
 	began, cpu := time.Now(), usedCPU()
 	s, err := newSession(w, o)
 	if err != nil {
@@ -79,7 +92,7 @@ func Run(ctx context.Context, w *window.Window, o Options) (*Report, error) {
 	for i, goals := range epochs {
 		group.Go(func() error {
 			mu.Lock()
-			moot := first != nil && earliest(goals) > first.time
+			moot := first != nil && earliest(goals) > first.Time.UnixMicro()
 			mu.Unlock()
 			if moot {
 				return nil
@@ -100,7 +113,7 @@ func Run(ctx context.Context, w *window.Window, o Options) (*Report, error) {
 			}
 			// Output is handed over in order of epoch, and stops with the first that diverges.
 			for finished[i] = true; written < len(epochs) && finished[written]; written++ {
-				if first != nil && earliest(epochs[written]) > first.time {
+				if first != nil && earliest(epochs[written]) > first.Time.UnixMicro() {
 					break
 				}
 				for _, g := range epochs[written] {
@@ -115,17 +128,17 @@ func Run(ctx context.Context, w *window.Window, o Options) (*Report, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	if first != nil {
-		return nil, first
+	v := &Verdict{Version: verdictVersion, Window: w.Outline(), Part: cmp.Or(o.Part, window.Share{Index: 1, Of: 1}), Diverged: first}
+	if first == nil {
+		v.Exact, v.Places = newReport(w, outcomes)
+		v.Exact.Seconds, v.Exact.CPUSeconds = time.Since(began).Seconds(), (usedCPU() - cpu).Seconds()
 	}
-	report := newReport(w, outcomes)
-	report.Seconds, report.CPUSeconds = time.Since(began).Seconds(), (usedCPU() - cpu).Seconds()
-	return report, nil
+	return v, nil
 }
 
 // epochs lists the goals of each epoch.
 func (s *session) epochs() (epochs [][]goal) {
-	for _, e := range s.window.Epochs() {
+	for _, e := range s.window.Share(s.options.Part) {
 		var goals []goal
 		for _, segment := range e.Segments {
 			if s.options.Only == nil || s.options.Only(segment) {

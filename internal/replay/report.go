@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -46,6 +47,14 @@ type Process struct {
 	StateDigest       format.Hash `json:"state_digest"`        // of its memory after its last event
 }
 
+// merge adds another stretch of the same process. Only its last has a StateDigest.
+func (p *Process) merge(q Process) {
+	p.add(q.Counts)
+	p.MessageDigest.merge(q.MessageDigest)
+	p.LiveMessageDigest.merge(q.LiveMessageDigest)
+	p.StateDigest = cmp.Or(p.StateDigest, q.StateDigest)
+}
+
 // A Digest stands for a process's writes: the sum of a hash of each one's event number, size and
 // checksum. A sum can be made a segment at a time, in any order.
 type Digest [2]uint64
@@ -65,6 +74,12 @@ func (d Digest) String() string { return fmt.Sprintf("%016x%016x", d[0], d[1]) }
 
 // MarshalText writes d in hex.
 func (d Digest) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText reads what MarshalText wrote.
+func (d *Digest) UnmarshalText(text []byte) error {
+	_, err := fmt.Sscanf(string(text), "%016x%016x", &d[0], &d[1])
+	return err
+}
 
 // An outcome is what is gathered from one segment as it replays.
 type outcome struct {
@@ -96,22 +111,20 @@ func (o *outcome) note(w *window.Window, s *window.Segment, r *abi.Record, bytes
 	return o.observer(s, r, bytes)
 }
 
-func newReport(w *window.Window, outcomes map[*window.Segment]*outcome) *Report {
-	report := &Report{Derived: w.Derived, Absent: w.Absent, Processes: []Process{}}
-	for _, p := range w.Processes {
+// newReport sums the outcomes, and says where in the window's list each of its processes is.
+func newReport(w *window.Window, outcomes map[*window.Segment]*outcome) (report *Report, places []int) {
+	report = &Report{Derived: w.Derived, Absent: w.Absent, Processes: []Process{}}
+	for place, p := range w.Processes {
 		sum := Process{Name: p.Name, ID: p.ID}
 		for _, s := range p.Segments {
 			if o := outcomes[s]; o != nil {
-				sum.add(o.Counts)
-				sum.MessageDigest.merge(o.regenerated)
-				sum.LiveMessageDigest.merge(o.recorded)
-				sum.StateDigest = o.state
+				sum.merge(Process{Counts: o.Counts, MessageDigest: o.regenerated, LiveMessageDigest: o.recorded, StateDigest: o.state})
 			}
 		}
 		if sum.Events > 0 {
 			report.add(sum.Counts)
-			report.Processes = append(report.Processes, sum)
+			report.Processes, places = append(report.Processes, sum), append(places, place)
 		}
 	}
-	return report
+	return report, places
 }

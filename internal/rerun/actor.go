@@ -72,7 +72,7 @@ func (a *actor) Question() (*world.Question, error) {
 	}
 	if q.Flags&abi.Mismatch != 0 {
 		return nil, &replay.Divergence{
-			Event: a.life.Process.Event(q.Seq), Process: a.life.Process.Name,
+			Event: a.life.Process.Event(q.Seq), Process: a.life.Process.Name, ProcessID: a.life.Process.ID,
 			Recorded: "the answer that the rerun gave", Replayed: fmt.Sprintf("question %d on descriptor %d, which it does not fit", q.Op, q.FD),
 		}
 	}
