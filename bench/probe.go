@@ -84,7 +84,7 @@ func lastPause(pid int) (float64, error) {
 		defer file.Close()
 		var ring abi.Ring
 		err = binary.Read(file, binary.LittleEndian, &ring)
-		return float64(ring.LastPause) / 1e6, err
+		return float64(ring.Stalls[abi.ByCheckpoint].Last) / 1e6, err
 	}
 	return 0, fmt.Errorf("process %d is not being recorded", pid)
 }

@@ -195,7 +195,7 @@ func (f *flush) report(id format.ProcessID) format.Report {
 	m, v := f.marks[id], f.views[id]
 	r := format.Report{
 		Process: m.Process, Runs: f.runs[id], Next: m.Next, Exited: m.Exited, Gap: m.Gap,
-		LastPause: v.LastPause, LongestPause: v.LongestPause,
+		Vitals: v.Vitals,
 	}
 	if len(r.Runs) > 0 && v.TagBytes >= m.TagBytes && v.TaggedWrites >= m.TaggedWrites {
 		r.TagBytes, r.TaggedWrites = v.TagBytes-m.TagBytes, v.TaggedWrites-m.TaggedWrites

@@ -1,5 +1,7 @@
 package format
 
+import "reprise.dev/reprise/internal/shim/abi"
+
 // A Summary is one flush of one host: what its processes did, and the host's promise.
 //
 // The promise is that Reports lists every process of this host with an event after Since and at
@@ -40,8 +42,7 @@ type Report struct {
 
 	TagBytes     uint64 // what tags added to its writes since its last report
 	TaggedWrites uint64
-	LastPause    int64 // how long its last checkpoint stopped it, in ns
-	LongestPause int64
+	Vitals       abi.Vitals
 }
 
 // A Run is consecutive events of one process, all in one segment or all in none. Those in none
@@ -130,7 +131,11 @@ func (c *coder) summary(s *Summary) {
 
 func (c *coder) report(r *Report) {
 	c.uints((*uint64)(&r.ID), (*uint64)(&r.Features), &r.Next, &r.TagBytes, &r.TaggedWrites)
-	c.ints(&r.LastPause, &r.LongestPause)
+	c.ints(&r.Vitals.Image, &r.Vitals.Delays, (*int64)(&r.Vitals.Delayed))
+	for cause := range r.Vitals.Stalls {
+		s := &r.Vitals.Stalls[cause]
+		c.ints(&s.Count, &s.Over, &s.Last, &s.Longest)
+	}
 	c.strings(&r.Name, &r.Service, &r.Host, &r.Cluster, &r.Binary)
 	c.bool(&r.Exited)
 	set(c, &r.Pid, int(c.int(int64(r.Pid))))

@@ -117,8 +117,8 @@ type State struct {
 	// Gap is set if events were being lost. The Hole that ends it may be before Head already.
 	Gap *format.Hole
 
-	TagBytes, TaggedWrites  uint64
-	LastPause, LongestPause int64
+	TagBytes, TaggedWrites uint64
+	Vitals                 abi.Vitals // each word is whole, but they may be of different instants
 }
 
 // State reads the ring's header.
@@ -132,7 +132,7 @@ func (r *Ring) State() (s State) {
 		// Commit has room for only the low bits of the head, which is never far beyond the tail.
 		s.Head = s.Tail + (atomic.LoadUint64(&h.Commit)>>abi.TurnBits-s.Tail)<<abi.TurnBits>>abi.TurnBits
 		s.TagBytes, s.TaggedWrites = atomic.LoadUint64(&h.TagBytes), atomic.LoadUint64(&h.TaggedWrites)
-		s.LastPause, s.LongestPause = atomic.LoadInt64(&h.LastPause), atomic.LoadInt64(&h.LongestPause)
+		s.Vitals = h.Vitals
 	})
 	return s
 }

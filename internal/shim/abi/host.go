@@ -124,8 +124,7 @@ type Ring struct {
 	// Measurements, for the agent to export.
 	TagBytes     uint64 // bytes that tags added to what was sent
 	TaggedWrites uint64
-	LastPause    int64 // how long the last checkpoint stopped the process, in ns
-	LongestPause int64
+	Vitals
 }
 
 // TurnBits is the width of the turn in Ring.Commit. The turn wraps within it.

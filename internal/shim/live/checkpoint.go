@@ -138,7 +138,6 @@ func (d *driver) checkpoint(c *port.Call) {
 	copy(k.recent[:], k.recent[1:])
 	k.recent[backlog-1] = seq
 
-	pause := kernel.Now(d.clock.vdso, kernel.ClockMonotonic) - began
-	ring().LastPause, ring().LongestPause = pause, max(pause, ring().LongestPause)
+	ring().Stalls[abi.ByCheckpoint].Add(kernel.Now(d.clock.vdso, kernel.ClockMonotonic) - began)
 	d.clock.read()
 }
