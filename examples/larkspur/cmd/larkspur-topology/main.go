@@ -20,10 +20,9 @@ func main() {
 	flag.StringVar(&o.Binaries, "bin", "./bin", "the `folder` that holds the larkspur binary")
 	flag.DurationVar(&o.CheckpointEvery, "checkpoint-every", time.Minute, "the length of an epoch")
 	flag.TextVar(&o.Base, "base", netip.MustParseAddr("127.7.0.1"), "the first host's loopback `address`; fleets that differ in the middle two bytes coexist")
-	flag.Func("machines", "real machines' `addresses`, with commas between, dealt to us, eu and ap in turn", func(v string) error {
-		o.Machines = strings.Split(v, ",")
-		return nil
-	})
+	listFlag(&o.Machines, "machines", "real machines' `addresses`, with commas between, dealt to us, eu and ap in turn")
+	listFlag(&o.Recorders, "recorders", "the `addresses` of machines for the recorders alone, dealt likewise")
+	listFlag(&o.Onlookers, "onlookers", "the `addresses` of machines that run nothing, and need only the fleet's config")
 	flag.BoolVar(&o.Simulate, "simulate", true, "simulate long links and skewed clocks")
 	flag.IntVar(&o.LargeHeaps, "large-heaps", 0, "how many processes have a large heap")
 	flag.IntVar(&o.HeapMB, "heap", 256, "the size of a large heap, in `megabytes`")
@@ -32,6 +31,13 @@ func main() {
 		fmt.Fprintln(os.Stderr, "larkspur-topology:", err)
 		os.Exit(1)
 	}
+}
+
+func listFlag(list *[]string, name, usage string) {
+	flag.Func(name, usage, func(v string) error {
+		*list = strings.Split(v, ",")
+		return nil
+	})
 }
 
 func run(o topology.Options) error {

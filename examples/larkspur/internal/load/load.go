@@ -37,6 +37,7 @@ const (
 // Options say what load to send, and where.
 type Options struct {
 	Gateways  [][]string // their addresses, a region at a time
+	Region    int        // if not 0, the one region, from 1, in which all but the rival brokers are
 	Desk      string     // if set, the load is calls to this one desk instead
 	Rate      float64    // arrivals a second
 	Contested float64    // the share of booked shipments that a broker in another region wants too
@@ -66,6 +67,9 @@ type tender struct {
 func Run(ctx context.Context, o Options) (Report, error) {
 	if o.Rate <= 0 || o.Desk == "" && len(o.Gateways) < 2 {
 		return Report{}, errors.New("load needs a rate, and either a desk or gateways in two regions")
+	}
+	if o.Region < 0 || o.Region > len(o.Gateways) {
+		return Report{}, errors.New("the fleet has no such region")
 	}
 	g := &generator{Options: o, random: rand.New(rand.NewPCG(o.Seed, 0))}
 	g.customers = newCustomers(g.random)
@@ -103,6 +107,9 @@ func (g *generator) arrival(due time.Time) func() {
 		return func() { g.assess(s, due) }
 	}
 	region := g.random.IntN(len(g.gateways))
+	if g.Region != 0 {
+		region = g.Region - 1
+	}
 	gateway := g.gateways[region].Any(g.random.Uint32(), 0)
 	kind := g.random.Float64()
 	if kind < quoteShare {

@@ -21,7 +21,9 @@ const (
 
 const (
 	firstPort        = 7000 // every process has a port of its own, so any may share a machine
+	recordersPort    = 6000 // on real machines, recorders take ports from here
 	processesPerHost = 25
+	processesPerReal = 50 // a real machine that runs more is several hosts
 	pricingPerCaller = 4
 	desksPerCaller   = 8
 	coreServices     = 5
@@ -42,6 +44,8 @@ type Options struct {
 	CheckpointEvery time.Duration
 	Base            netip.Addr // hosts take loopback addresses from this one up
 	Machines        []string   // if any, real hosts to use instead, dealt to us, eu and ap in turn
+	Recorders       []string   // if any, the machines that hold the recorders instead, dealt likewise
+	Onlookers       []string   // machines that run nothing, and only need the fleet's config
 	Simulate        bool       // whether to simulate long links and skewed clocks
 	LargeHeaps      int        // how many desks keep HeapMB of past rulings
 	HeapMB          int
@@ -67,6 +71,10 @@ func Generate(o Options) (*Topology, error) {
 		return nil, fmt.Errorf("a fleet has from %d to %d processes, not %d", MinProcesses, MaxProcesses, o.Processes)
 	case o.Machines != nil && len(o.Machines) < len(regions):
 		return nil, errors.New("name at least three machines, one for each region")
+	case o.Machines == nil && (o.Recorders != nil || o.Onlookers != nil):
+		return nil, errors.New("name the services' machines too")
+	case o.Recorders != nil && len(o.Recorders) < len(regions):
+		return nil, errors.New("name at least three recorders' machines, one for each region")
 	case o.Machines == nil && !(o.Base.Is4() && o.Base.IsLoopback()):
 		return nil, fmt.Errorf("the base address %v is not in 127.0.0.0/8", o.Base)
 	}
@@ -98,8 +106,10 @@ func Generate(o Options) (*Topology, error) {
 	}
 
 	t := &Topology{CheckpointEvery: o.CheckpointEvery.String(), Hosts: f.place(o)}
-	for _, name := range o.Machines {
-		t.Machines = append(t.Machines, Machine{name})
+	for _, name := range slices.Concat(o.Machines, o.Recorders, o.Onlookers) {
+		if !slices.Contains(t.Machines, Machine{name}) {
+			t.Machines, t.FirstPort = append(t.Machines, Machine{name}), recordersPort
+		}
 	}
 	for i, g := range gateways {
 		g.calls("-booking", near(g, booking))
@@ -116,12 +126,13 @@ func Generate(o Options) (*Topology, error) {
 	connectDesks(pricing, front)
 	connectDesks(front, specialists)
 
-	for _, name := range regions {
+	if o.Recorders == nil {
+		o.Recorders = o.Machines
+	}
+	for region, name := range regions {
 		cluster := Cluster{Name: name, Recorders: 3}
-		for _, h := range t.Hosts {
-			if h.Cluster == name && h.Machine != "" {
-				cluster.Machines = append(cluster.Machines, h.Machine)
-			}
+		for i := region; i < len(o.Recorders); i += len(regions) {
+			cluster.Machines = append(cluster.Machines, o.Recorders[i])
 		}
 		t.Clusters = append(t.Clusters, cluster)
 	}
@@ -174,6 +185,8 @@ func (f *fleet) place(o Options) []Host {
 		for ip := o.Base; len(addresses) < perRegion*len(regions); ip = ip.Next() {
 			addresses = append(addresses, ip.String())
 		}
+	} else if len(addresses)%len(regions) == 0 { // or a machine's hosts would be in different regions
+		addresses = slices.Repeat(addresses, (len(f.all)-1)/(processesPerReal*len(addresses))+1)
 	}
 	hosts := make([]Host, len(addresses))
 	inRegion := make([][]int, len(regions))

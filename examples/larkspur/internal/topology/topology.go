@@ -17,6 +17,7 @@ type Topology struct {
 	Links           []Link    `yaml:"links,omitempty"`
 	Hosts           []Host    `yaml:"hosts"`
 	Machines        []Machine `yaml:"machines,omitempty"`
+	FirstPort       int       `yaml:"first_port,omitempty"`
 	Processes       []Process `yaml:"processes"`
 }
 
