@@ -76,7 +76,7 @@ func (b *faultsBench) live(ctx context.Context, f *figures, start time.Time) err
 	})
 	if b.injectEvery > 0 {
 		group.Go(func() error {
-			applied, err := b.inject(ctx, start.Add(length))
+			applied, err := b.inject(ctx, b.seed, b.injectEvery, start.Add(length))
 			f.add("injected faults", float64(applied))
 			return err
 		})

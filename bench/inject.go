@@ -8,7 +8,10 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
+
+	"reprise.dev/reprise/internal/standin/topology"
 )
 
 // injected has a fault of every kind. Each is completed with a process's name and a length.
@@ -20,25 +23,30 @@ var injected = []string{
 
 // inject applies those in turn until a time, each to a service drawn at random, and counts them.
 // They are no part of the published schedule.
-func (b *faultsBench) inject(ctx context.Context, until time.Time) (applied int, err error) {
-	services, err := b.nodes(ctx, "service")
+func (f *fleet) inject(ctx context.Context, seed uint64, every time.Duration, until time.Time) (applied int, err error) {
+	t, err := topology.Load(f.topology(), f.machine)
 	if err != nil {
 		return 0, err
 	}
-	random, file := rand.New(rand.NewPCG(b.seed, 5)), filepath.Join(b.home, "faults.yaml")
+	var services []string
+	for _, p := range t.Processes {
+		services = append(services, p.Name)
+	}
+	slices.Sort(services)
+	random, file := rand.New(rand.NewPCG(seed, 5)), filepath.Join(f.home, "faults.yaml")
 	for n := 0; time.Now().Before(until); n++ {
-		fault := fmt.Sprintf("{%s: %s, for: %v}", injected[n%len(injected)], services[random.IntN(len(services))].Name, upTo(random, servicePause))
+		fault := fmt.Sprintf("{%s: %s, for: %v}", injected[n%len(injected)], services[random.IntN(len(services))], upTo(random, servicePause))
 		if err := os.WriteFile(file, []byte("faults: ["+fault+"]"), 0o600); err != nil {
 			return applied, err
 		}
 		// The schedule may have cut off, frozen or killed those that must pass it on.
-		if _, err := b.ask(ctx, nil, "fault", "apply", file, "--config", b.config()); err != nil {
+		if _, err := f.ask(ctx, nil, "fault", "apply", file, "--config", f.config()); err != nil {
 			log.Printf("not injected: %s: %v", fault, err)
 		} else {
 			log.Printf("injected %s", fault)
 			applied++
 		}
-		if err := sleepUntil(ctx, time.Now().Add(upTo(random, b.injectEvery))); err != nil {
+		if err := sleepUntil(ctx, time.Now().Add(upTo(random, every))); err != nil {
 			return applied, err
 		}
 	}

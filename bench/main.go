@@ -3,6 +3,8 @@
 //	go run ./bench service    one service, recorded and replayed, beside stock Go
 //	go run ./bench fleet      three clusters at several sizes, beside a stock fleet
 //	go run ./bench faults     the share of windows that seal and replay exactly, while things fail
+//	go run ./bench scale-record, scale-replay, scale-report
+//	                          the whole fleet on real machines; docs/full-scale.md says how
 //	go run ./bench programs   build everything into a folder, for another machine
 //
 // Each builds what it needs, prints progress to stderr, and prints its figures last. A missed
@@ -27,10 +29,13 @@ import (
 type benchmark func(*flag.FlagSet) func(context.Context, *rig, *figures) error
 
 var benchmarks = map[string]benchmark{
-	"faults":   faultsBenchmark,
-	"fleet":    fleetBenchmark,
-	"programs": programsBenchmark,
-	"service":  serviceBenchmark,
+	"faults":       faultsBenchmark,
+	"fleet":        fleetBenchmark,
+	"programs":     programsBenchmark,
+	"scale-record": scaleRecordBenchmark,
+	"scale-replay": scaleReplayBenchmark,
+	"scale-report": scaleReportBenchmark,
+	"service":      serviceBenchmark,
 }
 
 func main() {

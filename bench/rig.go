@@ -146,6 +146,7 @@ type traffic struct {
 	Errors         int
 	Latency        latency           `json:"latency_ms"`
 	DoubleBookings []json.RawMessage `json:"double_bookings"`
+	NearMisses     []json.RawMessage `json:"near_misses"`
 }
 
 type latency struct{ P50, P99, P999, Max float64 }

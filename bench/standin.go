@@ -22,6 +22,7 @@ type fleet struct {
 	*rig
 	home      string
 	processes int
+	machine   string // which one this is, if the fleet is spread over several
 }
 
 // A node is a line of "reprise ps".
@@ -38,7 +39,7 @@ func (r *rig) newFleet(ctx context.Context, binary string, processes int, option
 	if err != nil {
 		return nil, err
 	}
-	f := &fleet{r, home, processes}
+	f := &fleet{rig: r, home: home, processes: processes}
 	options = append(options, "-processes", strconv.Itoa(processes), "-bin", home, "-base", loopback())
 	res, err := execute(command(ctx, r.generator, options...))
 	if err != nil {
