@@ -41,13 +41,14 @@ func (h *hex) UnmarshalText(text []byte) error {
 
 const maxWords = 16
 
-// compare returns a *Divergence unless the lane's process is in the state of the next image.
-func compare(s *session, l *lane) error {
-	p, next := l.segment.Process, l.segment.Next
-	d := &Difference{After: p.Event(l.segment.Checkpoint), Before: p.Event(next.Checkpoint)}
+// compare returns a *Divergence unless a process that has run a segment is in the state of the next
+// image, whose checkpoint is at.
+func (s *Stage) compare(segment *window.Segment, replayed *puppet.Puppet, at *abi.Record) error {
+	p, next := segment.Process, segment.Next
+	d := &Difference{After: p.Event(segment.Checkpoint), Before: p.Event(next.Checkpoint)}
 	live, err := format.NewImageReader(s.window.Image(next))
 	if err == nil {
-		err = d.find(live.Next, l.puppet.Pages)
+		err = d.find(live.Next, replayed.Pages)
 	}
 	if errors.Is(err, format.ErrMalformed) {
 		return &window.Damaged{What: d.Before.String(), Why: err.Error()}
@@ -63,7 +64,7 @@ func compare(s *session, l *lane) error {
 		d.Words[i].Region = region(b, live.Header.Extents, uint64(w.Address))
 	}
 	first := d.Words[0]
-	divergence := l.diverged(&l.next, fmt.Sprintf("memory with %#x there", first.Replayed))
+	divergence := newDivergence(p, at, fmt.Sprintf("memory with %#x there", first.Replayed))
 	divergence.Recorded = fmt.Sprintf("a checkpoint with %#x at %#x, in %s", first.Recorded, first.Address, first.Region)
 	divergence.Memory = d
 	return divergence

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/replay/inputs"
 	"reprise.dev/reprise/internal/replay/puppet"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -13,32 +14,20 @@ import (
 
 // A Player takes processes to any of their events, in any order.
 //
-// The first visit to a segment replays the event's causal past, and keeps a script: that
-// process's events with every payload filled in. From then on the process replays alone. Going
-// forward feeds it more of the script, and going back starts again from its checkpoint.
+// The first visit to an epoch replays all of it, and remembers every process's inputs. From then
+// on each process replays alone, for this Player or any later one.
 type Player struct {
 	session *session
-	scripts map[*window.Segment][]line
-
-	segment *window.Segment // the one that puppet is in
-	puppet  *puppet.Puppet
-	fed     int // how much of the script it has had
+	takes   []*take // the one that is stopped at a Moment, and then the others from the latest
 }
 
-// A line is an event, and what an Observer is given with it.
-type line struct {
-	abi.Record
-	bytes    []byte
-	diverges bool
-}
-
-// maxScripts bounds the scripts that a Player keeps.
-const maxScripts = 16
+// maxTakes bounds the segments that a Player is ready to go back to at once.
+const maxTakes = 6
 
 // NewPlayer returns a Player, which must be closed.
 func NewPlayer(w *window.Window, o Options) (*Player, error) {
 	s, err := newSession(w, o)
-	return &Player{session: s, scripts: map[*window.Segment][]line{}}, err
+	return &Player{session: s}, err
 }
 
 // A Moment is a process asking the question that an event answers. So its memory holds all that
@@ -58,102 +47,113 @@ func (p *Player) Seek(ctx context.Context, event format.EventID) (*Moment, error
 	if err != nil {
 		return nil, err
 	}
-	at := int(event.Seq - segment.First)
-	script, err := p.script(ctx, segment, at)
+	t, err := p.take(ctx, segment, event.Seq)
 	if err != nil {
 		return nil, err
 	}
-	if err := p.play(ctx, segment, script[:at+1]); err != nil {
-		p.drop()
-		return nil, err
+	moment, err := t.seek(ctx, int(event.Seq-segment.First))
+	if err != nil {
+		t.close()
+		p.takes = p.takes[1:]
 	}
-	binary, err := p.session.Binary(segment.Process)
-	return &Moment{
-		Segment: segment, Record: script[at].Record, Bytes: script[at].bytes, Diverges: script[at].diverges,
-		Puppet: p.puppet, Binary: binary,
-	}, err
+	return moment, err
 }
 
-// script returns a segment's script, as far as line at or further.
-func (p *Player) script(ctx context.Context, segment *window.Segment, at int) ([]line, error) {
-	known := len(p.scripts[segment])
-	if at < known {
-		return p.scripts[segment], nil
-	}
-	ahead := uint64(256) // the rest of a message's body passes during the events after it
-	if known > 0 {       // whoever comes back for more is stepping
-		ahead = 16 * stride
-	}
-	g := goal{segment: segment, through: min(segment.First+uint64(at)+ahead, segment.Last)}
-	var script []line
-	keep := func(_ *window.Segment, r *abi.Record, bytes []byte) error {
-		script = append(script, line{Record: *r, bytes: slices.Clone(bytes)})
-		return nil
-	}
-	join := func(_ *window.Segment, event uint64, part []byte) error {
-		if i := event - segment.First; i < uint64(len(script)) && len(script[i].bytes) < abi.MaxData {
-			script[i].bytes = append(script[i].bytes, part...)
+// Follow takes the process from the latest Moment to the end of its recording, checking it as Run
+// does. It never loses patience, so a debugger may hold the process for as long as it likes.
+func (p *Player) Follow(ctx context.Context, output func(fd int, text []byte)) error {
+	for t := p.takes[0]; ; {
+		if t.stops != nil {
+			return t.stops
 		}
-		return nil
-	}
-	err := p.session.run(ctx, job{
-		goals: []goal{g}, begin: func(l *lane) { l.observer, l.parts = keep, join }, end: func(*lane) error { return nil },
-	})
-
-	// The way to a divergence is open, since that is where one most wants to look.
-	if _, diverged := errors.AsType[*Divergence](err); err != nil && (!diverged || len(script) < at) {
-		return nil, err
-	}
-	if len(script) == at {
-		records := p.session.window.RecordsFrom(segment, segment.First+uint64(at))
-		records.Next()
-		return append(script, line{Record: records.Record, diverges: true}), records.Err()
-	}
-	if len(p.scripts) == maxScripts {
-		clear(p.scripts)
-	}
-	p.scripts[segment] = script
-	return script, nil
-}
-
-// play takes the puppet through all but the last line of a script.
-func (p *Player) play(ctx context.Context, segment *window.Segment, script []line) (err error) {
-	if p.segment != segment || p.fed >= len(script) {
-		p.drop()
-		if p.puppet, _, err = p.session.Restore(ctx, segment); err != nil {
+		if err := t.follow(ctx, output); err != nil || t.segment.Next == nil {
 			return err
 		}
-		p.segment = segment
-	}
-	var scratch []byte
-	for p.fed < len(script)-1 {
-		for n := 0; n < stride && p.fed < len(script)-1; n, p.fed = n+1, p.fed+1 {
-			if l := &script[p.fed]; isAnswer(&l.Record) {
-				r := answer(&l.Record, l.bytes, &script[p.fed+1].Record, &scratch)
-				p.puppet.Queue(&r)
-			}
-		}
-		question, err := p.puppet.Ask(ctx, nil)
+		next, err := p.take(ctx, t.segment.Next, t.segment.Next.First)
 		if err != nil {
 			return err
 		}
-		if question.Flags&abi.Mismatch != 0 {
-			recorded := &script[min(question.Seq-segment.First, uint64(p.fed))].Record
-			return newDivergence(segment.Process, recorded, describeQuestion(&question, recorded))
+		next.actor.close()
+		next.actor, t.actor, t = runner{Puppet: t.actor.Puppet}, runner{}, next
+	}
+}
+
+// take finds or makes a take of a segment that reaches an event, and puts it first.
+func (p *Player) take(ctx context.Context, segment *window.Segment, event uint64) (*take, error) {
+	var t *take
+	if i := slices.IndexFunc(p.takes, func(t *take) bool { return t.segment == segment }); i >= 0 {
+		t = p.takes[i]
+		p.takes = slices.Delete(p.takes, i, i+1)
+	}
+	if t == nil || t.stops != nil && event > t.known {
+		if t != nil {
+			t.close()
 		}
+		t = newTake(p.session.Stage, segment)
+		if err := p.regenerate(ctx, t, event); err != nil {
+			return nil, err
+		}
+	}
+	if p.takes = slices.Insert(p.takes, 0, t); len(p.takes) > maxTakes {
+		p.takes[maxTakes].close()
+		p.takes = p.takes[:maxTakes]
+	}
+	return t, nil
+}
+
+// regenerate finds a take's inputs, as far as an event or further.
+func (p *Player) regenerate(ctx context.Context, t *take, event uint64) error {
+	w, segment := p.session.window, t.segment
+	var ok bool
+	if t.inputs, ok = inputs.Load(w, segment); ok {
+		return nil
+	}
+	gather := func(s *window.Segment, r *abi.Record, bytes []byte) error {
+		if s == segment {
+			if t.known = r.Seq + 1; needsWrite(r) {
+				t.inputs = append(t.inputs, bytes...)
+			}
+		}
+		return nil
+	}
+	o := p.session.options
+	o.Only, o.Observe, o.Remember = func(s *window.Segment) bool { return s.Epoch == segment.Epoch }, gather, true
+	_, err := Run(ctx, w, o)
+	if t.known > segment.Last || ctx.Err() != nil {
+		return ctx.Err()
+	}
+
+	// The way to a divergence is open, since that is where one most wants to look. And an event
+	// whose own past is exact can be reached, whatever became of the rest of its epoch.
+	t.inputs, t.known, t.stops = nil, segment.First, err
+	past := goal{segment: segment, through: min(event+lookahead, segment.Last)}
+	err = p.session.run(ctx, job{goals: []goal{past}, begin: func(l *lane) { l.observer = gather }, end: func(*lane) error { return nil }})
+	if _, diverged := errors.AsType[*Divergence](err); err != nil && (!diverged || t.known < event) {
+		return err
 	}
 	return nil
 }
 
-func (p *Player) drop() {
-	if p.puppet != nil {
-		p.puppet.Close()
+// remembering returns an Observer that stores inputs, and then calls another if there is one.
+func remembering(keeper *inputs.Keeper, next Observer) Observer {
+	return func(s *window.Segment, r *abi.Record, bytes []byte) error {
+		if needsWrite(r) {
+			keeper.Add(s, bytes)
+		}
+		if r.Seq == s.Last {
+			keeper.Finish(s)
+		}
+		if next == nil {
+			return nil
+		}
+		return next(s, r, bytes)
 	}
-	p.segment, p.puppet, p.fed = nil, nil, 0
 }
 
-// Close ends the process that the Player holds.
+// Close ends the processes that the Player holds.
 func (p *Player) Close() {
-	p.drop()
+	for _, t := range p.takes {
+		t.close()
+	}
 	p.session.Close()
 }

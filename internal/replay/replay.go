@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"reprise.dev/reprise/internal/replay/inputs"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -44,6 +45,8 @@ type Options struct {
 	// from its From to its To and leave out the run-up, which may have gaps; so each file is one
 	// unbroken stretch of what that name's lives wrote.
 	Logs string
+	// Remember keeps the regenerated payloads beside the window, so that a Player need not make them again.
+	Remember bool
 	// Progress, if set, is told how many events have been replayed, from any goroutine.
 	Progress func(done, total uint64)
 
@@ -72,6 +75,11 @@ func Judge(ctx context.Context, w *window.Window, o Options) (*Verdict, error) {
 		return nil, err
 	}
 	defer s.Close()
+	if o.Remember {
+		keeper := inputs.NewKeeper(w)
+		defer keeper.Close()
+		o.Observe = remembering(keeper, o.Observe)
+	}
 
 	epochs := s.epochs()
 	logs, err := openLogs(o.Logs, w, epochs)
@@ -165,7 +173,7 @@ func earliest(goals []goal) int64 {
 func (s *session) verify(l *lane) (err error) {
 	if l.segment.Next != nil {
 		l.Checkpoints++
-		if err := compare(s, l); err != nil {
+		if err := s.compare(l.segment, l.puppet, &l.next); err != nil {
 			return err
 		}
 	}

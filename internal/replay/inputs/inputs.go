@@ -1,0 +1,120 @@
+// Package inputs remembers the payloads that a replay has regenerated, so that any one process can
+// afterwards replay alone. They are kept inside the window's folder, being as secret as the rest of it.
+//
+// All of it can be made again. So a file that cannot be written is done without, and one that
+// fails its checksums is as good as absent. A file is the payloads of one segment's unkept reads,
+// end to end, as zstd frames; it gets its name only when it is whole.
+package inputs
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/window"
+)
+
+const (
+	// frameSize is how much a segment gathers in memory. Thousands may be gathering at once.
+	frameSize = 128 << 10
+	// spare is the room that is left on the disk for what cannot be made again.
+	spare = 2 << 30
+	// largest bounds a file's contents, since a window may come with a hostile one.
+	largest = 4 << 30
+)
+
+var (
+	encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(frameSize), zstd.WithZeroFrames(true))
+	decoder, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(largest))
+)
+
+func path(w *window.Window, s *window.Segment) string {
+	return filepath.Join(w.Dir(), "cache", "inputs-"+w.Hash.String()[:16], fmt.Sprintf("%v.%d", s.Process.ID, s.Checkpoint))
+}
+
+// Load returns a segment's payloads, if they are remembered.
+func Load(w *window.Window, s *window.Segment) (payloads []byte, ok bool) {
+	frames, err := os.ReadFile(path(w, s))
+	if err != nil || len(frames) == 0 {
+		return nil, false
+	}
+	payloads, err = decoder.DecodeAll(frames, nil)
+	return payloads, err == nil
+}
+
+// A Keeper stores payloads as a replay makes them. Different segments may be added to at once.
+type Keeper struct {
+	window *window.Window
+	drafts sync.Map // by segment
+}
+
+type draft struct {
+	file    string
+	pending []byte
+	failed  bool
+}
+
+// NewKeeper returns a Keeper, which must be closed.
+func NewKeeper(w *window.Window) *Keeper { return &Keeper{window: w} }
+
+// Add takes a segment's next payload.
+func (k *Keeper) Add(s *window.Segment, payload []byte) {
+	d := k.draft(s)
+	if d.pending = append(d.pending, payload...); len(d.pending) >= frameSize {
+		d.flush(path(k.window, s))
+	}
+}
+
+// Finish says that a segment has no more.
+func (k *Keeper) Finish(s *window.Segment) {
+	d, name := k.draft(s), path(k.window, s)
+	if d.flush(name); !d.failed && os.Rename(d.file, name) == nil {
+		k.drafts.Delete(s)
+	}
+}
+
+// Close removes what was never finished.
+func (k *Keeper) Close() {
+	for _, d := range k.drafts.Range {
+		_ = os.Remove(d.(*draft).file) // it may have none
+	}
+}
+
+func (k *Keeper) draft(s *window.Segment) *draft {
+	d, ok := k.drafts.Load(s)
+	if !ok {
+		d, _ = k.drafts.LoadOrStore(s, new(draft))
+	}
+	return d.(*draft)
+}
+
+func (d *draft) flush(name string) {
+	d.failed = d.failed || d.append(name) != nil
+	d.pending = d.pending[:0]
+}
+
+// append opens the file each time, so that descriptors do not grow with the fleet.
+func (d *draft) append(name string) (err error) {
+	var f *os.File
+	dir := filepath.Dir(name)
+	if d.file != "" {
+		f, err = os.OpenFile(d.file, os.O_WRONLY|os.O_APPEND, 0)
+	} else if err = os.MkdirAll(dir, 0o700); err == nil {
+		f, err = os.CreateTemp(dir, "draft-")
+	}
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	d.file = f.Name()
+	var disk unix.Statfs_t
+	if unix.Statfs(dir, &disk) == nil && disk.Bavail*uint64(disk.Bsize) < spare {
+		return unix.ENOSPC
+	}
+	_, err = f.Write(encoder.EncodeAll(d.pending, nil))
+	return err
+}
