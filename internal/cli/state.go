@@ -14,15 +14,17 @@ import (
 
 func stateCommand(a *app) *cobra.Command {
 	var (
-		expression string
-		goroutine  int64
+		expressions []string
+		goroutine   int64
 	)
 	cmd := &cobra.Command{
 		Use:   "state WINDOW EVENT",
 		Short: "Show a process as it was at an event",
-		Long: `State replays an event's causal past, and stops its process as it reaches the event: all that
-came before has happened, and the event itself has not. It shows the digest of the process's memory,
-and its goroutines with their stacks. A binary stripped by -ldflags=-s or -w has only the digest.
+		Long: `State replays a process, and stops it as it reaches an event: all that came before has happened,
+and the event itself has not. The first look at an epoch replays all of it; later ones need only the
+one process, whose inputs are then in the window's cache folder. It shows the digest of the process's
+memory, and its goroutines with their stacks. A binary stripped by -ldflags=-s or -w
+has only the digest.
 
 --print takes a Go expression, as Delve does: main.orders["a"].Total, or len(s.queue). Local variables
 are taken from the innermost frame that has them, in the running goroutine if possible.`,
@@ -39,8 +41,9 @@ are taken from the innermost frame that has them, in the running goroutine if po
 			defer stepper.Close()
 			var report struct {
 				*inspect.State
-				Goroutines []core.Goroutine `json:"goroutines"`
-				*core.Value
+				Goroutines  []core.Goroutine `json:"goroutines"`
+				*core.Value                  // the first of Values
+				Values      []core.Value     `json:"values,omitempty"`
 			}
 			if report.State, err = stepper.Go(cmd.Context(), id); err != nil {
 				return err
@@ -49,30 +52,33 @@ are taken from the innermost frame that has them, in the running goroutine if po
 			if err == nil {
 				report.Goroutines, err = process.Goroutines()
 			}
-			if errors.Is(err, core.ErrStripped) && expression == "" {
+			if errors.Is(err, core.ErrStripped) && expressions == nil {
 				fmt.Fprintln(a.stderr, "Only the digest can be shown:", err)
 			} else if err != nil {
 				return err
 			}
-			if expression != "" {
+			for _, expression := range expressions {
 				value, err := process.Evaluate(expression, goroutine)
 				if err != nil {
 					return err
 				}
-				report.Value = &value
+				report.Values = append(report.Values, value)
+				report.Value = &report.Values[0]
 			}
 			if a.label(in.Manifest); a.json {
 				return a.printJSON(report)
 			}
-			if a.printState(report.State); report.Value != nil {
-				a.printValue(*report.Value)
-			} else if report.Goroutines != nil {
+			a.printState(report.State)
+			for _, value := range report.Values {
+				a.printValue(value)
+			}
+			if expressions == nil && report.Goroutines != nil {
 				a.printGoroutines(report.Goroutines)
 			}
 			return nil
 		}),
 	}
-	cmd.Flags().StringVar(&expression, "print", "", "show the value of this Go `expression`")
+	cmd.Flags().StringArrayVar(&expressions, "print", nil, "show the value of this Go `expression`; may be repeated")
 	cmd.Flags().Int64Var(&goroutine, "goroutine", 0, "take the expression's local variables from the goroutine with this `id`")
 	return cmd
 }

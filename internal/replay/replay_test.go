@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -324,5 +325,60 @@ func TestAPlayerGoesAsFarAsADivergence(t *testing.T) {
 	}
 	if _, err := player.Seek(t.Context(), s.Process.Event(r.Seq+1)); !errors.As(err, new(*Divergence)) {
 		t.Errorf("past the divergence: %v", err)
+	}
+}
+
+func TestAPlayerGoesBackFromItsMarks(t *testing.T) {
+	w := replaytest.Relay(t).Window
+	s := w.Processes[1].Segments[1]
+	digest := func(player *Player, seq uint64) format.Hash {
+		at, err := player.Seek(t.Context(), s.Process.Event(seq))
+		must(t, err)
+		sum, err := at.Puppet.Digest()
+		must(t, err)
+		return sum
+	}
+	player, err := NewPlayer(w, Options{})
+	must(t, err)
+	defer player.Close()
+	var path []format.Hash
+	step := (s.Last - s.First) / 8
+	for i := range uint64(8) {
+		if path = append(path, digest(player, s.First+i*step)); i%2 == 1 {
+			must(t, player.takes[0].mark(&player.takes[0].actor, 0))
+		}
+	}
+	for i, want := range slices.Backward(path) {
+		if got := digest(player, s.First+uint64(i)*step); got != want {
+			t.Errorf("stop %d has the digest %v on the way back, and had %v", i, got, want)
+		}
+	}
+}
+
+func TestAPlayerMakesDamagedInputsAgain(t *testing.T) {
+	w := replaytest.Relay(t).Window
+	s, r := find(t, w, 1, 5, needsWrite)
+	w = altered(t, w, s, r.Seq, func(*abi.Record) {}) // a copy, with a cache of its own
+	payload := func() string {
+		player, err := NewPlayer(w, Options{})
+		must(t, err)
+		defer player.Close()
+		at, err := player.Seek(t.Context(), s.Process.Event(r.Seq))
+		must(t, err)
+		return string(at.Bytes)
+	}
+	want := payload()
+	files, _ := filepath.Glob(filepath.Join(w.Cache("inputs"), "*"))
+	if got := payload(); len(files) == 0 || got != want || want == "" {
+		t.Fatalf("%d files were remembered, and gave %q for %q", len(files), got, want)
+	}
+	for _, file := range files {
+		frames, err := os.ReadFile(file)
+		must(t, err)
+		frames[len(frames)/2] ^= 1
+		must(t, os.WriteFile(file, frames, 0o600))
+	}
+	if got := payload(); got != want {
+		t.Errorf("with a bit flipped the payload is %q, and was %q", got, want)
 	}
 }

@@ -150,6 +150,14 @@ func (m *Manifest) validate() error {
 // Dir returns the window's folder.
 func (w *Window) Dir() string { return w.dir }
 
+// cacheFolder holds what can be worked out again from the rest of a window. It may be deleted at any time.
+const cacheFolder = "cache"
+
+// Cache names a place there. No other window that is written to the same folder will share it.
+func (w *Window) Cache(name string) string {
+	return filepath.Join(w.dir, cacheFolder, name+"-"+w.Hash.String()[:16])
+}
+
 // Process returns a process of the window, or nil.
 func (w *Window) Process(id format.ProcessID) *Process { return w.processes[id] }
 

@@ -33,7 +33,7 @@ func Replaceable(dir string) error {
 		return err
 	}
 	for _, e := range entries {
-		if !slices.Contains([]string{manifestFile, hashFile, chunksFolder}, e.Name()) {
+		if !slices.Contains([]string{manifestFile, hashFile, chunksFolder, cacheFolder}, e.Name()) {
 			return fmt.Errorf("%s holds %s, which is no part of a window: choose a new or empty folder", dir, e.Name())
 		}
 	}
@@ -49,6 +49,7 @@ func Create(dir string) (*Writer, error) {
 	return &Writer{dir: dir}, errors.Join(
 		os.RemoveAll(filepath.Join(dir, hashFile)),
 		os.RemoveAll(filepath.Join(dir, manifestFile)),
+		os.RemoveAll(filepath.Join(dir, cacheFolder)),
 		os.MkdirAll(filepath.Join(dir, chunksFolder), 0o700),
 	)
 }

@@ -33,7 +33,7 @@ var (
 )
 
 func path(w *window.Window, s *window.Segment) string {
-	return filepath.Join(w.Dir(), "cache", "inputs-"+w.Hash.String()[:16], fmt.Sprintf("%v.%d", s.Process.ID, s.Checkpoint))
+	return filepath.Join(w.Cache("inputs"), fmt.Sprintf("%v.%d", s.Process.ID, s.Checkpoint))
 }
 
 // Load returns a segment's payloads, if they are remembered.
