@@ -30,6 +30,7 @@ type Catalog struct {
 	archives []*archive.Archive // by cluster, or nil
 	settings config.Recording
 	parsed   map[client.ID]*format.Summary // those of the last listing, which the next mostly repeats
+	listed   seal.Stretch                  // and its time
 }
 
 // Open returns the catalog of a fleet. It connects when first used.
@@ -86,7 +87,7 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 		copied := c.consult(ctx, i)
 		v.manifests[i], v.failures[i] = latestManifest(reach, cluster)
 		if errors.Is(v.failures[i], context.DeadlineExceeded) {
-			v.failures[i] = fmt.Errorf("cluster %s: no recorder answered within %v", cluster.Name, reachTimeout)
+			v.failures[i] = errSilent(cluster)
 		}
 		if v.copies[i] = copied(v.manifests[i], v.failures[i]); v.copies[i].Needed {
 			v.manifests[i] = v.manifests[i].Merge(v.copies[i].Manifest)
@@ -127,8 +128,19 @@ func (c *Catalog) eachCluster(do func(int, *client.Cluster)) {
 // judge returns a verdict on the time from through to. It reads the summaries of that time and
 // of the usual run-up, and looks further only while that could change the answer.
 func (c *Catalog) judge(ctx context.Context, v *view, from, to int64) (*seal.Verdict, error) {
-	back, ahead := (2*c.settings.CheckpointEvery + slack).Microseconds(), slack.Microseconds()
-	for {
+	return c.judgeBack(ctx, v, from, to, (2*c.settings.CheckpointEvery + slack).Microseconds())
+}
+
+// glance is judge for those who want only states. It reads back no further than the checkpoints that
+// are usually the latest, which is a third as much; a window would be the poorer for that.
+func (c *Catalog) glance(ctx context.Context, v *view, from, to int64) (*seal.Verdict, error) {
+	epoch, margin := c.settings.CheckpointEvery.Microseconds(), (3 * c.settings.CutEvery).Microseconds()
+	settled := from - c.settings.Stagger().Microseconds() - margin
+	return c.judgeBack(ctx, v, from, to, from-settled/epoch*epoch+margin)
+}
+
+func (c *Catalog) judgeBack(ctx context.Context, v *view, from, to, back int64) (*seal.Verdict, error) {
+	for ahead := slack.Microseconds(); ; {
 		evidence := seal.Evidence{Horizon: from - back, RunUp: c.settings.RunUp().Microseconds()}
 		var err error
 		if evidence.Summaries, err = c.summaries(ctx, v, evidence.Horizon, to+ahead); err != nil {
@@ -171,38 +183,4 @@ func (v *view) storedAfter(s seal.Span, t int64) bool {
 		}
 	}
 	return false
-}
-
-// summaries lists the summaries from one time through another. A cluster that fails to answer
-// is struck from the view, and so is waited for. A listing that is not complete is used all the
-// same: whatever it lacks shows as a gap.
-func (c *Catalog) summaries(ctx context.Context, v *view, from, to int64) ([]*format.Summary, error) {
-	listings := make([]client.Listing, len(c.fleet.Clusters))
-	c.eachCluster(func(i int, cluster *client.Cluster) {
-		if v.failures[i] == nil {
-			if listings[i], v.failures[i] = cluster.List(ctx, client.TopicSummaries, from, to); v.failures[i] != nil {
-				v.manifests[i] = seal.Manifest{Cluster: cluster.Name}
-			}
-		}
-		listings[i].Entries = append(listings[i].Entries, c.archived(ctx, v, i, from, to)...)
-	})
-	var all []*format.Summary
-	parsed := map[client.ID]*format.Summary{}
-	for i, listing := range listings {
-		for _, e := range listing.Entries {
-			if parsed[e.ID] != nil {
-				continue
-			}
-			s := c.parsed[e.ID]
-			if s == nil {
-				var err error
-				if s, err = format.ParseSummary(e.Summary); err != nil {
-					return nil, fmt.Errorf("cluster %s, item %x: %w", v.manifests[i].Cluster, e.ID, err)
-				}
-			}
-			parsed[e.ID], all = s, append(all, s)
-		}
-	}
-	c.parsed = parsed
-	return all, ctx.Err()
 }

@@ -110,6 +110,11 @@ func TestReadsAsMuchAsASpanNeedsAndNoMore(t *testing.T) {
 		if c.state == seal.Sealed && c.name != "during a pause" && len(verdict.Closure(span.From, span.To)) == 0 {
 			t.Errorf("%s: the window would be empty", c.name)
 		}
+		verdict, err = p.glance(t.Context(), v, span.From, span.To)
+		check(t, err)
+		if glanced := verdict.Span(span.From, span.To); glanced.State != c.state {
+			t.Errorf("%s: a glance found %+v", c.name, glanced)
+		}
 	}
 }
 

@@ -53,7 +53,7 @@ func (c *Catalog) spans(ctx context.Context, v *view, from, to int64) ([]seal.Sp
 				rest = rest[1:]
 			}
 		}
-		verdict, err := c.judge(ctx, v, from, near[len(near)-1].To)
+		verdict, err := c.glance(ctx, v, from, near[len(near)-1].To)
 		if err != nil {
 			return nil, err
 		}
@@ -177,7 +177,7 @@ func (c *Catalog) Status(ctx context.Context) (*Status, error) {
 	}
 	// Everyone is awaited for the last few seconds, so those are judged apart.
 	if from, to := max(status.SealedThrough+1, spans[0].From), v.now-usualLag.Microseconds(); from <= to || v.unreachable() {
-		verdict, err := c.judge(ctx, v, min(from, to), to)
+		verdict, err := c.glance(ctx, v, min(from, to), to)
 		if err != nil {
 			return nil, err
 		}

@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"reprise.dev/reprise/internal/format"
@@ -14,6 +15,9 @@ import (
 // that is paused would spoil the whole of its pause. It is fixed in advance, because a later run
 // may not unseal anything.
 const linger = int64(5 * time.Second / time.Microsecond)
+
+// checkBatch is how many segments one goroutine checks.
+const checkBatch = 128
 
 // A segment is a checkpoint and the events after it.
 type segment struct {
@@ -77,10 +81,23 @@ func (v *Verdict) spoil() {
 			settled = min(settled, o.from)
 		}
 	}
+	// These checks are nearly all the work. Each writes only to its own segment, so they can share
+	// the cores and still owe nothing to chance.
+	var checks sync.WaitGroup
+	for batch := range slices.Chunk(v.segments, checkBatch) {
+		checks.Go(func() {
+			for _, s := range batch {
+				v.checkLog(s)
+				v.checkStart(s)
+				v.checkHeard(s, settled)
+			}
+		})
+	}
+	checks.Wait()
 	for _, s := range v.segments {
-		v.checkLog(s)
-		v.checkStart(s)
-		v.checkHeard(s, settled)
+		for _, n := range s.needs {
+			n.of.neededBy = append(n.of.neededBy, n)
+		}
 	}
 	v.spread(Open)
 	v.spread(Broken)
@@ -185,8 +202,7 @@ func (s *segment) need(of *segment, since int64, sure bool) {
 	if of == s || slices.ContainsFunc(s.needs, func(n need) bool { return n.of == of && (n.sure || !sure) }) {
 		return
 	}
-	n := need{by: s, of: of, since: since, sure: sure}
-	s.needs, of.neededBy = append(s.needs, n), append(of.neededBy, n)
+	s.needs = append(s.needs, need{by: s, of: of, since: since, sure: sure})
 }
 
 // spread passes spoilage on, earliest first. It never travels back in time, which is what stops

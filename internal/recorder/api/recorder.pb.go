@@ -595,10 +595,11 @@ func (x *HasResponse) GetHas() []bool {
 type ListRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Topic         string                 `protobuf:"bytes,1,opt,name=topic,proto3" json:"topic,omitempty"`
-	From          int64                  `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`  // inclusive
-	To            int64                  `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`      // inclusive
-	Last          int32                  `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`  // if not 0, only this many, from the end of the range
-	After         []byte                 `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"` // to continue a listing: skip the ids up to this one at time `from`
+	From          int64                  `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`   // inclusive
+	To            int64                  `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`       // inclusive
+	Last          int32                  `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`   // if not 0, only this many, from the end of the range
+	After         []byte                 `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`  // to continue a listing: skip the ids up to this one at time `from`
+	Brief         bool                   `protobuf:"varint,6,opt,name=brief,proto3" json:"brief,omitempty"` // each label holds only its id and its time
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -666,6 +667,13 @@ func (x *ListRequest) GetAfter() []byte {
 		return x.After
 	}
 	return nil
+}
+
+func (x *ListRequest) GetBrief() bool {
+	if x != nil {
+		return x.Brief
+	}
+	return false
 }
 
 type ListResponse struct {
@@ -1869,13 +1877,14 @@ const file_recorder_proto_rawDesc = "" +
 	"\x05saved\x18\x02 \x01(\bR\x05saved\"3\n" +
 	"\vHasResponse\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\tR\x04disk\x12\x10\n" +
-	"\x03has\x18\x02 \x03(\bR\x03has\"q\n" +
+	"\x03has\x18\x02 \x03(\bR\x03has\"\x87\x01\n" +
 	"\vListRequest\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\tR\x05topic\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x03R\x02to\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\x05R\x04last\x12\x14\n" +
-	"\x05after\x18\x05 \x01(\fR\x05after\"\xb5\x01\n" +
+	"\x05after\x18\x05 \x01(\fR\x05after\x12\x14\n" +
+	"\x05brief\x18\x06 \x01(\bR\x05brief\"\xb5\x01\n" +
 	"\fListResponse\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\tR\x04disk\x122\n" +
 	"\x06labels\x18\x02 \x03(\v2\x1a.reprise.recorder.v1.LabelR\x06labels\x12\x12\n" +

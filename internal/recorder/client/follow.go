@@ -128,7 +128,7 @@ func (f *Follower) read(ctx context.Context, r *Recorder) {
 		ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 		defer cancel()
 		if cursor == nil {
-			listing, err := r.listAll(ctx, f.topic, f.from, math.MaxInt64)
+			listing, err := r.listAll(ctx, f.topic, f.from, math.MaxInt64, false)
 			if err == nil {
 				cursor = listing.Head
 			}

@@ -30,8 +30,57 @@ type Listing struct {
 // List returns a topic's entries from one time through another. Its cost is that of the answer.
 func (c *Cluster) List(ctx context.Context, topic string, from, to int64) (Listing, error) {
 	return c.merge(ctx, func(ctx context.Context, r *Recorder) (*api.ListResponse, error) {
-		return r.listAll(ctx, topic, from, to)
+		return r.listAll(ctx, topic, from, to, false)
 	})
+}
+
+// Skim is List for a topic so bulky that it should cross the network once. One recorder, chosen by
+// turn, sends its entries, and the others only say which they have; if turn is negative, all only
+// say. An entry that is known already may come with nothing but its ID and Time, and none has Disks.
+func (c *Cluster) Skim(ctx context.Context, topic string, from, to int64, turn int, known func(ID) bool) ([]Entry, error) {
+	var sender *Recorder
+	if quick := slices.DeleteFunc(slices.Clone(c.Recorders), func(r *Recorder) bool { return r.slow.Load() }); turn >= 0 && len(quick) > 0 {
+		sender = quick[turn%len(quick)]
+	}
+	// The sender is not one of gather's askees, who are slow if they are a second behind the rest.
+	sent := make(chan []*api.Label, 1)
+	go func() {
+		var whole *api.ListResponse
+		if sender != nil {
+			ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+			defer cancel()
+			whole, _ = sender.listAll(ctx, topic, from, to, false) // whatever it fails to send is asked of all
+		}
+		sent <- whole.GetLabels()
+	}()
+	answers, err := gather(ctx, c, func(ctx context.Context, r *Recorder) (*api.ListResponse, error) {
+		return r.listAll(ctx, topic, from, to, true)
+	})
+	if err != nil {
+		return nil, err
+	}
+	var entries []Entry
+	have := map[ID]bool{}
+	if slices.ContainsFunc(answers, func(a reply[*api.ListResponse]) bool { return a.from == sender }) {
+		for _, l := range <-sent {
+			if c.keys.trusts(l) {
+				entries, have[ID(l.Id)] = append(entries, entryOf(l)), true
+			}
+		}
+	}
+	for _, a := range answers {
+		for _, l := range a.value.Labels {
+			switch {
+			case len(l.Id) != len(ID{}) || have[ID(l.Id)]:
+			case known(ID(l.Id)):
+				entries, have[ID(l.Id)] = append(entries, Entry{ID: ID(l.Id), Time: l.Time}), true
+			default:
+				listing, err := c.List(ctx, topic, from, to)
+				return listing.Entries, err
+			}
+		}
+	}
+	return entries, nil
 }
 
 // Last returns the last n of a topic's entries at or before a time.
@@ -44,12 +93,12 @@ func (c *Cluster) Last(ctx context.Context, topic string, atOrBefore int64, n in
 }
 
 // listAll joins the pages of one recorder's listing.
-func (r *Recorder) listAll(ctx context.Context, topic string, from, to int64) (*api.ListResponse, error) {
-	all, err := r.List(ctx, &api.ListRequest{Topic: topic, From: from, To: to})
+func (r *Recorder) listAll(ctx context.Context, topic string, from, to int64, brief bool) (*api.ListResponse, error) {
+	all, err := r.List(ctx, &api.ListRequest{Topic: topic, From: from, To: to, Brief: brief})
 	for err == nil && all.More && len(all.Labels) > 0 {
 		last := all.Labels[len(all.Labels)-1]
 		var page *api.ListResponse
-		if page, err = r.List(ctx, &api.ListRequest{Topic: topic, From: last.Time, To: to, After: last.Id}); err == nil {
+		if page, err = r.List(ctx, &api.ListRequest{Topic: topic, From: last.Time, To: to, After: last.Id, Brief: brief}); err == nil {
 			all.Labels, all.More = append(all.Labels, page.Labels...), page.More
 			all.Current = all.Current && page.Current && page.Disk == all.Disk
 		}

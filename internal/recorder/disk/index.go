@@ -32,6 +32,11 @@ func timeKey(topic string, time int64, id []byte) []byte {
 	return append(binary.BigEndian.AppendUint64(key, uint64(time)^1<<63), id...)
 }
 
+func parseTimeKey(key []byte) (int64, api.ID) {
+	id := len(key) - len(api.ID{})
+	return int64(binary.BigEndian.Uint64(key[id-8:]) ^ 1<<63), api.ID(key[id:])
+}
+
 func arrivalKey(number uint64, offset int64) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{byArrival}, number), uint64(offset))
 }

@@ -71,7 +71,12 @@ func (d *Disk) List(r *api.ListRequest) (*api.ListResponse, error) {
 		if answer.More = r.Last <= 0 && (size >= api.BatchBytes || len(answer.Labels) >= pageLabels); answer.More {
 			break
 		}
-		label, err := d.label(api.ID(it.Key()[len(it.Key())-len(api.ID{}):]))
+		time, id := parseTimeKey(it.Key())
+		if r.Brief {
+			answer.Labels = append(answer.Labels, &api.Label{Id: id[:], Time: time})
+			continue
+		}
+		label, err := d.label(id)
 		if err != nil {
 			return nil, errors.Join(err, it.Close())
 		} else if label != nil {
