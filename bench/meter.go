@@ -10,7 +10,7 @@ import (
 
 // meter adds what each kind of node on this machine uses until a time. Nodes may come and go; one
 // that dies takes its last few seconds with it.
-func (f *fleet) meter(ctx context.Context, figs *figures, until time.Time) error {
+func (f *fleet) meter(ctx context.Context, figs *figures, prefix string, until time.Time) error {
 	kinds := []string{"service", "agent", "recorder"}
 	cpu, most, largest := map[string]time.Duration{}, map[string]float64{}, map[string]float64{}
 	last := map[int]time.Duration{}
@@ -45,15 +45,15 @@ func (f *fleet) meter(ctx context.Context, figs *figures, until time.Time) error
 	seconds := time.Since(began).Seconds()
 	for _, kind := range kinds {
 		if most[kind] > 0 {
-			figs.add(kind+"s' CPU, cores", cpu[kind].Seconds()/seconds)
-			figs.add(kind+"s' memory at most, MB", most[kind])
-			figs.add("the largest "+kind+", MB", largest[kind])
+			figs.add(prefix+kind+"s' CPU, cores", cpu[kind].Seconds()/seconds)
+			figs.add(prefix+kind+"s' memory at most, MB", most[kind])
+			figs.add(prefix+"the largest "+kind+", MB", largest[kind])
 		}
 	}
 	after, err := machineCPU()
 	busy := func(c procfs.CPUStat) float64 { return c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ }
-	figs.add("the machine's CPU, cores", (busy(after)-busy(before))/seconds)
-	figs.add("stolen from it, cores", (after.Steal-before.Steal)/seconds)
+	figs.add(prefix+"the machine's CPU, cores", (busy(after)-busy(before))/seconds)
+	figs.add(prefix+"stolen from it, cores", (after.Steal-before.Steal)/seconds)
 	return err
 }
 

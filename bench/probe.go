@@ -63,15 +63,21 @@ func readPid(path string) (int, error) {
 	return strconv.Atoi(strings.TrimSpace(string(text)))
 }
 
-// lastPause reads from a recorded process's ring how long its latest checkpoint stopped it, in ms.
+// lastPause is how long a recorded process's latest checkpoint stopped it, in ms.
 func lastPause(pid int) (float64, error) {
+	vitals, err := vitalsOf(pid)
+	return float64(vitals.Stalls[abi.ByCheckpoint].Last) / 1e6, err
+}
+
+// vitalsOf reads a recorded process's vitals from its ring.
+func vitalsOf(pid int) (abi.Vitals, error) {
 	proc, err := procfs.NewProc(pid)
 	if err != nil {
-		return 0, err
+		return abi.Vitals{}, err
 	}
 	maps, err := proc.ProcMaps()
 	if err != nil {
-		return 0, err
+		return abi.Vitals{}, err
 	}
 	for _, m := range maps {
 		if !strings.HasSuffix(m.Pathname, ".ring") {
@@ -79,14 +85,14 @@ func lastPause(pid int) (float64, error) {
 		}
 		file, err := os.Open(m.Pathname)
 		if err != nil {
-			return 0, err
+			return abi.Vitals{}, err
 		}
 		defer file.Close()
 		var ring abi.Ring
 		err = binary.Read(file, binary.LittleEndian, &ring)
-		return float64(ring.Stalls[abi.ByCheckpoint].Last) / 1e6, err
+		return ring.Vitals, err
 	}
-	return 0, fmt.Errorf("process %d is not being recorded", pid)
+	return abi.Vitals{}, fmt.Errorf("process %d is not being recorded", pid)
 }
 
 // sampleEvery takes samples in the background until the function that it returns is called.

@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"reprise.dev/reprise/internal/shim/abi"
 )
 
 // A spread is one machine's view of a run on many. They are all given the same flags but for -me,
@@ -44,6 +46,8 @@ type scaleRecord struct {
 	spread
 	machines, recorders, customers, keys string
 	warmUp, restartEvery, injectEvery    time.Duration
+	hosts                                int
+	share                                float64
 	account                              account
 }
 
@@ -51,6 +55,8 @@ func scaleRecordBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figu
 	var b scaleRecord
 	b.declare(flags)
 	flags.IntVar(&b.processes, "processes", 2400, "the fleet's size")
+	flags.IntVar(&b.hosts, "hosts", 0, "how many agents (default: one for 50 processes)")
+	flags.Float64Var(&b.share, "load", 1.07, "the `share` of the usual load; the default makes 75 deliveries a second in each process, even under faults")
 	flags.StringVar(&b.machines, "machines", "", "the `addresses` of the services' machines, with commas between, in us, eu and ap in turn")
 	flags.StringVar(&b.recorders, "recorders", "", "those of the recorders' machines, likewise")
 	flags.StringVar(&b.customers, "customers", "", "those of the three that send the load, likewise; the first also injects faults")
@@ -82,7 +88,7 @@ func (b *scaleRecord) start(ctx context.Context) error {
 		*program = filepath.Join(programs, filepath.Base(*program))
 	}
 	res, err := execute(command(ctx, b.generator, "-processes", strconv.Itoa(b.processes), "-bin", b.home, "-simulate=false",
-		"-machines", b.machines, "-recorders", b.recorders, "-onlookers", b.customers))
+		"-hosts", strconv.Itoa(b.hosts), "-machines", b.machines, "-recorders", b.recorders, "-onlookers", b.customers))
 	if err != nil {
 		return err
 	}
@@ -114,7 +120,7 @@ func (b *scaleRecord) live(ctx context.Context, f *figures) error {
 	if region > 0 {
 		during(b.from.Add(-b.warmUp), func() (err error) {
 			seen, err = b.load(ctx, b.warmUp+b.length+time.Second, "-topology", b.topology(), "-region", strconv.Itoa(region),
-				"-rate", fmt.Sprint(arrivalsPerProcess*float64(b.processes)/3))
+				"-rate", fmt.Sprint(b.share*arrivalsPerProcess*float64(b.processes)/3))
 			return err
 		})
 	}
@@ -131,7 +137,7 @@ func (b *scaleRecord) live(ctx context.Context, f *figures) error {
 			return err
 		})
 	}
-	during(b.from, func() error { return b.meter(ctx, f, b.to()) })
+	during(b.from, func() error { return b.meter(ctx, f, "", b.to()) })
 	err = parts.Wait()
 
 	if region > 0 {
@@ -146,6 +152,7 @@ func (b *scaleRecord) live(ctx context.Context, f *figures) error {
 	}
 	if len(services) > 0 {
 		f.add("services killed or redeployed", float64(restarts))
+		err = errors.Join(err, b.addStalls(ctx, f))
 		time.Sleep(stragglers)
 		b.down()
 		b.account.Lines = tally{}
@@ -180,6 +187,26 @@ func (b *scaleRecord) restart(ctx context.Context) (count int, err error) {
 		log.Printf("%s: %v", victim.Name, signal)
 		_ = syscall.Kill(victim.Pid, signal) // an injected crash may have been first
 	}
+}
+
+// addStalls adds what the services that are running have counted of their own stalls, since they began.
+func (b *scaleRecord) addStalls(ctx context.Context, f *figures) error {
+	services, err := b.nodes(ctx, "service")
+	var all [abi.StallCauses]abi.Stalls
+	for _, s := range services {
+		vitals, _ := vitalsOf(s.Pid) // it may have just been killed
+		for cause, one := range vitals.Stalls {
+			sum := &all[cause]
+			sum.Count, sum.Over, sum.Longest = sum.Count+one.Count, sum.Over+one.Over, max(sum.Longest, one.Longest)
+		}
+	}
+	for cause, sum := range all {
+		name := fmt.Sprint("stalls by ", abi.StallCause(cause))
+		f.add(name, float64(sum.Count))
+		f.add(name+", over 2 ms", float64(sum.Over))
+		f.add(name+", longest, ms", float64(sum.Longest)/1e6)
+	}
+	return err
 }
 
 // watchSeal asks again and again how far the seal lags.

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -21,6 +22,8 @@ import (
 
 const (
 	listenersPoll = 500 * time.Millisecond
+	// listenersRecheck is how often all is looked at, though nothing seems to have changed.
+	listenersRecheck = 10 * time.Second
 	// A listener is spoken of for this long after it was last seen, so that other machines know
 	// of it at once when its service restarts. A notice is repeated this often too.
 	listenersLinger = time.Minute
@@ -55,6 +58,11 @@ type directory struct {
 	seen   map[string]time.Time
 	posted listeners
 	due    time.Time
+
+	// What the last whole turn went by, and when that was.
+	local   listeners
+	notices map[string][]byte
+	turned  time.Time
 }
 
 func (a *agent) spreadListeners(ctx context.Context, dir *hostdir.Dir) {
@@ -66,7 +74,32 @@ func (a *agent) spreadListeners(ctx context.Context, dir *hostdir.Dir) {
 	})
 }
 
+// turn does nothing while nothing has changed, since a whole turn opens a file for every listener
+// of the fleet.
 func (d *directory) turn(ctx context.Context) error {
+	machine, err := machineAddresses()
+	if err != nil {
+		return err
+	}
+	local, err := d.dir.Listeners(func(name string) bool {
+		ip, _, ok := parseListener(name)
+		return ok && (!ip.IsValid() || slices.Contains(machine, ip))
+	})
+	if err != nil {
+		return err
+	}
+	notices := d.board.Read(board.Listeners)
+	if time.Since(d.turned) < listenersRecheck && maps.Equal(local, d.local) && maps.EqualFunc(notices, d.notices, bytes.Equal) {
+		return nil
+	}
+	if err := d.wholeTurn(ctx, machine, notices); err != nil {
+		return err
+	}
+	d.local, d.notices, d.turned = local, notices, time.Now()
+	return nil
+}
+
+func (d *directory) wholeTurn(ctx context.Context, machine []netip.Addr, notices map[string][]byte) error {
 	// On a stand-in nearly all are on loopback addresses, and are not even opened.
 	present, err := d.dir.Listeners(func(name string) bool {
 		ip, _, ok := parseListener(name)
@@ -75,13 +108,9 @@ func (d *directory) turn(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	machine, err := machineAddresses()
-	if err != nil {
-		return err
-	}
 
 	wanted := listeners{}
-	for _, notice := range d.board.Read(board.Listeners) {
+	for _, notice := range notices {
 		var theirs listeners
 		if json.Unmarshal(notice, &theirs) == nil {
 			maps.Copy(wanted, theirs)

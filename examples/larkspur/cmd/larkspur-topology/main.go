@@ -17,6 +17,7 @@ import (
 func main() {
 	var o topology.Options
 	flag.IntVar(&o.Processes, "processes", topology.MinProcesses, "the fleet's size, up to 2400")
+	flag.IntVar(&o.Hosts, "hosts", 0, "how many hosts, each with an agent (default: one for 25 processes, or for 50 on real machines)")
 	flag.StringVar(&o.Binaries, "bin", "./bin", "the `folder` that holds the larkspur binary")
 	flag.DurationVar(&o.CheckpointEvery, "checkpoint-every", time.Minute, "the length of an epoch")
 	flag.TextVar(&o.Base, "base", netip.MustParseAddr("127.7.0.1"), "the first host's loopback `address`; fleets that differ in the middle two bytes coexist")

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -40,6 +41,7 @@ var (
 // Options say what fleet to generate.
 type Options struct {
 	Processes       int
+	Hosts           int    // if not 0, how many hosts; on real machines, at least that many
 	Binaries        string // the folder that holds the larkspur binary
 	CheckpointEvery time.Duration
 	Base            netip.Addr // hosts take loopback addresses from this one up
@@ -69,6 +71,8 @@ func Generate(o Options) (*Topology, error) {
 	switch {
 	case o.Processes < MinProcesses || o.Processes > MaxProcesses:
 		return nil, fmt.Errorf("a fleet has from %d to %d processes, not %d", MinProcesses, MaxProcesses, o.Processes)
+	case o.Hosts != 0 && o.Hosts < len(regions):
+		return nil, errors.New("a fleet has at least three hosts, one for each region")
 	case o.Machines != nil && len(o.Machines) < len(regions):
 		return nil, errors.New("name at least three machines, one for each region")
 	case o.Machines == nil && (o.Recorders != nil || o.Onlookers != nil):
@@ -182,11 +186,12 @@ func (f *fleet) place(o Options) []Host {
 	addresses := o.Machines
 	if addresses == nil {
 		perRegion := (len(f.all)/len(regions) + processesPerHost - 1) / processesPerHost
-		for ip := o.Base; len(addresses) < perRegion*len(regions); ip = ip.Next() {
+		for ip := o.Base; len(addresses) < cmp.Or(o.Hosts, perRegion*len(regions)); ip = ip.Next() {
 			addresses = append(addresses, ip.String())
 		}
 	} else if len(addresses)%len(regions) == 0 { // or a machine's hosts would be in different regions
-		addresses = slices.Repeat(addresses, (len(f.all)-1)/(processesPerReal*len(addresses))+1)
+		hosts := cmp.Or(o.Hosts, (len(f.all)-1)/processesPerReal+1)
+		addresses = slices.Repeat(addresses, (hosts-1)/len(addresses)+1)
 	}
 	hosts := make([]Host, len(addresses))
 	inRegion := make([][]int, len(regions))
