@@ -46,6 +46,7 @@ var commands = []func(*app) *cobra.Command{
 	whyCommand,
 	stateCommand,
 	stepCommand,
+	debugCommand,
 	rerunCommand,
 	diffCommand,
 	agentCommand,

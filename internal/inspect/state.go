@@ -8,6 +8,7 @@ import (
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/inspect/core"
+	"reprise.dev/reprise/internal/inspect/debug"
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -56,15 +57,36 @@ func (st *Stepper) Go(ctx context.Context, id format.EventID) (*State, error) {
 	return state, err
 }
 
+var errNowhere = errors.New("no process is stopped here; go to an event first")
+
 // Core returns the process to look inside. It is good until the next Go.
 func (st *Stepper) Core() (c *core.Core, err error) {
 	if st.moment == nil {
-		return nil, errors.New("no process is stopped here; go to an event first")
+		return nil, errNowhere
 	}
 	if st.core == nil {
 		st.core, err = core.Open(st.moment.Puppet, st.moment.Binary.Path())
 	}
 	return st.core, err
+}
+
+// Target gives the process up to a debugger, and passes on what it prints from then on.
+// After that, the Stepper can only be closed.
+func (st *Stepper) Target(output func(text []byte)) (t debug.Target, err error) {
+	if st.moment == nil {
+		return t, errNowhere
+	}
+	if core.Stripped(st.moment.Binary.Path()) {
+		return t, core.ErrStripped
+	}
+	process := st.moment.Puppet
+	t.Pid = process.Pid()
+	t.Follow = func(ctx context.Context) error {
+		defer process.Abandon()
+		return st.player.Follow(ctx, output)
+	}
+	t.Resume, err = core.Resume(process)
+	return t, err
 }
 
 func (st *Stepper) leave() {

@@ -61,7 +61,7 @@ func (p *Player) Seek(ctx context.Context, event format.EventID) (*Moment, error
 
 // Follow takes the process from the latest Moment to the end of its recording, checking it as Run
 // does. It never loses patience, so a debugger may hold the process for as long as it likes.
-func (p *Player) Follow(ctx context.Context, output func(fd int, text []byte)) error {
+func (p *Player) Follow(ctx context.Context, output func(text []byte)) error {
 	for t := p.takes[0]; ; {
 		if t.stops != nil {
 			return t.stops

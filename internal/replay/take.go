@@ -189,7 +189,7 @@ func (t *take) note(shown *abi.Record) error {
 }
 
 // follow takes the actor to the end of the segment, and compares it with the next checkpoint.
-func (t *take) follow(ctx context.Context, output func(fd int, text []byte)) error {
+func (t *take) follow(ctx context.Context, output func(text []byte)) error {
 	if err := t.read(t.length()); err != nil {
 		return err
 	}
@@ -204,7 +204,7 @@ func (t *take) follow(ctx context.Context, output func(fd int, text []byte)) err
 			return err
 		}
 		if last := &t.script[to-1]; last.Kind == abi.Output {
-			output(int(last.FD), last.bytes)
+			output(last.bytes)
 		}
 	}
 	if t.segment.Next == nil {

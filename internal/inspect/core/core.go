@@ -28,7 +28,8 @@ type Core struct {
 // ErrStripped is returned for a binary that has no debugging information.
 var ErrStripped = errors.New("the binary has no debugging information; to see goroutines and variables, build it without -ldflags=-s or -w")
 
-func stripped(executable string) bool {
+// Stripped reports whether the executable at a path is such a one.
+func Stripped(executable string) bool {
 	f, err := elf.Open(executable)
 	if err != nil {
 		return false // Delve will say what is wrong with it
@@ -39,7 +40,7 @@ func stripped(executable string) bool {
 
 // Open freezes p, whose executable is at a path.
 func Open(p Process, executable string) (c *Core, err error) {
-	if stripped(executable) {
+	if Stripped(executable) {
 		return nil, ErrStripped
 	}
 	fd, err := unix.MemfdCreate("core", unix.MFD_CLOEXEC)

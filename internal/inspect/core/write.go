@@ -30,14 +30,24 @@ type note struct {
 	_                    [8]byte
 }
 
+// Resume returns the address to which the port will return.
+func Resume(p Process) (uint64, error) {
+	var address [8]byte
+	h, err := p.Header()
+	if err == nil {
+		_, err = p.ReadAt(address[:], int64(h.SP))
+	}
+	return binary.LittleEndian.Uint64(address[:]), err
+}
+
 // write makes f a sparse ELF core file of p, as if it had stopped just as it called the port.
 func write(f *os.File, p Process) error {
 	h, err := p.Header()
 	if err != nil {
 		return err
 	}
-	var caller [8]byte
-	if _, err := p.ReadAt(caller[:], int64(h.SP)); err != nil {
+	resume, err := Resume(p)
+	if err != nil {
 		return err
 	}
 	// A debugger finds the running goroutine just below FS. The port has put a stand-in in the
@@ -47,7 +57,7 @@ func write(f *os.File, p Process) error {
 		NameSize: 5, Size: uint32(binary.Size(note{})) - 20, Type: uint32(elf.NT_PRSTATUS), Name: [8]byte{'C', 'O', 'R', 'E'}, Pid: 1,
 		Registers: unix.PtraceRegs{
 			// One byte short of the return address is within the call, and so on its line.
-			Rip: binary.LittleEndian.Uint64(caller[:]) - 1, Rsp: h.SP + 8, Rbp: h.BP, R14: h.G, Fs_base: slot + 8,
+			Rip: resume - 1, Rsp: h.SP + 8, Rbp: h.BP, R14: h.G, Fs_base: slot + 8,
 		},
 	}
 

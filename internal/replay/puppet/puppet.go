@@ -136,6 +136,14 @@ func (p *Puppet) restore(ctx context.Context, pages *format.ImageReader) (abi.Re
 // Pid is the process's id on this machine.
 func (p *Puppet) Pid() int { return p.pid }
 
+// Abandon ends the tape, on which the process exits. It is for a debugger to wait for it.
+func (p *Puppet) Abandon() {
+	if p.ended == nil {
+		p.ended = errors.New("the process was left to a debugger")
+	}
+	p.Close()
+}
+
 // Close kills the process and waits for it. It may be called more than once.
 func (p *Puppet) Close() {
 	if p.tape >= 0 {
