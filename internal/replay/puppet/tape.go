@@ -88,7 +88,7 @@ func (p *Puppet) Ask(ctx context.Context, shown func(*abi.Record) error) (questi
 	p.Queue(&abi.Record{Op: abi.OpAsk})
 	answered := false
 	err = p.exchange(ctx, func() bool { return answered }, func(r *abi.Record) error {
-		if r.Kind != 0 {
+		if r.Kind != 0 || r.Op == abi.OpBody {
 			if shown == nil {
 				return nil
 			}
