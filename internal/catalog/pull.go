@@ -4,13 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/window"
@@ -19,9 +15,6 @@ import (
 const (
 	// poll is how often a span that is awaited is judged again.
 	poll = 500 * time.Millisecond
-	// fetchPatience is how long a chunk is asked for, beyond the request's own wait, while its
-	// recorders do not answer. One that is restarting is back well within it.
-	fetchPatience = 15 * time.Second
 )
 
 // A Request asks for a window.
@@ -34,6 +27,8 @@ type Request struct {
 	// AcceptAbsent names the fenced hosts that the window may lack.
 	AcceptAbsent []string
 	Dir          string
+	// Part, if set, chooses the epochs to fetch. The whole span must be sealed all the same.
+	Part window.Share
 
 	// Waiting is told of the span each time that it is found wanting, and waited for.
 	Waiting func(seal.Span)
@@ -51,7 +46,7 @@ type Refusal struct {
 func (r *Refusal) Error() string { return fmt.Sprintf("the span is %v, not sealed", r.State) }
 
 // Pull writes a sealed window, and returns its manifest and its size. If it fails, the folder is
-// as it was.
+// as it was, and another Pull into it fetches only what this one did not.
 func (c *Catalog) Pull(ctx context.Context, r Request) (*window.Manifest, int64, error) {
 	if err := window.Replaceable(r.Dir); err != nil {
 		return nil, 0, err
@@ -69,28 +64,10 @@ func (c *Catalog) Pull(ctx context.Context, r Request) (*window.Manifest, int64,
 	if len(m.Processes) == 0 {
 		return nil, 0, errors.New("no process was being recorded then; `reprise windows` shows what there is")
 	}
-
-	dir, err := filepath.Abs(r.Dir)
-	if err != nil {
-		return nil, 0, err
-	}
-	if err := os.MkdirAll(filepath.Dir(dir), 0o777); err != nil {
-		return nil, 0, err
-	}
-	scratch, err := os.MkdirTemp(filepath.Dir(dir), "."+filepath.Base(dir)+".pulling-")
-	if err != nil {
-		return nil, 0, err
-	}
-	defer os.RemoveAll(scratch)
+	m.Held = r.Part
 	purpose := fmt.Sprintf("from %s to %s", window.Time(m.From).Format(time.RFC3339Nano), window.Time(m.To).Format(time.RFC3339Nano))
-	size, err := window.Write(client.WithPurpose(ctx, purpose), scratch, m, c.fetcher(v, r, summaries, len(m.Chunks())))
-	if err != nil {
-		return nil, 0, err
-	}
-	if err := window.Replaceable(dir); err != nil {
-		return nil, 0, err
-	}
-	return m, size, errors.Join(os.RemoveAll(dir), os.Rename(scratch, dir))
+	size, err := window.Write(client.WithPurpose(ctx, purpose), r.Dir, m, c.newFetcher(v, r, summaries).fetch)
+	return m, size, err
 }
 
 // await returns once the span is sealed, or lacks only the hosts that are accepted as absent.
@@ -154,39 +131,4 @@ func (c *Catalog) refuse(ctx context.Context, v *view, span seal.Span) error {
 		}
 	}
 	return r
-}
-
-// fetcher returns a function that fetches a chunk from a cluster whose summaries name it, or from its archive.
-func (c *Catalog) fetcher(v *view, r Request, summaries []*format.Summary, total int) func(context.Context, format.Hash) ([]byte, error) {
-	homes := map[format.Hash][]source{}
-	for i, cluster := range c.fleet.Clusters { // the nearest is first, for the binaries that all of them hold
-		sources := c.sources(v, i)
-		for _, s := range summaries {
-			if s.Cluster != cluster.Name {
-				continue
-			}
-			for _, name := range s.Chunks() {
-				if !slices.Contains(homes[name], sources[0]) {
-					homes[name] = append(homes[name], sources...)
-				}
-			}
-		}
-	}
-	var chunks, bytes atomic.Int64
-	return func(ctx context.Context, name format.Hash) ([]byte, error) {
-		for deadline := time.Now().Add(r.Wait + fetchPatience); ; client.Pause(ctx) {
-			var failures error
-			for _, home := range homes[name] {
-				chunk, err := home.Get(ctx, name)
-				if err == nil {
-					r.Fetched(int(chunks.Add(1)), total, bytes.Add(int64(len(chunk))))
-					return chunk, nil
-				}
-				failures = errors.Join(failures, err)
-			}
-			if errors.Is(failures, client.ErrAbsent) || ctx.Err() != nil || time.Now().After(deadline) {
-				return nil, fmt.Errorf("fetching a sealed chunk: %w", failures)
-			}
-		}
-	}
 }

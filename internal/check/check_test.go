@@ -96,7 +96,7 @@ func TestEachLieIsCaught(t *testing.T) {
 		}), "not stamped after its cause"},
 		{"time falling", at("b", s.outside, func(r *abi.Record) { r.Time = s.plain.Time }), "before the one before it"},
 		{"time falling between segments", manifest(func(a, _ *window.Process, _ *window.Manifest) { a.Segments[1].From = a.Segments[0].From }), "µs before event"},
-		{"a gap", at("b", s.outside, func(r *abi.Record) { r.Seq++ }), "it is not in chunks/"},
+		{"a gap", at("b", s.outside, func(r *abi.Record) { r.Seq++ }), "it is not in chunk "},
 		{"a missing segment", manifest(func(a, _ *window.Process, _ *window.Manifest) { a.Segments = append(a.Segments[:1], a.Segments[2]) }), "no hole says why"},
 		{"a hidden hole", at("b", s.outside, func(r *abi.Record) { r.Kind, r.Sent = abi.Hole, r.Seq }), "a hole inside a segment"},
 		{"life after exit", at("b", s.plain, func(r *abi.Record) { r.Kind = abi.Exit }), "after the exit"},

@@ -19,7 +19,7 @@ func TestCheckExitCodes(t *testing.T) {
 	}
 	broken, damaged := windowtest.New(t), whole()
 	broken.Start("a", 1).Hole(1, "its ring was full")
-	chunks, _ := filepath.Glob(filepath.Join(damaged, "chunks", "*", "*"))
+	chunks, _ := filepath.Glob(filepath.Join(damaged, "packs", "*"))
 	if err := os.Remove(chunks[0]); err != nil {
 		t.Fatal(err)
 	}

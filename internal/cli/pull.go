@@ -30,7 +30,13 @@ func pullCommand(a *app) *cobra.Command {
 		Long: `Fetch a sealed window, with all that it takes to replay it: logs, checkpoints and binaries.
 
 Times are RFC 3339, in the fleet's time, which is close to the wall clock's. A span that is
-not sealed is refused, with exit code 3. No flag fetches a window with a hole in it.`,
+not sealed is refused, with exit code 3. No flag fetches a window with a hole in it.
+
+A pull that is interrupted leaves W as it was, and the same command carries on where it stopped.
+Chunks that W holds already are not fetched again, so a window is cheap to widen.
+
+To share a replay among N machines, give each the same --from and --to and its own --part I/N.
+Such a folder serves only "reprise check" and "reprise replay --part I/N".`,
 		Args: cobra.NoArgs,
 		PreRunE: func(cmd *cobra.Command, _ []string) error {
 			given := cmd.Flags().Changed
@@ -39,6 +45,8 @@ not sealed is refused, with exit code 3. No flag fetches a window with a hole in
 				return &exit{code: exitUsage, err: errors.New("a window's length must be more than zero")}
 			case to.Before(from):
 				return &exit{code: exitUsage, err: errors.New("--to is before --from")}
+			case given("part") && !given("to"):
+				return &exit{code: exitUsage, err: errors.New("--part needs --from and --to, so that all the parts are of one window")}
 			case given("last"):
 				r.Span = func(now int64) (int64, int64) { return now - last.Microseconds(), now }
 			case given("around"):
@@ -74,6 +82,7 @@ not sealed is refused, with exit code 3. No flag fetches a window with a hole in
 	flags.DurationVar(&r.Wait, "wait", 0, fmt.Sprintf("how long to wait for it to be sealed (default %v, or 0s with --to)", usualWait))
 	flags.StringSliceVar(&r.AcceptAbsent, "accept-absent", nil, "a fenced `host` that it may lack; repeat for each")
 	flags.StringVarP(&r.Dir, "output", "o", "", "the `folder` to write it to")
+	flags.Var(&r.Part, "part", "fetch only the epochs of part `I/N`")
 	_ = cmd.MarkFlagRequired("output") // it fails only for a flag that does not exist
 	cmd.MarkFlagsRequiredTogether("from", "to")
 	cmd.MarkFlagsOneRequired("from", "around", "last")
@@ -87,13 +96,20 @@ func (a *app) printPulled(dir string, m *window.Manifest, size int64) error {
 		state = seal.Partial
 	}
 	if a.json {
-		return a.printJSON(map[string]any{
+		report := map[string]any{
 			"from": window.Time(m.From), "to": window.Time(m.To), "state": state, "absent": append([]string{}, m.Absent...),
-			"bytes": size, "processes": len(m.Processes),
-		})
+			"bytes": size, "processes": len(m.Processes), "epochs": len(m.Share(m.Held)),
+		}
+		if m.InPart() {
+			report["part"] = m.Held
+		}
+		return a.printJSON(report)
 	}
 	fmt.Fprintf(a.stdout, "%s: a %v window from %s to %s, of %d processes, in %s\n",
 		dir, state, showTime(m.From), showTime(m.To), len(m.Processes), showBytes(size))
+	if m.InPart() {
+		fmt.Fprintf(a.stdout, "This is part %v alone: %d of its %d epochs.\n", m.Held, len(m.Share(m.Held)), len(m.Epochs()))
+	}
 	if state == seal.Partial {
 		fmt.Fprintln(a.stdout, "It lacks whatever ran on", strings.Join(m.Absent, ", "))
 	}

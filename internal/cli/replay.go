@@ -31,12 +31,12 @@ To share the work among N machines, run each with its own --part I/N and a --ver
 give the files to "reprise merge". A machine needs only what "reprise pull --part I/N" fetches.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			w, err := window.Open(args[0])
+			w, err := window.OpenShare(args[0], options.Part)
 			if err != nil {
 				return err
 			}
 			defer w.Close()
-			if options.Part.Of == 0 { // a part checks each chunk as it reads it, and has no others
+			if options.Part.Of == 0 { // a part checks each chunk as it reads it
 				if err := w.Verify(cmd.Context()); err != nil {
 					return err
 				}

@@ -224,12 +224,12 @@ func (h *host) verify(processes ...*hostdirtest.Process) {
 func (h *host) window() *window.Window {
 	h.t.Helper()
 	dir, m := h.t.TempDir(), window.Plan(h.summaries, window.Span{From: h.joined, To: h.dir.Now() + 1000})
-	_, err := window.Write(h.t.Context(), dir, m, func(_ context.Context, name format.Hash) ([]byte, error) {
+	_, err := window.Write(h.t.Context(), dir, m, windowtest.Source(func(name format.Hash) ([]byte, error) {
 		if h.chunks[name] == nil {
 			return nil, os.ErrNotExist
 		}
 		return h.chunks[name], nil
-	})
+	}))
 	ok(h.t, err)
 	return windowtest.Open(h.t, dir)
 }

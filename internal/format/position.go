@@ -37,6 +37,7 @@ func (p *Position) Add(runs []Run, r *abi.Record) ([]Run, error) {
 	}
 	last := &runs[len(runs)-1]
 	last.Last, last.To = r.Seq, r.Time
+	last.Tally.Add(r)
 	if r.Kind == abi.Read && r.Flags&abi.Tagged != 0 {
 		last.hear(r)
 	}

@@ -54,6 +54,7 @@ type Run struct {
 	Segment uint64 // the number of the Checkpoint event that began the segment; 0 if none
 	Epoch   int64  // that checkpoint's epoch
 
+	Tally
 	Hole  *Hole   // set if the run begins with a hole
 	Heard []Heard // in order of sender
 }
@@ -146,7 +147,7 @@ func (c *coder) report(r *Report) {
 }
 
 func (c *coder) run(r *Run) {
-	c.uints(&r.First, &r.Last, &r.Segment)
+	c.uints(&r.First, &r.Last, &r.Segment, &r.Deliveries, &r.Faults, &r.Leaves, &r.Returns)
 	c.ints(&r.From, &r.To, &r.Epoch)
 	optional(c, &r.Hole, c.hole)
 	list(c, &r.Heard, func(h *Heard) {

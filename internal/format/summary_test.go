@@ -91,7 +91,7 @@ func TestRuns(t *testing.T) {
 	}
 	want := []Run{
 		{From: 100, To: 100},
-		{First: 1, Last: 6, From: 101, To: 106, Segment: 1, Epoch: 7, Heard: []Heard{
+		{First: 1, Last: 6, From: 101, To: 106, Segment: 1, Epoch: 7, Tally: Tally{Deliveries: 5, Returns: 1}, Heard: []Heard{
 			{Sender: 8, Highest: 11}, {Sender: 9, Highest: 40, FirstNeeded: 20, LastNeeded: 30},
 		}},
 		{First: 7, Last: 13, From: 107, To: 113, Hole: &Hole{First: 7, Last: 12, From: 107, To: 112, Cause: "why"}},

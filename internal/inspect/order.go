@@ -59,22 +59,10 @@ func (sc *Scan) seek(p *window.Process, from int64) *reading {
 	if i == len(p.Segments) {
 		return nil
 	}
-	// Chunks come at a steady pace, so a guess finds the right one with less decoding than halving does.
-	s, n := p.Segments[i], 0
-	if s.From < from {
-		n = int(float64(len(s.Logs)) * float64(from-s.From) / float64(s.To-s.From))
-		n = max(0, min(n, len(s.Logs)-1))
-	}
-	for ; ; n-- {
-		first := s.First
-		if n > 0 {
-			first = s.Logs[n-1].Last + 1
-		}
-		// An error ends the search, and the reading then runs into it.
-		if c := sc.Window.RecordsFrom(s, first); !c.Next() || c.Record.Time < from || n == 0 {
-			return &reading{Cursor: sc.Window.RecordsFrom(s, first), segments: p.Segments[i:]}
-		}
-	}
+	// An error is left for the reading to run into.
+	s := p.Segments[i]
+	c, _ := sc.Window.Contents(s)
+	return &reading{Cursor: sc.Window.RecordsFrom(s, c.Begins(s, c.Reaching(from))), segments: p.Segments[i:]}
 }
 
 // advance moves to the next record that is wanted, and reports whether there is one.

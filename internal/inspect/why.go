@@ -5,8 +5,6 @@ import (
 	"math"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -155,58 +153,22 @@ func (in *Inspector) steps(records iter.Seq2[*window.Segment, *abi.Record]) iter
 // passage says how a record lets causes into or out of its process. Events that the window lacks
 // count as outside.
 func (in *Inspector) passage(s *window.Segment, r *abi.Record) passage {
-	tagged := r.Flags&abi.Tagged != 0
-	switch r.Kind {
-	case abi.Checkpoint:
-		if r.Seq == s.First && s.Process.Segment(r.Seq-1) == nil {
-			return returns
-		}
-	case abi.Read:
-		if !tagged {
-			return returns
-		} else if !in.holds(causal.ID{Process: r.Peer, Seq: r.Sent}) {
-			return hears | returns
-		}
-		return hears
-	case abi.Write:
-		if !tagged {
-			return leaves
-		}
-	case abi.Signal:
+	switch {
+	case r.Kind == abi.Checkpoint && r.Seq == s.First && s.Process.Segment(r.Seq-1) == nil:
 		return returns
-	case abi.Syscall, abi.Pending:
-		if !tagged && r.Result != -int64(unix.EAGAIN) {
-			return sharing[r.Op]
-		}
+	case r.Kind != abi.Read || r.Flags&abi.Tagged == 0:
+	case in.holds(causal.ID{Process: r.Peer, Seq: r.Sent}):
+		return hears
+	default:
+		return hears | returns
 	}
-	return 0
+	var ways passage
+	out, back := format.Outside(r)
+	if out {
+		ways |= leaves
+	}
+	if back {
+		ways |= returns
+	}
+	return ways
 }
-
-// sharing lists the system calls by which processes can signal to each other past the tags. A log
-// holds no paths and no flags, so every file is taken to be shared, and every open to create one.
-var sharing = func() map[abi.Op]passage {
-	m := map[abi.Op]passage{}
-	for ways, calls := range map[passage][]abi.Op{
-		leaves: {
-			unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2,
-			unix.SYS_TRUNCATE, unix.SYS_FTRUNCATE, unix.SYS_FALLOCATE, unix.SYS_MSYNC,
-			unix.SYS_FCHMOD, unix.SYS_FCHMODAT, unix.SYS_UTIMENSAT, unix.SYS_KILL,
-		},
-		returns: {
-			unix.SYS_READ, unix.SYS_READV, unix.SYS_PREAD64, unix.SYS_PREADV, unix.SYS_PREADV2,
-			unix.SYS_STAT, unix.SYS_LSTAT, unix.SYS_FSTAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX,
-			unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_GETDENTS64, unix.SYS_READLINKAT, unix.SYS_MMAP,
-			unix.SYS_WAIT4, unix.SYS_WAITID,
-		},
-		leaves | returns: {
-			unix.SYS_OPEN, unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_MKDIRAT, unix.SYS_UNLINKAT,
-			unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_LINKAT, unix.SYS_SYMLINKAT, unix.SYS_FLOCK,
-			unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE, unix.SYS_CLONE, unix.SYS_CLONE3,
-		},
-	} {
-		for _, call := range calls {
-			m[call] = ways
-		}
-	}
-	return m
-}()

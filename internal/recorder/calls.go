@@ -66,6 +66,27 @@ func (r *recorder) Get(ctx context.Context, request *api.GetRequest) (*api.GetRe
 	return nil, connect.NewError(connect.CodeNotFound, "absent")
 }
 
+func (r *recorder) Fetch(ctx context.Context, request *api.FetchRequest) (*api.FetchResponse, error) {
+	if err := r.auditPull(ctx, request.Purpose); err != nil {
+		return nil, unavailable(fmt.Errorf("the pull cannot be put in the audit log: %w", err))
+	}
+	answer, size := new(api.FetchResponse), 0
+	for _, id := range request.Ids {
+		if len(id) != len(api.ID{}) {
+			return nil, errBadID
+		}
+		it, err := r.disk.Get(api.ID(id))
+		if err != nil {
+			it = new(api.Item) // the caller will ask for it alone, and hear why
+		}
+		answer.Items = append(answer.Items, it)
+		if size += len(it.Body) + len(it.GetLabel().GetSummary()); size >= api.BatchBytes/2 {
+			break
+		}
+	}
+	return answer, nil
+}
+
 func (r *recorder) Has(_ context.Context, request *api.HasRequest) (*api.HasResponse, error) {
 	answer := &api.HasResponse{Disk: r.disk.ID()}
 	for _, id := range request.Ids {

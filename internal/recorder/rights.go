@@ -37,7 +37,7 @@ func mayCall(role config.Role, path string) bool {
 		return role != ""
 	case api.RecorderHasProcedure:
 		return role != "" && role != config.RoleInjector
-	case api.RecorderGetProcedure, api.RecorderListProcedure, api.RecorderFeedProcedure:
+	case api.RecorderGetProcedure, api.RecorderFetchProcedure, api.RecorderListProcedure, api.RecorderFeedProcedure:
 		return role == config.RoleClient || role == config.RoleRecorder
 	case api.RecorderReportProcedure:
 		return role == config.RoleAgent

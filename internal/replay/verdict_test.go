@@ -3,8 +3,6 @@ package replay
 import (
 	"encoding/json"
 	"errors"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -21,15 +19,8 @@ import (
 // passes its verdict through JSON.
 func inParts(t *testing.T, w *window.Window, n int) (verdicts []*Verdict) {
 	for i := n; i > 0; i-- {
-		part, dir := window.Share{Index: i, Of: n}, t.TempDir()
-		must(t, os.CopyFS(dir, os.DirFS(w.Dir())))
-		needed := window.ChunksOf(w.Share(part))
-		for h := range w.Chunks() {
-			if _, ok := needed[h]; !ok {
-				must(t, os.Remove(filepath.Join(dir, "chunks", h.String()[:2], h.String())))
-			}
-		}
-		v, err := Judge(t.Context(), windowtest.Open(t, dir), Options{Part: part})
+		part := window.Share{Index: i, Of: n}
+		v, err := Judge(t.Context(), windowtest.Share(t, w, part), Options{Part: part})
 		must(t, err)
 		text, err := json.Marshal(v)
 		must(t, err)

@@ -85,7 +85,11 @@ func (a *actor) Question() (*world.Question, error) {
 func (a *actor) Happen(r *abi.Record, payload []byte, checks uint64) error {
 	if s := a.life.Process.Segment(r.Seq); s != nil && s.First == r.Seq && (r.Kind == abi.Start || r.Kind == abi.Checkpoint) {
 		// The process is in step, so its memory is the recorded image.
-		if err := a.log.begin(s.Epoch, s.Checkpoint, s.Image); err != nil {
+		contents, err := a.from.Contents(s)
+		if err == nil {
+			err = a.log.begin(s.Epoch, s.Checkpoint, contents.Image)
+		}
+		if err != nil {
 			return err
 		}
 	}

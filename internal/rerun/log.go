@@ -15,6 +15,7 @@ type log struct {
 	process  format.ProcessID
 	segments []*window.Segment
 	chunk    format.LogWriter
+	part     window.Part // what is in chunk
 }
 
 func (l *log) current() *window.Segment { return l.segments[len(l.segments)-1] }
@@ -24,7 +25,7 @@ func (l *log) epoch() int64 { return l.current().Epoch }
 // begin starts a segment with the next record.
 func (l *log) begin(epoch int64, checkpoint uint64, image []format.Hash) error {
 	err := l.flush()
-	l.segments = append(l.segments, &window.Segment{Epoch: epoch, Checkpoint: checkpoint, Image: image})
+	l.segments = append(l.segments, &window.Segment{Epoch: epoch, Checkpoint: checkpoint, Contents: window.Contents{Image: image}})
 	return err
 }
 
@@ -35,6 +36,7 @@ func (l *log) append(r *abi.Record) error {
 		s.First, s.From = r.Seq, r.Time
 	}
 	s.Last, s.To = r.Seq, r.Time
+	l.part.Add(r)
 	if l.chunk.Append(l.process, r); l.chunk.Size() < chunkSize {
 		return nil
 	}
@@ -48,6 +50,7 @@ func (l *log) flush() error {
 	}
 	h, err := l.writer.Put(l.ctx, chunk)
 	s := l.current()
-	s.Logs = append(s.Logs, window.Part{Chunk: h, Last: s.Last})
+	l.part.Chunk = h
+	s.Logs, l.part = append(s.Logs, l.part), window.Part{}
 	return err
 }

@@ -110,7 +110,10 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 		}
 	}
 
-	m := derive(w, actors, until)
+	m, err := derive(w, actors, until)
+	if err != nil {
+		return nil, err
+	}
 	m.Derived = fmt.Sprintf("%s, in window %.12s", change.Label, w.Hash)
 	if w.Derived != "" {
 		m.Derived += "; which is " + w.Derived
@@ -130,7 +133,7 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 
 // derive returns the new window's manifest: the segments from before the simulation began as
 // they were, and then the actors'.
-func derive(w *window.Window, actors []*actor, until int64) *window.Manifest {
+func derive(w *window.Window, actors []*actor, until int64) (_ *window.Manifest, err error) {
 	m := &window.Manifest{From: min(w.From, until), To: until, Absent: w.Absent, Holes: w.Holes, TagBytes: w.TagBytes, TaggedWrites: w.TaggedWrites}
 	played := map[*window.Process][]*actor{}
 	for _, a := range actors {
@@ -143,7 +146,9 @@ func derive(w *window.Window, actors []*actor, until int64) *window.Manifest {
 				break
 			}
 			kept := *s
-			kept.Logs = slices.Clone(s.Logs)
+			if kept.Contents, err = w.Contents(s); err != nil {
+				return nil, err
+			}
 			derived.Segments = append(derived.Segments, &kept)
 		}
 		for _, a := range played[p] {
@@ -152,14 +157,13 @@ func derive(w *window.Window, actors []*actor, until int64) *window.Manifest {
 		m.Processes = append(m.Processes, derived)
 	}
 	m.Processes = slices.DeleteFunc(m.Processes, func(p *window.Process) bool { return len(p.Segments) == 0 })
-	return m
+	return m, nil
 }
 
 // copyChunks gives the new window its own copy of what it shares with the old.
 func copyChunks(ctx context.Context, w *window.Window, m *window.Manifest, writer *window.Writer) error {
-	old := w.Chunks()
 	for h := range m.Chunks() {
-		if _, shared := old[h]; !shared {
+		if !w.Has(h) {
 			continue
 		}
 		chunk, err := w.Chunk(h)

@@ -3,18 +3,16 @@ package window
 import (
 	"fmt"
 	"strings"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/window/packs"
 )
 
 // Damaged is the error for a window that is not as it was written, or whose logs contradict
 // themselves.
-type Damaged struct {
-	What string `json:"damaged"` // a file of the window, or an event's id
-	Why  string `json:"why"`
-}
+type Damaged = packs.Damaged
 
-func (d *Damaged) Error() string {
-	return fmt.Sprintf("the window is damaged: %s: %s; pull it again", d.What, d.Why)
-}
+func damagedChunk(h format.Hash, err error) error { return damaged("chunk "+h.String(), "%v", err) }
 
 func damaged(what any, why string, args ...any) error {
 	return &Damaged{What: fmt.Sprint(what), Why: fmt.Sprintf(why, args...)}

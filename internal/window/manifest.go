@@ -1,7 +1,6 @@
 package window
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -21,6 +20,10 @@ type Manifest struct {
 	Absent  []string `json:"absent,omitempty"`  // for a partial window: the hosts that it lacks
 	Holes   []Hole   `json:"holes,omitempty"`   // those of the run-up too
 
+	// Held says which epochs' chunks are here. The rest of a manifest tells of them all.
+	Held Share       `json:"part,omitzero"`
+	List format.Hash `json:"segments"` // the chunk that lists them
+
 	Processes []*Process `json:"processes"` // by name, then by age
 
 	TagBytes     uint64 `json:"tag_bytes"`
@@ -31,7 +34,7 @@ type Manifest struct {
 type Process struct {
 	format.Process
 	Executable []format.Hash `json:"executable"` // the pieces of its binary
-	Segments   []*Segment    `json:"segments"`   // in order
+	Segments   []*Segment    `json:"-"`          // in order
 }
 
 // A Segment is a checkpoint and the events after it, up to the next checkpoint, hole or exit,
@@ -40,26 +43,21 @@ type Process struct {
 // A checkpoint whose image was lost begins no segment: its event lies inside the one before,
 // and a replay passes over it.
 type Segment struct {
-	Process *Process `json:"-"`
+	Process *Process
 	// Next is the segment that begins where this one ends, if the window holds it. Its first
 	// record is the Checkpoint, and its image is the state that a replay of this one must reach.
-	Next *Segment `json:"-"`
+	Next *Segment
 
-	Epoch      int64  `json:"epoch"`      // its checkpoint's, or the first of the epochs that a lost image has joined
-	Checkpoint uint64 `json:"checkpoint"` // the number of the Checkpoint event
-	First      uint64 `json:"first"`      // the same, but 0 if the process's Start comes before it
-	Last       uint64 `json:"last"`       // inclusive
-	From       int64  `json:"from"`       // the time of First
-	To         int64  `json:"to"`         // the time of Last
+	Epoch      int64  // its checkpoint's, or the first of the epochs that a lost image has joined
+	Checkpoint uint64 // the number of the Checkpoint event
+	First      uint64 // the same, but 0 if the process's Start comes before it
+	Last       uint64 // inclusive
+	From       int64  // the time of First
+	To         int64  // the time of Last
 
-	Image []format.Hash `json:"image"`
-	Logs  []Part        `json:"logs"` // in order
-}
-
-// A Part is the log chunk that holds a segment's events from the end of the last part through Last.
-type Part struct {
-	Chunk format.Hash `json:"chunk"`
-	Last  uint64      `json:"last"`
+	// Contents are for one who writes a window. Opening one leaves them empty: see Window.Contents.
+	Contents
+	table format.Hash // the chunk that lists them; zero if they are in another share
 }
 
 // A Hole is events of one process that happened and cannot be replayed.
@@ -92,36 +90,23 @@ func (m *Manifest) link() {
 	}
 }
 
-// A Use is what a chunk is for.
-type Use int
-
-// The uses of a chunk.
-const (
-	ForLog Use = iota
-	ForImage
-	ForBinary
-)
-
-// Chunks returns every chunk of the window, and what each is for.
-func (m *Manifest) Chunks() map[format.Hash]Use {
-	chunks := map[format.Hash]Use{}
-	m.eachName(func(name *format.Hash, use Use) { chunks[*name] = use })
+// Chunks returns the chunks that a manifest which is being written names in its binaries and its Contents.
+func (m *Manifest) Chunks() map[format.Hash]bool {
+	chunks := map[format.Hash]bool{}
+	m.eachName(func(name *format.Hash, _ use) { chunks[*name] = true })
 	return chunks
 }
 
-// eachName calls f for every place where m names a chunk.
-func (m *Manifest) eachName(f func(*format.Hash, Use)) {
+// eachName calls f for every place where m names a chunk, an epoch at a time.
+func (m *Manifest) eachName(f func(*format.Hash, use)) {
 	for _, p := range m.Processes {
 		for i := range p.Executable {
-			f(&p.Executable[i], ForBinary)
+			f(&p.Executable[i], forBinary)
 		}
-		for _, s := range p.Segments {
-			for i := range s.Image {
-				f(&s.Image[i], ForImage)
-			}
-			for i := range s.Logs {
-				f(&s.Logs[i].Chunk, ForLog)
-			}
+	}
+	for _, e := range m.Epochs() {
+		for _, s := range e.Segments {
+			s.eachName(f)
 		}
 	}
 }
@@ -154,27 +139,4 @@ func (p *Process) Segment(seq uint64) *Segment {
 		return nil
 	}
 	return p.Segments[i]
-}
-
-// Locate returns the segment that holds an event.
-func (m *Manifest) Locate(id format.EventID) (*Segment, error) {
-	var found *Segment
-	var known bool
-	for _, p := range m.Processes {
-		if p.Life() != id.Life {
-			continue
-		}
-		s := p.Segment(id.Seq)
-		if s != nil && found != nil {
-			return nil, fmt.Errorf("two processes have an event %v: pull a span that holds only one of them", id)
-		}
-		found, known = cmp.Or(found, s), true
-	}
-	switch {
-	case !known:
-		return nil, fmt.Errorf("the window has no process %s: `reprise events` lists what it holds", id.Life)
-	case found == nil:
-		return nil, fmt.Errorf("the window does not hold event %v: `reprise events --process` lists those that it does", id)
-	}
-	return found, nil
 }

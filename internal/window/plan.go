@@ -180,7 +180,7 @@ func (p *planner) checkpoint(run storedRun) {
 	case image.Lost != "":
 		p.why = "the checkpoint before them was lost: " + image.Lost
 	default:
-		p.open = &Segment{Epoch: run.Epoch, Checkpoint: run.First, First: run.First, From: run.From, Image: slices.Clone(image.Pieces)}
+		p.open = &Segment{Epoch: run.Epoch, Checkpoint: run.First, First: run.First, From: run.From, Contents: Contents{Image: slices.Clone(image.Pieces)}}
 		p.process.Segments, p.process.Executable = append(p.process.Segments, p.open), slices.Clone(image.Binary)
 		if start != nil {
 			p.open.First, p.open.From = 0, start.From
@@ -191,11 +191,9 @@ func (p *planner) checkpoint(run storedRun) {
 
 func (p *planner) extend(run storedRun) {
 	s := p.open
-	s.Last, s.To = run.Last, run.To
-	if n := len(s.Logs); n > 0 && s.Logs[n-1].Chunk == run.chunk {
-		s.Logs = s.Logs[:n-1]
-	}
-	s.Logs = append(s.Logs, Part{Chunk: run.chunk, Last: run.Last})
+	part := partOf(run.chunk, run.Run)
+	part.rough = len(s.Logs) > 0 && run.First <= s.Last // it says some things twice
+	s.Last, s.To, s.Logs = run.Last, run.To, append(s.Logs, part)
 	if run.tags != nil {
 		p.manifest.TagBytes += run.tags.TagBytes
 		p.manifest.TaggedWrites += run.tags.TaggedWrites

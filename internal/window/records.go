@@ -1,8 +1,8 @@
 package window
 
 import (
+	"cmp"
 	"container/list"
-	"sort"
 	"sync"
 
 	"reprise.dev/reprise/internal/format"
@@ -15,12 +15,13 @@ type Cursor struct {
 	// Record is the one that Next has just read. Its Data stays valid, and must not be changed.
 	Record abi.Record
 
-	window  *Window
+	logs    *cache
 	segment *Segment
 	parts   []Part // the first is the one being read
 	reader  *format.LogReader
 	next    uint64
 	err     error
+	lacking error // for the end of the parts, if that is not the segment's
 }
 
 // Records returns a cursor before the first record of s: its Checkpoint, or the Start before that.
@@ -28,8 +29,18 @@ func (w *Window) Records(s *Segment) *Cursor { return w.RecordsFrom(s, s.First) 
 
 // RecordsFrom returns a cursor before the record of s numbered seq. It costs at most one chunk.
 func (w *Window) RecordsFrom(s *Segment, seq uint64) *Cursor {
-	skip := sort.Search(len(s.Logs), func(i int) bool { return s.Logs[i].Last >= seq })
-	return &Cursor{window: w, segment: s, parts: s.Logs[skip:], next: max(seq, s.First)}
+	contents, err := w.Contents(s)
+	c := w.Read(s, contents.Logs[contents.Holding(seq):], seq)
+	if c.err = err; contents.Holding(s.Last) == len(contents.Logs) {
+		c.lacking = w.lacks(s, s.Last)
+	}
+	return c
+}
+
+// Read is RecordsFrom for one who has the Contents. It reads some of their Logs, the first of
+// which holds seq.
+func (w *Window) Read(s *Segment, parts []Part, seq uint64) *Cursor {
+	return &Cursor{logs: &w.logs, segment: s, parts: parts, next: max(seq, s.First)}
 }
 
 // Next reads the next record. It returns false at the segment's end, or after an error. No event
@@ -39,11 +50,12 @@ func (c *Cursor) Next() bool {
 		c.parts, c.reader = c.parts[1:], nil
 	}
 	if len(c.parts) == 0 || c.err != nil {
+		c.err = cmp.Or(c.err, c.lacking)
 		return false
 	}
 	chunk := c.parts[0].Chunk
 	if c.reader == nil {
-		log, err := c.window.Log(chunk)
+		log, err := c.logs.get(chunk)
 		if err != nil {
 			c.err = err
 			return false
@@ -58,9 +70,9 @@ func (c *Cursor) Next() bool {
 		}
 	}
 	if err := c.reader.Err(); err != nil {
-		c.err = damaged(chunkFile(chunk), "%v", err)
+		c.err = damagedChunk(chunk, err)
 	} else {
-		c.err = damaged(c.segment.Process.Event(c.next), "it is not in %s, where the manifest puts it", chunkFile(chunk))
+		c.err = damaged(c.segment.Process.Event(c.next), "it is not in chunk %v, where the manifest puts it", chunk)
 	}
 	return false
 }
@@ -68,27 +80,14 @@ func (c *Cursor) Next() bool {
 // Err returns the error that stopped Next, if any.
 func (c *Cursor) Err() error { return c.err }
 
-// Log returns a log chunk, decoded.
-func (w *Window) Log(h format.Hash) (*format.Log, error) {
-	return w.logs.get(h, func() (*format.Log, error) {
-		chunk, err := w.Chunk(h)
-		if err != nil {
-			return nil, err
-		}
-		log, err := format.ParseLog(chunk)
-		if err != nil {
-			return nil, damaged(chunkFile(h), "%v", err)
-		}
-		return log, nil
-	})
-}
-
 // cacheBytes bounds the decoded chunks that a window keeps. All of a host's processes read the
 // same chunks, at different times. A Log takes two bytes a record, and its payloads uncompressed.
 const cacheBytes = 2 << 30
 
 // A cache keeps the logs that were used last. Those who want a log that is being loaded wait for it.
 type cache struct {
+	chunk func(format.Hash) ([]byte, error)
+
 	mu      sync.Mutex
 	entries map[format.Hash]*entry
 	recent  list.List // of format.Hash: the entries that are loaded, newest first
@@ -101,14 +100,26 @@ type entry struct {
 	size  int
 }
 
-func (c *cache) get(h format.Hash, load func() (*format.Log, error)) (*format.Log, error) {
+func (c *cache) load(h format.Hash) (*format.Log, error) {
+	chunk, err := c.chunk(h)
+	if err != nil {
+		return nil, err
+	}
+	log, err := format.ParseLog(chunk)
+	if err != nil {
+		return nil, damagedChunk(h, err)
+	}
+	return log, nil
+}
+
+func (c *cache) get(h format.Hash) (*format.Log, error) {
 	c.mu.Lock()
 	e := c.entries[h]
 	if e == nil {
 		if c.entries == nil {
 			c.entries = map[format.Hash]*entry{}
 		}
-		e = &entry{load: sync.OnceValues(load)}
+		e = &entry{load: sync.OnceValues(func() (*format.Log, error) { return c.load(h) })}
 		c.entries[h] = e
 	}
 	c.mu.Unlock()

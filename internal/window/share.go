@@ -2,6 +2,7 @@ package window
 
 import (
 	"fmt"
+	"slices"
 
 	"reprise.dev/reprise/internal/format"
 )
@@ -78,22 +79,31 @@ func divide(sizes []uint64, n int) []int {
 	return pack(high)
 }
 
-// ChunksOf returns the chunks that a replay of some epochs reads: their own, and those of the
-// checkpoints at which they end.
-func ChunksOf(epochs []Epoch) map[format.Hash]Use {
-	var m Manifest
-	for _, e := range epochs {
+// InPart reports whether the chunks of some epochs are left out.
+func (m *Manifest) InPart() bool { return m.Held.Of > 1 }
+
+// narrow drops the contents that m's Held share does not need. Of a segment that closes one of its own,
+// it needs the image and the Checkpoint.
+func (m *Manifest) narrow() {
+	if !m.InPart() {
+		return
+	}
+	needed := map[*Segment]Contents{}
+	for _, e := range m.Share(m.Held) {
 		for _, s := range e.Segments {
-			p := &Process{Executable: s.Process.Executable, Segments: []*Segment{s}}
-			if s.Next != nil {
-				next := *s.Next
-				next.Logs = next.Logs[:1]
-				p.Segments = append(p.Segments, &next)
+			if needed[s] = s.Contents; s.Next != nil && needed[s.Next].Logs == nil {
+				needed[s.Next] = Contents{Image: s.Next.Image, Logs: s.Next.Logs[:1]}
 			}
-			m.Processes = append(m.Processes, p)
 		}
 	}
-	return m.Chunks()
+	for _, p := range m.Processes {
+		for _, s := range p.Segments {
+			s.Contents = needed[s]
+		}
+		if !slices.ContainsFunc(p.Segments, func(s *Segment) bool { return s.Logs != nil }) {
+			p.Executable = nil
+		}
+	}
 }
 
 // Outline identifies the stretch of a run that a window holds, by which events of which processes

@@ -2,7 +2,6 @@ package window_test
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -128,7 +127,7 @@ func TestEveryCut(t *testing.T) {
 			}
 		}
 	}
-	fetch := func(_ context.Context, name format.Hash) ([]byte, error) { return whole.Chunk(disguise(name)) }
+	fetch := windowtest.Source(func(name format.Hash) ([]byte, error) { return whole.Chunk(disguise(name)) })
 	dir := t.TempDir()
 	for to := all["b"][1].Time; to <= whole.To; to += 10 {
 		_, err := window.Write(t.Context(), dir, window.Plan(summaries, window.Span{From: whole.From, To: to}), fetch)
@@ -224,7 +223,7 @@ func FuzzManifest(f *testing.F) {
 	text, err := json.Marshal(w.Manifest)
 	ok(f, err)
 	f.Add(text)
-	f.Add([]byte(`{"version":1,"processes":[{"segments":[null]},null]}`))
+	f.Add([]byte(`{"version":1,"processes":[{},null]}`))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		ok(t, os.WriteFile(filepath.Join(w.Dir(), "manifest.json"), text, 0o600))
 		ok(t, os.WriteFile(filepath.Join(w.Dir(), "manifest.b3"), []byte(format.Sum(text).String()+"\n"), 0o600))

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 	"reprise.dev/reprise/internal/window/windowtest"
@@ -19,26 +20,29 @@ import (
 func TestDamageIsRefused(t *testing.T) {
 	t.Parallel()
 	_, w := motto.record(t, usual, "")
-	segment := w.Processes[0].Segments[1]
-	for what, chunk := range map[string]string{
-		"log":        segment.Logs[0].Chunk.String(),
-		"checkpoint": segment.Image[1].String(),
-		"binary":     w.Processes[0].Executable[0].String(),
+	segment, err := w.Contents(w.Processes[0].Segments[1])
+	must(t, err)
+	for what, chunk := range map[string]format.Hash{
+		"log":        segment.Logs[0].Chunk,
+		"checkpoint": segment.Image[1],
+		"binary":     w.Processes[0].Executable[0],
 	} {
-		for how, damage := range map[string]func(path string, b []byte) error{
-			"truncated": func(path string, b []byte) error { return os.WriteFile(path, b[:len(b)/2], 0o600) },
-			"missing":   func(path string, _ []byte) error { return os.Remove(path) },
-			"flipped": func(path string, b []byte) error {
-				b[len(b)/2] ^= 1
-				return os.WriteFile(path, b, 0o600)
-			},
+		for how, damage := range map[string]func(b []byte, offset, size int64) []byte{
+			"truncated": func(b []byte, offset, size int64) []byte { return b[:offset+size/2] },
+			"missing":   func(b []byte, offset, size int64) []byte { return slices.Delete(b, int(offset), int(offset+size)) },
+			"flipped":   func(b []byte, offset, size int64) []byte { b[offset+size/2] ^= 1; return b },
 		} {
 			t.Run(what+" "+how, func(t *testing.T) {
 				dir := filepath.Join(t.TempDir(), "window")
 				must(t, os.CopyFS(dir, os.DirFS(w.Dir())))
-				path := filepath.Join(dir, "chunks", chunk[:2], chunk)
-				must(t, damage(path, []byte(read(t, path))))
-				reprise(t, "replay", dir).expect(t, 5, chunk)
+				path, offset, size, err := windowtest.Open(t, dir).Where(chunk)
+				must(t, err)
+				must(t, os.WriteFile(path, damage([]byte(read(t, path)), offset, size), 0o600))
+				named := chunk.String()
+				if how != "flipped" { // those after it in its pack are lost too, and any may be found first
+					named = filepath.Join("packs", filepath.Base(path))
+				}
+				reprise(t, "replay", dir).expect(t, 5, named)
 			})
 		}
 	}

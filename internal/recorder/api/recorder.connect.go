@@ -30,6 +30,8 @@ const (
 	RecorderPutProcedure = "/reprise.recorder.v1.Recorder/Put"
 	// RecorderGetProcedure is the procedure name of the Recorder's Get RPC.
 	RecorderGetProcedure = "/reprise.recorder.v1.Recorder/Get"
+	// RecorderFetchProcedure is the procedure name of the Recorder's Fetch RPC.
+	RecorderFetchProcedure = "/reprise.recorder.v1.Recorder/Fetch"
 	// RecorderHasProcedure is the procedure name of the Recorder's Has RPC.
 	RecorderHasProcedure = "/reprise.recorder.v1.Recorder/Has"
 	// RecorderListProcedure is the procedure name of the Recorder's List RPC.
@@ -65,6 +67,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     File_recorder_proto.Services().ByName("Recorder").Methods().ByName("Get"),
 			Procedure:  RecorderGetProcedure,
+		}
+	})
+	recorderFetchSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_recorder_proto.Services().ByName("Recorder").Methods().ByName("Fetch"),
+			Procedure:  RecorderFetchProcedure,
 		}
 	})
 	recorderHasSpec = sync.OnceValue(func() connect.Spec {
@@ -146,6 +155,9 @@ type RecorderClient interface {
 	// Get returns one item. NOT_FOUND means that it is absent, and DATA_LOSS that this
 	// recorder lacks it but may once have had it.
 	Get(context.Context, *GetRequest) (*GetResponse, error)
+	// Fetch returns the first of some items, as many as make a batch. One that Get would not
+	// return is empty.
+	Fetch(context.Context, *FetchRequest) (*FetchResponse, error)
 	// Has says which of some items are synced to the disk.
 	Has(context.Context, *HasRequest) (*HasResponse, error)
 	// List returns the labels of a topic, in order of time.
@@ -181,6 +193,9 @@ type RecorderHandler interface {
 	// Get returns one item. NOT_FOUND means that it is absent, and DATA_LOSS that this
 	// recorder lacks it but may once have had it.
 	Get(context.Context, *GetRequest) (*GetResponse, error)
+	// Fetch returns the first of some items, as many as make a batch. One that Get would not
+	// return is empty.
+	Fetch(context.Context, *FetchRequest) (*FetchResponse, error)
 	// Has says which of some items are synced to the disk.
 	Has(context.Context, *HasRequest) (*HasResponse, error)
 	// List returns the labels of a topic, in order of time.
@@ -210,6 +225,7 @@ func RegisterRecorderHandler(server *connect.Server, svc RecorderHandler) {
 	server.Register(
 		connect.Method{Spec: recorderPutSpec(), Handler: adapter.put},
 		connect.Method{Spec: recorderGetSpec(), Handler: adapter.get},
+		connect.Method{Spec: recorderFetchSpec(), Handler: adapter.fetch},
 		connect.Method{Spec: recorderHasSpec(), Handler: adapter.has},
 		connect.Method{Spec: recorderListSpec(), Handler: adapter.list},
 		connect.Method{Spec: recorderFeedSpec(), Handler: adapter.feed},
@@ -232,6 +248,10 @@ func (UnimplementedRecorderHandler) Put(context.Context, *PutRequest) (*PutRespo
 
 func (UnimplementedRecorderHandler) Get(context.Context, *GetRequest) (*GetResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "reprise.recorder.v1.Recorder.Get is not implemented")
+}
+
+func (UnimplementedRecorderHandler) Fetch(context.Context, *FetchRequest) (*FetchResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "reprise.recorder.v1.Recorder.Fetch is not implemented")
 }
 
 func (UnimplementedRecorderHandler) Has(context.Context, *HasRequest) (*HasResponse, error) {
@@ -289,6 +309,14 @@ func (c *recorderClient) Put(ctx context.Context, req *PutRequest) (*PutResponse
 func (c *recorderClient) Get(ctx context.Context, req *GetRequest) (*GetResponse, error) {
 	var res GetResponse
 	if err := c.client.CallUnary(ctx, recorderGetSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *recorderClient) Fetch(ctx context.Context, req *FetchRequest) (*FetchResponse, error) {
+	var res FetchResponse
+	if err := c.client.CallUnary(ctx, recorderFetchSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -394,6 +422,18 @@ func (h recorderHandler) get(ctx context.Context, _ connect.Spec, stream connect
 		return err
 	}
 	res, err := h.svc.Get(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h recorderHandler) fetch(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req FetchRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Fetch(ctx, &req)
 	if err != nil {
 		return err
 	}

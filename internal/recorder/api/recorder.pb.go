@@ -488,6 +488,102 @@ func (x *GetResponse) GetItem() *Item {
 	return nil
 }
 
+type FetchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           [][]byte               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	Purpose       string                 `protobuf:"bytes,2,opt,name=purpose,proto3" json:"purpose,omitempty"` // for the audit log
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchRequest) Reset() {
+	*x = FetchRequest{}
+	mi := &file_recorder_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchRequest) ProtoMessage() {}
+
+func (x *FetchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recorder_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
+func (*FetchRequest) Descriptor() ([]byte, []int) {
+	return file_recorder_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FetchRequest) GetIds() [][]byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *FetchRequest) GetPurpose() string {
+	if x != nil {
+		return x.Purpose
+	}
+	return ""
+}
+
+type FetchResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Items         []*Item                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchResponse) Reset() {
+	*x = FetchResponse{}
+	mi := &file_recorder_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchResponse) ProtoMessage() {}
+
+func (x *FetchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_recorder_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
+func (*FetchResponse) Descriptor() ([]byte, []int) {
+	return file_recorder_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FetchResponse) GetItems() []*Item {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
 type HasRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ids           [][]byte               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
@@ -498,7 +594,7 @@ type HasRequest struct {
 
 func (x *HasRequest) Reset() {
 	*x = HasRequest{}
-	mi := &file_recorder_proto_msgTypes[7]
+	mi := &file_recorder_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +606,7 @@ func (x *HasRequest) String() string {
 func (*HasRequest) ProtoMessage() {}
 
 func (x *HasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[7]
+	mi := &file_recorder_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +619,7 @@ func (x *HasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HasRequest.ProtoReflect.Descriptor instead.
 func (*HasRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{7}
+	return file_recorder_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HasRequest) GetIds() [][]byte {
@@ -550,7 +646,7 @@ type HasResponse struct {
 
 func (x *HasResponse) Reset() {
 	*x = HasResponse{}
-	mi := &file_recorder_proto_msgTypes[8]
+	mi := &file_recorder_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +658,7 @@ func (x *HasResponse) String() string {
 func (*HasResponse) ProtoMessage() {}
 
 func (x *HasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[8]
+	mi := &file_recorder_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +671,7 @@ func (x *HasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HasResponse.ProtoReflect.Descriptor instead.
 func (*HasResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{8}
+	return file_recorder_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HasResponse) GetDisk() string {
@@ -606,7 +702,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_recorder_proto_msgTypes[9]
+	mi := &file_recorder_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +714,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[9]
+	mi := &file_recorder_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +727,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{9}
+	return file_recorder_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListRequest) GetTopic() string {
@@ -689,7 +785,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_recorder_proto_msgTypes[10]
+	mi := &file_recorder_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +797,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[10]
+	mi := &file_recorder_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +810,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{10}
+	return file_recorder_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListResponse) GetDisk() string {
@@ -763,7 +859,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_recorder_proto_msgTypes[11]
+	mi := &file_recorder_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +871,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[11]
+	mi := &file_recorder_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +884,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{11}
+	return file_recorder_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FeedRequest) GetAfter() *Cursor {
@@ -825,7 +921,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_recorder_proto_msgTypes[12]
+	mi := &file_recorder_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +933,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[12]
+	mi := &file_recorder_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +946,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{12}
+	return file_recorder_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FeedResponse) GetDisk() string {
@@ -902,7 +998,7 @@ type RosterRequest struct {
 
 func (x *RosterRequest) Reset() {
 	*x = RosterRequest{}
-	mi := &file_recorder_proto_msgTypes[13]
+	mi := &file_recorder_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1010,7 @@ func (x *RosterRequest) String() string {
 func (*RosterRequest) ProtoMessage() {}
 
 func (x *RosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[13]
+	mi := &file_recorder_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1023,7 @@ func (x *RosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterRequest.ProtoReflect.Descriptor instead.
 func (*RosterRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{13}
+	return file_recorder_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RosterRequest) GetChange() isRosterRequest_Change {
@@ -995,7 +1091,7 @@ type RosterResponse struct {
 
 func (x *RosterResponse) Reset() {
 	*x = RosterResponse{}
-	mi := &file_recorder_proto_msgTypes[14]
+	mi := &file_recorder_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1103,7 @@ func (x *RosterResponse) String() string {
 func (*RosterResponse) ProtoMessage() {}
 
 func (x *RosterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[14]
+	mi := &file_recorder_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1116,7 @@ func (x *RosterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterResponse.ProtoReflect.Descriptor instead.
 func (*RosterResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{14}
+	return file_recorder_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RosterResponse) GetRoster() []byte {
@@ -1039,7 +1135,7 @@ type AdmitRequest struct {
 
 func (x *AdmitRequest) Reset() {
 	*x = AdmitRequest{}
-	mi := &file_recorder_proto_msgTypes[15]
+	mi := &file_recorder_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1147,7 @@ func (x *AdmitRequest) String() string {
 func (*AdmitRequest) ProtoMessage() {}
 
 func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[15]
+	mi := &file_recorder_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1160,7 @@ func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitRequest.ProtoReflect.Descriptor instead.
 func (*AdmitRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{15}
+	return file_recorder_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AdmitRequest) GetRecorder() string {
@@ -1083,7 +1179,7 @@ type AdmitResponse struct {
 
 func (x *AdmitResponse) Reset() {
 	*x = AdmitResponse{}
-	mi := &file_recorder_proto_msgTypes[16]
+	mi := &file_recorder_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1191,7 @@ func (x *AdmitResponse) String() string {
 func (*AdmitResponse) ProtoMessage() {}
 
 func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[16]
+	mi := &file_recorder_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1204,7 @@ func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitResponse.ProtoReflect.Descriptor instead.
 func (*AdmitResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{16}
+	return file_recorder_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AdmitResponse) GetMembers() []string {
@@ -1126,7 +1222,7 @@ type ClockRequest struct {
 
 func (x *ClockRequest) Reset() {
 	*x = ClockRequest{}
-	mi := &file_recorder_proto_msgTypes[17]
+	mi := &file_recorder_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1234,7 @@ func (x *ClockRequest) String() string {
 func (*ClockRequest) ProtoMessage() {}
 
 func (x *ClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[17]
+	mi := &file_recorder_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1247,7 @@ func (x *ClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockRequest.ProtoReflect.Descriptor instead.
 func (*ClockRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{17}
+	return file_recorder_proto_rawDescGZIP(), []int{19}
 }
 
 type ClockResponse struct {
@@ -1164,7 +1260,7 @@ type ClockResponse struct {
 
 func (x *ClockResponse) Reset() {
 	*x = ClockResponse{}
-	mi := &file_recorder_proto_msgTypes[18]
+	mi := &file_recorder_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1272,7 @@ func (x *ClockResponse) String() string {
 func (*ClockResponse) ProtoMessage() {}
 
 func (x *ClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[18]
+	mi := &file_recorder_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1285,7 @@ func (x *ClockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockResponse.ProtoReflect.Descriptor instead.
 func (*ClockResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{18}
+	return file_recorder_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ClockResponse) GetFleet() int64 {
@@ -1219,7 +1315,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_recorder_proto_msgTypes[19]
+	mi := &file_recorder_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1327,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[19]
+	mi := &file_recorder_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1340,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{19}
+	return file_recorder_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Notice) GetKey() string {
@@ -1284,7 +1380,7 @@ type PostRequest struct {
 
 func (x *PostRequest) Reset() {
 	*x = PostRequest{}
-	mi := &file_recorder_proto_msgTypes[20]
+	mi := &file_recorder_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1392,7 @@ func (x *PostRequest) String() string {
 func (*PostRequest) ProtoMessage() {}
 
 func (x *PostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[20]
+	mi := &file_recorder_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1405,7 @@ func (x *PostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostRequest.ProtoReflect.Descriptor instead.
 func (*PostRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{20}
+	return file_recorder_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PostRequest) GetNotices() []*Notice {
@@ -1327,7 +1423,7 @@ type PostResponse struct {
 
 func (x *PostResponse) Reset() {
 	*x = PostResponse{}
-	mi := &file_recorder_proto_msgTypes[21]
+	mi := &file_recorder_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1435,7 @@ func (x *PostResponse) String() string {
 func (*PostResponse) ProtoMessage() {}
 
 func (x *PostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[21]
+	mi := &file_recorder_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1448,7 @@ func (x *PostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostResponse.ProtoReflect.Descriptor instead.
 func (*PostResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{21}
+	return file_recorder_proto_rawDescGZIP(), []int{23}
 }
 
 type WatchRequest struct {
@@ -1365,7 +1461,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_recorder_proto_msgTypes[22]
+	mi := &file_recorder_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1473,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[22]
+	mi := &file_recorder_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1486,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{22}
+	return file_recorder_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WatchRequest) GetBoard() uint64 {
@@ -1418,7 +1514,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_recorder_proto_msgTypes[23]
+	mi := &file_recorder_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1526,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[23]
+	mi := &file_recorder_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1539,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{23}
+	return file_recorder_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WatchResponse) GetBoard() uint64 {
@@ -1476,7 +1572,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_recorder_proto_msgTypes[24]
+	mi := &file_recorder_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1584,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[24]
+	mi := &file_recorder_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1597,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{24}
+	return file_recorder_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReportRequest) GetAgent() *AgentHealth {
@@ -1519,7 +1615,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_recorder_proto_msgTypes[25]
+	mi := &file_recorder_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1627,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[25]
+	mi := &file_recorder_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1640,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{25}
+	return file_recorder_proto_rawDescGZIP(), []int{27}
 }
 
 type AgentHealth struct {
@@ -1561,7 +1657,7 @@ type AgentHealth struct {
 
 func (x *AgentHealth) Reset() {
 	*x = AgentHealth{}
-	mi := &file_recorder_proto_msgTypes[26]
+	mi := &file_recorder_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1669,7 @@ func (x *AgentHealth) String() string {
 func (*AgentHealth) ProtoMessage() {}
 
 func (x *AgentHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[26]
+	mi := &file_recorder_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1682,7 @@ func (x *AgentHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentHealth.ProtoReflect.Descriptor instead.
 func (*AgentHealth) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{26}
+	return file_recorder_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AgentHealth) GetHost() string {
@@ -1639,7 +1735,7 @@ type HealthRequest struct {
 
 func (x *HealthRequest) Reset() {
 	*x = HealthRequest{}
-	mi := &file_recorder_proto_msgTypes[27]
+	mi := &file_recorder_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1747,7 @@ func (x *HealthRequest) String() string {
 func (*HealthRequest) ProtoMessage() {}
 
 func (x *HealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[27]
+	mi := &file_recorder_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1760,7 @@ func (x *HealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthRequest.ProtoReflect.Descriptor instead.
 func (*HealthRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{27}
+	return file_recorder_proto_rawDescGZIP(), []int{29}
 }
 
 type HealthResponse struct {
@@ -1688,7 +1784,7 @@ type HealthResponse struct {
 
 func (x *HealthResponse) Reset() {
 	*x = HealthResponse{}
-	mi := &file_recorder_proto_msgTypes[28]
+	mi := &file_recorder_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1796,7 @@ func (x *HealthResponse) String() string {
 func (*HealthResponse) ProtoMessage() {}
 
 func (x *HealthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[28]
+	mi := &file_recorder_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1809,7 @@ func (x *HealthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthResponse.ProtoReflect.Descriptor instead.
 func (*HealthResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{28}
+	return file_recorder_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HealthResponse) GetDisk() string {
@@ -1796,7 +1892,7 @@ type RosterRequest_Fence struct {
 
 func (x *RosterRequest_Fence) Reset() {
 	*x = RosterRequest_Fence{}
-	mi := &file_recorder_proto_msgTypes[29]
+	mi := &file_recorder_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1904,7 @@ func (x *RosterRequest_Fence) String() string {
 func (*RosterRequest_Fence) ProtoMessage() {}
 
 func (x *RosterRequest_Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[29]
+	mi := &file_recorder_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1917,7 @@ func (x *RosterRequest_Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterRequest_Fence.ProtoReflect.Descriptor instead.
 func (*RosterRequest_Fence) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{13, 0}
+	return file_recorder_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *RosterRequest_Fence) GetHost() string {
@@ -1870,7 +1966,12 @@ const file_recorder_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\apurpose\x18\x02 \x01(\tR\apurpose\"<\n" +
 	"\vGetResponse\x12-\n" +
-	"\x04item\x18\x01 \x01(\v2\x19.reprise.recorder.v1.ItemR\x04item\"4\n" +
+	"\x04item\x18\x01 \x01(\v2\x19.reprise.recorder.v1.ItemR\x04item\":\n" +
+	"\fFetchRequest\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\fR\x03ids\x12\x18\n" +
+	"\apurpose\x18\x02 \x01(\tR\apurpose\"@\n" +
+	"\rFetchResponse\x12/\n" +
+	"\x05items\x18\x01 \x03(\v2\x19.reprise.recorder.v1.ItemR\x05items\"4\n" +
 	"\n" +
 	"HasRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\fR\x03ids\x12\x14\n" +
@@ -1966,10 +2067,11 @@ const file_recorder_proto_rawDesc = "" +
 	"\x10ETCD_STATE_FRESH\x10\x01\x12\x16\n" +
 	"\x12ETCD_STATE_STOPPED\x10\x02\x12\x16\n" +
 	"\x12ETCD_STATE_WAITING\x10\x03\x12\x16\n" +
-	"\x12ETCD_STATE_SERVING\x10\x042\xb8\a\n" +
+	"\x12ETCD_STATE_SERVING\x10\x042\x88\b\n" +
 	"\bRecorder\x12H\n" +
 	"\x03Put\x12\x1f.reprise.recorder.v1.PutRequest\x1a .reprise.recorder.v1.PutResponse\x12H\n" +
-	"\x03Get\x12\x1f.reprise.recorder.v1.GetRequest\x1a .reprise.recorder.v1.GetResponse\x12H\n" +
+	"\x03Get\x12\x1f.reprise.recorder.v1.GetRequest\x1a .reprise.recorder.v1.GetResponse\x12N\n" +
+	"\x05Fetch\x12!.reprise.recorder.v1.FetchRequest\x1a\".reprise.recorder.v1.FetchResponse\x12H\n" +
 	"\x03Has\x12\x1f.reprise.recorder.v1.HasRequest\x1a .reprise.recorder.v1.HasResponse\x12K\n" +
 	"\x04List\x12 .reprise.recorder.v1.ListRequest\x1a!.reprise.recorder.v1.ListResponse\x12K\n" +
 	"\x04Feed\x12 .reprise.recorder.v1.FeedRequest\x1a!.reprise.recorder.v1.FeedResponse\x12Q\n" +
@@ -1994,7 +2096,7 @@ func file_recorder_proto_rawDescGZIP() []byte {
 }
 
 var file_recorder_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_recorder_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_recorder_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_recorder_proto_goTypes = []any{
 	(EtcdState)(0),              // 0: reprise.recorder.v1.EtcdState
 	(*Label)(nil),               // 1: reprise.recorder.v1.Label
@@ -2004,76 +2106,81 @@ var file_recorder_proto_goTypes = []any{
 	(*PutResponse)(nil),         // 5: reprise.recorder.v1.PutResponse
 	(*GetRequest)(nil),          // 6: reprise.recorder.v1.GetRequest
 	(*GetResponse)(nil),         // 7: reprise.recorder.v1.GetResponse
-	(*HasRequest)(nil),          // 8: reprise.recorder.v1.HasRequest
-	(*HasResponse)(nil),         // 9: reprise.recorder.v1.HasResponse
-	(*ListRequest)(nil),         // 10: reprise.recorder.v1.ListRequest
-	(*ListResponse)(nil),        // 11: reprise.recorder.v1.ListResponse
-	(*FeedRequest)(nil),         // 12: reprise.recorder.v1.FeedRequest
-	(*FeedResponse)(nil),        // 13: reprise.recorder.v1.FeedResponse
-	(*RosterRequest)(nil),       // 14: reprise.recorder.v1.RosterRequest
-	(*RosterResponse)(nil),      // 15: reprise.recorder.v1.RosterResponse
-	(*AdmitRequest)(nil),        // 16: reprise.recorder.v1.AdmitRequest
-	(*AdmitResponse)(nil),       // 17: reprise.recorder.v1.AdmitResponse
-	(*ClockRequest)(nil),        // 18: reprise.recorder.v1.ClockRequest
-	(*ClockResponse)(nil),       // 19: reprise.recorder.v1.ClockResponse
-	(*Notice)(nil),              // 20: reprise.recorder.v1.Notice
-	(*PostRequest)(nil),         // 21: reprise.recorder.v1.PostRequest
-	(*PostResponse)(nil),        // 22: reprise.recorder.v1.PostResponse
-	(*WatchRequest)(nil),        // 23: reprise.recorder.v1.WatchRequest
-	(*WatchResponse)(nil),       // 24: reprise.recorder.v1.WatchResponse
-	(*ReportRequest)(nil),       // 25: reprise.recorder.v1.ReportRequest
-	(*ReportResponse)(nil),      // 26: reprise.recorder.v1.ReportResponse
-	(*AgentHealth)(nil),         // 27: reprise.recorder.v1.AgentHealth
-	(*HealthRequest)(nil),       // 28: reprise.recorder.v1.HealthRequest
-	(*HealthResponse)(nil),      // 29: reprise.recorder.v1.HealthResponse
-	(*RosterRequest_Fence)(nil), // 30: reprise.recorder.v1.RosterRequest.Fence
-	nil,                         // 31: reprise.recorder.v1.HealthResponse.FollowedEntry
+	(*FetchRequest)(nil),        // 8: reprise.recorder.v1.FetchRequest
+	(*FetchResponse)(nil),       // 9: reprise.recorder.v1.FetchResponse
+	(*HasRequest)(nil),          // 10: reprise.recorder.v1.HasRequest
+	(*HasResponse)(nil),         // 11: reprise.recorder.v1.HasResponse
+	(*ListRequest)(nil),         // 12: reprise.recorder.v1.ListRequest
+	(*ListResponse)(nil),        // 13: reprise.recorder.v1.ListResponse
+	(*FeedRequest)(nil),         // 14: reprise.recorder.v1.FeedRequest
+	(*FeedResponse)(nil),        // 15: reprise.recorder.v1.FeedResponse
+	(*RosterRequest)(nil),       // 16: reprise.recorder.v1.RosterRequest
+	(*RosterResponse)(nil),      // 17: reprise.recorder.v1.RosterResponse
+	(*AdmitRequest)(nil),        // 18: reprise.recorder.v1.AdmitRequest
+	(*AdmitResponse)(nil),       // 19: reprise.recorder.v1.AdmitResponse
+	(*ClockRequest)(nil),        // 20: reprise.recorder.v1.ClockRequest
+	(*ClockResponse)(nil),       // 21: reprise.recorder.v1.ClockResponse
+	(*Notice)(nil),              // 22: reprise.recorder.v1.Notice
+	(*PostRequest)(nil),         // 23: reprise.recorder.v1.PostRequest
+	(*PostResponse)(nil),        // 24: reprise.recorder.v1.PostResponse
+	(*WatchRequest)(nil),        // 25: reprise.recorder.v1.WatchRequest
+	(*WatchResponse)(nil),       // 26: reprise.recorder.v1.WatchResponse
+	(*ReportRequest)(nil),       // 27: reprise.recorder.v1.ReportRequest
+	(*ReportResponse)(nil),      // 28: reprise.recorder.v1.ReportResponse
+	(*AgentHealth)(nil),         // 29: reprise.recorder.v1.AgentHealth
+	(*HealthRequest)(nil),       // 30: reprise.recorder.v1.HealthRequest
+	(*HealthResponse)(nil),      // 31: reprise.recorder.v1.HealthResponse
+	(*RosterRequest_Fence)(nil), // 32: reprise.recorder.v1.RosterRequest.Fence
+	nil,                         // 33: reprise.recorder.v1.HealthResponse.FollowedEntry
 }
 var file_recorder_proto_depIdxs = []int32{
 	1,  // 0: reprise.recorder.v1.Item.label:type_name -> reprise.recorder.v1.Label
 	2,  // 1: reprise.recorder.v1.PutRequest.items:type_name -> reprise.recorder.v1.Item
 	2,  // 2: reprise.recorder.v1.GetResponse.item:type_name -> reprise.recorder.v1.Item
-	1,  // 3: reprise.recorder.v1.ListResponse.labels:type_name -> reprise.recorder.v1.Label
-	3,  // 4: reprise.recorder.v1.ListResponse.head:type_name -> reprise.recorder.v1.Cursor
-	3,  // 5: reprise.recorder.v1.FeedRequest.after:type_name -> reprise.recorder.v1.Cursor
-	1,  // 6: reprise.recorder.v1.FeedResponse.labels:type_name -> reprise.recorder.v1.Label
-	3,  // 7: reprise.recorder.v1.FeedResponse.next:type_name -> reprise.recorder.v1.Cursor
-	30, // 8: reprise.recorder.v1.RosterRequest.fence:type_name -> reprise.recorder.v1.RosterRequest.Fence
-	20, // 9: reprise.recorder.v1.PostRequest.notices:type_name -> reprise.recorder.v1.Notice
-	20, // 10: reprise.recorder.v1.WatchResponse.notices:type_name -> reprise.recorder.v1.Notice
-	27, // 11: reprise.recorder.v1.ReportRequest.agent:type_name -> reprise.recorder.v1.AgentHealth
-	0,  // 12: reprise.recorder.v1.HealthResponse.etcd:type_name -> reprise.recorder.v1.EtcdState
-	27, // 13: reprise.recorder.v1.HealthResponse.agents:type_name -> reprise.recorder.v1.AgentHealth
-	31, // 14: reprise.recorder.v1.HealthResponse.followed:type_name -> reprise.recorder.v1.HealthResponse.FollowedEntry
-	4,  // 15: reprise.recorder.v1.Recorder.Put:input_type -> reprise.recorder.v1.PutRequest
-	6,  // 16: reprise.recorder.v1.Recorder.Get:input_type -> reprise.recorder.v1.GetRequest
-	8,  // 17: reprise.recorder.v1.Recorder.Has:input_type -> reprise.recorder.v1.HasRequest
-	10, // 18: reprise.recorder.v1.Recorder.List:input_type -> reprise.recorder.v1.ListRequest
-	12, // 19: reprise.recorder.v1.Recorder.Feed:input_type -> reprise.recorder.v1.FeedRequest
-	14, // 20: reprise.recorder.v1.Recorder.Roster:input_type -> reprise.recorder.v1.RosterRequest
-	16, // 21: reprise.recorder.v1.Recorder.Admit:input_type -> reprise.recorder.v1.AdmitRequest
-	18, // 22: reprise.recorder.v1.Recorder.Clock:input_type -> reprise.recorder.v1.ClockRequest
-	21, // 23: reprise.recorder.v1.Recorder.Post:input_type -> reprise.recorder.v1.PostRequest
-	23, // 24: reprise.recorder.v1.Recorder.Watch:input_type -> reprise.recorder.v1.WatchRequest
-	25, // 25: reprise.recorder.v1.Recorder.Report:input_type -> reprise.recorder.v1.ReportRequest
-	28, // 26: reprise.recorder.v1.Recorder.Health:input_type -> reprise.recorder.v1.HealthRequest
-	5,  // 27: reprise.recorder.v1.Recorder.Put:output_type -> reprise.recorder.v1.PutResponse
-	7,  // 28: reprise.recorder.v1.Recorder.Get:output_type -> reprise.recorder.v1.GetResponse
-	9,  // 29: reprise.recorder.v1.Recorder.Has:output_type -> reprise.recorder.v1.HasResponse
-	11, // 30: reprise.recorder.v1.Recorder.List:output_type -> reprise.recorder.v1.ListResponse
-	13, // 31: reprise.recorder.v1.Recorder.Feed:output_type -> reprise.recorder.v1.FeedResponse
-	15, // 32: reprise.recorder.v1.Recorder.Roster:output_type -> reprise.recorder.v1.RosterResponse
-	17, // 33: reprise.recorder.v1.Recorder.Admit:output_type -> reprise.recorder.v1.AdmitResponse
-	19, // 34: reprise.recorder.v1.Recorder.Clock:output_type -> reprise.recorder.v1.ClockResponse
-	22, // 35: reprise.recorder.v1.Recorder.Post:output_type -> reprise.recorder.v1.PostResponse
-	24, // 36: reprise.recorder.v1.Recorder.Watch:output_type -> reprise.recorder.v1.WatchResponse
-	26, // 37: reprise.recorder.v1.Recorder.Report:output_type -> reprise.recorder.v1.ReportResponse
-	29, // 38: reprise.recorder.v1.Recorder.Health:output_type -> reprise.recorder.v1.HealthResponse
-	27, // [27:39] is the sub-list for method output_type
-	15, // [15:27] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	2,  // 3: reprise.recorder.v1.FetchResponse.items:type_name -> reprise.recorder.v1.Item
+	1,  // 4: reprise.recorder.v1.ListResponse.labels:type_name -> reprise.recorder.v1.Label
+	3,  // 5: reprise.recorder.v1.ListResponse.head:type_name -> reprise.recorder.v1.Cursor
+	3,  // 6: reprise.recorder.v1.FeedRequest.after:type_name -> reprise.recorder.v1.Cursor
+	1,  // 7: reprise.recorder.v1.FeedResponse.labels:type_name -> reprise.recorder.v1.Label
+	3,  // 8: reprise.recorder.v1.FeedResponse.next:type_name -> reprise.recorder.v1.Cursor
+	32, // 9: reprise.recorder.v1.RosterRequest.fence:type_name -> reprise.recorder.v1.RosterRequest.Fence
+	22, // 10: reprise.recorder.v1.PostRequest.notices:type_name -> reprise.recorder.v1.Notice
+	22, // 11: reprise.recorder.v1.WatchResponse.notices:type_name -> reprise.recorder.v1.Notice
+	29, // 12: reprise.recorder.v1.ReportRequest.agent:type_name -> reprise.recorder.v1.AgentHealth
+	0,  // 13: reprise.recorder.v1.HealthResponse.etcd:type_name -> reprise.recorder.v1.EtcdState
+	29, // 14: reprise.recorder.v1.HealthResponse.agents:type_name -> reprise.recorder.v1.AgentHealth
+	33, // 15: reprise.recorder.v1.HealthResponse.followed:type_name -> reprise.recorder.v1.HealthResponse.FollowedEntry
+	4,  // 16: reprise.recorder.v1.Recorder.Put:input_type -> reprise.recorder.v1.PutRequest
+	6,  // 17: reprise.recorder.v1.Recorder.Get:input_type -> reprise.recorder.v1.GetRequest
+	8,  // 18: reprise.recorder.v1.Recorder.Fetch:input_type -> reprise.recorder.v1.FetchRequest
+	10, // 19: reprise.recorder.v1.Recorder.Has:input_type -> reprise.recorder.v1.HasRequest
+	12, // 20: reprise.recorder.v1.Recorder.List:input_type -> reprise.recorder.v1.ListRequest
+	14, // 21: reprise.recorder.v1.Recorder.Feed:input_type -> reprise.recorder.v1.FeedRequest
+	16, // 22: reprise.recorder.v1.Recorder.Roster:input_type -> reprise.recorder.v1.RosterRequest
+	18, // 23: reprise.recorder.v1.Recorder.Admit:input_type -> reprise.recorder.v1.AdmitRequest
+	20, // 24: reprise.recorder.v1.Recorder.Clock:input_type -> reprise.recorder.v1.ClockRequest
+	23, // 25: reprise.recorder.v1.Recorder.Post:input_type -> reprise.recorder.v1.PostRequest
+	25, // 26: reprise.recorder.v1.Recorder.Watch:input_type -> reprise.recorder.v1.WatchRequest
+	27, // 27: reprise.recorder.v1.Recorder.Report:input_type -> reprise.recorder.v1.ReportRequest
+	30, // 28: reprise.recorder.v1.Recorder.Health:input_type -> reprise.recorder.v1.HealthRequest
+	5,  // 29: reprise.recorder.v1.Recorder.Put:output_type -> reprise.recorder.v1.PutResponse
+	7,  // 30: reprise.recorder.v1.Recorder.Get:output_type -> reprise.recorder.v1.GetResponse
+	9,  // 31: reprise.recorder.v1.Recorder.Fetch:output_type -> reprise.recorder.v1.FetchResponse
+	11, // 32: reprise.recorder.v1.Recorder.Has:output_type -> reprise.recorder.v1.HasResponse
+	13, // 33: reprise.recorder.v1.Recorder.List:output_type -> reprise.recorder.v1.ListResponse
+	15, // 34: reprise.recorder.v1.Recorder.Feed:output_type -> reprise.recorder.v1.FeedResponse
+	17, // 35: reprise.recorder.v1.Recorder.Roster:output_type -> reprise.recorder.v1.RosterResponse
+	19, // 36: reprise.recorder.v1.Recorder.Admit:output_type -> reprise.recorder.v1.AdmitResponse
+	21, // 37: reprise.recorder.v1.Recorder.Clock:output_type -> reprise.recorder.v1.ClockResponse
+	24, // 38: reprise.recorder.v1.Recorder.Post:output_type -> reprise.recorder.v1.PostResponse
+	26, // 39: reprise.recorder.v1.Recorder.Watch:output_type -> reprise.recorder.v1.WatchResponse
+	28, // 40: reprise.recorder.v1.Recorder.Report:output_type -> reprise.recorder.v1.ReportResponse
+	31, // 41: reprise.recorder.v1.Recorder.Health:output_type -> reprise.recorder.v1.HealthResponse
+	29, // [29:42] is the sub-list for method output_type
+	16, // [16:29] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_recorder_proto_init() }
@@ -2081,7 +2188,7 @@ func file_recorder_proto_init() {
 	if File_recorder_proto != nil {
 		return
 	}
-	file_recorder_proto_msgTypes[13].OneofWrappers = []any{
+	file_recorder_proto_msgTypes[15].OneofWrappers = []any{
 		(*RosterRequest_Join)(nil),
 		(*RosterRequest_CloseThrough)(nil),
 		(*RosterRequest_Fence_)(nil),
@@ -2092,7 +2199,7 @@ func file_recorder_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recorder_proto_rawDesc), len(file_recorder_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

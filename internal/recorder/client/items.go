@@ -111,6 +111,24 @@ func (c *Cluster) Get(ctx context.Context, id ID) ([]byte, error) {
 	return it.Body, err
 }
 
+// Some returns the bodies of the first of some items, as many as one recorder gives in one call.
+// It leaves nil those that it cannot vouch for, and returns none if no recorder answers: Get says why.
+func (c *Cluster) Some(ctx context.Context, ids []ID) [][]byte {
+	request := new(api.FetchRequest)
+	request.Purpose, _ = ctx.Value(purposeKey{}).(string)
+	for _, id := range ids {
+		request.Ids = append(request.Ids, id[:])
+	}
+	answer, _ := first(ctx, c, int(ids[0][0]), func(ctx context.Context, r *Recorder) (*api.FetchResponse, error) { return r.Fetch(ctx, request) })
+	bodies := make([][]byte, min(len(ids), len(answer.GetItems())))
+	for i := range bodies {
+		if it, err := c.Unwrap(ids[i], answer.Items[i]); err == nil {
+			bodies[i] = it.Body
+		}
+	}
+	return bodies
+}
+
 // Item returns a whole item, verified and decrypted, from any recorder with a sound copy.
 func (c *Cluster) Item(ctx context.Context, id ID) (Item, error) {
 	return fetch(ctx, c, id, func(stored *api.Item) (Item, error) { return c.Unwrap(id, stored) })

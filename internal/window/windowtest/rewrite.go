@@ -2,6 +2,7 @@ package windowtest
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"os"
@@ -31,6 +32,8 @@ func Rewrite(t testing.TB, dir string, edit Edit) string {
 	must(t, err)
 	for _, p := range from.Processes {
 		for _, s := range p.Segments {
+			s.Contents, err = from.Contents(s)
+			must(t, err)
 			if edit.Record != nil {
 				s.Logs = rewriteLog(t, from, w, s, edit)
 			}
@@ -50,6 +53,7 @@ func Rewrite(t testing.TB, dir string, edit Edit) string {
 func rewriteLog(t testing.TB, from *window.Window, to *window.Writer, s *window.Segment, edit Edit) []window.Part {
 	t.Helper()
 	var parts []window.Part
+	var part window.Part
 	var log format.LogWriter
 	c := from.Records(s)
 	for c.Next() {
@@ -57,10 +61,11 @@ func rewriteLog(t testing.TB, from *window.Window, to *window.Writer, s *window.
 		r.Data = bytes.Clone(r.Data)
 		edit.Record(s, &r)
 		log.Append(s.Process.ID, &r)
-		if c.Record.Seq == s.Logs[len(parts)].Last {
+		if part.Add(&r); c.Record.Seq == s.Logs[len(parts)].Last {
 			h, err := to.Put(t.Context(), log.Finish())
 			must(t, err)
-			parts = append(parts, window.Part{Chunk: h, Last: c.Record.Seq})
+			part.Chunk, part.Last = h, c.Record.Seq
+			parts, part = append(parts, part), window.Part{}
 		}
 	}
 	must(t, c.Err())
@@ -84,4 +89,29 @@ func rewriteImage(t testing.TB, from *window.Window, to *window.Writer, s *windo
 	var pieces []format.Hash
 	must(t, format.CutImage(bytes.NewReader(Image(image.Header, pages)), putter(t, to, &pieces)))
 	return pieces
+}
+
+// Source is a store that has get's chunks.
+func Source(get func(name format.Hash) ([]byte, error)) window.Source {
+	return func(_ context.Context, names []format.Hash, put func([]format.Hash, [][]byte) error) error {
+		for _, name := range names {
+			chunk, err := get(name)
+			if err == nil {
+				err = put([]format.Hash{name}, [][]byte{chunk})
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// Share returns a window as a pull of one share would have left it.
+func Share(t testing.TB, w *window.Window, share window.Share) *window.Window {
+	t.Helper()
+	part, err := window.OpenShare(Rewrite(t, w.Dir(), Edit{Manifest: func(m *window.Manifest) { m.Held = share }}), share)
+	must(t, err)
+	t.Cleanup(func() { must(t, part.Close()) })
+	return part
 }

@@ -1,0 +1,116 @@
+package window
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/window/packs"
+)
+
+// A Source fetches chunks by the names that a store gives them, the first ones first. It hands
+// their plain bytes to put, a few at a time and from any goroutine.
+type Source func(ctx context.Context, names []format.Hash, put func(names []format.Hash, chunks [][]byte) error) error
+
+// Write makes a window in dir, which must be Replaceable, from a manifest that names chunks as a
+// store does. It returns the window's size, and leaves m as stored.
+//
+// The work is done in a hidden folder beside dir, which changes only once that is whole. No chunk
+// is fetched that dir has, or that an earlier Write to dir got before it failed.
+func Write(ctx context.Context, dir string, m *Manifest, source Source) (bytes int64, err error) {
+	if dir, err = filepath.Abs(dir); err != nil {
+		return 0, err
+	}
+	scratch := filepath.Join(filepath.Dir(dir), "."+filepath.Base(dir)+".pulling")
+	lock, err := reserve(scratch)
+	if err != nil {
+		return 0, err
+	}
+	defer lock.Close()
+	packs.Borrow(scratch, dir)
+	w, err := Create(scratch)
+	if err != nil {
+		return 0, err
+	}
+	if bytes, err = w.fetch(ctx, m, source); err != nil {
+		return 0, fmt.Errorf("%w\nWhat has come so far is kept in %s, and the same command carries on from there", err, scratch)
+	}
+	if err := Replaceable(dir); err != nil {
+		return 0, err
+	}
+	return bytes, errors.Join(os.RemoveAll(dir), os.Rename(scratch, dir))
+}
+
+// reserve makes a folder if need be, and keeps others out of it until the result is closed.
+func reserve(dir string) (*os.File, error) {
+	if err := os.MkdirAll(filepath.Dir(dir), 0o777); err != nil {
+		return nil, err
+	}
+	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
+		return nil, err
+	}
+	f, err := os.OpenFile(dir, os.O_RDONLY|syscall.O_DIRECTORY|syscall.O_NOFOLLOW, 0)
+	if err != nil {
+		return nil, err
+	}
+	// Its name is known, so another user could have made it, in order to read or plant chunks.
+	var stat syscall.Stat_t
+	if err := syscall.Fstat(int(f.Fd()), &stat); err != nil || int(stat.Uid) != os.Getuid() {
+		return nil, errors.Join(fmt.Errorf("%s belongs to someone else; choose another folder", dir), err, f.Close())
+	}
+	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
+		return nil, errors.Join(fmt.Errorf("another pull is at work in %s; wait for it, or choose another folder", dir), f.Close())
+	}
+	return f, nil
+}
+
+func (w *Writer) fetch(ctx context.Context, m *Manifest, source Source) (int64, error) {
+	// The cut comes first. It decides which segments there are, and so which are in a share.
+	err := w.fetchNew(ctx, source, func(want func(*format.Hash, use)) {
+		for _, p := range m.Processes {
+			for _, s := range p.Segments {
+				for i := range s.Logs {
+					if m.unsettled(s, i) {
+						want(&s.Logs[i].Chunk, forLog)
+					}
+				}
+			}
+		}
+	})
+	if err == nil {
+		err = m.cut(func(name format.Hash) ([]byte, error) { h, _ := w.packs.Fetched(name); return w.packs.Get(h) })
+	}
+	if err != nil {
+		return 0, err
+	}
+	m.narrow()
+	if err := w.fetchNew(ctx, source, m.eachName); err != nil {
+		return 0, err
+	}
+	m.eachName(func(name *format.Hash, _ use) {
+		if h, ok := w.packs.Fetched(*name); ok { // a caller's segments may share a list, whose names then come by twice
+			*name = h
+		}
+	})
+	return w.store(m)
+}
+
+// fetchNew fetches those of some chunks that are not here.
+func (w *Writer) fetchNew(ctx context.Context, source Source, each func(func(*format.Hash, use))) error {
+	var names []format.Hash
+	seen := map[format.Hash]bool{}
+	each(func(name *format.Hash, _ use) {
+		if seen[*name] {
+			return
+		}
+		seen[*name] = true
+		if _, here := w.packs.Fetched(*name); !here {
+			names = append(names, *name)
+		}
+	})
+	return source(ctx, names, w.packs.PutFetched)
+}

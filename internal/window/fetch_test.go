@@ -1,0 +1,109 @@
+package window_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/window"
+	"reprise.dev/reprise/internal/window/windowtest"
+)
+
+// A store has a recording's chunks, and fails once it has given some number of them.
+type store struct {
+	whole     *window.Window
+	summaries []*format.Summary
+	given     int
+}
+
+func newStore(t *testing.T) *store {
+	builder := chat(t)
+	return &store{summaries: builder.Summaries(), whole: builder.Window()}
+}
+
+var errCut = errors.New("the link is cut")
+
+func (s *store) pull(t *testing.T, dir string, to int64, share window.Share, limit int) error {
+	m := window.Plan(s.summaries, window.Span{From: s.whole.From, To: to})
+	m.Held, s.given = share, 0
+	_, err := window.Write(t.Context(), dir, m, windowtest.Source(func(name format.Hash) ([]byte, error) {
+		if s.given == limit {
+			return nil, errCut
+		}
+		s.given++
+		return s.whole.Chunk(name)
+	}))
+	return err
+}
+
+func TestAPullCarriesOnFromAnywhere(t *testing.T) {
+	s := newStore(t)
+	ok(t, s.pull(t, filepath.Join(t.TempDir(), "w"), s.whole.To, window.Share{}, -1))
+	all := s.given
+	for stop := range all {
+		for _, torn := range []bool{false, true} {
+			parent := t.TempDir()
+			dir, scratch := filepath.Join(parent, "w"), filepath.Join(parent, ".w.pulling")
+			if err := s.pull(t, dir, s.whole.To, window.Share{}, stop); !errors.Is(err, errCut) {
+				t.Fatal(err)
+			}
+			for _, half := range []string{dir, scratch} {
+				if _, err := window.OpenAny(half); err == nil {
+					t.Fatalf("%s opens with %d chunks of %d", half, stop, all)
+				}
+			}
+			lost := 0
+			if pack := filepath.Join(scratch, "packs", "000000"); torn && stop > 0 {
+				b, err := os.ReadFile(pack)
+				ok(t, err)
+				b[len(b)-1], lost = ^b[len(b)-1], 1
+				ok(t, os.WriteFile(pack, append(b, "and half of another"...), 0o600))
+			}
+			ok(t, s.pull(t, dir, s.whole.To, window.Share{}, all-stop+lost))
+			w := windowtest.Open(t, dir)
+			if left, _ := os.ReadDir(parent); w.Verify(t.Context()) != nil || w.Hash != s.whole.Hash || len(left) != 1 {
+				t.Fatalf("after %d chunks and the rest: %v, and the folders %v", stop, w.Verify(t.Context()), left)
+			}
+		}
+	}
+}
+
+func TestWideningFetchesOnlyWhatIsNew(t *testing.T) {
+	s, dir := newStore(t), t.TempDir()
+	ok(t, s.pull(t, t.TempDir(), s.whole.To, window.Share{}, -1))
+	all := s.given
+	ok(t, s.pull(t, dir, s.whole.From+300, window.Share{}, -1))
+	rest := all - s.given
+	if err := s.pull(t, dir, s.whole.To, window.Share{}, 1); !errors.Is(err, errCut) {
+		t.Fatal(err)
+	}
+	ok(t, windowtest.Open(t, dir).Verify(t.Context()))
+	ok(t, s.pull(t, dir, s.whole.To, window.Share{}, rest-1))
+	w := windowtest.Open(t, dir)
+	ok(t, w.Verify(t.Context()))
+
+	ok(t, os.Truncate(filepath.Join(dir, "origins"), 1))
+	if _, damaged := errors.AsType[*window.Damaged](w.Verify(t.Context())); !damaged || w.Hash != s.whole.Hash {
+		t.Errorf("it is not the whole window, or damage to its origins goes unseen")
+	}
+}
+
+func TestAPartNeverPassesForTheWhole(t *testing.T) {
+	s, dir, first := newStore(t), t.TempDir(), window.Share{Index: 1, Of: 2}
+	ok(t, s.pull(t, dir, s.whole.To, first, -1))
+	for _, other := range []window.Share{{}, {Index: 2, Of: 2}, {Index: 1, Of: 3}} {
+		if _, err := window.OpenShare(dir, other); err == nil || !strings.Contains(err.Error(), "only part 1/2") {
+			t.Errorf("opened for %q: %v", other, err)
+		}
+	}
+	w, err := window.OpenShare(dir, first)
+	ok(t, err)
+	defer w.Close()
+	ok(t, w.Verify(t.Context()))
+	if _, err := readAll(w); w.Outline() != s.whole.Outline() || err == nil || !strings.Contains(err.Error(), "not in part 1/2") {
+		t.Errorf("it has another outline, or reading all of it gives %v", err)
+	}
+}
