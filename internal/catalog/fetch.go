@@ -74,7 +74,7 @@ func (f *fetcher) fetch(ctx context.Context, names []format.Hash, put func([]for
 	homes, queues := f.homes(names), make([][]format.Hash, len(f.clusters))
 	for _, name := range names {
 		if homes[name] == nil {
-			return fmt.Errorf("chunk %v is named only by a cluster that the config lacks", name)
+			return fmt.Errorf("fetching a sealed chunk: no cluster of the config names %v: %w", name, client.ErrAbsent)
 		}
 		queues[homes[name][0]] = append(queues[homes[name][0]], name)
 	}

@@ -69,7 +69,7 @@ func Window(ctx context.Context, w *window.Window, progress func(done, epochs in
 	if err := cmp.Or(w.Whole(), joins(w)); err != nil {
 		return nil, err
 	}
-	epochs := w.Epochs()
+	epochs := w.Share(w.Held)
 	report := &Report{
 		From: window.Time(w.From), To: window.Time(w.To), Derived: w.Derived, Absent: w.Absent,
 		Processes: len(w.Processes), Epochs: len(epochs),

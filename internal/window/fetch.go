@@ -36,7 +36,9 @@ func Write(ctx context.Context, dir string, m *Manifest, source Source) (bytes i
 	if err != nil {
 		return 0, err
 	}
-	if bytes, err = w.fetch(ctx, m, source); err != nil {
+	if bytes, err = w.fetch(ctx, m, source); err != nil && w.packs.Empty() {
+		return 0, errors.Join(err, os.RemoveAll(scratch))
+	} else if err != nil {
 		return 0, fmt.Errorf("%w\nWhat has come so far is kept in %s, and the same command carries on from there", err, scratch)
 	}
 	if err := Replaceable(dir); err != nil {

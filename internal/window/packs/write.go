@@ -203,6 +203,13 @@ func (w *Writer) Fetched(name format.Hash) (format.Hash, bool) {
 	return h, ok
 }
 
+// Empty reports whether no chunk has been fetched, so that nothing here is worth keeping.
+func (w *Writer) Empty() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.names) == 0
+}
+
 // Get returns a chunk that was stored.
 func (w *Writer) Get(h format.Hash) ([]byte, error) {
 	w.mu.Lock()
