@@ -215,6 +215,7 @@ func (r *recorder) serve(ctx context.Context) error {
 	mux := http.NewServeMux()
 	connecthttp.Mount(mux, calls, client.Options()...)
 
+	intake := newIntake()
 	var open sync.RWMutex
 	defer open.Lock() // and never unlock
 	return r.Listen(ctx, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
@@ -226,6 +227,7 @@ func (r *recorder) serve(ctx context.Context) error {
 			r.member.ServeHTTP(w, request)
 		case open.TryRLock():
 			defer open.RUnlock()
+			defer intake.admit(w, request)()
 			mux.ServeHTTP(w, request.WithContext(context.WithValue(request.Context(), callerKey{}, caller)))
 		default:
 			http.Error(w, "the recorder is stopping", http.StatusServiceUnavailable)

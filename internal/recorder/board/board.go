@@ -25,6 +25,9 @@ const (
 	Receipts  = "receipts/"  // then a host's name; its agent posts a fault.Receipt
 )
 
+// pressing is how close to its end a notice must be, in µs, for its prolonging to be urgent.
+const pressing = 60_000_000
+
 // A Board is safe to use from many goroutines.
 type Board struct {
 	id  uint64
@@ -46,26 +49,30 @@ func New(now func() int64) *Board {
 	return &Board{id: rand.Uint64(), now: now, notices: map[string]pinned{}, changed: make(chan struct{})}
 }
 
-// Post pins those of the notices that are news.
+// Post pins those of the notices that are news. One that only prolongs another wakes nobody, since
+// each host repeats its notices and each host watches; it is passed on when a watch next ends.
 func (b *Board) Post(notices ...*api.Notice) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	before, now := b.changes, b.now()
+	before, now, urgent := b.changes, b.now(), false
 	for _, n := range notices {
 		old, ok := b.notices[n.Key]
 		if n.Expires > now && (!ok || n.Posted > old.Posted || n.Posted == old.Posted && bytes.Compare(n.Value, old.Value) > 0) {
 			b.changes++
 			b.notices[n.Key] = pinned{n, b.changes}
+			urgent = urgent || !ok || !bytes.Equal(n.Value, old.Value) || n.Expires < old.Expires || old.Expires < now+pressing
 		}
 	}
 	if b.changes != before {
 		maps.DeleteFunc(b.notices, func(_ string, n pinned) bool { return n.Expires <= now })
+	}
+	if urgent {
 		close(b.changed)
 		b.changed = make(chan struct{})
 	}
 }
 
-// Changed returns a channel that is closed when next a notice is pinned.
+// Changed returns a channel that is closed when next a notice says something new.
 func (b *Board) Changed() <-chan struct{} {
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -1,0 +1,34 @@
+package recorder
+
+import (
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"reprise.dev/reprise/internal/recorder/client"
+)
+
+const (
+	// intakeBytes bounds the large calls that are read at once. When a new binary is deployed, or
+	// a recorder comes back, every host of the cluster has megabytes to send in the same second.
+	intakeBytes = 64 << 20
+	// smallCall is the size up to which a call never waits, so that seals do not queue behind those.
+	smallCall = 256 << 10
+)
+
+// An intake makes large calls wait their turn in their senders' memory, and not in the recorder's.
+type intake struct{ room *semaphore.Weighted }
+
+func newIntake() intake { return intake{semaphore.NewWeighted(intakeBytes)} }
+
+// admit waits until there is room for a request, or its caller has given up.
+func (in intake) admit(w http.ResponseWriter, request *http.Request) (done func()) {
+	size := min(request.ContentLength, intakeBytes)
+	if size <= smallCall || in.room.Acquire(request.Context(), size) != nil {
+		return func() {}
+	}
+	// A sender that freezes halfway must not keep its place.
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(client.CallTimeout)) // only a simulation has none
+	return func() { in.room.Release(size) }
+}
