@@ -31,6 +31,7 @@ const (
 // commands lists every command, one a line, in the order that help shows them.
 var commands = []func(*app) *cobra.Command{
 	buildCommand,
+	uiCommand,
 	statusCommand,
 	windowsCommand,
 	pullCommand,
@@ -44,6 +45,7 @@ var commands = []func(*app) *cobra.Command{
 	eventsCommand,
 	findCommand,
 	whyCommand,
+	racesCommand,
 	stateCommand,
 	stepCommand,
 	debugCommand,

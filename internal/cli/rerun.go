@@ -4,13 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"reprise.dev/reprise/internal/fault"
-	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/inspect"
 	"reprise.dev/reprise/internal/rerun"
 	"reprise.dev/reprise/internal/rerun/world"
@@ -86,11 +83,9 @@ func addFaults(change *rerun.Change, in *inspect.Inspector, path string) error {
 func delaying(in *inspect.Inspector, flags []string) (rerun.Change, error) {
 	change := rerun.Change{At: in.To}
 	for _, flag := range flags {
-		event, duration, _ := strings.Cut(flag, "=")
-		id, idErr := format.ParseEventID(event)
-		by, err := time.ParseDuration(duration)
-		if idErr != nil || err != nil || by < 0 {
-			return change, &exit{code: exitUsage, err: fmt.Errorf("--delay %s: want an event's id and a duration, as in booking-us-1.3fa9c2.48211=1s", flag)}
+		id, by, err := rerun.ParseDelay(flag)
+		if err != nil {
+			return change, &exit{code: exitUsage, err: fmt.Errorf("--delay %w", err)}
 		}
 		delivery, err := in.Delivery(id)
 		if err != nil {

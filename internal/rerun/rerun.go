@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"reprise.dev/reprise/internal/format"
@@ -24,6 +25,17 @@ type Change struct {
 	Faults []abi.Rule
 	At     int64  // when the first of it takes effect
 	Label  string // in words, for the derived window
+}
+
+// ParseDelay reads EVENT=DURATION.
+func ParseDelay(text string) (format.EventID, time.Duration, error) {
+	event, duration, _ := strings.Cut(text, "=")
+	id, idErr := format.ParseEventID(event)
+	by, err := time.ParseDuration(duration)
+	if idErr != nil || err != nil || by < 0 {
+		return id, 0, fmt.Errorf("%s: want an event's id and a duration, as in booking-us-1.3fa9c2.48211=1s", text)
+	}
+	return id, by, nil
 }
 
 // AddDelay makes one of a process's deliveries late.

@@ -28,6 +28,7 @@ var layers = [][]string{
 	{"agent", "inject", "rerun"},
 	{"inspect", "standin"},
 	{"diff"},
+	{"web"},
 	{"cli"},
 }
 

@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"reprise.dev/reprise/internal/inspect"
+)
+
+func racesCommand(a *app) *cobra.Command {
+	var most int
+	cmd := &cobra.Command{
+		Use:   "races WINDOW TEXT",
+		Short: "List the deliveries that raced among those that hold some text, and the delay that would flip each pair",
+		Long: `Two deliveries to one process raced if they came by different connections, and nothing that
+followed from the first led to the sending of the second. So they could have come the other way round.
+
+Most races are harmless. Those between unlike requests are listed first, and a rerun tells whether one mattered.`,
+		Args: cobra.ExactArgs(2),
+		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
+			a.label(in.Manifest)
+			found, err := in.Find(cmd.Context(), inspect.Search{Text: args[0], Progress: a.replayProgress()})
+			if err != nil {
+				return err
+			}
+			races, err := in.Races(cmd.Context(), found)
+			if err != nil {
+				return err
+			}
+			if len(races) == 0 {
+				fmt.Fprintf(a.stderr, "No deliveries raced among the %d events that hold %q.\n", len(found), args[0])
+			}
+			for i, r := range races {
+				switch {
+				case a.json:
+					err = a.printJSON(r)
+				case i == most:
+					fmt.Fprintf(a.stdout, "and %d more\n", len(races)-most)
+				case i < most:
+					a.printRace(r, in.Dir())
+				}
+			}
+			return err
+		}),
+	}
+	cmd.Flags().IntVar(&most, "most", 5, "list at most `N`; --json lists all")
+	return cmd
+}
+
+func (a *app) printRace(r inspect.Race, dir string) {
+	doubt := ""
+	if r.Unsure {
+		doubt = ", unless the first caused the second outside the record"
+	}
+	fmt.Fprintf(a.stdout, "At %s, %v apart%s:\n  %s\n  %s\n  To flip them: reprise rerun %s --delay %v=%v -o what-if\n",
+		r.First.Process, r.Gap, doubt, showEvent(r.First), showEvent(r.Second), dir, r.First.ID, r.Flip)
+}

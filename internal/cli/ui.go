@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+
+	"github.com/spf13/cobra"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/web"
+)
+
+func uiCommand(a *app) *cobra.Command {
+	var (
+		o    web.Options
+		find string
+	)
+	cmd := &cobra.Command{
+		Use:   "ui [WINDOW...]",
+		Short: "Serve a page on which to search a window, look inside its processes, and rerun it",
+		Long: `Ui serves a page to this machine only, and prints its address, with a token that it needs.
+It runs until Ctrl-C. From another machine, reach it with ssh -L.
+
+With a config, the page also shows the fleet's recording, and can pull windows from it.`,
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if o.Windows = args; a.config != "" {
+				if o.Config, err = config.Load(a.config); err != nil {
+					return err
+				}
+			} else if len(args) == 0 {
+				return &exit{code: exitUsage, err: errors.New("name a window, or give --config to see a fleet's recording; `make demo` makes a window to try")}
+			}
+			server, err := web.Listen(o)
+			if err != nil {
+				return err
+			}
+			view := url.Values{}
+			if find != "" {
+				view.Set("q", find)
+			}
+			if a.json {
+				err = a.printJSON(map[string]string{"url": server.URL(view)})
+			} else {
+				_, err = fmt.Fprintf(a.stdout, "Open %s\nPress Ctrl-C when you are done.\n", server.URL(view))
+			}
+			return errors.Join(err, server.Serve(cmd.Context()))
+		},
+	}
+	cmd.Flags().IntVar(&o.Port, "port", 0, "listen on this `port` of 127.0.0.1 (default: any that is free)")
+	cmd.Flags().StringVar(&find, "find", "", "open at the history of this `text`")
+	cmd.Flags().StringVar(&o.Keep, "keep", "", "keep the windows that are pulled or rerun in this `folder` (default: they are removed at the end)")
+	return cmd
+}

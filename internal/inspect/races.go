@@ -1,0 +1,112 @@
+package inspect
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"reprise.dev/reprise/internal/causal"
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A Race is two deliveries to one process that could have come the other way round: they came by
+// different connections, and nothing that followed from the first led to the sending of the second.
+type Race struct {
+	First  Event         `json:"first"`
+	Second Event         `json:"second"`
+	Gap    time.Duration `json:"gap_ns"`
+	Flip   time.Duration `json:"flip_ns"` // a round delay that puts First safely after Second
+	// Unsure is set if the window lacks the second's send, which the first may then have caused.
+	Unsure bool `json:"unsure,omitempty"`
+}
+
+// Races returns the races among the deliveries of a history, which is in the stored order. Each
+// delivery is tried against the nearest request and the nearest reply before it. Those that most
+// often matter come first: unlike requests, then like ones, then replies; and the earliest of each.
+func (in *Inspector) Races(ctx context.Context, history []Message) ([]Race, error) {
+	races := []Race{}
+	earlier := map[*window.Process][]*Message{}
+	for i := range history {
+		second := &history[i]
+		if second.Kind != Deliver {
+			continue
+		}
+		for _, first := range rivals(earlier[second.Segment.Process], second) {
+			caused, err := in.causes(ctx, first, second, history[:i])
+			if err != nil {
+				return nil, err
+			}
+			if gap := second.Time.Sub(first.Time); !caused {
+				races = append(races, Race{First: first.Event, Second: second.Event, Gap: gap, Flip: flip(gap), Unsure: second.SentAt == nil})
+			}
+		}
+		earlier[second.Segment.Process] = append(earlier[second.Segment.Process], second)
+	}
+	slices.SortStableFunc(races, func(a, b Race) int { return cmp.Compare(a.rank(), b.rank()) })
+	return races, nil
+}
+
+// rivals returns the last request and the last reply that came by another connection than m did.
+func rivals(earlier []*Message, m *Message) (found []*Message) {
+	for _, e := range slices.Backward(earlier) {
+		apart := e.Record.FD != m.Record.FD || e.Record.Conn != m.Record.Conn || e.Record.Peer != m.Record.Peer
+		if apart && len(found) < 2 && (len(found) == 0 || found[0].Reply != e.Reply) {
+			found = append(found, e)
+		}
+	}
+	return found
+}
+
+// causes reports whether the first delivery led to the sending of the second.
+func (in *Inspector) causes(ctx context.Context, first, second *Message, before []Message) (bool, error) {
+	if second.SentAt == nil { // then a word to the outside between the two is taken to be its cause
+		return slices.ContainsFunc(before, func(m Message) bool {
+			return m.Kind == Send && m.Peer == Outside && m.ID.Life == first.ID.Life && m.ID.Seq > first.ID.Seq
+		}), nil
+	}
+	sent, err := in.Event(*second.SentAt)
+	if err != nil || sent.Record.Time < first.Record.Time {
+		return false, err
+	}
+	if reaches(before, first.ID, sent.ID) { // which is usual, and takes no reading of the whole fleet's logs
+		return true, nil
+	}
+	_, caused := causal.Chain(in.hearings(ctx, first.Record.Time, sent.Record.Time, &err), first.Stamp().ID, sent.Stamp().ID)
+	return caused, err
+}
+
+// reaches reports whether some of the messages lead from one event to another.
+func reaches(messages []Message, from, to format.EventID) bool {
+	reached := map[string]uint64{from.Life: from.Seq}
+	holds := func(e format.EventID) bool {
+		first, ok := reached[e.Life]
+		return ok && first <= e.Seq
+	}
+	for i := range messages {
+		if m := &messages[i]; m.SentAt != nil && holds(*m.SentAt) && !holds(m.ID) {
+			reached[m.ID.Life] = m.ID.Seq
+		}
+	}
+	return holds(to)
+}
+
+func (r *Race) rank() int {
+	switch {
+	case r.First.Reply || r.Second.Reply:
+		return 2
+	case *r.First.Method == *r.Second.Method:
+		return 1
+	}
+	return 0
+}
+
+// flip leaves room for the second message to be handled, and rounds up to a number that is easy to say.
+func flip(gap time.Duration) time.Duration {
+	least, unit := gap+gap/10+5*time.Millisecond, 10*time.Millisecond
+	for unit*100 <= least {
+		unit *= 10
+	}
+	return least.Truncate(unit) + unit
+}

@@ -1,0 +1,75 @@
+// The page: a header, and one view at a time, chosen by the address.
+
+import {ask, takeToken} from './ask.js';
+import {fill, h, onKeys} from './dom.js';
+import {load} from './panels/notice.js';
+import {address, adjust, current, windowOf} from './route.js';
+import {compareView} from './views/compare.js';
+import {historyView} from './views/history.js';
+import {recordingView} from './views/recording.js';
+import {windowView} from './views/window.js';
+
+const $ = selector => document.querySelector(selector);
+const search = $('#search input');
+let shown = {};
+
+// route shows the view that the address names. A view is made once, and then hears of smaller changes.
+function route() {
+  const fresh = current().token;
+  takeToken();
+  const r = current(), key = JSON.stringify([r.view, r.w, r.delay, r.q]);
+  if (key === shown.key && !fresh) return shown.update?.(r);
+
+  shown.controller?.abort();
+  const mine = shown = {key, controller: new AbortController()}, {signal} = mine.controller;
+  search.value = r.q ?? '';
+  load($('main'), signal, async options => {
+    const shelf = await ask('shelf', {}, options);
+    if (!r.w && r.view !== 'recording') {
+      return adjust(shelf.windows.length ? {w: shelf.windows[0]} : {view: 'recording'});
+    }
+    showTrail(r, shelf);
+    const view = r.view === 'recording' ? recordingView : r.view === 'compare' ? compareView : r.q ? historyView : windowView;
+    const {element, update} = await view(r, options, shelf);
+    fill($('main'), element);
+    mine.update = update;
+    update(current());
+  });
+}
+
+function showTrail(r, shelf) {
+  const steps = [
+    shelf.live && ['Live recording', {view: 'recording'}],
+    r.w && [r.w, {w: r.w}],
+    r.q && [r.q, {w: r.w, q: r.q}],
+    r.delay.length > 0 && ['What if', {view: 'compare', ...windowOf(r), q: r.q}],
+    r.delay.length > 0 && r.view !== 'compare' && ['The rerun alone', r],
+  ].filter(Boolean);
+  fill($('#trail'), steps.map(([name, to]) => h('a', {href: address(to)}, name)));
+  document.title = `${steps.at(-1)?.[0] ?? 'Recording'} · Reprise`;
+  $('#search').hidden = !r.w;
+}
+
+$('#search').onsubmit = e => {
+  e.preventDefault();
+  search.blur();
+  location.hash = address({...windowOf(current()), q: search.value.trim()});
+};
+search.onkeydown = e => { if (e.key === 'Escape') search.blur(); };
+
+function setTheme(theme) {
+  document.documentElement.style.colorScheme = theme ?? '';
+  dispatchEvent(new Event('theme'));
+}
+const prefersDark = matchMedia('(prefers-color-scheme: dark)');
+prefersDark.onchange = () => setTheme(localStorage.theme);
+$('#theme').onclick = () => {
+  const dark = localStorage.theme ? localStorage.theme === 'dark' : prefersDark.matches;
+  setTheme(localStorage.theme = dark ? 'light' : 'dark');
+};
+$('#keys').onclick = () => $('#help').showModal();
+onKeys(undefined, {'/': () => search.select(), '?': () => $('#help').showModal()});
+
+setTheme(localStorage.theme);
+addEventListener('hashchange', route);
+route();

@@ -1,0 +1,167 @@
+// Paints a diagram's events: arrows for messages, a mark for each event, and as many labels as fit.
+
+import {length} from '../words.js';
+import {box, hueOf, stroke, write} from './pen.js';
+
+const faint = 0.16;
+
+export function paintEvents(d) {
+  const events = d.scene.events.filter(e => e.row), labels = [];
+  for (const e of events) [e.label, e.side] = [null, sideOf(e, d.scene)];
+  paintCones(d, events);
+  paintParting(d);
+  paintRaces(d, labels);
+  const arrows = events.flatMap(e => arrowOf(d, e) ?? []);
+  for (const arrow of arrows.sort((a, b) => a.weight - b.weight)) paintArrow(d, arrow, labels);
+  for (const e of events) if (e.x > d.gutter - 10 && e.x < d.width + 10) paintMark(d, e, labels);
+  paintLabels(d, labels);
+}
+
+// sideOf says how an event stands to the chosen one: "past", "future", "apart", or nothing.
+export function sideOf(e, {chosen, cones, chain}) {
+  if (chain) return chain.has(e.id) ? 'past' : 'apart';
+  if (!cones || e.id === chosen?.id) return undefined;
+  return e.seq <= cones.past[e.life] ? 'past' : e.seq >= cones.future[e.life] ? 'future' : 'apart';
+}
+
+// paintCones thickens each lane as far as it is known to be in the past or the future.
+function paintCones(d, events) {
+  if (!d.scene.cones || d.scene.chain) return;
+  for (const [row, own] of Map.groupBy(events.filter(e => e.row.kind === 'process'), e => e.row)) {
+    const last = own.findLast(e => e.side === 'past' || !e.side), first = own.find(e => e.side === 'future' || !e.side);
+    if (last) box(d.pen, d.colours.past, 0.2, 0, d.y(row) - 3, last.x, 6, 3);
+    if (first) box(d.pen, d.colours.future, 0.2, first.x, d.y(row) - 3, Math.max(0, d.width - first.x) + 6, 6, 3);
+  }
+}
+
+function paintParting({pen, colours, scene, ...d}) {
+  if (!scene.parting) return;
+  const x = d.gutter + d.viewport.share(scene.parting) * (d.width - d.gutter);
+  box(pen, colours.soft, 0.07, 0, 0, x, d.height);
+  stroke(pen, colours.rerun, 1.5, x, 0, x, d.height, [5, 4]);
+}
+
+function paintRaces(d, labels) {
+  for (const race of d.scene.chosen ? [] : d.scene.races ?? []) {
+    const [a, b] = [race.first, race.second].map(e => d.byId.get(e.id)), focus = race === d.scene.race;
+    box(d.pen, d.colours.race, focus ? 0.3 : 0.12, Math.min(a.x, b.x) - 9, a.y - 9, Math.abs(b.x - a.x) + 18, 18, 9);
+    if (focus) {
+      labels.push({rank: 0, text: `raced, ${length(race.gap_ns / 1000)} apart`, x: (a.x + b.x) / 2, y: a.y, colour: d.colours.race, solid: true, rise: 21, below: true});
+    }
+  }
+}
+
+// arrowOf returns the message that ends at a delivery, or that leaves the record at a send.
+function arrowOf(d, e) {
+  const {colours, scene} = d, outside = e.peer === 'outside', stub = Math.min(e.row.height * 0.7, 22);
+  let from = d.byId.get(e.sent_at), to = e;
+  if (outside && e.kind === 'deliver') from = {...e, x: e.x - stub * 0.7, y: e.y - stub};
+  else if (outside && e.kind === 'send') [from, to] = [e, {...e, x: e.x + stub * 0.7, y: e.y - stub}];
+  if (!from?.row || Math.max(from.x, to.x) < d.gutter || Math.min(from.x, to.x) > d.width) return null;
+
+  const arrow = {from, to, event: e, outside, colour: outside ? colours.soft : hueOf(colours, from.row), weight: e.reply ? 1 : 1.4, alpha: e.reply ? 0.55 : 0.9};
+  const side = to.side === 'past' || !to.side ? from.side && 'past' : from.side === 'future' || !from.side ? 'future' : 'apart';
+  if (scene.chosen && (from.id === scene.chosen.id || to.id === scene.chosen.id) && !scene.chain) {
+    Object.assign(arrow, {colour: colours.ink, weight: 2.2, alpha: 1, bold: true});
+  } else if (side === 'apart' || scene.chain && from.side === 'apart') {
+    Object.assign(arrow, {colour: colours.soft, weight: 0.9, alpha: faint * 1.5, muted: true});
+  } else if (side) {
+    Object.assign(arrow, {colour: colours[side]}, scene.chain && {weight: 2.4, alpha: 1, bold: true});
+  } else if (scene.clock === 'wall' && to.wall < from.wall) {
+    Object.assign(arrow, {colour: colours.error, weight: 1.6, alpha: 0.9});
+  } else if (!scene.chosen && [scene.race?.first.id, scene.race?.second.id].includes(e.id)) {
+    Object.assign(arrow, {colour: colours.race, weight: 2.6, alpha: 1, bold: true});
+  } else if (scene.delayed === e.id) {
+    Object.assign(arrow, {colour: colours.rerun, weight: 2.6, alpha: 1, bold: true});
+  }
+  return arrow;
+}
+
+function paintArrow({pen}, {from, to, event, outside, colour, weight, alpha, bold, muted}, labels) {
+  const angle = Math.atan2(to.y - from.y, to.x - from.x), reach = Math.hypot(to.x - from.x, to.y - from.y) - (to === event ? 4 : 0);
+  const head = 4.5 + weight * 1.5;
+  pen.save();
+  pen.translate(from.x, from.y);
+  pen.rotate(angle);
+  Object.assign(pen, {globalAlpha: alpha, fillStyle: colour});
+  // Dashes are drawn one by one, and a zoomed arrow may be a million pixels long.
+  stroke(pen, colour, weight, 0, 0, Math.max(0, reach - head * 0.8), 0, event.reply && reach < 4000 ? [4, 3] : []);
+  pen.beginPath();
+  pen.moveTo(reach, 0);
+  pen.lineTo(reach - head, head * 0.42);
+  pen.lineTo(reach - head, -head * 0.42);
+  pen.fill();
+  pen.restore();
+  if (outside && !event.reply && !muted) {
+    labels.push({rank: 4, text: event.title, x: to === event ? from.x : to.x, y: Math.min(from.y, to.y), colour, rise: 7, event});
+  } else if (!muted && (bold || !event.reply && event.method)) {
+    labels.push({rank: bold ? 1 : 6, text: event.title, x: (from.x + to.x) / 2, y: (from.y + to.y) / 2, colour, rise: 0, event, repeats: !bold});
+  }
+}
+
+function paintMark(d, e, labels) {
+  const {pen, colours, scene} = d, {x, y} = e, chosen = e.id === scene.chosen?.id || e.id === scene.second?.id;
+  const message = e.kind === 'send' || e.kind === 'deliver';
+  const colour = colours[e.alarm] ?? colours[e.side] ?? (message && e.side !== 'apart' ? hueOf(colours, e.row) : colours.soft);
+  Object.assign(pen, {globalAlpha: e.side === 'apart' && !chosen ? 0.4 : 1, fillStyle: colour, strokeStyle: colour, lineWidth: 1.5});
+  pen.beginPath();
+  (shapes[e.kind] ?? shapes.other)(pen, x, y, e.alarm ? 6 : 4.5);
+  pen.globalAlpha = 1;
+  if (chosen) {
+    Object.assign(pen, {strokeStyle: colours.ink, lineWidth: 2});
+    pen.beginPath();
+    pen.arc(x, y, 9, 0, 2 * Math.PI);
+    pen.stroke();
+  }
+  if (!message && (e.alarm || e.text || chosen)) {
+    const rank = chosen ? 0 : e.alarm === 'error' ? 2 : e.alarm ? 3 : 5;
+    labels.push({rank, text: e.title, x, y, colour: colours[e.alarm] ?? colours.ink, solid: e.alarm === 'error', tinted: true, rise: 18, event: e, dim: e.side === 'apart'});
+  }
+}
+
+const polygon = (pen, x, y, r, ...corners) => corners.forEach(([dx, dy]) => pen.lineTo(x + dx * r, y + dy * r));
+const dot = (pen, x, y) => { pen.arc(x, y, 2.6, 0, 2 * Math.PI); pen.fill(); };
+
+const shapes = {
+  send: dot,
+  deliver: dot,
+  output(pen, x, y, r) { polygon(pen, x, y, r, [0, -1], [1, 0], [0, 1], [-1, 0]); pen.fill(); },
+  fault(pen, x, y, r) { polygon(pen, x, y, r, [0.5, -1.4], [-0.9, 0.3], [-0.1, 0.3], [-0.5, 1.4], [0.9, -0.3], [0.1, -0.3]); pen.fill(); },
+  start(pen, x, y, r) { polygon(pen, x, y, r, [-0.7, -1], [1, 0], [-0.7, 1]); pen.fill(); },
+  exit(pen, x, y, r) {
+    pen.lineWidth = 2.5;
+    polygon(pen, x, y, r, [-0.8, -0.8], [0.8, 0.8], [0, 0], [0.8, -0.8], [-0.8, 0.8]);
+    pen.stroke();
+  },
+  timer(pen, x, y, r) {
+    pen.arc(x, y, r, -Math.PI / 2, 1.5 * Math.PI);
+    polygon(pen, x, y, r, [0, 0], [0.6, 0.3]);
+    pen.stroke();
+  },
+  other(pen, x, y, r) { pen.fillRect(x - 1, y - r, 2, 2 * r); },
+};
+
+// mostLabels bounds the work in a crowded diagram, where few would fit anyway.
+const mostLabels = 300;
+
+// paintLabels places the most important first, each above its point or else below, or not at all.
+function paintLabels({pen, colours, ...d}, labels) {
+  const placed = [];
+  for (const l of labels.filter(l => l.x > d.gutter && l.x < d.width).sort((a, b) => a.rank - b.rank).slice(0, mostLabels)) {
+    const font = pen.font = `${l.solid || l.rank < 2 ? 650 : 520} 11px ${colours.sans}`, width = pen.measureText(l.text).width + 12;
+    const x = Math.max(d.gutter + 4, Math.min(l.x - width / 2, d.width - width - 8));
+    const clashes = y => y < d.axis + 8 || y > d.height - 8 || placed.some(p => {
+      const room = l.repeats && p.text === l.text ? 70 : 0; // one name serves the arrows around it
+      return Math.abs(p.y - y) < 18 + room && p.x < x + width + 2 + room && x < p.x + p.width + 2 + room;
+    });
+    const y = (l.below ? [l.y + l.rise, l.y - l.rise] : [l.y - l.rise, l.y + l.rise]).find(y => !clashes(y));
+    if (y === undefined) continue;
+    placed.push({x, y, width, text: l.text});
+    if (l.event) l.event.label = placed.at(-1);
+    box(pen, colours.paper, l.tinted ? 1 : 0.88, x, y - 8.5, width, 17, 5);
+    if (l.solid || l.tinted) box(pen, l.colour, l.solid && !l.dim ? 1 : 0.12, x, y - 8.5, width, 17, 5);
+    pen.globalAlpha = l.dim ? 0.55 : 1;
+    write(pen, font, l.solid && !l.dim ? colours.paper : l.colour, l.text, x + 6, y + 0.5);
+    pen.globalAlpha = 1;
+  }
+}

@@ -1,0 +1,28 @@
+// lanes groups processes by cluster and service, keeping their order, and returns a diagram's rows.
+// Every life of one name shares a lane. A service has one lane for all its processes if folded says so.
+//
+// A row has a kind (cluster, service or process), a label, its cluster's hue, and as members the
+// places in the list of the processes that are drawn on it.
+export function lanes(processes, folded = () => undefined) {
+  const rows = [], all = processes.map((p, index) => ({...p, index}));
+  const hues = [...new Set(all.map(p => p.cluster))].sort();
+  for (const [cluster, inCluster] of Map.groupBy(all, p => p.cluster)) {
+    const row = (kind, label, members, more) => rows.push({
+      kind, label, hue: hues.indexOf(cluster), members: members.map(p => p.index), names: [...new Set(members.map(p => p.name))], ...more,
+    });
+    row('cluster', cluster || 'this machine', []);
+    for (const [service, inService] of Map.groupBy(inCluster, p => p.service)) {
+      const byName = Map.groupBy(inService, p => p.name), key = `${cluster}/${service}`;
+      const shut = byName.size > 1 ? folded(key) : undefined;
+      if (shut !== undefined) row('service', service, shut ? inService : [], {key, shut, size: byName.size});
+      if (!shut) byName.forEach((lives, name) => row('process', name, lives, {nested: shut !== undefined}));
+    }
+  }
+  return rows;
+}
+
+// lanesOf returns the rows for some events, with processes in the order that the story reaches them.
+export function lanesOf(events, outline) {
+  const byName = new Map(outline.processes.map(p => [p.name, p]));
+  return lanes([...new Set(events.map(e => e.process))].map(name => byName.get(name) ?? {name}));
+}

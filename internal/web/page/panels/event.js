@@ -1,0 +1,75 @@
+// The panel for one chosen event, and for two.
+
+import {ask} from '../ask.js';
+import {fill, h, marked} from '../dom.js';
+import {here, rerunAddress, windowOf} from '../route.js';
+import {direction, indented, length, timeOfDay, toEvent} from '../words.js';
+import {line} from './findings.js';
+import {insidePanel} from './inside.js';
+import {button, load} from './notice.js';
+
+const links = {sent_at: 'Its send', delivered_at: 'Its delivery', replied_at: 'The reply', requested_at: 'The request'};
+
+export function eventPanel(e, r, signal, {step, races = []}) {
+  const skew = e.wall - e.t, message = e.kind === 'send' || e.kind === 'deliver';
+  const tab = (name, inside) => h('a', {href: here({inside}), ariaCurrent: String(Boolean(r.inside) === Boolean(inside))}, name);
+  return [
+    h('section.chosen',
+      h('.actions', h(`span.chip.${e.alarm ?? ''}`, e.kind), h('span.soft.grow', e.process),
+        h('button.quiet.round', {title: 'Step back (←)', onclick: () => step(-1)}, '←'),
+        h('button.quiet.round', {title: 'Step on (→)', onclick: () => step(1)}, '→'),
+        close({e: null, b: null})),
+      h('h2', e.title, ' ', h('span.soft', direction(e))),
+      h('dl.facts',
+        h('dt', 'Event'), h('dd.mono', e.id),
+        e.method && [h('dt', 'Method'), h('dd.mono', e.method)],
+        h('dt', 'Time'), h('dd', h('span.mono', timeOfDay(e.t)),
+          Math.abs(skew) >= 1000 && h('span.soft', ` · its clock was ${length(Math.abs(skew))} ${skew > 0 ? 'fast' : 'slow'}`))),
+      h('.actions', Object.entries(links).map(([link, name]) => e[link] && button(name, here({e: e[link]}), 'small')))),
+    h('nav.tabs', tab('What it said', null), tab('Inside the process', 1)),
+    r.inside ? insidePanel(e, r, signal) : [
+      h('section', bodyOf(e, r, signal)),
+      message && (e.kind === 'deliver' || e.delivered_at) && delayForm(e, races),
+      h('section', h('p.soft', h('kbd', 'Shift'), ' click another event to see whether one led to the other.')),
+    ],
+  ];
+}
+
+const close = changes => h('a.button.quiet.round', {href: here(changes), title: 'Close (Esc)', ariaLabel: 'Close'}, '×');
+
+// bodyOf shows what an event said. The window does not store that, so it may take a replay.
+function bodyOf(e, r, signal) {
+  const shown = body => body ? h('pre.body', marked(indented(body), r.q)) : h('p.soft', 'It has no body. Its process can still be looked inside.');
+  if (e.body !== undefined || !['send', 'deliver', 'output'].includes(e.kind)) return shown(e.body);
+  const place = h('');
+  load(place, signal, async options => fill(place, shown((await ask('state', {...windowOf(r), event: e.id}, options)).event.body)));
+  return place;
+}
+
+function delayForm(e, races) {
+  const flip = races.find(race => race.first.id === (e.delivered_at ?? e.id))?.flip_ns;
+  const by = h('input', {type: 'number', min: 0, step: 'any', required: true, value: flip ? flip / 1e6 : 200, ariaLabel: 'Delay in milliseconds'});
+  const onsubmit = submit => {
+    submit.preventDefault();
+    location.hash = rerunAddress(e.delivered_at ?? e.id, `${by.valueAsNumber}ms`);
+  };
+  return h('section', h('h3', 'What if it came later?'), h('form.actions', {onsubmit}, 'Delay it by', by, h('span.grow', 'ms'), h('button.primary', 'Rerun')));
+}
+
+// whyPanel says how two events stand to each other.
+export function whyPanel(a, b, {relation, chain, left, returned}) {
+  const [title, text] = {
+    same: ['They are the same event', 'Choose another.'],
+    before: ['The first led to the second', 'This is the road that the cause took.'],
+    after: ['The second led to the first', 'This is the road that the cause took.'],
+    concurrent: ['Concurrent', 'No chain of messages leads from either to the other. Neither could have known of the other.'],
+    unknown: ['No recorded message joins them', 'They may be concurrent. But a cause may have passed through something that is not recorded, such as a client or a file, so it is unknown.'],
+  }[relation];
+  const link = (e, tone) => line({...e, title: `${e.title} ${direction(e)}`}, tone, here({e: e.id, b: null}));
+  const known = e => [a, b].find(chosen => chosen.id === e.id) ?? toEvent(e);
+  return [
+    h('section.chosen', h('.actions', h('span.chip', relation), h('span.grow'), close({b: null})), h('h2', title), h('p.soft', text)),
+    h('section.chain', chain.length ? chain.map(e => link(known(e), 'past')) : [link(a), link(b)]),
+    (left || returned) && h('section', h('h3', 'One way out, and back in'), [left, returned].map(e => e && link(toEvent(e)))),
+  ];
+}

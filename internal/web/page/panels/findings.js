@@ -1,0 +1,43 @@
+import {h} from '../dom.js';
+import {here, rerunAddress} from '../route.js';
+import {count, direction, length, timeOfDay} from '../words.js';
+import {button} from './notice.js';
+
+export const leadingRaces = 2;
+const leadingAlarms = 4;
+
+// findings is what stands out in a history: what went wrong, and the races that might be why.
+export function findings(events, races, focus) {
+  const alarms = events.filter(e => e.alarm).sort((a, b) => (b.alarm === 'error') - (a.alarm === 'error'));
+  const cards = races.slice(0, 100).map((race, i) => raceCard(race, i === 0, focus));
+  return [
+    h('section', h('h3', 'What went wrong'),
+      alarms.length ? some(alarms.slice(0, 100).map(e => line(e, e.alarm)), leadingAlarms)
+        : h('p.soft', 'No warning, error, fault or crash is among these events. Click any event to see what it said.')),
+    h('section', h('h3', 'What raced'),
+      races.length ? [
+        h('p.soft', 'Each pair could have come the other way round. A rerun tells whether that mattered.'), some(cards, leadingRaces),
+      ] : h('p.soft', 'No two of these messages raced at one process. To test a theory about timing, click a message and delay it.')),
+  ];
+}
+
+// line is an event as a link, in a panel.
+export function line(e, tone, href = here({e: e.id, t: null})) {
+  return h(`a.line.${tone ?? ''}`, {href, title: e.body ?? ''}, h('b', e.title), h('span', e.process), h('time', timeOfDay(e.t, 3)));
+}
+
+// some shows the first few, and folds away the rest.
+export function some(elements, few) {
+  const rest = elements.slice(few);
+  return [elements.slice(0, few), rest.length > 0 && h('details', h('summary', count(rest.length, 'more', 'more')), rest)];
+}
+
+function raceCard(race, first, focus) {
+  const entry = (e, when) => h('a', {href: here({e: e.id, t: null})}, h('b', e.title), h('span', direction(e)), h('time', when));
+  const point = () => focus(race);
+  return h('.race', {onpointerenter: point, onfocusin: point},
+    h('h4', 'At ', race.first.process),
+    entry(race.first, 'first'), entry(race.second, '+' + length(race.gap_ns / 1000)),
+    race.unsure && h('p.soft', 'The second was sent from outside the record, so the first may have caused it.'),
+    button(`What if ${race.first.title} came ${length(race.flip_ns / 1000)} later?`, rerunAddress(race.first.id, `${race.flip_ns / 1e6}ms`), first ? 'primary' : ''));
+}

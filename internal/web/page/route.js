@@ -1,0 +1,46 @@
+// The fragment of the address is all of the page's state:
+//
+//   view     "recording" or "compare"; otherwise the history of q, or with no q the whole window
+//   w, delay the window, and the reruns of it that lead to the one in sight
+//   q        the text that was searched for
+//   e, b     the chosen event, and a second one to relate it to
+//   inside   set while looking inside the process; print is an expression to show there
+//   clock    "wall" for the hosts' own clocks
+//   t        the stretch of time in sight, in µs, as from-to
+//   open     the services whose processes each have a lane
+//   last     how many seconds of the recording are shown
+
+const lists = ['delay', 'open'];
+
+export function current() {
+  const params = new URLSearchParams(location.hash.slice(1));
+  return {...Object.fromEntries(params), ...Object.fromEntries(lists.map(name => [name, params.getAll(name)]))};
+}
+
+export function address(route) {
+  const pairs = Object.entries(route).flatMap(([name, value]) => [value].flat().filter(Boolean).map(v => [name, v]));
+  return '#' + new URLSearchParams(pairs);
+}
+
+// here is the address of this view with some changes.
+export const here = changes => address({...current(), ...changes});
+
+// go changes the view, as a step that the Back button undoes.
+export function go(changes) {
+  location.hash = here(changes);
+}
+
+// adjust changes the view without adding to the browser's history.
+export function adjust(changes) {
+  history.replaceState(null, '', here(changes));
+  dispatchEvent(new Event('hashchange'));
+}
+
+// windowOf names the window of a route, as every question does.
+export const windowOf = ({w, delay}) => ({w, delay});
+
+// rerunAddress is where to see what comes of making a message late.
+export function rerunAddress(id, by) {
+  const {w, delay, q} = current();
+  return address({view: 'compare', w, delay: [...delay, `${id}=${by}`], q});
+}

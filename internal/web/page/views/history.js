@@ -1,0 +1,70 @@
+// The history of some text: every event that holds it, as a diagram and as a list.
+
+import {ask} from '../ask.js';
+import {Diagram} from '../diagram/diagram.js';
+import {lanesOf} from '../diagram/lanes.js';
+import {Viewport, elastic} from '../diagram/viewport.js';
+import {fill, h} from '../dom.js';
+import {banners} from '../panels/banner.js';
+import {findings, leadingRaces} from '../panels/findings.js';
+import {eventList} from '../panels/list.js';
+import {button, notice} from '../panels/notice.js';
+import {address, windowOf} from '../route.js';
+import {count, length, timeOfDay, toEvent} from '../words.js';
+import {choose, chooser, clockOf, clockSwitch, legend, withChosen, zoomer} from './stage.js';
+
+export async function fetchHistory(window, q, options) {
+  const {events, races} = await ask('history', {...window, q}, options);
+  return {events: (events ?? []).map(toEvent), races: races.map(race => ({...race, first: toEvent(race.first), second: toEvent(race.second)}))};
+}
+
+export async function historyView(r, options) {
+  const {signal} = options, outline = await ask('outline', windowOf(r), options);
+  const {events, races} = await fetchHistory(windowOf(r), r.q, options);
+  const whole = address(windowOf(r));
+  if (!events.length) {
+    return {update() {}, element: [banners(outline, r), notice('empty', `Nothing in this window holds “${r.q}”`,
+      `Every message and every line of output was read, from ${timeOfDay(outline.from, 0)} to ${timeOfDay(outline.to, 0)} UTC.`,
+      'The search is exact, and capitals count. Try a shorter part of the id, or pull a window that begins earlier.',
+      button('See the whole window', whole))]};
+  }
+
+  const viewport = new Viewport(), diagram = new Diagram(viewport, signal), list = eventList(events, choose);
+  const zoom = zoomer(viewport, signal), clocks = clockSwitch(signal), side = h('aside'), keys = h('.legend'), summary = h('span.soft.grow');
+  const byId = new Map(events.map(e => [e.id, e])), messages = events.filter(e => byId.has(e.sent_at));
+  const processes = new Set(events.map(e => e.process)).size, backwards = messages.filter(e => e.wall < byId.get(e.sent_at).wall).length;
+
+  function show(changes) {
+    const scene = {...diagram.scene, ...changes}, all = withChosen(events, scene);
+    diagram.set({...changes, events: all, rows: lanesOf(all, outline)});
+    list.update(scene);
+    fill(keys, legend(scene, ['request', 'request'], ['reply', 'reply'], ['output', 'output']));
+  }
+  const resting = () => findings(events, races, race => diagram.set({race, races: [...new Set([...races.slice(0, leadingRaces), race])]}));
+  const chooseBy = chooser({diagram, side, signal, story: events, races, resting, show});
+  diagram.set({races: races.slice(0, leadingRaces), race: races[0]});
+
+  const around = Math.max(events.at(-1).t - events[0].t, 1e4);
+  const wider = address({...windowOf(r), t: `${events[0].t - around}-${events.at(-1).t + around}`});
+  let clock;
+  return {
+    element: [banners(outline, r), h('.bench',
+      h('.stage',
+        h('.toolbar', h('h1', r.q), summary, clocks.element, zoom.element, button('Whole window', wider, 'small')),
+        diagram.element,
+        h('.caption', keys, h('span.soft', 'Quiet stretches are drawn shorter.')),
+        list.element),
+      side)],
+    update(r) {
+      if (clock !== clockOf(r)) {
+        clock = clockOf(r);
+        viewport.scale = elastic(events.map(e => e[clock]));
+        viewport.set(0, 1);
+        show({clock});
+        fill(summary, clock === 'wall' ? `By these clocks, ${backwards} of ${count(messages.length, 'message')} arrived before they left.`
+          : `${count(events.length, 'event')} in ${count(processes, 'process', 'processes')}, over ${length(events.at(-1).t - events[0].t)}`);
+      }
+      for (const update of [zoom.update, clocks.update, chooseBy]) update(r);
+    },
+  };
+}

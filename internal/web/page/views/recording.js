@@ -1,0 +1,139 @@
+// The live recording over time, for the fleet and for each cluster, and the pulling of a window from it.
+
+import {ask} from '../ask.js';
+import {Viewport, linear} from '../diagram/viewport.js';
+import {fill, h, latest} from '../dom.js';
+import {button, command, failed, load, notice} from '../panels/notice.js';
+import {address, adjust, current} from '../route.js';
+import {count, length, micros, rfc3339, timeOfDay} from '../words.js';
+
+const reaches = {'5 min': 300, '30 min': 1800, '3 h': 10800, '24 h': 86400};
+const refresh = 3000; // ms
+const usualPull = 60e6; // µs
+
+const meanings = {
+  sealed: 'Complete. It replays exactly.',
+  open: 'Still arriving. The last few seconds always are.',
+  partial: 'Complete, but for hosts that were fenced.',
+  broken: 'Events were lost. It cannot be pulled.',
+};
+
+const timed = span => ({...span, from: micros(span.from), to: micros(span.to)});
+const stretch = ({from, to}) => `${timeOfDay(from, 0)} to ${timeOfDay(to, 0)}`;
+const pick = ({from, to}) => adjust({t: `${Math.round(from)}-${Math.round(to)}`});
+const lastOf = span => ({from: Math.max(span.from, span.to - usualPull), to: span.to});
+
+export async function recordingView(r, {signal}, shelf) {
+  const chart = h('.chart'), troubles = h(''), headline = h('span.soft.grow'), side = h('aside'), selection = h('.selection');
+  const buttons = Object.entries(reaches).map(([name, last]) => h('button', {value: last, onclick: () => adjust({last})}, name));
+  const freshPoll = latest(signal), freshPull = latest(signal);
+  let seconds, recording, viewport, picked, dragging;
+
+  async function poll(options) {
+    recording = await ask('recording', {seconds}, options);
+    recording.spans = recording.spans.map(timed);
+    if (!dragging) draw();
+    // An error is shown in place of the spans, which would be stale, and the polling goes on.
+    const again = () => setTimeout(() => poll({signal: options.signal}).catch(error => {
+      if (options.signal.aborted) return;
+      fill(chart, failed(error));
+      again();
+    }), refresh);
+    again();
+  }
+
+  function draw() {
+    const {now, spans, clusters, faults, doubt} = recording, sealed = spans.findLast(s => s.state === 'sealed');
+    viewport = new Viewport(linear(Math.min(spans[0]?.from ?? now, now - 1e7), now));
+    fill(headline, sealed ? `Sealed until ${length(Math.max(now - sealed.to, 0))} ago` : 'Nothing is sealed yet');
+    const track = (name, note, marks, kind = '') => [h(`.name.${kind}`, h('b', name), h('span.soft', note)), h(`.track.${kind}`, marks)];
+    const bar = span => h(`.span.${span.state}`, {style: across(span), title: [`${span.state}, ${stretch(span)}`, ...span.reasons ?? []].join('\n')}, span.state);
+    fill(chart,
+      h(''), h('.ticks', viewport.ticks(7).map(({t}) => h('time', {style: {left: percent(t)}}, timeOfDay(t, 0)))),
+      track('The whole fleet', 'what can be pulled', spans.map(bar), 'fleet'),
+      clusters.map(c => track(c.name, c.failure ? 'cannot be reached' : count(c.hosts, 'host'), c.spans.map(timed).map(bar), c.failure && 'unreachable')),
+      track('Faults', doubt ? 'some may be missing' : 'injected on purpose', faults.map(f => h('.span.fault', {style: across({from: f.from, to: f.to ?? f.from}), title: f.what})), 'faults'),
+      h('.picker', {onpointerdown: drag}, selection));
+    const unsealed = spans.filter((s, i) => s.state !== 'sealed' && (i < spans.length - 1 || s.state !== 'open' || s.to - s.from > 15e6));
+    fill(troubles, h('h3', 'What is not sealed, and why'),
+      clusters.filter(c => c.failure).map(c => h('.trouble', h('span.chip.broken', c.name), h('', c.failure))),
+      unsealed.reverse().slice(0, 50).map(s => h('.trouble', h(`span.chip.${s.state}`, s.state), h('time', stretch(s)), h('', s.reasons?.map(reason => h('', reason))))),
+      unsealed.length === 0 && h('p.soft', spans.length ? 'Nothing but the last few seconds, which are on their way.' : 'Nothing has been recorded. Start the agents, and the services with REPRISE_HOST set.'),
+      faults.length > 0 && [h('h3', 'Faults'), faults.slice(-20).reverse().map(f => h('.trouble', h('span.chip.fault', 'fault'), h('time', timeOfDay(f.from, 0)), h('', f.what)))]);
+    showPicked();
+    if (!picked) showSide();
+  }
+
+  const percent = t => `${100 * Math.max(0, Math.min(viewport.share(t), 1))}%`;
+  const across = ({from, to}) => ({left: percent(from), width: `calc(${percent(to)} - ${percent(from)})`});
+  function showPicked() {
+    selection.hidden = !picked;
+    if (picked && viewport) Object.assign(selection.style, across(picked));
+  }
+
+  // A drag picks a stretch of time, and a click picks the minute around it.
+  function drag(down) {
+    const picker = down.currentTarget, {left, width} = picker.getBoundingClientRect();
+    const timeAt = e => viewport.timeAt(Math.max(0, Math.min((e.clientX - left) / width, 1))), start = timeAt(down);
+    picker.setPointerCapture(down.pointerId);
+    dragging = true;
+    picker.onpointermove = e => {
+      picked = {from: Math.min(start, timeAt(e)), to: Math.max(start, timeAt(e))};
+      showPicked();
+    };
+    picker.onlostpointercapture = e => {
+      const span = recording.spans.find(s => s.from <= start && start <= s.to);
+      [picker.onpointermove, dragging] = [null, false];
+      if (Math.abs(e.clientX - down.clientX) > 3) pick(picked);
+      else if (span) pick({from: Math.max(span.from, start - usualPull / 2), to: Math.min(span.to, start + usualPull / 2)});
+    };
+  }
+
+  function pull(span, absent = []) {
+    load(side, freshPull(), async options => {
+      location.hash = address({w: await ask('pull', {...span, absent}, options)});
+    }, error => error.kind === 'refused' ? refusal(error.detail, absent => pull(span, absent)) : failed(error));
+  }
+
+  function showSide() {
+    const sealed = recording?.spans.findLast(s => s.state === 'sealed'), span = picked ?? (sealed && lastOf(sealed));
+    fill(side,
+      h('section.welcome', h('h2', picked ? `Pull ${length(span.to - span.from)}` : 'When did it go wrong?'),
+        h('p.soft', picked ? `${stretch(span)} UTC, of the whole fleet.` : 'Drag across the recording to choose that time, and pull it here as a window that you can search and replay.'),
+        span && h('button.primary', {onclick: () => pull(span)}, picked ? 'Pull this window' : `Pull the last ${length(span.to - span.from)}`),
+        picked && command(`reprise pull --from ${rfc3339(span.from)} --to ${rfc3339(span.to)} -o incident`)),
+      shelf.windows.length > 0 && h('section', h('h3', 'Windows here'), shelf.windows.map(w => h('a.line', {href: address({w})}, h('b', w)))),
+      h('section', h('h3', 'What the colours mean'), Object.entries(meanings).map(([state, meaning]) => h('.trouble', h(`span.chip.${state}`, state), meaning))));
+  }
+
+  return {
+    element: h('.bench', h('.stage', h('.toolbar', h('h1', 'Live recording'), headline, h('.segments', buttons)), h('.recording', chart, troubles)), side),
+    update() {
+      const {last, t} = current(), [from, to] = (t ?? '').split('-').map(Number), wanted = Number(last) || reaches['30 min'];
+      picked = to > from ? {from, to} : null;
+      freshPull();
+      showPicked();
+      showSide();
+      if (seconds !== wanted) {
+        seconds = wanted;
+        for (const button of buttons) button.ariaPressed = Number(button.value) === seconds;
+        load(chart, freshPoll(), poll);
+      }
+    },
+  };
+}
+
+function refusal({span, nearest}, pullWithout) {
+  const next = {
+    broken: 'Nothing replays across a hole, and Reprise will not guess. Choose a sealed span on either side of it.',
+    open: 'Its evidence has not all arrived. Give it a little time, and see which host is behind.',
+    partial: 'Some hosts were fenced. You can have the rest, and every view will say what it lacks.',
+  };
+  return notice('bad', `Refused: that span is ${span.state}`, h('pre', span.reasons.join('\n')), next[span.state],
+    span.state === 'open' && h('button', {onclick: () => pullWithout([])}, 'Try again'),
+    span.state === 'partial' && h('button.primary', {onclick: () => pullWithout(span.absent)}, `Pull without ${count(span.absent.length, 'host')}`),
+    ...nearest.map(timed).map(s => {
+      const near = s.to <= micros(span.to) ? lastOf(s) : {from: s.from, to: Math.min(s.to, s.from + usualPull)};
+      return button(`Choose ${stretch(near)}, which is sealed`, address({...current(), t: `${near.from}-${near.to}`}));
+    }));
+}

@@ -1,0 +1,137 @@
+// The whole window: tiles from afar, and single events once few enough are in sight.
+
+import {ask} from '../ask.js';
+import {Diagram} from '../diagram/diagram.js';
+import {lanes} from '../diagram/lanes.js';
+import {box, write} from '../diagram/pen.js';
+import {Tiles} from '../diagram/tiles.js';
+import {Viewport, linear} from '../diagram/viewport.js';
+import {debounced, fill, h, latest} from '../dom.js';
+import {banners} from '../panels/banner.js';
+import {line, some} from '../panels/findings.js';
+import {failed} from '../panels/notice.js';
+import {adjust, current, here, windowOf} from '../route.js';
+import {count, day, length, micros, timeOfDay, toEvent} from '../words.js';
+import {chooser, clockOf, clockSwitch, legend, withChosen, zoomer} from './stage.js';
+
+const fewProcesses = 30; // up to this many, no service starts folded
+const fewMessages = 700; // up to this many in sight, each is drawn
+
+export async function windowView(r, options) {
+  const {signal} = options, outline = await ask('outline', windowOf(r), options), {processes} = outline;
+  const from = processes.reduce((t, p) => Math.min(t, p.from), outline.from), tiles = new Tiles(windowOf(r), from, outline.to);
+  const holes = (outline.holes ?? []).map(hole => ({...hole, from: micros(hole.from), to: micros(hole.to)}));
+  const viewport = new Viewport(linear(from, outline.to)), diagram = new Diagram(viewport, signal);
+  const zoom = zoomer(viewport, signal), clocks = clockSwitch(signal), side = h('aside'), keys = h('.legend'), hint = h('span.soft'), trouble = h('section');
+  const state = holes.some(hole => hole.to >= outline.from) ? 'broken' : outline.absent ? 'partial' : outline.derived ? 'rerun' : 'sealed';
+  let events = [], single = false;
+
+  function show(changes) {
+    const scene = {...diagram.scene, ...changes};
+    diagram.set({...changes, events: withChosen(events, scene)});
+    fill(keys, single ? legend(scene, ['request', 'request'], ['reply', 'reply'], ['output', 'output']) : legend({}, ['bars', 'messages'], ['fault', 'fault'], ['crash', 'crash']));
+    clocks.element.hidden = !single;
+  }
+
+  // look fetches what the viewport now needs.
+  const fresh = latest(signal);
+  async function look() {
+    const options = {signal: fresh()}, wanted = tiles.wanted(diagram);
+    fill(hint, 'Reading the logs…');
+    try {
+      const marks = (await Promise.all(wanted.map(tile => tiles.fetch(tile, options).finally(() => diagram.repaint())))).flatMap(tile => tile.marks);
+      const rows = [diagram.scene.rows, diagram.rowsInSight()].find(rows => tiles.count(diagram, rows) <= fewMessages);
+      const margin = (viewport.to - viewport.from) / 2;
+      const slice = rows && await ask('slice', {
+        ...windowOf(r), processes: rows.flatMap(row => row.names), from: Math.floor(viewport.from - margin), to: Math.ceil(viewport.to + margin),
+      }, options).catch(error => { if (error.kind !== 'crowded') throw error; });
+      [events, single] = [slice?.map(toEvent) ?? marks, Boolean(slice)];
+      show({clock: single ? clockOf(current()) : 't'});
+      fill(hint, single ? 'Click an event to see what it said.' : 'Zoom in to see single messages.');
+    } catch (error) {
+      if (!options.signal.aborted) fill(side, failed(error));
+    }
+  }
+  const lookSoon = debounced(80, signal, look);
+  viewport.addEventListener('change', lookSoon);
+  diagram.addEventListener('scroll', lookSoon);
+  diagram.addEventListener('fold', ({detail: key}) => {
+    const {open} = current();
+    adjust({open: open.includes(key) ? open.filter(other => other !== key) : [...open, key]});
+  });
+
+  diagram.set({underlay(d) {
+    if (!single) tiles.paint(d);
+    paintCoverage(d, outline, holes, state);
+  }});
+  const listTrouble = marks => fill(trouble, h('h3', 'Holes, faults and crashes'),
+    holes.map(hole => h('a.line.error', {href: here({t: `${hole.from - 1e6}-${hole.to + 1e6}`})}, h('b', `hole: ${hole.cause}`), h('span', hole.process), h('time', timeOfDay(hole.from, 3)))),
+    !marks ? h('p.soft', 'Reading the logs…') : marks.length + holes.length ? some(marks.slice(0, 200).map(e => line(e, e.alarm)), 8) : h('p.soft', 'None.'));
+  listTrouble();
+  tiles.fetchWhole({signal}).then(tile => {
+    listTrouble(tile.marks.filter(e => e.alarm).sort((a, b) => a.t - b.t));
+    diagram.repaint();
+  }, error => fill(trouble, failed(error)));
+
+  const chooseBy = chooser({diagram, side, signal, show, resting: () => [welcome(), facts(outline, state), trouble]});
+  let opened;
+  return {
+    element: [banners(outline, r), h('.bench',
+      h('.stage',
+        h('.toolbar', h('h1', r.w), h(`span.chip.${state}`, state),
+          h('span.soft.grow', `${count(processes.length, 'process', 'processes')}, over ${length(outline.to - outline.from)}`), clocks.element, zoom.element),
+        diagram.element,
+        h('.caption', keys, hint)),
+      side)],
+    update(r) {
+      if (opened !== String(r.open)) {
+        opened = String(r.open);
+        diagram.set({rows: lanes(processes, key => processes.length > fewProcesses ? !r.open.includes(key) : undefined)});
+        lookSoon();
+      }
+      show({clock: single ? clockOf(r) : 't'});
+      for (const update of [zoom.update, clocks.update, chooseBy]) update(r);
+    },
+  };
+}
+
+// paintCoverage shows on each cluster's row what is run-up and what is the window itself, and then
+// the holes. A hole is never narrower than a finger, and runs the height of the diagram.
+function paintCoverage(d, outline, holes, state) {
+  const {pen, colours} = d, start = Math.max(d.x(outline.from), d.gutter), font = `600 10.5px ${colours.sans}`;
+  const colour = colours[state] ?? colours.error;
+  for (const row of d.rowsInSight().filter(row => row.kind === 'cluster')) {
+    const y = d.y(row);
+    if (start > d.gutter + 60) write(pen, font, colours.soft, 'run-up', d.gutter + 10, y + 0.5);
+    box(pen, colour, 0.16, start, y - 8, d.width - start + 8, 16, 4);
+    write(pen, font, colour, state, start + 8, y + 0.5);
+  }
+  for (const hole of holes) {
+    const x = d.x(hole.from), width = Math.max(d.x(hole.to) - x, 6), y = d.y(d.rowOf.get(hole.process) ?? d.scene.rows[0]);
+    box(pen, colours.error, 0.12, x, 0, width, d.height);
+    box(pen, colours.error, 1, x, y - 9, width, 18, 3);
+    if (width > 40) write(pen, font, colours.paper, 'hole', Math.max(x, d.gutter) + 8, y + 0.5);
+  }
+}
+
+function welcome() {
+  return h('section.welcome',
+    h('h2', 'What were you paged about?'),
+    h('ol',
+      h('li', h('b', 'Search for its id.'), ' Every message and log line is read, under TLS too.'),
+      h('li', h('b', 'Click an event'), ' for what it said, what led to it, and the process’s variables.'),
+      h('li', h('b', 'Delay a message,'), ' and see whether the trouble goes away.')),
+    h('button.primary', {onclick: () => document.querySelector('#search input').focus()}, 'Search this window'));
+}
+
+function facts(outline, state) {
+  const meaning = {
+    sealed: 'Complete, so it replays exactly.', partial: 'Complete, but for the hosts that it lacks.',
+    broken: 'Some events are lost, so it does not replay.', rerun: 'A model of what would have happened.',
+  };
+  return h('section', h('h3', 'This window'), h('dl.facts',
+    h('dt', 'State'), h('dd', meaning[state]),
+    h('dt', 'From'), h('dd.mono', `${day(outline.from)} ${timeOfDay(outline.from, 3)} UTC`),
+    h('dt', 'To'), h('dd.mono', `${day(outline.to)} ${timeOfDay(outline.to, 3)} UTC`),
+    h('dt', 'Folder'), h('dd.mono', outline.dir)));
+}

@@ -1,0 +1,205 @@
+package web
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"reprise.dev/reprise/internal/audit"
+	"reprise.dev/reprise/internal/catalog"
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/inject"
+	"reprise.dev/reprise/internal/roster"
+	"reprise.dev/reprise/internal/seal"
+)
+
+const (
+	// pullWait is how long a span that is still open is waited for.
+	pullWait = 15 * time.Second
+	// mostReasons is how many of each sort a span lists.
+	mostReasons = 8
+)
+
+var errNoFleet = errors.New("no fleet is in sight; start `reprise ui` with --config to see its recording")
+
+// A fleet is the live recording.
+type fleet struct {
+	config *config.Config
+
+	mu      sync.Mutex // a catalog is for one goroutine
+	catalog *catalog.Catalog
+	faults  *inject.Controller
+}
+
+func openFleet(cfg *config.Config) (*fleet, error) {
+	c, err := catalog.Open(cfg)
+	if err != nil {
+		return nil, err
+	}
+	faults, err := inject.Open(cfg)
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	return &fleet{config: cfg, catalog: c, faults: faults}, nil
+}
+
+func (f *fleet) close() {
+	f.catalog.Close()
+	f.faults.Close()
+}
+
+type recording struct {
+	Now      int64       `json:"now"`
+	Spans    []span      `json:"spans"`
+	Clusters []cluster   `json:"clusters"`
+	Faults   []injection `json:"faults"`
+	Doubt    string      `json:"doubt,omitempty"` // why some faults may not be listed
+}
+
+// A cluster's spans are the fleet's, each with only the reasons that lie in that cluster.
+type cluster struct {
+	Name    string `json:"name"`
+	Hosts   int    `json:"hosts"`
+	Failure string `json:"failure,omitempty"`
+	Spans   []span `json:"spans"`
+}
+
+type span struct {
+	catalog.SpanReport
+	Reasons []string `json:"reasons"`
+}
+
+// An injection is a fault that is in force until To; or, with no To, one that was applied or cleared.
+type injection struct {
+	From int64  `json:"from"`
+	To   int64  `json:"to,omitempty"`
+	What string `json:"what"`
+}
+
+func describe(s seal.Span) span {
+	r := catalog.Report(s)
+	reasons := r.Reasons(mostReasons)
+	r.Holes, r.WaitingFor = nil, nil // there may be thousands
+	return span{r, reasons}
+}
+
+func describeAll(spans []seal.Span) []span {
+	all := []span{}
+	for _, s := range spans {
+		all = append(all, describe(s))
+	}
+	return all
+}
+
+func (s *Server) recording(ctx context.Context, m *meter, q struct{ Seconds int64 }) (*recording, error) {
+	f, last := s.fleet, time.Duration(q.Seconds)*time.Second
+	if f == nil {
+		return nil, errNoFleet
+	}
+	m.of("Asking the recorders")
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	status, err := f.catalog.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	spans, err := f.catalog.Spans(ctx, last)
+	if err != nil {
+		return nil, err
+	}
+	r := &recording{Now: status.Now, Spans: describeAll(spans)}
+	for _, c := range status.Clusters {
+		shown := cluster{Name: c.Manifest.Cluster, Hosts: len(c.Manifest.Stored), Spans: []span{}}
+		if c.Failure != nil {
+			shown.Failure = c.Failure.Error()
+		}
+		for _, s := range spans {
+			shown.Spans = append(shown.Spans, describe(blame(s, c.Manifest)))
+		}
+		r.Clusters = append(r.Clusters, shown)
+	}
+	if r.Faults, err = f.injections(ctx, last); err != nil {
+		r.Doubt = err.Error()
+	}
+	return r, nil
+}
+
+// blame returns a span with only those of its reasons that lie in one cluster, and the state that
+// they alone would give it.
+func blame(s seal.Span, m seal.Manifest) seal.Span {
+	own := seal.Span{
+		From: s.From, To: s.To,
+		Holes: slices.DeleteFunc(slices.Clone(s.Holes), func(h seal.Hole) bool { return h.Process.Cluster != m.Cluster }),
+		Waits: slices.DeleteFunc(slices.Clone(s.Waits), func(w seal.Wait) bool { return w.Cluster != "" && w.Cluster != m.Cluster }),
+		Absent: slices.DeleteFunc(slices.Clone(s.Absent), func(host string) bool {
+			// A cluster that cannot be read has no roster, so any absent host may be its own.
+			return len(m.Roster.Members) > 0 && !slices.ContainsFunc(m.Roster.Members, func(m roster.Member) bool { return m.Host == host })
+		}),
+	}
+	for state, applies := range map[seal.State]bool{seal.Broken: len(own.Holes) > 0, seal.Open: len(own.Waits) > 0, seal.Partial: len(own.Absent) > 0} {
+		if applies {
+			own.State = max(own.State, state)
+		}
+	}
+	return own
+}
+
+// injections lists the faults that are in force, and what the audit log has of earlier ones.
+func (f *fleet) injections(ctx context.Context, last time.Duration) ([]injection, error) {
+	ctx, cancel := context.WithTimeout(ctx, 4*time.Second) // a cluster that is cut off must not hide the spans
+	defer cancel()
+	all := []injection{}
+	entries, err := f.catalog.Audit(ctx, last)
+	for _, e := range entries {
+		if e.Action != audit.Pull {
+			all = append(all, injection{From: e.Time, What: strings.TrimSpace(e.Who + ": " + string(e.Action) + " " + e.Detail)})
+		}
+	}
+	orders, other := f.faults.List(ctx)
+	for _, o := range orders {
+		all = append(all, injection{From: o.Applied + o.After.Microseconds(), To: o.Expires(), What: "in force: " + o.String()})
+	}
+	return all, errors.Join(err, other)
+}
+
+type pullQuestion struct {
+	From, To int64
+	Absent   []string // the fenced hosts that the window may lack
+}
+
+// pull fetches a window, and returns its name.
+func (s *Server) pull(ctx context.Context, m *meter, q pullQuestion) (string, error) {
+	if s.fleet == nil {
+		return "", errNoFleet
+	}
+	if q.To <= q.From {
+		return "", errors.New("the span ends before it begins; choose it again")
+	}
+	c, err := catalog.Open(s.fleet.config)
+	if err != nil {
+		return "", err
+	}
+	defer c.Close()
+	dir, err := s.shelf.place("pulled")
+	if err != nil {
+		return "", err
+	}
+	tell := m.of("Fetching the window")
+	if _, _, err = c.Pull(ctx, catalog.Request{
+		Span: func(int64) (int64, int64) { return q.From, q.To }, Wait: pullWait, AcceptAbsent: q.Absent, Dir: dir,
+		Waiting: func(s seal.Span) { m.of("Not sealed yet: " + strings.Join(catalog.Report(s).Reasons(1), "; ")) },
+		Fetched: func(chunks, of int, _ int64) { tell(uint64(chunks), uint64(of)) },
+	}); err != nil {
+		return "", errors.Join(err, os.RemoveAll(dir))
+	}
+	v, err := s.shelf.add(dir)
+	if err != nil {
+		return "", err
+	}
+	return v.name, nil
+}
