@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"maps"
-	"os"
 	"slices"
 	"sync"
 	"syscall"
@@ -124,12 +123,12 @@ func isOurs(err error) bool {
 
 func (i *imager) store(j job) (image format.Image, err error) {
 	image.Seq = j.Seq
-	image.Pieces, err = i.cut(format.CutImage, func() (*os.File, error) { return i.dir.OpenImage(j.Checkpoint) })
+	image.Pieces, err = i.cut(format.CutImage, func() (io.ReadCloser, error) { return i.dir.OpenImage(j.Checkpoint) })
 	if err != nil {
 		return image, err
 	}
 	if i.binaries[j.binary] == nil {
-		i.binaries[j.binary], err = i.cut(format.CutBinary, func() (*os.File, error) { return i.dir.OpenBinary(j.binary) })
+		i.binaries[j.binary], err = i.cut(format.CutBinary, func() (io.ReadCloser, error) { return i.dir.OpenBinary(j.binary) })
 	}
 	if image.Binary = i.binaries[j.binary]; image.Binary == nil {
 		return image, cmp.Or(err, errors.New("its binary is empty"))
@@ -138,7 +137,7 @@ func (i *imager) store(j job) (image format.Image, err error) {
 }
 
 // cut puts the pieces of a file, and returns their names.
-func (i *imager) cut(cutter func(io.Reader, func([]byte) error) error, open func() (*os.File, error)) ([]format.Hash, error) {
+func (i *imager) cut(cutter func(io.Reader, func([]byte) error) error, open func() (io.ReadCloser, error)) ([]format.Hash, error) {
 	f, err := open()
 	if err != nil {
 		return nil, err

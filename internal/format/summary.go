@@ -132,7 +132,7 @@ func (c *coder) summary(s *Summary) {
 
 func (c *coder) report(r *Report) {
 	c.uints((*uint64)(&r.ID), (*uint64)(&r.Features), &r.Next, &r.TagBytes, &r.TaggedWrites)
-	c.ints(&r.Vitals.Image, &r.Vitals.Delays, (*int64)(&r.Vitals.Delayed))
+	c.ints(&r.Vitals.Checkpoints, &r.Vitals.Image, &r.Vitals.Delays, (*int64)(&r.Vitals.Delayed))
 	for cause := range r.Vitals.Stalls {
 		s := &r.Vitals.Stalls[cause]
 		c.ints(&s.Count, &s.Over, &s.Last, &s.Longest)

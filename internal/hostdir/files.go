@@ -3,6 +3,7 @@ package hostdir
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -56,8 +57,8 @@ var (
 	ErrImageLost = errors.New("its image was never finished")
 )
 
-// OpenImage opens the image of a checkpoint whose record has been read.
-func (d *Dir) OpenImage(c Checkpoint) (*os.File, error) {
+// OpenImage opens the image of a checkpoint whose record has been read, as the stream that abi.Image describes.
+func (d *Dir) OpenImage(c Checkpoint) (io.ReadCloser, error) {
 	// The writer names the image before it lets go of the lock, so the part is looked at first.
 	if part, err := openPlain(d.imageFile(c, partSuffix), os.O_RDONLY); err == nil {
 		defer part.Close()
@@ -70,8 +71,10 @@ func (d *Dir) OpenImage(c Checkpoint) (*os.File, error) {
 	f, err := openPlain(d.imageFile(c, imageSuffix), os.O_RDONLY)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, ErrImageLost
+	} else if err != nil {
+		return nil, err
 	}
-	return f, err
+	return asStream(f), nil
 }
 
 // RemoveImage deletes whatever there is of a checkpoint's image.

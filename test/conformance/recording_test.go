@@ -107,6 +107,7 @@ func status(c *exec.Cmd) int {
 // A recording is a stage whose processes share a host folder, which `reprise record` drains.
 type recording struct {
 	*stage
+	host     string
 	window   string
 	recorder *exec.Cmd
 	release  io.Closer
@@ -131,9 +132,9 @@ func record(t *testing.T, p pace, flags ...string) *recording {
 	if err != nil {
 		t.Fatalf("reprise record: %v\n%s", r.recorder.Wait(), &r.said)
 	}
-	host = strings.TrimSpace(host)
-	must(t, os.Chmod(host, 0o770)) // as an agent's is: one program changes its user
-	r.env = append(r.env, abi.EnvHost+"="+host)
+	r.host = strings.TrimSpace(host)
+	must(t, os.Chmod(r.host, 0o770)) // as an agent's is: one program changes its user
+	r.env = append(r.env, abi.EnvHost+"="+r.host)
 	return r
 }
 

@@ -92,10 +92,16 @@ var clocks = []Edit{
 		"profiles and traces count in recorded time"),
 }
 
+func countRemap(function string) Edit {
+	return after("runtime/sys_linux_amd64.s", "TEXT runtime·"+function+"(SB),NOSPLIT,$0", "; INCQ ·repriseRemaps(SB)",
+		"a checkpoint that is copied ahead must know that pages may have gone")
+}
+
 var memory = []Edit{
 	after("runtime/cgo_mmap.go", "func mmap(addr unsafe.Pointer, n uintptr, prot, flags, fd int32, off uint32) (unsafe.Pointer, int) {",
 		"if repriseOn { addr, flags = reprisePlace(addr, n, flags) };",
 		"the kernel never chooses an address"),
+	countRemap("sysMmap"), countRemap("sysMunmap"), countRemap("madvise"),
 	{File: "runtime/malloc.go", Why: "the heap stays within its part of the address space",
 		Old: "\t\t\tcase randomizeHeapBase:", New: "\t\t\tcase randomizeHeapBase && !repriseOn:"},
 }

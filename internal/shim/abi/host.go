@@ -11,6 +11,7 @@ package abi
 //	processes/ID.ring        a Ring, then the ring's bytes; ID is 16 hex digits
 //	processes/ID.SEQ.part    the image of checkpoint SEQ (decimal) being written
 //	processes/ID.SEQ.image   the same once complete; the agent removes it
+//	processes/ID.DRAFT.part  an image that is being copied ahead of its checkpoint; see Draft
 //	binaries/NAME            a copy of a service's binary, as named by Ring.Binary
 //	listeners/NAME           a Listener; hosts that share a network stack share this folder
 //
@@ -27,14 +28,30 @@ const (
 	EnvService = "REPRISE_SERVICE" // the service's name; by default, that of its binary
 )
 
+// EnvPause may allow a service's checkpoints to stop it for that many ms, in place of MaxStall.
+const EnvPause = "REPRISE_PAUSE_MS"
+
 // Magic numbers begin each file: seven letters, then the Version.
 const (
-	HostMagic  = 0x74736f68727072 | Version<<56 // "rprhost"
-	RingMagic  = 0x676e6972727072 | Version<<56 // "rprring"
-	ImageMagic = 0x67616d69727072 | Version<<56 // "rprimag"
+	HostMagic   = 0x74736f68727072 | Version<<56 // "rprhost"
+	RingMagic   = 0x676e6972727072 | Version<<56 // "rprring"
+	ImageMagic  = 0x67616d69727072 | Version<<56 // "rprimag"
+	MirrorMagic = 0x7272696d727072 | Version<<56 // "rprmirr"
 
 	UnrecordedMagic = 0x656e6f6e727072 | Version<<56 // "rprnone"
 )
+
+// An image's file is either the stream that Image describes, or a mirror: an Image with MirrorMagic,
+// and each page at the place that Memory.Mirrored gives. A mirror is sparse, and its holes are zeros.
+const (
+	MirrorStride = 1 << 40   // from one extent to the next
+	Draft        = 1<<64 - 1 // a mirror's SEQ until its checkpoint is taken
+)
+
+// Mirrored is where in a mirror an address of one of the extents is.
+func (m *Memory) Mirrored(extent int, address uint64) int64 {
+	return int64(uint64(extent+1)*MirrorStride + address - m[extent].Start)
+}
 
 // A Host is what an agent tells its services. The file is HostSize bytes, is complete before
 // it gets its name, and is never replaced: the agent changes single words in place.

@@ -5,9 +5,10 @@ package abi
 type Vitals struct {
 	Stalls [StallCauses]Stalls
 
-	Image   int64  // the most memory that one of its checkpoints has taken while being copied, in bytes
-	Delays  int64  // how many times a checkpoint was put off
-	Delayed PutOff // why the one that is due has not been taken, or 0
+	Checkpoints int64  // how many it has taken
+	Image       int64  // the most memory that one of its checkpoints has taken while being copied, in bytes
+	Delays      int64  // how many times a checkpoint was put off
+	Delayed     PutOff // why the one that is due has not been taken, or 0
 }
 
 // Stalls sum up the times, for one cause, that the process could not attend to its input.
@@ -33,13 +34,14 @@ type StallCause int
 // The causes.
 const (
 	ByCheckpoint StallCause = iota
+	ByCopier                // starting the thread that copies a checkpoint ahead
 	ByCall                  // a system call that no worker made
 	BySlice                 // Go code, the collector's included, that ran on without asking the port
 	StallCauses
 )
 
 func (c StallCause) String() string {
-	return [...]string{ByCheckpoint: "checkpoint", ByCall: "system call", BySlice: "long slice"}[c]
+	return [...]string{ByCheckpoint: "checkpoint", ByCopier: "start of a checkpoint", ByCall: "system call", BySlice: "long slice"}[c]
 }
 
 // Longest returns the longest stall of all, in ns, and its cause.
@@ -58,6 +60,7 @@ type PutOff int64
 // The reasons.
 const (
 	Backlogged PutOff = iota + 1
+	Cramped
 	Untracked
 	Restless
 )
@@ -66,10 +69,12 @@ func (p PutOff) String() string {
 	switch p {
 	case Backlogged:
 		return "its agent has not yet stored the last ones"
+	case Cramped:
+		return "the host folder has no room for its image"
 	case Untracked:
-		return "it is too large to fork in time, and may not track its writes; allow userfaultfd (Linux 6.7), or a longer pause"
+		return "it is too large to fork in time, and may not track its writes; allow userfaultfd (Linux 6.7), or set " + EnvPause
 	case Restless:
-		return "its memory is too large, or changes too fast, to be caught in time; allow a longer pause"
+		return "its memory is too large, or changes too fast, to be caught in time; if that lasts, set " + EnvPause
 	}
 	return ""
 }

@@ -63,6 +63,18 @@ func WriteAll(fd int64, b []byte) bool {
 	return true
 }
 
+// WriteAllAt writes all of b to a file at an offset, and reports whether it could.
+func WriteAllAt(fd int64, b []byte, offset int64) bool {
+	for len(b) > 0 {
+		n := Call(SysPwrite, uintptr(fd), Base(b), uintptr(len(b)), uintptr(offset), 0, 0)
+		if n <= 0 {
+			return false
+		}
+		b, offset = b[n:], offset+n
+	}
+	return true
+}
+
 // Poll waits up to ms milliseconds for events on one descriptor, and returns those that hold.
 func Poll(fd int64, events uint16, ms int64) uint16 {
 	p := struct {

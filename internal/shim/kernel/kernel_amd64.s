@@ -134,3 +134,28 @@ work:
 	MOVL	$8, DX
 	SYSCALL
 	JMP	wait
+
+TEXT ·startThread(SB),NOSPLIT|NOFRAME,$0-40
+	MOVL	$const_SysClone, AX
+	MOVL	$0x3d0b00, DI // as a worker, less the files; and set the TLS, and the id until it ends
+	MOVQ	stack+0(FP), SI
+	MOVQ	id+8(FP), DX
+	MOVQ	DX, R10
+	MOVQ	tls+16(FP), R8
+	MOVQ	life+24(FP), BX
+	SYSCALL
+	TESTQ	AX, AX
+	JZ	live
+	MOVQ	AX, ret+32(FP)
+	RET
+live:
+	MOVQ	-8(R8), R14
+	XORPS	X15, X15
+	XORL	BP, BP
+	MOVQ	BX, DX
+	MOVQ	(DX), AX
+	CALL	AX
+	MOVL	$const_SysExit, AX
+	XORL	DI, DI
+	SYSCALL
+	INT	$3

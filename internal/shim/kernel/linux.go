@@ -2,88 +2,91 @@ package kernel
 
 // The system calls that the shim makes itself, or treats specially.
 const (
-	SysRead          = 0
-	SysWrite         = 1
-	SysOpen          = 2
-	SysClose         = 3
-	SysStat          = 4
-	SysFstat         = 5
-	SysPoll          = 7
-	SysLseek         = 8
-	SysMmap          = 9
-	SysMprotect      = 10
-	SysMunmap        = 11
-	SysSigaction     = 13
-	SysSigprocmask   = 14
-	SysIoctl         = 16
-	SysPread         = 17
-	SysPwrite        = 18
-	SysReadv         = 19
-	SysWritev        = 20
-	SysMremap        = 25
-	SysMadvise       = 28
-	SysDup           = 32
-	SysDup2          = 33
-	SysNanosleep     = 35
-	SysGetpid        = 39
-	SysSendfile      = 40
-	SysSocket        = 41
-	SysConnect       = 42
-	SysAccept        = 43
-	SysSendto        = 44
-	SysRecvfrom      = 45
-	SysSendmsg       = 46
-	SysRecvmsg       = 47
-	SysShutdown      = 48
-	SysBind          = 49
-	SysListen        = 50
-	SysGetsockname   = 51
-	SysGetpeername   = 52
-	SysSetsockopt    = 54
-	SysGetsockopt    = 55
-	SysClone         = 56
-	SysExecve        = 59
-	SysExit          = 60
-	SysWait4         = 61
-	SysKill          = 62
-	SysFcntl         = 72
-	SysFlock         = 73
-	SysFtruncate     = 77
-	SysFchmod        = 91
-	SysGettimeofday  = 96
-	SysSetpgid       = 109
-	SysSigaltstack   = 131
-	SysPrctl         = 157
-	SysArchPrctl     = 158
-	SysFutex         = 202
-	SysEpollCreate   = 213
-	SysClockGettime  = 228
-	SysExitGroup     = 231
-	SysEpollWait     = 232
-	SysEpollCtl      = 233
-	SysOpenat        = 257
-	SysMkdirat       = 258
-	SysFstatat       = 262
-	SysUnlinkat      = 263
-	SysRenameat      = 264
-	SysFchmodat      = 268
-	SysFaccessat     = 269
-	SysSplice        = 275
-	SysFallocate     = 285
-	SysAccept4       = 288
-	SysSignalfd      = 289
-	SysEventfd       = 290
-	SysEpollCreate1  = 291
-	SysDup3          = 292
-	SysPreadv        = 295
-	SysPwritev       = 296
-	SysRecvmmsg      = 299
-	SysSendmmsg      = 307
-	SysGetrandom     = 318
-	SysCopyFileRange = 326
-	SysClone3        = 435
-	SysCloseRange    = 436
-	SysEpollPwait2   = 441
+	SysRead              = 0
+	SysWrite             = 1
+	SysOpen              = 2
+	SysClose             = 3
+	SysStat              = 4
+	SysFstat             = 5
+	SysPoll              = 7
+	SysLseek             = 8
+	SysMmap              = 9
+	SysMprotect          = 10
+	SysMunmap            = 11
+	SysSigaction         = 13
+	SysSigprocmask       = 14
+	SysIoctl             = 16
+	SysPread             = 17
+	SysPwrite            = 18
+	SysReadv             = 19
+	SysWritev            = 20
+	SysMremap            = 25
+	SysMadvise           = 28
+	SysDup               = 32
+	SysDup2              = 33
+	SysNanosleep         = 35
+	SysGetpid            = 39
+	SysSendfile          = 40
+	SysSocket            = 41
+	SysConnect           = 42
+	SysAccept            = 43
+	SysSendto            = 44
+	SysRecvfrom          = 45
+	SysSendmsg           = 46
+	SysRecvmsg           = 47
+	SysShutdown          = 48
+	SysBind              = 49
+	SysListen            = 50
+	SysGetsockname       = 51
+	SysGetpeername       = 52
+	SysSetsockopt        = 54
+	SysGetsockopt        = 55
+	SysClone             = 56
+	SysExecve            = 59
+	SysExit              = 60
+	SysWait4             = 61
+	SysKill              = 62
+	SysFcntl             = 72
+	SysFlock             = 73
+	SysFtruncate         = 77
+	SysFchmod            = 91
+	SysGettimeofday      = 96
+	SysSetpgid           = 109
+	SysSigaltstack       = 131
+	SysFstatfs           = 138
+	SysSchedSetscheduler = 144
+	SysPrctl             = 157
+	SysArchPrctl         = 158
+	SysFutex             = 202
+	SysEpollCreate       = 213
+	SysClockGettime      = 228
+	SysExitGroup         = 231
+	SysEpollWait         = 232
+	SysEpollCtl          = 233
+	SysOpenat            = 257
+	SysMkdirat           = 258
+	SysFstatat           = 262
+	SysUnlinkat          = 263
+	SysRenameat          = 264
+	SysFchmodat          = 268
+	SysFaccessat         = 269
+	SysSplice            = 275
+	SysFallocate         = 285
+	SysAccept4           = 288
+	SysSignalfd          = 289
+	SysEventfd           = 290
+	SysEpollCreate1      = 291
+	SysDup3              = 292
+	SysPreadv            = 295
+	SysPwritev           = 296
+	SysRecvmmsg          = 299
+	SysSendmmsg          = 307
+	SysGetrandom         = 318
+	SysUserfaultfd       = 323
+	SysCopyFileRange     = 326
+	SysClone3            = 435
+	SysCloseRange        = 436
+	SysEpollPwait2       = 441
 )
 
 // Error numbers.
@@ -143,6 +146,9 @@ const (
 	CloneVM    = 0x100
 	ClonePidfd = 0x1000
 	CloneVfork = 0x4000
+
+	SetDumpable  = 4
+	WaitForClone = 0x80000000 // a child with no exit signal
 
 	FutexWait = 128
 	FutexWake = 129
@@ -216,7 +222,8 @@ type Stat struct {
 	Mode          uint32
 	_             [5]uint32
 	Size          int64
-	_             [4]int64
+	_, Blocks     int64
+	_             Timespec
 	Modified      Timespec
 	_             [5]int64
 }

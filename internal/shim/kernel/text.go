@@ -27,6 +27,14 @@ func (t *Text) AddHex(v uint64, digits int) {
 	}
 }
 
+// Decimal is the number that b begins with, or 0.
+func Decimal(b []byte) (v int64) {
+	for i := 0; i < min(len(b), 18) && '0' <= b[i] && b[i] <= '9'; i++ {
+		v = 10*v + int64(b[i]-'0')
+	}
+	return v
+}
+
 // Bytes is the text so far.
 func (t *Text) Bytes() []byte { return t.bytes[:t.n] }
 

@@ -6,50 +6,131 @@ import (
 	"reprise.dev/reprise/internal/shim/port"
 )
 
-// checkpoints decides when to fork. A checkpoint is taken inside the port, at whatever question
-// is being asked, and changes nothing in Go's memory; so the process never knows.
+// checkpoints decides when to take one, and how. A checkpoint is taken inside the port, at whatever
+// question is being asked, and changes nothing in Go's memory; so the process never knows.
+//
+// A copier prepares it, where the kernel allows. Otherwise it is a fork, if the process is small
+// enough for that to be quick; and otherwise it is put off, which is safe: the process falls out of
+// step with its peers, so payloads are kept.
 type checkpoints struct {
-	taken bool  // there has been one
-	epoch int64 // the latest one's
-	safe  bool  // its image is complete
-	due   int64 // in the fleet's time: the next one
-	retry int64 // the earliest that one may be taken out of turn
+	taken   bool  // there has been one
+	epoch   int64 // the latest one's
+	safe    bool  // its image is complete
+	due     int64 // in the fleet's time: the next one
+	retry   int64 // the earliest that one may be taken out of turn
+	allowed int64 // how long one may stop the process, in ns
 
-	writer   int64 // the child that is writing an image, if any
-	askedAt  int64
 	recent   [backlog]uint64 // the latest checkpoints' events, oldest first
 	unshared int             // mappings that others can write; nothing is exact while there is one
+
+	writer  int64 // the child that is writing an image, if any
+	askedAt int64
+
+	tracker  kernel.Tracker
+	tracked  bool
+	copying  bool  // there is a copier
+	restless bool  // the last could not keep up
+	misses   int64 // how often this one has parked in vain
+	resume   int64 // if not 0, when it goes on, by the monotonic clock
 }
 
 const (
 	// Each image that waits for the agent is as much memory again as the process has, so few may.
 	// Short epochs get more, up to backlog, since even a healthy agent takes some seconds.
+	// A large process gets only one.
 	backlog, leastBacklog = 8, 3
 	agentPatience         = 8e6 // µs
+	large                 = 64 << 20
 
 	writerPoll = 2000 // µs between looks at the writer
 )
 
-// keepCheckpoints takes a checkpoint if one is due, or if one would end a hole.
-func (d *driver) keepCheckpoints(c *port.Call) {
+// open is given the value of abi.EnvPause.
+func (k *checkpoints) open(pause []byte) {
+	k.tracked = k.tracker.Open()
+	if k.allowed = min(kernel.Decimal(pause), 3600e3) * 1e6; k.allowed == 0 {
+		k.allowed = abi.MaxStall
+	}
+}
+
+// keepCheckpoints sees to a checkpoint if one is due, or if one would end a hole. Unless input
+// comes, the process has nothing to do before the monotonic time idleUntil.
+func (d *driver) keepCheckpoints(c *port.Call, idleUntil int64) {
 	k := &d.checkpoints
 	if !d.begun {
 		return
 	}
-	now := max(d.clock.fleet(), d.log.time)
+	if k.copying {
+		d.tendCopier(c, idleUntil)
+	}
 	if k.writer != 0 && d.clock.mono-k.askedAt >= writerPoll {
 		d.askWriter()
 	}
-	if k.writer != 0 || now < d.nextCheckpoint() {
+	now := max(d.clock.fleet(), d.log.time)
+	if k.copying || k.writer != 0 || now < d.nextCheckpoint() {
 		return
 	}
 	k.retry = now + min(host().Epoch/4, 1e6)
-	if k.unshared > 0 || d.backlogged() {
+	if k.unshared > 0 || d.log.lost && d.log.free() < d.log.size/2 {
 		return
 	}
-	if !d.log.lost || d.log.free() >= d.log.size/2 {
-		d.checkpoint(c)
+	switch size := d.resident(); {
+	case !k.taken:
+		d.forkCheckpoint(c, size) // the first cannot wait, and the process has hardly begun
+	case d.backlogged(size):
+		d.putOff(abi.Backlogged)
+	case size > large && !d.hasRoomFor(size):
+		d.putOff(abi.Cramped)
+	case (k.restless || d.log.lost || !k.safe) && d.forkable(size):
+		d.forkCheckpoint(c, size)
+	case k.tracked:
+		d.startCopier()
+	case d.forkable(size):
+		d.forkCheckpoint(c, size)
+	default:
+		d.putOff(abi.Untracked)
 	}
+}
+
+// resident is how many bytes of the process's own memory exist.
+func (d *driver) resident() int64 {
+	var text [128]byte
+	fd := kernel.Open(0, "/proc/self/statm", 0)
+	kernel.Read(fd, text[:])
+	kernel.Close(fd)
+	var pages [3]int64 // mapped, resident, and resident but shared
+	for i, at := 0, 0; i < len(pages); i++ {
+		pages[i] = kernel.Decimal(text[at:])
+		for at < len(text)-1 && text[at] != ' ' {
+			at++
+		}
+		at = min(at+1, len(text)-1)
+	}
+	return (pages[1] - pages[2]) * abi.PageSize
+}
+
+// forkable reports whether a process of that size forks within the time allowed, at the worse
+// of the rates that we have measured.
+func (d *driver) forkable(size int64) bool {
+	const fixed, perPage = 500_000, 150 // ns
+	return fixed+size/abi.PageSize*perPage <= d.checkpoints.allowed
+}
+
+// hasRoomFor reports whether the host folder can take an image and still leave the ring its room.
+func (d *driver) hasRoomFor(size int64) bool {
+	var fs struct {
+		_, block, blocks, _, free int64
+		_                         [10]int64
+	}
+	return kernel.Call3(kernel.SysFstatfs, uintptr(d.folder), kernel.Addr(&fs), 0) != 0 || fs.blocks == 0 ||
+		fs.free*fs.block >= size+int64(d.log.size)
+}
+
+func (d *driver) putOff(why abi.PutOff) {
+	if r := ring(); r.Delayed == 0 {
+		r.Delays++
+	}
+	ring().Delayed = why
 }
 
 // nextCheckpoint is when to try for one, in the fleet's time.
@@ -63,26 +144,34 @@ func (d *driver) nextCheckpoint() int64 {
 
 // untilCheckpoint is how long an idle process may sleep, in µs.
 func (d *driver) untilCheckpoint() int64 {
-	if d.checkpoints.writer != 0 {
+	switch k := &d.checkpoints; {
+	case k.writer != 0:
 		return writerPoll
+	case k.copying && k.resume > d.clock.mono:
+		return k.resume - d.clock.mono
+	case k.copying:
+		return 100_000 // a copier rings the bell, so this is only in case
 	}
 	return max(d.nextCheckpoint()-d.clock.fleet(), writerPoll)
 }
 
 func (d *driver) askWriter() {
-	const noHang, anyClone = 1, 0x80000000
+	const noHang = 1
 	k := &d.checkpoints
 	k.askedAt = d.clock.mono
 	var status int32
-	if pid := kernel.Call(kernel.SysWait4, uintptr(k.writer), kernel.Addr(&status), noHang|anyClone, 0, 0, 0); pid != 0 {
+	if pid := kernel.Call(kernel.SysWait4, uintptr(k.writer), kernel.Addr(&status), noHang|kernel.WaitForClone, 0, 0, 0); pid != 0 {
 		k.writer, k.safe = 0, pid > 0 && status == 0
 	}
 }
 
 // backlogged reports whether the agent has left so many images that another must wait.
-// Being late is safe: the process falls out of step with its peers, so payloads are kept.
-func (d *driver) backlogged() bool {
-	seq := d.checkpoints.recent[backlog-min(max(agentPatience/host().Epoch, leastBacklog), backlog)]
+func (d *driver) backlogged(size int64) bool {
+	allowed := min(max(agentPatience/host().Epoch, leastBacklog), backlog)
+	if size > large {
+		allowed = 1
+	}
+	seq := d.checkpoints.recent[backlog-allowed]
 	oldest := d.imageName(seq, ".image")
 	return seq != 0 && oldest.Exists(d.folder)
 }
@@ -95,35 +184,29 @@ func (d *driver) imageName(seq uint64, suffix string) kernel.Text {
 	return t
 }
 
-func (d *driver) checkpoint(c *port.Call) {
-	k, began := &d.checkpoints, kernel.Now(d.clock.vdso, kernel.ClockMonotonic)
-	descriptors := d.descriptors()
-	if !d.log.room(uint64(2*abi.MaxOverhead + len(d.log.cause) + len(descriptors))) {
-		return
-	}
-	seq := d.log.seq
+// prepareCheckpoint makes room for a checkpoint's record, and returns its Data and its number.
+func (d *driver) prepareCheckpoint() (descriptors []byte, seq uint64, ok bool) {
+	descriptors, seq = d.descriptors(), d.log.seq
 	if d.log.lost {
 		seq++
 	}
-	part := d.imageName(seq, ".part")
-	fd := part.Open(d.folder, kernel.OWriteOnly|kernel.OCreate)
-	if fd < 0 && k.taken {
-		return
-	}
-	kernel.Call3(kernel.SysFlock, uintptr(fd), kernel.LockExclusive, 0)
+	return descriptors, seq, d.log.room(uint64(2*abi.MaxOverhead + len(d.log.cause) + len(descriptors)))
+}
 
-	// The fork comes before the record. A kill aborts a fork, and a first checkpoint that was
-	// recorded and never written would be a hole. The child has no exit signal, so the service's
-	// own SIGCHLD and wait never see it.
-	if fd >= 0 {
-		pid := kernel.Call3(kernel.SysClone, 0, 0, 0)
-		if pid == 0 {
-			d.writeImage(fd, seq)
-		}
-		kernel.Close(fd)
-		k.writer, k.askedAt = max(pid, 0), d.clock.mono
+// image is the header of a checkpoint that is taken now.
+func (d *driver) image(magic, seq uint64) abi.Image {
+	control := port.TheControl()
+	return abi.Image{
+		Magic: magic, Process: d.log.process, Seq: seq, Features: d.log.features, Text: port.TextSum(),
+		SP: uint64(control.SP), BP: uint64(control.BP), G: uint64(control.G), Call: uint64(control.Call),
+		TLS: uint64(d.setup.TLS), Memory: uint64(d.setup.Memory), FaultHandler: uint64(d.setup.FaultHandler),
+		Extents: *kernel.At[abi.Memory](d.setup.Memory),
 	}
+}
 
+// commitCheckpoint records a checkpoint whose part file is locked.
+func (d *driver) commitCheckpoint(c *port.Call, seq uint64, descriptors []byte) {
+	k := &d.checkpoints
 	if d.log.lost {
 		d.endHole()
 	}
@@ -133,11 +216,15 @@ func (d *driver) checkpoint(c *port.Call) {
 		r.Checks = port.TheControl().Checks
 	}
 	d.commit(&r, descriptors)
-	k.taken, k.safe, k.epoch = true, false, r.Result
+	k.taken, k.safe, k.restless, k.epoch = true, false, false, r.Result
 	k.due = (k.epoch+1)*host().Epoch + int64(d.log.process>>1)%max(host().Stagger, 1)
 	copy(k.recent[:], k.recent[1:])
 	k.recent[backlog-1] = seq
+	ring().Checkpoints, ring().Delayed = ring().Checkpoints+1, 0
+}
 
-	ring().Stalls[abi.ByCheckpoint].Add(kernel.Now(d.clock.vdso, kernel.ClockMonotonic) - began)
+// stalled counts a stall that began at a monotonic time in ns, and ends now.
+func (d *driver) stalled(cause abi.StallCause, began int64) {
+	ring().Stalls[cause].Add(d.clock.nanos() - began)
 	d.clock.read()
 }

@@ -18,8 +18,11 @@ type clock struct {
 	firstTicks uint64
 }
 
+// nanos is the monotonic clock, in ns.
+func (c *clock) nanos() int64 { return kernel.Now(c.vdso, kernel.ClockMonotonic) }
+
 func (c *clock) read() {
-	c.mono = kernel.Now(c.vdso, kernel.ClockMonotonic) / 1000 &^ (abi.ClockGrain - 1)
+	c.mono = c.nanos() / 1000 &^ (abi.ClockGrain - 1)
 	if c.wall == 0 || c.mono-c.wallReadAt >= 1000 {
 		c.readWall()
 	}

@@ -6,10 +6,41 @@ import (
 	"reprise.dev/reprise/internal/shim/port"
 )
 
+// forkCheckpoint takes a checkpoint at once, and leaves its image to a child.
+func (d *driver) forkCheckpoint(c *port.Call, size int64) {
+	k, began := &d.checkpoints, d.clock.nanos()
+	descriptors, seq, ok := d.prepareCheckpoint()
+	if !ok {
+		return
+	}
+	part := d.imageName(seq, ".part")
+	fd := part.Open(d.folder, kernel.OWriteOnly|kernel.OCreate)
+	if fd < 0 && k.taken {
+		return
+	}
+	kernel.Call3(kernel.SysFlock, uintptr(fd), kernel.LockExclusive, 0)
+
+	// The fork comes before the record. A kill aborts a fork, and a first checkpoint that was
+	// recorded and never written would be a hole. The child has no exit signal, so the service's
+	// own SIGCHLD and wait never see it.
+	if fd >= 0 {
+		pid := kernel.Call3(kernel.SysClone, 0, 0, 0)
+		if pid == 0 {
+			d.writeImage(fd, seq)
+		}
+		kernel.Close(fd)
+		k.writer, k.askedAt = max(pid, 0), d.clock.mono
+	}
+	d.commitCheckpoint(c, seq, descriptors)
+	ring().Image = max(ring().Image, size)
+	d.stalled(abi.ByCheckpoint, began)
+}
+
 // writeImage is the whole life of a checkpoint's child, whose memory is the frozen copy.
 func (d *driver) writeImage(fd int64, seq uint64) {
 	// Our copies of the service's sockets and locks would outlast its own.
-	closeAllBut(min(fd, d.folder), max(fd, d.folder))
+	closeAllBut(fd, d.folder)
+	standBack()
 	// A signal to the service's process group should not cost its last checkpoint.
 	kernel.Call3(kernel.SysSetpgid, 0, 0, 0)
 
@@ -21,24 +52,32 @@ func (d *driver) writeImage(fd int64, seq uint64) {
 	kernel.Exit(1)
 }
 
-func closeAllBut(low, high int64) {
-	for _, gap := range [...][2]int64{{0, low}, {low + 1, high}, {high + 1, maxFiles}} {
-		if gap[0] < gap[1] && kernel.Call3(kernel.SysCloseRange, uintptr(gap[0]), uintptr(gap[1]-1), 0) < 0 {
-			for fd := gap[0]; fd < min(gap[1], 1<<16); fd++ {
+func closeAllBut(kept ...int64) {
+	for from := int64(0); from < maxFiles; {
+		to := int64(maxFiles)
+		for _, fd := range kept {
+			if fd >= from {
+				to = min(to, fd)
+			}
+		}
+		if from < to && kernel.Call3(kernel.SysCloseRange, uintptr(from), uintptr(to-1), 0) < 0 {
+			for fd := from; fd < min(to, 1<<16); fd++ {
 				kernel.Close(fd)
 			}
 		}
+		from = to + 1
 	}
 }
 
+// standBack keeps the calling thread from ever taking a core from another by waking.
+func standBack() {
+	const batch = 3
+	var priority int32
+	kernel.Call3(kernel.SysSchedSetscheduler, 0, batch, kernel.Addr(&priority))
+}
+
 func (d *driver) writeMemory(fd int64, seq uint64) bool {
-	control := port.TheControl()
-	image := abi.Image{
-		Magic: abi.ImageMagic, Process: d.log.process, Seq: seq, Features: port.Features(), Text: port.TextSum(),
-		SP: uint64(control.SP), BP: uint64(control.BP), G: uint64(control.G), Call: uint64(control.Call),
-		TLS: uint64(d.setup.TLS), Memory: uint64(d.setup.Memory), FaultHandler: uint64(d.setup.FaultHandler),
-		Extents: *kernel.At[abi.Memory](d.setup.Memory),
-	}
+	image := d.image(abi.ImageMagic, seq)
 	pagemap := openPagemap()
 	ok := pagemap >= 0 && kernel.WriteAll(fd, kernel.BytesOf(&image))
 	for _, extent := range image.Extents {
@@ -50,10 +89,9 @@ func (d *driver) writeMemory(fd int64, seq uint64) bool {
 // openPagemap works in a process that has dropped its privileges too, whose files in /proc the
 // kernel gives to root. This child lifts that for an instant; it is about to write out its memory anyway.
 func openPagemap() int64 {
-	const setDumpable = 4
-	kernel.Call3(kernel.SysPrctl, setDumpable, 1, 0)
+	kernel.Call3(kernel.SysPrctl, kernel.SetDumpable, 1, 0)
 	fd := kernel.Open(0, "/proc/self/pagemap", 0)
-	kernel.Call3(kernel.SysPrctl, setDumpable, 0, 0)
+	kernel.Call3(kernel.SysPrctl, kernel.SetDumpable, 0, 0)
 	return fd
 }
 

@@ -19,6 +19,7 @@ import (
 const (
 	hostAt    = abi.DriverBase + 1<<30
 	ringAt    = abi.DriverBase + 1<<32
+	copierAt  = abi.DriverBase + 1<<31
 	workersAt = abi.DriverBase + 1<<40
 	socketsAt = abi.DriverBase + 2<<40
 )
@@ -46,8 +47,10 @@ type driver struct {
 	data   [abi.MaxData]byte
 }
 
-// This fails to compile if the driver outgrows its memory, and the next if a Host outgrows its page.
+// These fail to compile if the driver or the copier outgrows its memory, or a Host its page.
 const _ = abi.DriverBase + port.Size - port.State - unsafe.Sizeof(driver{})
+
+const _ = netAt - copierAt - unsafe.Sizeof(copier{})
 
 const _ = abi.HostSize - unsafe.Sizeof(abi.Host{})
 
@@ -92,7 +95,7 @@ func Answer(c *port.Call) {
 	x.record = c.Question(&x.shape)
 	d.clock.read()
 	d.heedPlan()
-	d.keepCheckpoints(c)
+	d.keepCheckpoints(c, 0)
 	d.ask(&x)
 	if !x.recorded {
 		d.record(&x)

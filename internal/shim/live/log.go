@@ -10,6 +10,7 @@ import (
 type log struct {
 	fd        int64
 	process   uint64
+	features  abi.Features // asking the processor traps to the hypervisor
 	size      uint64
 	head      uint64
 	allocated uint64 // positions below this have memory behind them
@@ -42,7 +43,7 @@ func (l *log) create(folder int64, setup *port.Setup) bool {
 	if !l.chooseID() {
 		return false
 	}
-	l.size = host().RingSize
+	l.size, l.features = host().RingSize, port.Features()
 	name := l.name(".")
 	if l.fd = name.Open(folder, kernel.OReadWrite|kernel.OCreate); l.fd < 0 {
 		return false
@@ -61,7 +62,7 @@ func (l *log) create(folder int64, setup *port.Setup) bool {
 	kernel.Call3(kernel.SysMadvise, ringAt, abi.RingHeader+2*size, kernel.MadvDontFork)
 
 	r := ring()
-	r.Magic, r.Size, r.Features = abi.RingMagic, l.size, port.Features()
+	r.Magic, r.Size, r.Features = abi.RingMagic, l.size, l.features
 	l.label(r, setup)
 	return true
 }

@@ -14,13 +14,14 @@ func (d *driver) open(setup *port.Setup) int64 {
 	why := d.openHost()
 	switch {
 	case why != "":
-	case !mapAside(workersAt, maxWorkers*workerSize) || !mapAside(socketsAt, maxSockets*buffersSize):
+	case !mapAside(copierAt, copierSize) || !mapAside(workersAt, maxWorkers*workerSize) || !mapAside(socketsAt, maxSockets*buffersSize):
 		why = "there is not enough address space"
 	case !d.poller.open():
 		why = "epoll is not available"
 	case !d.log.create(d.folder, setup):
 		why = "no ring can be made there"
 	default:
+		d.checkpoints.open(kernel.CString(setup.Pause))
 		d.clock.read()
 		return 0
 	}
@@ -117,6 +118,7 @@ func (d *driver) exit(x *exchange) {
 	code := int64(x.call.Args[0])
 	x.record.Kind, x.record.Result = abi.Exit, code
 	d.record(x)
+	d.awaitCopier()
 	die(code)
 }
 

@@ -104,6 +104,7 @@ func (d *driver) syscall(x *exchange) {
 	}
 	if x.shape.Traits&port.Identity != 0 {
 		d.workers.retire()
+		d.abandonCopier()
 	}
 }
 
@@ -198,6 +199,7 @@ func (d *driver) unmodelled(x *exchange) {
 		cause.Add(" is not modelled")
 	}
 	d.lose(&cause)
+	d.abandonCopier() // the call may unmap memory behind the runtime's back
 	if c.Op == kernel.SysClone3 {
 		*kernel.At[uint64](c.Args[0]) &^= kernel.CloneVM | kernel.CloneVfork
 	}

@@ -107,14 +107,13 @@ func (d *driver) wait(x *exchange) {
 	for looked := false; !d.takeSignal(r) && !d.faultWait(x); looked = true {
 		if looked {
 			// An idle process takes its checkpoints here, and a paused one before it does anything.
-			d.keepCheckpoints(x.call)
+			d.keepCheckpoints(x.call, d.clock.mono+d.untilBusy(end))
 			if p.count > 0 || d.clock.mono >= end {
 				r.Kind, x.payload = abi.Poll, span{kernel.Addr(&p.wakeups), uintptr(4 * p.count)}
 				break
 			}
 		}
-		events := p.sleep(max(0, min(end-d.clock.mono, d.untilCheckpoint(), d.untilRelease(), d.workers.untilDone(d.clock.mono),
-			d.faults.NextNotice()-d.clock.fleet())))
+		events := p.sleep(max(0, min(d.untilBusy(end), d.untilCheckpoint())))
 		d.clock.read()
 		d.heedPlan()
 		for _, e := range events {
@@ -124,6 +123,14 @@ func (d *driver) wait(x *exchange) {
 		d.release()
 	}
 	d.clock.startSlice()
+}
+
+// untilBusy is how long a wait that ends at a monotonic time will last if no input comes, in µs.
+func (d *driver) untilBusy(end int64) int64 {
+	if d.poller.count > 0 || d.poller.signalled {
+		return 0
+	}
+	return min(end-d.clock.mono, d.untilRelease(), d.workers.untilDone(d.clock.mono), d.faults.NextNotice()-d.clock.fleet())
 }
 
 // takeSignal makes r a Signal, if one has come and no Wakeups are ahead of it.

@@ -49,11 +49,12 @@ const (
 
 // A Setup is what the live driver must know of the runtime above it. All are addresses.
 type Setup struct {
-	Host, Name, Service uintptr // C strings
-	Memory              uintptr // an abi.Memory
-	Clock               uintptr // the vDSO's clock_gettime, or 0
-	TLS                 uintptr
-	FaultHandler        uintptr
+	Host, Name, Service, Pause uintptr // C strings
+	Memory                     uintptr // an abi.Memory
+	Remaps                     uintptr // a count of the calls that have mapped, unmapped or emptied any of it
+	Clock                      uintptr // the vDSO's clock_gettime, or 0
+	TLS                        uintptr
+	FaultHandler               uintptr
 }
 
 // Control is the first page of the drivers' memory, shared with the gate's assembly.

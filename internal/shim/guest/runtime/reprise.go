@@ -42,6 +42,8 @@ func repriseOpen() {
 	}
 	setup := port.Setup{
 		Host: repriseEnv(shim.EnvHost), Name: repriseEnv(shim.EnvProcess), Service: repriseEnv(shim.EnvService),
+		Pause:        repriseEnv(shim.EnvPause),
+		Remaps:       uintptr(unsafe.Pointer(&repriseRemaps)),
 		Memory:       uintptr(unsafe.Pointer(&repriseMemory)),
 		Clock:        vdsoClockgettimeSym,
 		TLS:          uintptr(unsafe.Pointer(&m0.tls)) + 8,

@@ -16,6 +16,10 @@ import (
 // repriseMemory is what a checkpoint holds.
 var repriseMemory shim.Memory
 
+// repriseRemaps counts the calls that change memory without writing to it, which a checkpoint that
+// is copied ahead would otherwise miss.
+var repriseRemaps uint64
+
 func repriseMapMemory() {
 	m := &repriseMemory
 	m[shim.Data], _ = port.DataSegment()
@@ -119,6 +123,7 @@ func repriseMap(size, prot, flags, fd, offset uintptr) (result int64, ok bool) {
 	}
 	m.end = m.start + size
 	if ok = kernel.MapZeros(m.start, size); ok {
+		repriseRemaps++
 		listed := m
 		listed.mirror = m.mirror && prot == kernel.ProtRead // the service's own stores must stand
 		repriseInsertMapping(i, listed)

@@ -19,6 +19,7 @@ func main() {
 		"finalizers": finalizers,
 		"weak":       weakPointers,
 		"collector":  collector,
+		"largeheap":  largeHeap,
 
 		"mathrand":   mathRand,
 		"cryptorand": cryptoRand,

@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
+	"os/signal"
 	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync"
+	"syscall"
 	"unique"
 	"weak"
 
@@ -135,5 +138,45 @@ func collector(ctx context.Context) {
 			debug.FreeOSMemory()
 		}
 		fmt.Printf("%d %p %d\n", id, t, descend(rand.N(1000)))
+	})
+}
+
+// largeHeap keeps 128 MB alive and changes it here and there, while pages come and go by every
+// road: the heap grows and is given back, and mappings are made, emptied and unmapped.
+// On SIGUSR1 it makes a call that cannot be recorded.
+func largeHeap(ctx context.Context) {
+	const page = 4096
+	asked := make(chan os.Signal, 1)
+	signal.Notify(asked, syscall.SIGUSR1)
+	fill := func(b []byte) []byte {
+		for at := 0; at < len(b); at += page {
+			b[at] = byte(1 + rand.N(255))
+		}
+		return b
+	}
+	fresh := func() []byte {
+		return fill(Must(syscall.Mmap(-1, 0, 4<<20, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_ANON)))
+	}
+	heap, mappings := make([][]byte, 2048), [][]byte{fresh(), fresh(), fresh()}
+	for i := range heap {
+		heap[i] = fill(make([]byte, 16*page))
+	}
+	Repeat(ctx, func(i int) {
+		a, b, m := rand.N(len(heap)), rand.N(len(heap)), rand.N(len(mappings))
+		heap[a][rand.N(16)*page] += heap[b][0]
+		heap[b] = fill(make([]byte, 16*page))
+		switch {
+		case len(asked) > 0:
+			<-asked
+			Must(syscall.Adjtimex(new(syscall.Timex)))
+		case i%60 == 0:
+			debug.FreeOSMemory()
+		case i%20 == 0:
+			Check(syscall.Munmap(mappings[m]))
+			mappings[m] = fresh()
+		case i%10 == 0:
+			Check(syscall.Madvise(mappings[m][rand.N(512)*page:][:2<<20], syscall.MADV_DONTNEED))
+		}
+		fmt.Println(i, heap[a][0], mappings[m][rand.N(1024)*page])
 	})
 }

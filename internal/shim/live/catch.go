@@ -1,0 +1,148 @@
+package live
+
+import (
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/port"
+)
+
+// This file is the process's side of a checkpoint that a copier prepares.
+
+func (d *driver) startCopier() {
+	k, c := &d.checkpoints, theCopier()
+	if c.thread.Running() {
+		return // the last one is on its way out, and the next try will do
+	}
+	began := d.clock.nanos()
+	c.state, c.abandoned, c.remaps, c.count = copying, 0, d.remaps(), 0
+	k.misses, k.resume = 0, 0
+	k.copying = c.thread.Start(copyAhead)
+	d.stalled(abi.ByCopier, began)
+}
+
+func (d *driver) remaps() uint64 { return *kernel.At[uint64](d.setup.Remaps) }
+
+// tendCopier runs at every question while there is a copier.
+func (d *driver) tendCopier(call *port.Call, idleUntil int64) {
+	k, c := &d.checkpoints, theCopier()
+	if remaps := d.remaps(); remaps != c.remaps {
+		kernel.Swap(&c.remaps, c.remaps, remaps)
+	}
+	switch state := kernel.Load(&c.state); state {
+	case parked:
+		switch {
+		case c.abandoned != 0:
+			c.order(copying)
+		case k.resume == 0 && d.catch(call, idleUntil):
+			c.order(caught)
+		case k.resume == 0:
+			d.missed()
+		case d.clock.mono >= k.resume:
+			k.resume = 0
+			c.order(copying)
+		}
+	case done:
+		k.copying, k.safe = false, true
+		ring().Image = max(ring().Image, c.size)
+	case failed, unable:
+		k.copying, k.tracked = false, state != unable
+	}
+}
+
+func (c *copier) order(state uint64) {
+	kernel.Swap(&c.state, parked, state)
+	kernel.Wake(&c.state)
+}
+
+// missed has the copier try again: at once at first, and then ever more seldom, since a process
+// that outruns it is likely to be collecting garbage, which takes a while.
+func (d *driver) missed() {
+	const eager, step, longest = 3, 10_000, 500_000 // tries, and µs
+	k := &d.checkpoints
+	if k.misses++; k.misses <= eager {
+		theCopier().order(copying)
+		return
+	}
+	d.putOff(abi.Restless)
+	if k.resume = d.clock.mono + min((k.misses-eager)*step, longest); d.forkable(d.resident()) {
+		k.restless, k.retry = true, 0
+		d.abandonCopier()
+	}
+}
+
+// abandonCopier gives up a checkpoint that has not been taken yet.
+func (d *driver) abandonCopier() {
+	if c := theCopier(); d.checkpoints.copying && kernel.Load(&c.state) != caught {
+		kernel.Swap(&c.abandoned, 0, 1)
+		c.order(copying)
+	}
+}
+
+// awaitCopier lets an image be finished before the process ends, and the thread with it.
+func (d *driver) awaitCopier() {
+	const patience, poll = 1_000_000, 200 // in µs
+	for waited := 0; d.checkpoints.copying && kernel.Load(&theCopier().state) == caught && waited < patience; waited += poll {
+		kernel.Sleep(poll)
+	}
+}
+
+// catch takes the checkpoint, if the pages that the mirror lacks can be found and copied in time.
+func (d *driver) catch(call *port.Call, idleUntil int64) bool {
+	c := theCopier()
+	if c.lately > catchPages || c.surveyed != c.remaps || c.extents != *kernel.At[abi.Memory](d.setup.Memory) {
+		return false
+	}
+	stop := stop{began: d.clock.nanos(), idleUntil: idleUntil}
+	descriptors, seq, ok := d.prepareCheckpoint()
+	draft, part := d.imageName(abi.Draft, ".part"), d.imageName(seq, ".part")
+	if ok = ok && d.catchWritten(&stop) && draft.Rename(d.folder, &part); ok {
+		c.image = d.image(abi.MirrorMagic, seq)
+		d.commitCheckpoint(call, seq, descriptors)
+	}
+	d.stalled(abi.ByCheckpoint, stop.began)
+	return ok
+}
+
+func (d *driver) catchWritten(stop *stop) bool {
+	c := theCopier()
+	c.caught = 0
+	for _, s := range c.stretches[:c.count] {
+		for c.scan.Begin(&d.checkpoints.tracker, s.Start, s.End, s.sought); c.scan.More(); {
+			for _, run := range c.scan.Step() {
+				for page := run.Start; page < run.End; page += abi.PageSize {
+					if c.caught == catchPages || d.overdue(stop) {
+						return false
+					}
+					copy(kernel.Bytes(netAt+uintptr(c.caught)*abi.PageSize, abi.PageSize), kernel.Bytes(uintptr(page), abi.PageSize))
+					c.places[c.caught] = c.extents.Mirrored(s.extent, page)
+					c.caught++
+				}
+			}
+			if c.scan.Failed || d.overdue(stop) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// A stop is a time for which the process stands still.
+type stop struct {
+	began     int64 // in ns: nothing had to wait for the process before this
+	idleUntil int64 // in µs: only input can give the process anything to do before this
+}
+
+// overdue reports whether a stop must end now. Finding the written pages takes about 0.5 ms for
+// each GB, so the largest heaps can be caught only while idle: as long as nothing is waiting for
+// the process, the stall has not begun.
+func (d *driver) overdue(s *stop) bool {
+	now := d.clock.nanos()
+	if now-s.began < d.checkpoints.allowed*3/4 {
+		return false
+	}
+	if now/1000 >= s.idleUntil || kernel.Poll(d.poller.epoll, kernel.PollIn, 0) != 0 {
+		return true
+	}
+	s.began = now
+	return false
+}
