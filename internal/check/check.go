@@ -2,26 +2,27 @@
 //
 //   - every chunk has its hash, and every image is that of its checkpoint;
 //   - every segment's log is free of gaps, and its times never fall;
+//   - the tables say of each part of a log just what is in it;
 //   - the window is closed: each read has its payload, or a write in the same epoch to regenerate it;
 //   - the order is causal: each read is stamped after its write, and each delivery after its send.
 //
-// It takes one epoch at a time, with the segments in parallel, so its memory does not grow with
-// the window's length.
+// It goes through the window a few seconds at a time, with the processes in parallel. Since a cause
+// is stamped before its effect, only the last two such slices need be remembered, and its memory
+// grows with neither the window nor its epochs.
 package check
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"maps"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -31,6 +32,9 @@ type Report struct {
 	To      time.Time `json:"to"`
 	Derived string    `json:"derived,omitempty"`
 	Absent  []string  `json:"absent,omitempty"`
+
+	// Part is set if only those epochs are there, and were checked.
+	Part window.Share `json:"part,omitzero"`
 
 	Processes int `json:"processes"`
 	Epochs    int `json:"epochs"`
@@ -59,9 +63,18 @@ func (c *Counts) add(d Counts) {
 	c.Inversions += d.Inversions
 }
 
+const (
+	// sliceEvents is about how many events are read before their messages are matched.
+	sliceEvents = 12 << 20
+	// shortestSlice is longer than nearly every message is on its way, in µs.
+	shortestSlice = 1e6
+	// cacheBytes holds the chunks of a slice, which is all that is read twice.
+	cacheBytes = 512 << 20
+)
+
 // Window checks w. The error is a *window.Broken if it has a hole, and a *window.Damaged for the
-// first thing found wrong. If progress is not nil, it is told of each epoch as it passes.
-func Window(ctx context.Context, w *window.Window, progress func(done, epochs int)) (*Report, error) {
+// first thing found wrong. If progress is not nil, it is told how many events have passed.
+func Window(ctx context.Context, w *window.Window, progress func(done, events uint64)) (*Report, error) {
 	sizes, err := w.Measure(ctx)
 	if err != nil {
 		return nil, err
@@ -69,22 +82,20 @@ func Window(ctx context.Context, w *window.Window, progress func(done, epochs in
 	if err := cmp.Or(w.Whole(), joins(w)); err != nil {
 		return nil, err
 	}
-	epochs := w.Share(w.Held)
+	w.CacheLogs(cacheBytes)
+	c := newChecker(w)
+	slice := max(shortestSlice, int64(min(float64(c.to-c.from)*sliceEvents/float64(c.events+1), time.Hour.Seconds()*1e6)))
+	counts, err := c.run(ctx, slice, progress)
+	if err != nil {
+		return nil, err
+	}
 	report := &Report{
 		From: window.Time(w.From), To: window.Time(w.To), Derived: w.Derived, Absent: w.Absent,
-		Processes: len(w.Processes), Epochs: len(epochs),
+		Processes: len(c.scans), Epochs: len(w.Share(w.Held)), Counts: counts,
 		TagBytes: w.TagBytes, TaggedWrites: w.TaggedWrites, Sizes: sizes,
 	}
-	c := &checker{window: w, scans: map[*window.Segment]func() (*scan, error){}}
-	for i, epoch := range epochs {
-		counts, err := c.epoch(ctx, epoch)
-		if err != nil {
-			return nil, err
-		}
-		report.add(counts)
-		if progress != nil {
-			progress(i+1, len(epochs))
-		}
+	if w.InPart() {
+		report.Part = w.Held
 	}
 	return report, nil
 }
@@ -108,83 +119,69 @@ func wrong(s *window.Segment, seq uint64, why string, args ...any) error {
 	return &window.Damaged{What: s.Process.Event(seq).String(), Why: fmt.Sprintf(why, args...)}
 }
 
-// A checker remembers the scans of the epochs around the one that it is on.
+// A checker has a scan for each process with a segment in the epochs that are held.
 type checker struct {
-	window *window.Window
-
-	mu    sync.Mutex
-	scans map[*window.Segment]func() (*scan, error)
+	window   *window.Window
+	held     map[int64]bool // epochs
+	scans    []*scan
+	byID     map[format.ProcessID]*scan
+	from, to int64
+	events   uint64
 }
 
-func (c *checker) scan(s *window.Segment) (*scan, error) {
-	c.mu.Lock()
-	get := c.scans[s]
-	if get == nil {
-		get = sync.OnceValues(func() (*scan, error) { return scanSegment(c.window, s) })
-		c.scans[s] = get
+func newChecker(w *window.Window) *checker {
+	c := &checker{window: w, held: map[int64]bool{}, byID: map[format.ProcessID]*scan{}, from: w.To}
+	for _, e := range w.Share(w.Held) {
+		c.held[e.Number] = true
 	}
-	c.mu.Unlock()
-	return get()
+	for _, p := range w.Processes {
+		sc := newScan(w, slices.DeleteFunc(slices.Clone(p.Segments), func(s *window.Segment) bool { return !c.held[s.Epoch] }))
+		for _, s := range sc.segments {
+			c.from, c.to, c.events = min(c.from, s.From), max(c.to, s.To), c.events+s.Last-s.First+1
+		}
+		if len(sc.segments) > 0 {
+			c.scans, c.byID[p.ID] = append(c.scans, sc), sc
+		}
+	}
+	// Ids are random, so in this order few workers wait for the same host's chunk to be unpacked.
+	slices.SortFunc(c.scans, func(a, b *scan) int { return cmp.Compare(a.segments[0].Process.ID, b.segments[0].Process.ID) })
+	return c
 }
 
-func (c *checker) epoch(ctx context.Context, epoch window.Epoch) (total Counts, err error) {
-	counts := make([]Counts, len(epoch.Segments))
-	// Scanning all first keeps the workers from waiting on each other's scans. Going host by host,
-	// they need each chunk for only a moment.
-	byHost := slices.SortedStableFunc(slices.Values(epoch.Segments), func(a, b *window.Segment) int {
-		return cmp.Compare(a.Process.Host, b.Process.Host)
-	})
-	err = each(ctx, byHost, func(_ int, s *window.Segment) error {
-		_, err := c.scan(s)
-		return err
-	})
-	if err == nil {
-		err = each(ctx, epoch.Segments, func(i int, s *window.Segment) (err error) {
-			counts[i], err = c.segment(s)
-			return err
-		})
+func (c *checker) run(ctx context.Context, slice int64, progress func(done, events uint64)) (total Counts, err error) {
+	for next := c.from; next != math.MaxInt64; {
+		through := next + min(slice, math.MaxInt64-max(next, 0))
+		if err := c.each(ctx, func(sc *scan) error { return sc.advance(through) }); err != nil {
+			return total, err
+		}
+		if err := c.each(ctx, func(sc *scan) error { return c.match(sc, through) }); err != nil {
+			return total, err
+		}
+		next, total = math.MaxInt64, Counts{}
+		for _, sc := range c.scans {
+			next = min(next, sc.due())
+			total.add(sc.counts)
+		}
+		if progress != nil {
+			progress(total.Events, c.events)
+		}
 	}
-	for _, n := range counts {
-		total.add(n)
-	}
-	// A message that is older still is rare, and its sender is scanned again.
-	maps.DeleteFunc(c.scans, func(s *window.Segment, _ func() (*scan, error)) bool { return s.Epoch < epoch.Number })
-	return total, err
+	return total, nil
 }
 
-// each runs f on all segments in parallel, and returns the error of the first in order, so that a
+// each runs f on all scans in parallel, and returns the error of the first in order, so that a
 // window always fails in the same way.
-func each(ctx context.Context, segments []*window.Segment, f func(int, *window.Segment) error) error {
-	errs := make([]error, len(segments))
-	var g errgroup.Group
-	g.SetLimit(runtime.GOMAXPROCS(0))
-	for i, s := range segments {
-		g.Go(func() error {
-			if ctx.Err() == nil {
-				errs[i] = f(i, s)
+func (c *checker) each(ctx context.Context, f func(*scan) error) error {
+	errs := make([]error, len(c.scans))
+	var taken atomic.Int64
+	var workers sync.WaitGroup
+	for range min(runtime.GOMAXPROCS(0), len(c.scans)) {
+		workers.Go(func() {
+			for i := taken.Add(1) - 1; i < int64(len(c.scans)) && ctx.Err() == nil; i = taken.Add(1) - 1 {
+				errs[i] = f(c.scans[i])
 			}
-			return nil
 		})
 	}
-	return cmp.Or(errors.Join(g.Wait(), ctx.Err()), cmp.Or(errs...))
-}
-
-// segment matches what s received with what was sent.
-func (c *checker) segment(s *window.Segment) (Counts, error) {
-	own, err := c.scan(s)
-	if err != nil {
-		return Counts{}, err
-	}
-	m := matcher{checker: c, segment: s, counts: own.counts, seen: map[*window.Segment]*scan{}}
-	for _, r := range own.reads {
-		if err := m.read(r); err != nil {
-			return Counts{}, err
-		}
-	}
-	for _, d := range own.deliveries {
-		if err := m.deliver(d); err != nil {
-			return Counts{}, err
-		}
-	}
-	return m.counts, nil
+	workers.Wait()
+	return cmp.Or(ctx.Err(), cmp.Or(errs...))
 }

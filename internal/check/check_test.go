@@ -52,7 +52,8 @@ func tell(t *testing.T) story {
 }
 
 func TestCounts(t *testing.T) {
-	report, err := check.Window(t.Context(), tell(t).Window, nil)
+	w := tell(t).Window
+	report, err := check.Window(t.Context(), w, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -60,6 +61,23 @@ func TestCounts(t *testing.T) {
 	want := check.Counts{Events: 23, Deliveries: 6, Paired: 5, Inversions: 4}
 	if report.Counts != want || report.Processes != 2 || report.Epochs != 3 {
 		t.Errorf("got %+v, want %+v in 2 processes and 3 epochs", report, want)
+	}
+	for _, slice := range []int64{0, 15, 40} {
+		if got, err := check.InSlices(t.Context(), w, slice); got != want || err != nil {
+			t.Errorf("in slices of %d µs: got %+v and %v", slice, got, err)
+		}
+	}
+	var parts check.Counts
+	for i := range 2 {
+		share := window.Share{Index: i + 1, Of: 2}
+		part, err := check.Window(t.Context(), windowtest.Share(t, w, share), nil)
+		if err != nil || part.Part != share {
+			t.Fatalf("part %v: got %+v and %v", share, part, err)
+		}
+		parts.Events, parts.Deliveries = parts.Events+part.Events, parts.Deliveries+part.Deliveries
+	}
+	if parts.Events != want.Events || parts.Deliveries != want.Deliveries {
+		t.Errorf("the parts add up to %+v", parts)
 	}
 	if s := report.Sizes; s.Log == 0 || s.Payload == 0 || s.Checkpoint == 0 || s.Binary == 0 {
 		t.Errorf("a size is missing from %+v", s)
@@ -109,13 +127,19 @@ func TestEachLieIsCaught(t *testing.T) {
 		{"a missing sender", manifest(func(_, _ *window.Process, m *window.Manifest) { m.Processes = m.Processes[1:] }), "its sender"},
 		{"swapped images", manifest(func(a, b *window.Process, _ *window.Manifest) { a.Segments[1].Image = b.Segments[1].Image }), "another checkpoint"},
 		{"a binary for an image", manifest(func(a, _ *window.Process, _ *window.Manifest) { a.Segments[1].Image = a.Executable }), "malformed image"},
+		{"a table that hides a read", manifest(func(_, b *window.Process, _ *window.Manifest) { b.Segments[0].Logs[1].Heard = nil }), "not as its table says"},
+		{"a table that hides the outside", manifest(func(_, b *window.Process, _ *window.Manifest) { b.Segments[0].Logs[2].Returns = 0 }), "not as its table says"},
 		{"a misplaced checkpoint", at("b", abi.Record{Seq: 1}, func(r *abi.Record) { r.Kind = abi.Clock }), "that it is a checkpoint"},
 		{"a wrong time in the manifest", manifest(func(a, _ *window.Process, _ *window.Manifest) { a.Segments[0].To-- }), "the time that the manifest gives"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			_, err := check.Window(t.Context(), windowtest.Open(t, windowtest.Rewrite(t, s.Dir(), test.edit)), nil)
-			if _, ok := errors.AsType[*window.Damaged](err); !ok || !strings.Contains(err.Error(), test.want) {
-				t.Errorf("got %v, want damage that says %q", err, test.want)
+			w := windowtest.Open(t, windowtest.Rewrite(t, s.Dir(), test.edit))
+			_, whole := check.Window(t.Context(), w, nil)
+			_, sliced := check.InSlices(t.Context(), w, 15)
+			for _, err := range []error{whole, sliced} {
+				if _, ok := errors.AsType[*window.Damaged](err); !ok || !strings.Contains(err.Error(), test.want) {
+					t.Errorf("got %v, want damage that says %q", err, test.want)
+				}
 			}
 		})
 	}

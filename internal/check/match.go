@@ -1,86 +1,101 @@
 package check
 
 import (
-	"sort"
-
+	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
 
-// A matcher finds the other ends of one segment's messages.
+// A matcher finds the other ends of what one process took in during a slice.
 type matcher struct {
-	checker *checker
-	segment *window.Segment
-	counts  Counts
-	seen    map[*window.Segment]*scan // so that the checker's lock is not taken for every message
+	*checker
+	counts *Counts
+	reread map[*window.Segment][]write // the writes of the part that each sender's log was last read again for
 }
 
-func (m *matcher) scan(s *window.Segment) (*scan, error) {
-	if m.seen[s] == nil {
-		found, err := m.checker.scan(s)
-		if err != nil {
-			return nil, err
+func (c *checker) match(sc *scan, now int64) error {
+	m := matcher{checker: c, counts: &sc.counts, reread: map[*window.Segment][]write{}}
+	for i := range sc.reads {
+		if err := m.read(&sc.reads[i]); err != nil {
+			return err
 		}
-		m.seen[s] = found
 	}
-	return m.seen[s], nil
+	// A delivery with no send so far waits, since one that comes later is what must not be.
+	waiting := sc.deliveries[:0]
+	for _, d := range sc.deliveries {
+		sender := c.byID[d.peer]
+		if sender == nil {
+			continue
+		}
+		if send, found := sender.claim(d.message); found {
+			if err := m.pair(d.segment, d.moment, send, c.window.Process(d.peer), true); err != nil {
+				return err
+			}
+		} else if d.time > now-longestWait {
+			waiting = append(waiting, d)
+		}
+	}
+	sc.reads, sc.deliveries = sc.reads[:0], waiting
+	return nil
 }
 
-func (m *matcher) read(r read) error {
-	sender := m.checker.window.Process(r.peer)
+func (m *matcher) read(r *read) error {
+	sender := m.window.Process(r.peer)
 	var from *window.Segment
 	if sender != nil {
 		from = sender.Segment(r.sent)
 	}
 	switch {
-	case from == nil && r.kept:
+	case r.kept && (from == nil || m.window.InPart() && !m.held[from.Epoch]):
 		return nil
 	case sender == nil:
-		return wrong(m.segment, r.seq, "it has no payload, and its sender, process %v, is not in the window", r.peer)
+		return wrong(r.segment, r.seq, "it has no payload, and its sender, process %v, is not in the window", r.peer)
 	case from == nil:
-		return wrong(m.segment, r.seq, "it has no payload, and its write, %v, is not in the window", sender.Event(r.sent))
-	case from.Epoch != m.segment.Epoch && !r.kept:
-		return wrong(m.segment, r.seq, "it has no payload, though it is in epoch %d and its write, %v, in epoch %d",
-			m.segment.Epoch, sender.Event(r.sent), from.Epoch)
+		return wrong(r.segment, r.seq, "it has no payload, and its write, %v, is not in the window", sender.Event(r.sent))
+	case from.Epoch != r.segment.Epoch && !r.kept:
+		return wrong(r.segment, r.seq, "it has no payload, though it is in epoch %d and its write, %v, in epoch %d",
+			r.segment.Epoch, sender.Event(r.sent), from.Epoch)
 	}
-	theirs, err := m.scan(from)
-	if err != nil {
-		return err
-	}
-	w, found := theirs.write(r.sent)
+	w, found, err := m.write(from, r.sent)
 	switch {
+	case err != nil:
+		return err
 	case !found:
-		return wrong(m.segment, r.seq, "it is a read of %v, which is not a write", sender.Event(r.sent))
+		return wrong(r.segment, r.seq, "it is a read of %v, which is not a write", sender.Event(r.sent))
 	case r.offset > w.size || r.size > w.size-r.offset:
-		return wrong(m.segment, r.seq, "it reads %d bytes from offset %d of %v, which wrote only %d", r.size, r.offset, sender.Event(r.sent), w.size)
+		return wrong(r.segment, r.seq, "it reads %d bytes from offset %d of %v, which wrote only %d", r.size, r.offset, sender.Event(r.sent), w.size)
 	}
-	return m.pair(r.moment, w.moment, sender, r.delivery)
+	return m.pair(r.segment, r.moment, w.moment, sender, r.delivery)
 }
 
-// deliver pairs an RPC with its send. That is usually in the segment that the sender was in at the
-// time, or else in one of the few before.
-func (m *matcher) deliver(d delivery) error {
-	const lookBack = 3
-	sender := m.checker.window.Process(d.peer)
-	if sender == nil {
-		return nil
+// write finds a write among those that are remembered, or else in the log.
+func (m *matcher) write(s *window.Segment, seq uint64) (w write, found bool, err error) {
+	if w, found = m.byID[s.Process.ID].write(seq); found {
+		return w, true, nil
 	}
-	begun := sort.Search(len(sender.Segments), func(i int) bool { return sender.Segments[i].From > d.time })
-	for i := begun - 1; i >= max(0, begun-lookBack); i-- {
-		theirs, err := m.scan(sender.Segments[i])
-		if err != nil {
-			return err
-		}
-		if send, found := theirs.sends[d.message]; found {
-			return m.pair(d.moment, send, sender, true)
+	if w, found = findWrite(m.reread[s], seq); found {
+		return w, true, nil
+	}
+	contents, err := m.window.Contents(s)
+	if err != nil {
+		return w, false, err
+	}
+	i := contents.Holding(seq)
+	var writes []write
+	c := m.window.Read(s, contents.Logs[i:min(i+1, len(contents.Logs))], seq)
+	for c.Next() {
+		if c.Record.Kind == abi.Write {
+			writes = append(writes, writeOf(&c.Record))
 		}
 	}
-	return nil
+	m.reread[s] = writes
+	w, found = findWrite(writes, seq)
+	return w, found, c.Err()
 }
 
 // pair checks that an event is stamped after its cause, and counts it if it is a delivery.
-func (m *matcher) pair(effect, cause moment, sender *window.Process, delivery bool) error {
+func (m *matcher) pair(s *window.Segment, effect, cause moment, sender *window.Process, delivery bool) error {
 	if effect.time <= cause.time {
-		return wrong(m.segment, effect.seq, "it is not stamped after its cause, %v, but %d µs before", sender.Event(cause.seq), cause.time-effect.time)
+		return wrong(s, effect.seq, "it is not stamped after its cause, %v, but %d µs before", sender.Event(cause.seq), cause.time-effect.time)
 	}
 	if delivery {
 		m.counts.Paired++

@@ -2,7 +2,8 @@ package check
 
 import (
 	"errors"
-	"sort"
+	"math"
+	"slices"
 	"syscall"
 
 	"reprise.dev/reprise/internal/format"
@@ -10,85 +11,93 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-// A scan is what one pass over a segment keeps: the ends of its messages.
+// A scan reads one process's log, checks all that can be checked of that by itself, and keeps the
+// ends of its latest messages.
 type scan struct {
-	counts     Counts
-	writes     []write // in order
-	reads      []read
-	sends      map[message]moment
-	deliveries []delivery
+	window   *window.Window
+	segments []*window.Segment // the first is being read
+	cursor   *window.Cursor    // nil before a segment's first record; else its Record is the next
+	position format.Position
+	parts    []window.Part // the first is being read
+	part     window.Part   // what has been read of it
 
-	// A client may send before it knows who is at the other end, and so the connection's number.
-	// Such sends wait here, by descriptor, for the first event that does know.
-	early map[int32][]abi.Record
+	counts Counts
+	ends
 }
 
-// A moment is an event's place on both clocks.
-type moment struct {
-	seq        uint64
-	time, wall int64
+func newScan(w *window.Window, segments []*window.Segment) *scan {
+	return &scan{window: w, segments: segments, ends: newEnds()}
 }
 
-type write struct {
-	moment
-	size uint64
-}
-
-// A read is a tagged one.
-type read struct {
-	moment
-	peer               format.ProcessID
-	sent, offset, size uint64
-	kept, delivery     bool
-}
-
-// A message names an RPC message alike at both ends.
-type message struct {
-	conn, stream uint64
-	reply        bool
-}
-
-type delivery struct {
-	moment
-	message
-	peer format.ProcessID
-}
-
-func (sc *scan) write(seq uint64) (write, bool) {
-	i := sort.Search(len(sc.writes), func(i int) bool { return sc.writes[i].seq >= seq })
-	if i == len(sc.writes) || sc.writes[i].seq != seq {
-		return write{}, false
+// due returns when the next event is, as far as is known.
+func (sc *scan) due() int64 {
+	switch {
+	case len(sc.segments) == 0:
+		return math.MaxInt64
+	case sc.cursor == nil:
+		return min(sc.segments[0].From, math.MaxInt64-1)
 	}
-	return sc.writes[i], true
+	return min(sc.cursor.Record.Time, math.MaxInt64-1)
 }
 
-// scanSegment checks all that can be checked of a segment by itself.
-func scanSegment(w *window.Window, s *window.Segment) (*scan, error) {
-	if err := checkImage(w, s); err != nil {
-		return nil, err
-	}
-	sc := &scan{sends: map[message]moment{}, early: map[int32][]abi.Record{}}
-	position := format.Position{Next: s.First}
-	c := w.Records(s)
-	for c.Next() {
-		r := &c.Record
-		if err := position.Admits(r); err != nil {
-			return nil, wrong(s, r.Seq, "%v", err)
+// advance reads a slice: the events up to a time.
+func (sc *scan) advance(through int64) error {
+	sc.turn(through)
+	for len(sc.segments) > 0 && sc.due() <= through {
+		s := sc.segments[0]
+		if sc.cursor == nil {
+			if err := sc.begin(s); err != nil {
+				return err
+			}
+		} else if err := sc.take(s, &sc.cursor.Record); err != nil {
+			return err
 		}
-		position.Next, position.Time, position.Exited = r.Seq+1, r.Time, r.Kind == abi.Exit
-		switch {
-		case r.Kind == abi.Hole:
-			return nil, wrong(s, r.Seq, "it is a hole inside a segment: %s", r.Data)
-		case r.Seq == s.Checkpoint && r.Kind != abi.Checkpoint:
-			return nil, wrong(s, r.Seq, "the manifest says that it is a checkpoint, and it is not")
-		case r.Seq == s.First && r.Time != s.From, r.Seq == s.Last && r.Time != s.To:
-			return nil, wrong(s, r.Seq, "it does not have the time that the manifest gives it")
-		case r.Kind == abi.Read && !hasPayload(r) && (r.Flags&abi.Tagged == 0 || r.Flags&abi.Kept != 0):
-			return nil, wrong(s, r.Seq, "it lacks its payload of %d bytes, which no replay can regenerate", r.Result)
+		if !sc.cursor.Next() {
+			if err := sc.cursor.Err(); err != nil {
+				return err
+			}
+			sc.segments, sc.cursor = sc.segments[1:], nil
 		}
-		sc.add(r)
 	}
-	return sc, c.Err()
+	return nil
+}
+
+func (sc *scan) begin(s *window.Segment) error {
+	contents, err := sc.window.Contents(s)
+	if err != nil {
+		return err
+	}
+	sc.cursor, sc.parts, sc.position = sc.window.Records(s), contents.Logs, format.Position{Next: s.First}
+	return checkImage(sc.window, s)
+}
+
+func (sc *scan) take(s *window.Segment, r *abi.Record) error {
+	if err := sc.position.Admits(r); err != nil {
+		return wrong(s, r.Seq, "%v", err)
+	}
+	sc.position.Next, sc.position.Time, sc.position.Exited = r.Seq+1, r.Time, r.Kind == abi.Exit
+	switch {
+	case r.Kind == abi.Hole:
+		return wrong(s, r.Seq, "it is a hole inside a segment: %s", r.Data)
+	case r.Seq == s.Checkpoint && r.Kind != abi.Checkpoint:
+		return wrong(s, r.Seq, "the manifest says that it is a checkpoint, and it is not")
+	case r.Seq == s.First && r.Time != s.From, r.Seq == s.Last && r.Time != s.To:
+		return wrong(s, r.Seq, "it does not have the time that the manifest gives it")
+	case r.Kind == abi.Read && !hasPayload(r) && (r.Flags&abi.Tagged == 0 || r.Flags&abi.Kept != 0):
+		return wrong(s, r.Seq, "it lacks its payload of %d bytes, which no replay can regenerate", r.Result)
+	}
+	sc.counts.Events++
+	sc.add(s, r)
+	if sc.part.Add(r); r.Seq == sc.parts[0].Last {
+		// Searches go by what the table says, and decode little else.
+		got, told := sc.part, sc.parts[0]
+		if got.To != told.To || got.Tally != told.Tally || !slices.Equal(got.Heard, told.Heard) {
+			return wrong(s, r.Seq, "the part of the log that it ends is not as its table says")
+		}
+		sc.counts.Deliveries += got.Deliveries
+		sc.parts, sc.part = sc.parts[1:], window.Part{Heard: got.Heard[:0]}
+	}
+	return nil
 }
 
 func checkImage(w *window.Window, s *window.Segment) error {
@@ -110,40 +119,4 @@ func hasPayload(r *abi.Record) bool {
 	payload, _, ok := abi.NextPiece(r.Data)
 	truncates := r.Op == syscall.SYS_RECVFROM || r.Op == syscall.SYS_RECVMSG
 	return ok && r.Flags&abi.Kept != 0 && (int64(len(payload)) == r.Result || truncates && int64(len(payload)) < r.Result)
-}
-
-func (sc *scan) add(r *abi.Record) {
-	sc.counts.Events++
-	if format.IsDelivery(r) {
-		sc.counts.Deliveries++
-	}
-	if len(sc.early) > 0 && (r.Conn != 0 || r.Op == syscall.SYS_CLOSE) {
-		for _, send := range sc.early[r.FD] {
-			if send.Conn = r.Conn; send.Conn != 0 {
-				sc.sends[messageOf(&send)] = momentOf(&send)
-			}
-		}
-		delete(sc.early, r.FD)
-	}
-	switch {
-	case r.Kind == abi.Write:
-		sc.writes = append(sc.writes, write{moment: momentOf(r), size: uint64(max(r.Result, 0))})
-	case r.Kind == abi.Read && r.Flags&abi.Tagged != 0:
-		sc.reads = append(sc.reads, read{
-			moment: momentOf(r), peer: format.ProcessID(r.Peer), sent: r.Sent, offset: r.Offset, size: uint64(r.Result),
-			kept: r.Flags&abi.Kept != 0, delivery: format.IsDelivery(r),
-		})
-	case r.Kind == abi.Send && r.Conn != 0:
-		sc.sends[messageOf(r)] = momentOf(r)
-	case r.Kind == abi.Send && r.Flags&abi.Reply == 0:
-		sc.early[r.FD] = append(sc.early[r.FD], *r)
-	case r.Kind == abi.Deliver && r.Conn != 0:
-		sc.deliveries = append(sc.deliveries, delivery{moment: momentOf(r), message: messageOf(r), peer: format.ProcessID(r.Peer)})
-	}
-}
-
-func momentOf(r *abi.Record) moment { return moment{seq: r.Seq, time: r.Time, wall: r.Mono + r.Wall} }
-
-func messageOf(r *abi.Record) message {
-	return message{conn: r.Conn, stream: r.Stream, reply: r.Flags&abi.Reply != 0}
 }

@@ -16,12 +16,12 @@ func checkCommand(a *app) *cobra.Command {
 		Short: "Verify a window's hashes, closure and causal order, without replaying it",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			w, err := window.Open(args[0])
+			w, err := window.OpenAny(args[0])
 			if err != nil {
 				return err
 			}
 			progress := a.progress()
-			report, err := check.Window(cmd.Context(), w, func(done, epochs int) { progress("checked %d of %d epochs", done, epochs) })
+			report, err := check.Window(cmd.Context(), w, func(done, events uint64) { progress("checked %d%% of %d events", 100*done/max(events, 1), events) })
 			if err != nil {
 				return err
 			}
@@ -38,7 +38,11 @@ func (a *app) printCheck(r *check.Report) {
 	line := func(label, text string, args ...any) {
 		fmt.Fprintf(a.stdout, "%-12s"+text+"\n", append([]any{label}, args...)...)
 	}
-	fmt.Fprintln(a.stdout, "The window is intact, closed and in causal order.")
+	if r.Part.Of > 0 {
+		fmt.Fprintf(a.stdout, "Part %v of the window is intact, closed and in causal order. The other epochs are not here.\n", r.Part)
+	} else {
+		fmt.Fprintln(a.stdout, "The window is intact, closed and in causal order.")
+	}
 	line("span", "%s to %s", showTime(r.From.UnixMicro()), showTime(r.To.UnixMicro()))
 	if r.Derived != "" {
 		line("derived", "%s", r.Derived)
@@ -55,4 +59,5 @@ func (a *app) printCheck(r *check.Report) {
 	line("payloads", "%s", showBytes(r.Payload))
 	line("checkpoints", "%s", showBytes(r.Checkpoint))
 	line("binaries", "%s", showBytes(r.Binary))
+	line("tables", "%s", showBytes(r.Table))
 }

@@ -84,6 +84,13 @@ func (c *Cursor) Err() error { return c.err }
 // same chunks, at different times. A Log takes two bytes a record, and its payloads uncompressed.
 const cacheBytes = 2 << 30
 
+// CacheLogs lowers that bound, for one who reads all the logs at the same pace.
+func (w *Window) CacheLogs(bytes int) {
+	w.logs.mu.Lock()
+	defer w.logs.mu.Unlock()
+	w.logs.limit = bytes
+}
+
 // A cache keeps the logs that were used last. Those who want a log that is being loaded wait for it.
 type cache struct {
 	chunk func(format.Hash) ([]byte, error)
@@ -92,6 +99,7 @@ type cache struct {
 	entries map[format.Hash]*entry
 	recent  list.List // of format.Hash: the entries that are loaded, newest first
 	size    int
+	limit   int // if not cacheBytes
 }
 
 type entry struct {
@@ -136,7 +144,7 @@ func (c *cache) get(h format.Hash) (*format.Log, error) {
 		c.recent.MoveToFront(e.place)
 	default:
 		e.place, e.size = c.recent.PushFront(h), log.Size()
-		for c.size += e.size; c.size > cacheBytes; {
+		for c.size += e.size; c.size > cmp.Or(c.limit, cacheBytes); {
 			oldest := c.recent.Remove(c.recent.Back()).(format.Hash)
 			c.size -= c.entries[oldest].size
 			delete(c.entries, oldest)
