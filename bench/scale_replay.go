@@ -26,6 +26,7 @@ func scaleReplayBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figu
 		window, logs := filepath.Join(s.home, name), filepath.Join(s.home, name+".logs")
 		var pulled struct{ Bytes float64 }
 		var t totals
+		var failures error
 		for _, step := range []struct {
 			answer any
 			args   []string
@@ -40,8 +41,8 @@ func scaleReplayBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figu
 				res, err = r.ask(ctx, step.answer, step.args...)
 				return err
 			})
-			if err != nil {
-				return err
+			if failures = errors.Join(failures, err); err != nil {
+				continue // a window that fails its check may still show something by its replay
 			}
 			log.Printf("%s took %v", step.args[0], res.wall)
 			f.add(step.args[0]+", s", res.wall.Seconds())
@@ -60,7 +61,7 @@ func scaleReplayBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figu
 		for _, path := range outputs {
 			err = errors.Join(err, a.Lines.add(strings.TrimSuffix(filepath.Base(path), ".out"), path))
 		}
-		return errors.Join(err, a.save(s.out, "replay-"+name))
+		return errors.Join(failures, err, a.save(s.out, "replay-"+name))
 	}
 }
 

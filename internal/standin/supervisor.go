@@ -60,7 +60,7 @@ func (d Dir) Supervise(ctx context.Context, awaitSeal AwaitSeal, log io.Writer) 
 		return err
 	}
 	s := &supervisor{dir: d, plan: p, awaitSeal: awaitSeal}
-	s.byPid = map[int]*child{}
+	s.byPid, s.changed = map[int]*child{}, true // even a machine with no nodes lists them
 	s.say = func(format string, args ...any) {
 		fmt.Fprintln(log, time.Now().Format("15:04:05.000"), fmt.Sprintf(format, args...))
 	}
