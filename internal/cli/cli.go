@@ -51,6 +51,7 @@ var commands = []func(*app) *cobra.Command{
 	debugCommand,
 	rerunCommand,
 	diffCommand,
+	exportCommand,
 	agentCommand,
 	recorderCommand,
 	settleCommand,

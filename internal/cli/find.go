@@ -22,7 +22,8 @@ func findCommand(a *app) *cobra.Command {
 		Short: "List the messages and outputs that hold some text",
 		Long: `Find replays a window, and lists each message and output that holds TEXT, in the stored order.
 Bodies are shown as the application saw them, above TLS. Protobuf is decoded by the descriptors
-in the service's own binary. Each message names its other end, and its reply or request.`,
+in the service's own binary. Each message names its other end, and its reply or request.
+TEXT may also be one of the services' own trace ids, as OpenTelemetry writes them.`,
 		Args: cobra.ExactArgs(2),
 		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
 			if q.Text, q.Progress = args[0], a.replayProgress(); q.Text == "" {

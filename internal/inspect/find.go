@@ -30,6 +30,8 @@ type Search struct {
 type Message struct {
 	Event
 	Body *string `json:"body,omitempty"`
+	// Traceparent is the W3C trace context that the services themselves gave an RPC, if any.
+	Traceparent string `json:"traceparent,omitempty"`
 	Links
 }
 
@@ -82,6 +84,7 @@ type utterance struct {
 	segment *window.Segment
 	record  abi.Record
 	said    []byte
+	trace   string
 	found   bool
 }
 
@@ -92,6 +95,9 @@ type recent struct {
 	next  int
 	found map[uint64]*utterance // these stay, to be heard out
 }
+
+// traceIDLength is that of a trace id in hexadecimal. Shorter text would match one by chance.
+const traceIDLength = 32
 
 // maxBody bounds what is kept of a body. All of it is searched.
 const maxBody = 4 << 20
@@ -127,6 +133,13 @@ func (f *finder) observe(s *window.Segment, r *abi.Record, said []byte) (err err
 
 func (f *finder) part(s *window.Segment, event uint64, part []byte) error {
 	recent := f.recentOf(s)
+	if event&abi.TraceOf != 0 { // it comes straight after its message
+		if u := recent.ring[recent.next]; u != nil && u.record.Seq == event&^abi.TraceOf {
+			u.trace = string(part)
+			return f.hear(recent, u, nil)
+		}
+		return nil
+	}
 	if u := recent.found[event]; u != nil {
 		return f.hear(recent, u, part)
 	}
@@ -161,7 +174,8 @@ func (f *finder) hear(recent *recent, u *utterance, more []byte) error {
 	if f.only != nil && !f.only(&u.record) {
 		return nil
 	}
-	if u.found = bytes.Contains(u.said[from:], f.text); !u.found && f.decoded && isGRPC(&u.record) {
+	u.found = bytes.Contains(u.said[from:], f.text) || len(f.text) == traceIDLength && strings.Contains(u.trace, string(f.text))
+	if !u.found && f.decoded && isGRPC(&u.record) {
 		body, err := f.in.body(u.segment, &u.record, u.said)
 		if err != nil {
 			return err
@@ -189,6 +203,7 @@ func (f *finder) messages() (found []Message, err error) {
 		if err != nil {
 			return nil, err
 		}
+		m.Traceparent = u.trace
 		found = append(found, m)
 	}
 	return found, nil

@@ -27,7 +27,7 @@ var layers = [][]string{
 	{"record", "recorder", "catalog", "replay"},
 	{"agent", "inject", "rerun"},
 	{"inspect", "standin"},
-	{"diff"},
+	{"export", "diff"},
 	{"web"},
 	{"cli"},
 }
@@ -35,7 +35,7 @@ var layers = [][]string{
 // A window replays with every node stopped, so the two sides know nothing of each other.
 var (
 	recording = []string{"hostdir", "collect", "record", "agent", "recorder", "catalog", "archive", "inject", "standin"}
-	replaying = []string{"check", "replay", "rerun", "inspect", "diff"}
+	replaying = []string{"check", "replay", "rerun", "inspect", "export", "diff"}
 )
 
 // Pure packages decide, and leave acting to their callers.

@@ -19,6 +19,7 @@ package abi
 //     written (Write, Output, a file's write) or the message's body (Send, Deliver).
 //   - After an answer with ShowParts: for each further part of a message's body, a record with
 //     OpBody, the part as Data, and the Seq of that message's Send or Deliver, however old.
+//     With TraceOf added to that Seq, the part is not of the body, but is its W3C traceparent.
 //   - For a record whose Op is OpAsk, which answers nothing: a question. The process then
 //     waits at the port, and its memory is its state at that event.
 //   - For a record that does not fit: a question with Mismatch. The process then ignores
@@ -91,3 +92,6 @@ const (
 	MappingsBase = 0x3000_0000_0000
 	DriverBase   = 0x4000_0000_0000 // from here to the stack is not Go's memory
 )
+
+// TraceOf marks a part that is a message's trace context. No event's number has this bit.
+const TraceOf = 1 << 63

@@ -42,7 +42,7 @@ func (s *Stream) SendRequest(u *url.URL, header map[string][]string) Message {
 	if s == nil {
 		return 0
 	}
-	head := newHead(s.requestLine(u), header)
+	head := s.requestHead(u, header)
 	defer heads.Put(head)
 	return s.Send(*head)
 }
@@ -52,7 +52,7 @@ func (s *Stream) DeliverRequest(u *url.URL, header map[string][]string) Message 
 	if s == nil {
 		return 0
 	}
-	head := newHead(s.requestLine(u), header)
+	head := s.requestHead(u, header)
 	defer heads.Put(head)
 	var m Message
 	m, s.refusal = s.deliver(context.Background(), 0, *head) // only a client gives up
@@ -79,11 +79,14 @@ func (s *Stream) DeliverReply(ctx context.Context, status int, header map[string
 	return s.Deliver(ctx, *head)
 }
 
-func (s *Stream) requestLine(u *url.URL) string {
-	if u.RawQuery == "" {
-		return s.method
+func (s *Stream) requestHead(u *url.URL, header map[string][]string) *[]byte {
+	if values := header["Traceparent"]; len(values) > 0 {
+		s.Trace(values[0])
 	}
-	return s.method + "?" + u.RawQuery
+	if u.RawQuery == "" {
+		return newHead(s.method, header)
+	}
+	return newHead(s.method+"?"+u.RawQuery, header)
 }
 
 var heads = sync.Pool{New: func() any { return new([]byte) }}

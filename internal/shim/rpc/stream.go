@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"time"
+	"unsafe"
 
 	"reprise.dev/reprise/internal/shim/abi"
 )
@@ -28,6 +29,7 @@ type Stream struct {
 	side            Side
 	method          string
 	sent, delivered uint32
+	traceparent     string
 
 	once, repeat bool  // a request cannot be handed over twice; a fault wants the last one to be
 	refusal      error // why an HTTP request was not delivered
@@ -39,6 +41,20 @@ func (s *Socket) GRPC(side Side, id uint32, method string) *Stream {
 		return nil
 	}
 	return &Stream{socket: s, id: id, side: side, method: method[:min(len(method), maxMethod)]}
+}
+
+// Trace gives the call the service's own trace context, which is shown with each of its messages.
+func (s *Stream) Trace(traceparent string) {
+	if s != nil {
+		s.traceparent = traceparent
+	}
+}
+
+func (s *Stream) traced(event Message) Message {
+	if event != 0 && s.traceparent != "" {
+		(event | abi.TraceOf).Show(unsafe.Slice(unsafe.StringData(s.traceparent), len(s.traceparent)))
+	}
+	return event
 }
 
 // Send notes the next message that leaves. It comes before the write that carries the message.
@@ -97,7 +113,7 @@ func (s *Stream) message(op abi.Op, place uint32, body []byte) message {
 
 func (s *Stream) send(place uint32, body []byte) Message {
 	event, _ := s.socket.tell(s.message(abi.OpSend, place, body))
-	return event
+	return s.traced(event)
 }
 
 func (s *Stream) deliver(ctx context.Context, place uint32, body []byte) (Message, error) {
@@ -109,7 +125,7 @@ func (s *Stream) deliver(ctx context.Context, place uint32, body []byte) (Messag
 		event, verdict := s.socket.tell(m)
 		switch {
 		case event != 0:
-			return event, nil
+			return s.traced(event), nil
 		case verdict == abi.Refused:
 			return 0, ErrRefused
 		case verdict == abi.Repeated:

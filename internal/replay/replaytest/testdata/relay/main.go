@@ -4,7 +4,7 @@
 //
 // The one that is given SECONDS starts the parcels, and ends the ring after that long and a
 // hundred parcels more, so that a slow machine still makes enough events. On its
-// way out, each makes one gRPC call and one HTTP call to itself.
+// way out, each makes one gRPC call and one HTTP call to itself, in a trace whose id is its name 32 times.
 package main
 
 import (
@@ -24,6 +24,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
 )
 
 var (
@@ -93,12 +94,16 @@ func call(name string) {
 	grpc_health_v1.RegisterHealthServer(server, status)
 	go server.Serve(listener)
 	conn := must(grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials())))
-	must(grpc_health_v1.NewHealthClient(conn).Check(context.Background(), &grpc_health_v1.HealthCheckRequest{Service: "grpc-" + name}))
+	traceparent := "00-" + strings.Repeat(name, 32) + "-0123456789abcdef-01"
+	ctx := metadata.AppendToOutgoingContext(context.Background(), "traceparent", traceparent)
+	must(grpc_health_v1.NewHealthClient(conn).Check(ctx, &grpc_health_v1.HealthCheckRequest{Service: "grpc-" + name}))
 
 	web := must(net.Listen("tcp", "127.0.0.1:0"))
 	go http.Serve(web, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { must(io.ReadAll(r.Body)) }))
 	body := io.MultiReader(strings.NewReader(`{"id":"ht`), strings.NewReader(`tp-`+name+`"}`))
-	check(must(http.Post("http://"+web.Addr().String()+"/parcels", "application/json", body)).Body.Close())
+	request := must(http.NewRequest("POST", "http://"+web.Addr().String()+"/parcels", body))
+	request.Header.Set("Traceparent", traceparent)
+	check(must(http.DefaultClient.Do(request)).Body.Close())
 }
 
 func must[T any](v T, err error) T {

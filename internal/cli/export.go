@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"reprise.dev/reprise/internal/export"
+	"reprise.dev/reprise/internal/inspect"
+)
+
+func exportCommand(a *app) *cobra.Command {
+	var (
+		o    export.Options
+		file string
+	)
+	formats := strings.Join(export.Formats(), ", ")
+	cmd := &cobra.Command{
+		Use:   "export WINDOW --format FORMAT -o FILE",
+		Short: "Write a window's messages and output for Jaeger, Perfetto or a query engine",
+		Long: `Export replays a window, and writes what its processes said. The file appears only if the replay is exact.
+
+  otlp       spans, as OTLP JSON; RPCs keep the services' own trace ids
+  perfetto   a timeline for ui.perfetto.dev, with an arrow for each message
+  parquet    a row for each event
+
+A viewer cannot hold a whole fleet's window, so narrow it with --about, --process, --from and --to.
+Bodies hold whatever the services sent. See docs/export.md for what --mask can and cannot hide.`,
+		Args: cobra.ExactArgs(1),
+		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
+			if !slices.Contains(export.Formats(), o.Format) {
+				return &exit{code: exitUsage, err: fmt.Errorf("%q is not a format: the formats are %s", o.Format, formats)}
+			}
+			a.label(in.Manifest)
+			draft, err := os.CreateTemp(filepath.Dir(file), ".export-")
+			if err != nil {
+				return err
+			}
+			defer os.Remove(draft.Name())
+			o.Progress = a.replayProgress()
+			events, err := export.Write(cmd.Context(), draft, in, o)
+			if err = errors.Join(err, draft.Close()); err == nil {
+				err = os.Rename(draft.Name(), file)
+			}
+			if err != nil {
+				return err
+			}
+			if a.json {
+				return a.printJSON(map[string]any{"file": file, "format": o.Format, "events": events})
+			}
+			fmt.Fprintf(a.stdout, "%s: %d events, as %s\n", file, events, o.Format)
+			return nil
+		}),
+	}
+	flags, times := cmd.Flags(), []string{time.RFC3339Nano}
+	flags.StringVar(&o.Format, "format", "", "one of "+formats)
+	flags.StringVarP(&file, "output", "o", "", "the `file` to write")
+	flags.StringVar(&o.About, "about", "", "only what holds this `text`, or is in the trace with this id")
+	flags.StringSliceVar(&o.Processes, "process", nil, "only the processes with these names, in which * matches anything")
+	flags.TimeVar(&o.From, "from", time.Time{}, times, "only from this time on")
+	flags.TimeVar(&o.To, "to", time.Time{}, times, "only up to this time")
+	flags.StringSliceVar(&o.Mask, "mask", nil, "hide the values of the fields, headers and parameters with these `names`")
+	flags.BoolVar(&o.NoBodies, "no-bodies", false, "leave out every body and all output")
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("format"), cmd.MarkFlagRequired("output")))
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("format", cobra.FixedCompletions(export.Formats(), cobra.ShellCompDirectiveNoFileComp)))
+	return cmd
+}

@@ -1,0 +1,117 @@
+// Package export writes what a window's processes said in the formats of other tools.
+package export
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"reprise.dev/reprise/internal/export/mask"
+	"reprise.dev/reprise/internal/inspect"
+)
+
+// Options say what to export.
+type Options struct {
+	inspect.Transcript
+	Format   string
+	About    string   // if set, only what holds this text, or is in the trace with this id
+	Mask     []string // the names of fields to hide
+	NoBodies bool
+}
+
+// A line is one event on its way out.
+type line struct {
+	*inspect.Line
+	body   string // masked
+	wanted bool
+}
+
+// An encoder writes one format. It hears the lines that are not wanted too, which may complete one that is.
+type encoder interface {
+	add(line) error
+	finish() error
+}
+
+// A source is what every format says of where its contents came from.
+type source struct {
+	window, caveat string // the caveat is empty if the window is all that happened
+	about          string
+}
+
+var formats = map[string]func(io.Writer, source) encoder{"otlp": newOTLP, "parquet": newParquet, "perfetto": newPerfetto}
+
+// Formats lists those that can be written.
+func Formats() []string { return slices.Sorted(maps.Keys(formats)) }
+
+// Write replays a window into w, and returns how many events were wanted. If it fails, what it
+// has written must be thrown away: it may be from a replay that later diverged.
+func Write(ctx context.Context, w io.Writer, in *inspect.Inspector, o Options) (events int, err error) {
+	if formats[o.Format] == nil {
+		return 0, fmt.Errorf("%q is not a format: the formats are %s", o.Format, strings.Join(Formats(), ", "))
+	}
+	out, hide := bufio.NewWriterSize(w, 1<<20), mask.New(o.Mask)
+	e := formats[o.Format](out, source{window: in.Hash.String(), caveat: caveat(in), about: o.About})
+	err = in.Transcribe(ctx, o.Transcript, func(l *inspect.Line) error {
+		next := line{Line: l, wanted: strings.Contains(l.Traceparent, o.About) || l.Body != nil && strings.Contains(*l.Body, o.About)}
+		if next.wanted {
+			events++
+		}
+		if l.Body != nil && !o.NoBodies {
+			next.body = masked(hide, l)
+		}
+		return e.add(next)
+	})
+	if err == nil {
+		err = e.finish()
+	}
+	if err == nil {
+		err = out.Flush()
+	}
+	return events, err
+}
+
+func caveat(in *inspect.Inspector) string {
+	var caveats []string
+	if in.Derived != "" {
+		caveats = append(caveats, "a rerun, not what happened: "+in.Derived)
+	}
+	if len(in.Absent) > 0 {
+		caveats = append(caveats, "partial: it lacks "+strings.Join(in.Absent, ", "))
+	}
+	return strings.Join(caveats, "; ")
+}
+
+func masked(hide mask.Mask, l *inspect.Line) string {
+	switch {
+	case l.Kind == inspect.Output:
+		return hide.Output(*l.Body)
+	case l.Call != 0 && !strings.HasPrefix(method(l), "/"):
+		return hide.HTTP(*l.Body)
+	}
+	return hide.Body(*l.Body)
+}
+
+func method(l *inspect.Line) string {
+	if l.Method == nil {
+		return ""
+	}
+	return *l.Method
+}
+
+// title names an event in a viewer.
+func title(l *inspect.Line) string {
+	return strings.TrimSpace(string(l.Kind) + " " + method(l))
+}
+
+// trace takes apart a W3C traceparent. Both are empty unless it is well formed.
+func trace(l *inspect.Line) (id, parent string) {
+	parts := strings.Split(l.Traceparent, "-")
+	if len(parts) < 4 || len(parts[1]) != 32 || len(parts[2]) != 16 || strings.Trim(parts[1]+parts[2], "0123456789abcdef") != "" {
+		return "", ""
+	}
+	return parts[1], parts[2]
+}
