@@ -100,6 +100,20 @@ func TestClockSetBack(t *testing.T) {
 	}
 }
 
+// Those who hear from such a process wait only so long, so its stamps must never be sealed.
+func TestStampsFromTheFarFutureAreAHole(t *testing.T) {
+	h := newHost(t)
+	wild := h.start("wild")
+	h.drain()
+	offset := h.dir.ClockOffset()
+	h.dir.SetClockOffset(offset + time.Hour.Microseconds())
+	wild.Add(tick)
+	h.dir.SetClockOffset(offset)
+	if r := h.flush().Reports[0]; r.Gap == nil || len(r.Runs) > 0 {
+		t.Errorf("got %+v", r)
+	}
+}
+
 func TestSilentDeath(t *testing.T) {
 	h := newHost(t)
 	p := h.start("a")

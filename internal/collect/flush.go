@@ -16,9 +16,10 @@ import (
 // that fails is simply dropped.
 type flush struct {
 	*Collector
-	time  int64 // what is to be promised
-	marks map[format.ProcessID]mark
-	views map[format.ProcessID]view
+	time   int64 // what is to be promised
+	latest int64 // no event in the views can rightly be stamped later
+	marks  map[format.ProcessID]mark
+	views  map[format.ProcessID]view
 
 	log  format.LogWriter
 	runs map[format.ProcessID][]format.Run
@@ -68,6 +69,7 @@ func (f *flush) look() error {
 			f.marks[id] = mark{Process: ring.Process}
 		}
 	}
+	f.latest = max(f.dir.Now(), f.time) + f.dir.MaxAhead()*abi.LongestWait/2
 	return nil
 }
 
@@ -87,6 +89,8 @@ func (f *flush) read(id format.ProcessID) (full bool) {
 			return false
 		case r.Seq > maxSeq:
 			refused = errors.New("its ring holds an event with an impossible number")
+		case r.Time > f.latest:
+			refused = errors.New("its clock is far ahead of the fleet's")
 		default:
 			refused = f.add(&m, r)
 		}

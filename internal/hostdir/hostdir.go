@@ -319,3 +319,6 @@ func makeFolder(path string) error {
 	}
 	return errors.Join(os.MkdirAll(path, folderMode), os.Chmod(path, folderMode))
 }
+
+// MaxAhead is how far ahead of the fleet's time a tag may be, in µs.
+func (d *Dir) MaxAhead() int64 { return atomic.LoadInt64(&d.host.MaxAhead) }

@@ -164,6 +164,7 @@ func (r *recording) finishIfBegun() *window.Window {
 type replayed struct {
 	Name           string `json:"name"`
 	Verified       int    `json:"checkpoints_verified"`
+	Unconfirmed    struct{ Text string }
 	stdout, stderr string
 }
 

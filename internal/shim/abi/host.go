@@ -66,7 +66,8 @@ type Host struct {
 	// Floor is below every stamp of a process born later. The agent raises it, then lists the
 	// rings; a process names its ring, then reads this.
 	Floor int64
-	// MaxAhead is how far ahead of the fleet's time a tag may be. One beyond it makes a hole until its time.
+	// MaxAhead is how far ahead of the fleet's time a tag may be. One beyond it makes a hole until its time,
+	// or for LongestWait.
 	MaxAhead int64
 	// WallSkew is added to the wall clock that services see. Only the stand-in sets it.
 	WallSkew int64
@@ -175,3 +176,8 @@ type Listener struct {
 	Families  uint64 // for "any": 1 if it hears IPv4, plus 2 if it hears IPv6
 	Remote    uint64 // not 0 if an agent wrote this; TCP only, where a stale entry is harmless
 }
+
+// LongestWait bounds the hole that one tag from the future makes, in multiples of MaxAhead. A tag
+// that is further ahead is forged, or else its sender is in a hole too: an agent puts any process
+// in one that stamps half as far ahead.
+const LongestWait = 6

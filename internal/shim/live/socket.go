@@ -255,8 +255,9 @@ func (d *driver) hear(r *abi.Record, from *tag.Hello, t *tag.Tag) {
 		cause.AddHex(from.Process, 16)
 		cause.Add(" is wrong")
 		d.lose(&cause)
-		// Whatever we do from now on may be an effect of that write, so the hole lasts until its time.
-		d.checkpoints.retry = max(d.checkpoints.retry, t.Time+1)
+		// Whatever we do from now on may be an effect of that write, so the hole lasts until its time;
+		// but a forgery may not stop the recording for long.
+		d.checkpoints.retry = max(d.checkpoints.retry, min(t.Time, d.clock.fleet()+abi.LongestWait*host().MaxAhead)+1)
 		return
 	}
 	d.log.time = max(d.log.time, t.Time+1)
