@@ -3,11 +3,6 @@ package replay
 import (
 	"context"
 	"fmt"
-	"math"
-	"os"
-	"path/filepath"
-	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -36,37 +31,6 @@ func (s *session) reserve(ctx context.Context, goals []*goal) (release func(), e
 			len(goals), need>>20, s.limit>>20)
 	}
 	return func() { s.memory.Release(int64(need)) }, s.memory.Acquire(ctx, int64(need))
-}
-
-// freeMemory is what the machine can spare, within the limits of our control groups.
-func freeMemory() uint64 {
-	free := uint64(math.MaxInt64)
-	if kib, ok := readNumber("/proc/meminfo", "MemAvailable:"); ok {
-		free = kib << 10
-	}
-	groups, _ := os.ReadFile("/proc/self/cgroup") // without it, there is no known limit
-	_, group, _ := strings.Cut(string(groups), "0::")
-	for group = filepath.Join("/", strings.TrimSpace(group)); ; group = filepath.Dir(group) {
-		if limit, ok := readNumber(filepath.Join("/sys/fs/cgroup", group, "memory.max"), ""); ok {
-			used, _ := readNumber(filepath.Join("/sys/fs/cgroup", group, "memory.stat"), "anon ")
-			free = min(free, limit-min(used, limit))
-		}
-		if group == "/" {
-			return free
-		}
-	}
-}
-
-// readNumber returns the number that follows the first label in a file.
-func readNumber(path, label string) (uint64, bool) {
-	text, _ := os.ReadFile(path)
-	_, after, _ := strings.Cut(string(text), label)
-	fields := strings.Fields(after)
-	if len(fields) == 0 {
-		return 0, false
-	}
-	n, err := strconv.ParseUint(fields[0], 10, 63)
-	return n, err == nil
 }
 
 // usedCPU is the processor time of this program and of the children that it has waited for.

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"reprise.dev/reprise/internal/replay/puppet"
+	"reprise.dev/reprise/internal/replay/sandbox"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -36,7 +37,7 @@ func newSession(w *window.Window, o Options) (*session, error) {
 	}
 	s := &session{Stage: stage, options: o, limit: o.Memory}
 	if s.limit == 0 {
-		s.limit = freeMemory()
+		s.limit = sandbox.FreeMemory()
 	}
 	s.memory = semaphore.NewWeighted(int64(s.limit))
 	return s, nil

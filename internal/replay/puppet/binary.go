@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise.dev/reprise/internal/replay/sandbox"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
@@ -27,6 +28,9 @@ type Binary struct {
 	text uint32
 }
 
+// maxBinary is more than Go can link.
+const maxBinary = 4 << 30
+
 // Load reads an executable.
 func Load(r io.Reader) (*Binary, error) {
 	fd, err := unix.MemfdCreate("reprise", unix.MFD_CLOEXEC|unix.MFD_EXEC)
@@ -37,7 +41,12 @@ func Load(r io.Reader) (*Binary, error) {
 		return nil, fmt.Errorf("making room for a binary: %w; replay needs the sysctl vm.memfd_noexec below 2", err)
 	}
 	b := &Binary{file: os.NewFile(uintptr(fd), "binary")}
-	if _, err = io.Copy(b.file, r); err == nil {
+	room := int64(min(sandbox.FreeMemory()/2, maxBinary)) // a window may name one piece any number of times
+	if size, copyErr := io.Copy(b.file, io.LimitReader(r, room)); copyErr != nil {
+		err = copyErr
+	} else if size == room {
+		err = fmt.Errorf("a binary is larger than the %d MiB that there is room for", room>>20)
+	} else {
 		err = b.examine()
 	}
 	if err != nil {

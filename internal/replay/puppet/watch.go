@@ -76,7 +76,7 @@ func (p *Puppet) died() error {
 		p.ended = &Failure{"the process made a system call of its own, and the sandbox killed it"}
 	case status.Signal() == unix.SIGKILL:
 		// The sandbox lets it send no signal, so this says nothing about the recording.
-		p.ended = fmt.Errorf("a replayed process (pid %d) was killed from outside; if memory ran out, replay fewer epochs at once", p.pid)
+		p.ended = fmt.Errorf("a replayed process (pid %d) was killed, most likely because memory ran out; replay fewer epochs at once, or on a larger machine", p.pid)
 	default:
 		p.ended = &Failure{"the process died of " + unix.SignalName(status.Signal())}
 	}

@@ -28,13 +28,17 @@ func filter(allowed []uint32, ticket uint64) []unix.SockFilter {
 	// The same numbers mean other calls at the 32-bit door.
 	rules := []unix.SockFilter{load(atArch), jump(unix.BPF_JEQ, unix.AUDIT_ARCH_X86_64, 1, 0), kill, load(atNumber)}
 	for _, number := range allowed {
-		if number == unix.SYS_MADVISE {
-			// Under root, the advice from MADV_HWPOISON up takes pages away from the machine.
-			rules = append(rules, jump(unix.BPF_JEQ, number, 0, 4),
-				load(atArguments+2*8), jump(unix.BPF_JGE, unix.MADV_HWPOISON, 0, 1), kill, allow)
-			continue
+		unless := func(argument uint32, test uint16, k uint32) {
+			rules = append(rules, jump(unix.BPF_JEQ, number, 0, 4), load(atArguments+argument*8), jump(test, k, 0, 1), kill, allow)
 		}
-		rules = append(rules, jump(unix.BPF_JEQ, number, 0, 1), allow)
+		switch number {
+		case unix.SYS_MADVISE: // under root, the advice from MADV_HWPOISON up takes pages away from the machine
+			unless(2, unix.BPF_JGE, unix.MADV_HWPOISON)
+		case unix.SYS_MMAP: // the guard would not see such memory
+			unless(3, unix.BPF_JSET, unix.MAP_SHARED|unix.MAP_HUGETLB)
+		default:
+			rules = append(rules, jump(unix.BPF_JEQ, number, 0, 1), allow)
+		}
 	}
 	return append(rules,
 		jump(unix.BPF_JEQ, unix.SYS_EXECVEAT, 0, 5),

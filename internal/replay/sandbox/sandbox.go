@@ -30,14 +30,16 @@ type Spec struct {
 }
 
 // Start starts the program and returns its pid. The caller must wait for it. It is killed
-// when the calling program ends, however that happens.
+// when the calling program ends, however that happens; or if memory runs out, and it holds most.
 func Start(s Spec) (pid int, err error) {
 	done := make(chan struct{})
 	parent() <- func() {
 		pid, err = start(s)
 		close(done)
 	}
-	<-done
+	if <-done; err == nil {
+		theGuard.add(pid)
+	}
 	return pid, err
 }
 

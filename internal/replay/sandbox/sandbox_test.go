@@ -96,6 +96,7 @@ func TestHostileProgramsAreKilled(t *testing.T) {
 		"kill":     program(t, "", sys(unix.SYS_KILL, 1, 0)),
 		"execve":   program(t, harmless, sys(unix.SYS_EXECVE, textAt, 0, 0)),
 		"execveat": program(t, harmless, sys(unix.SYS_EXECVEAT, unix.AT_FDCWD, textAt, 0, 0, 0)),
+		"share":    program(t, "", sys(unix.SYS_MMAP, 0, 4096, unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_ANONYMOUS, -1)),
 		"poison":   program(t, "", sys(unix.SYS_MADVISE, 0, 0, unix.MADV_HWPOISON)),
 	} {
 		pid, channel := confine(t, path)
@@ -148,6 +149,26 @@ func TestOnlyTheChannelIsInherited(t *testing.T) {
 	open, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid))
 	if err != nil || len(open) != 1 || open[0].Name() != "3" {
 		t.Errorf("its descriptors are %v (%v), want only 3", open, err)
+	}
+}
+
+func TestAGluttonIsKilledAndNoOther(t *testing.T) {
+	defer func(usual *guard) { theGuard = usual }(theGuard)
+	theGuard = &guard{allowance: func() uint64 { return 32 << 20 }}
+	modest, channel := confine(t, talker(t))
+	defer channel.Close()
+	defer wait(t, modest)
+	defer func() { _ = unix.Kill(modest, unix.SIGKILL) }()
+
+	take := sys(unix.SYS_MMAP, 0, 128<<20, unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_POPULATE, -1)
+	glutton, idle := confine(t, program(t, "", take, sys(unix.SYS_READ, abi.TapeFD, textAt, 1)))
+	defer idle.Close()
+	defer time.AfterFunc(time.Minute, func() { _, _ = idle.Write([]byte{0}) }).Stop()
+	if status := wait(t, glutton); status.Signal() != unix.SIGKILL {
+		t.Errorf("the glutton ended with status %#x, want SIGKILL", status)
+	}
+	if pid, _ := unix.Wait4(modest, nil, unix.WNOHANG, nil); pid != 0 {
+		t.Fatal("the other was killed too")
 	}
 }
 
