@@ -152,6 +152,8 @@ func (p *planner) place(run storedRun) {
 	case run.Last == 0:
 		p.start = &run
 		return
+	case run.Last == 1 && run.Segment == 0: // it was killed before its first checkpoint, and so did nothing
+		return
 	case run.First == run.Segment && run.First >= p.next:
 		p.checkpoint(run)
 	}

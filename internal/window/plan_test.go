@@ -122,3 +122,13 @@ func TestPlan(t *testing.T) {
 		})
 	}
 }
+
+// Its Start and the Exit that the agent adds may come in one summary, or in two.
+func TestAKillBeforeTheFirstCheckpointIsNoHole(t *testing.T) {
+	for _, runs := range [][]format.Run{{{Last: 1, From: 5, To: 5}}, {{From: 5, To: 5}, {First: 1, Last: 1, From: 6, To: 6}}} {
+		s := &format.Summary{Time: 9, Reports: []format.Report{{Process: format.Process{ID: 1, Name: "a"}, Runs: runs, Next: 2, Exited: true}}}
+		if got := outline(window.Plan([]*format.Summary{s}, window.Span{From: 1, To: 9})); got != "" {
+			t.Errorf("got %s", got)
+		}
+	}
+}
