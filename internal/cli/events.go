@@ -119,5 +119,8 @@ func showEvent(e inspect.Event) string {
 	default:
 		gist = append(gist, e.Detail)
 	}
+	if e.Unconfirmed {
+		gist = append(gist, "[killed just then: perhaps never written]")
+	}
 	return strings.TrimSpace(fmt.Sprintf("%s  %-32v %-10s %s", e.Time.Format("15:04:05.000000"), e.ID, e.Kind, strings.Join(gist, " ")))
 }

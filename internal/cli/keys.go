@@ -9,22 +9,40 @@ import (
 )
 
 func keysCommand(a *app) *cobra.Command {
-	var people []string
+	var people, hosts []string
 	cmd := &cobra.Command{
 		Use:   "keys FOLDER",
 		Short: "Make a new fleet's keys and certificates",
-		Args:  cobra.ExactArgs(1),
+		Long: `Make a new fleet's keys and certificates.
+
+Each host needs a certificate in its own name. With --host, a folder that already holds a fleet's
+keys is added to, and nothing in it is changed.`,
+		Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			if err := config.Keys(args[0]).GenerateFor(people); err != nil {
+			keys := config.Keys(args[0])
+			_, err := keys.FleetKey()
+			adding := err == nil && len(hosts) > 0 && len(people) == 0
+			if !adding {
+				if err := keys.GenerateFor(people); err != nil {
+					return err
+				}
+			}
+			if err := keys.Issue(hosts...); err != nil {
 				return err
 			}
 			if a.json {
 				return a.printJSON(map[string]string{"keys": args[0]})
 			}
-			fmt.Fprintf(a.stdout, "Made keys in %s. Keep a copy: without them nothing recorded can be read.\n", args[0])
+			if !adding {
+				fmt.Fprintf(a.stdout, "Made keys in %s. Keep a copy: without them nothing recorded can be read.\n", args[0])
+			}
+			for _, host := range hosts {
+				fmt.Fprintf(a.stdout, "Give %s to that host alone.\n", keys.HostFile(host))
+			}
 			return nil
 		},
 	}
 	cmd.Flags().StringSliceVar(&people, "for", nil, "also make certificates in a person's `name`, which the audit log shows; repeat for each")
+	cmd.Flags().StringSliceVar(&hosts, "host", nil, "make a certificate for the host of this `name`; repeat for each")
 	return cmd
 }

@@ -38,7 +38,10 @@ func recorderCommand(a *app) *cobra.Command {
 		Long: `Store what a cluster's agents ship, and publish its cuts.
 
 All of a new cluster's recorders must be up together once. After that a majority is enough. To
-replace a disk, start the recorder on an empty folder: it fetches everything from its peers.`,
+replace a disk, start the recorder on an empty folder: it fetches everything from its peers.
+
+Give it a --run-dir. A recorder that starts without its note there cannot tell whether its disk
+was rolled back, and has no say in the roster until it has heard from both of its peers.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return n.run(a, "recorder", o.Name, func(log *slog.Logger, ready func()) error {
@@ -59,6 +62,7 @@ replace a disk, start the recorder on an empty folder: it fetches everything fro
 	}
 	n.addFlags(cmd)
 	cmd.Flags().StringVar(&o.Name, "name", "", "the recorder's `name` in the config")
+	cmd.Flags().StringVar(&o.RunDir, "run-dir", "", "a `folder` on tmpfs that outlasts the recorder, and is never restored from a copy")
 	cobra.CheckErr(cmd.MarkFlagRequired("name"))
 	return cmd
 }

@@ -26,6 +26,8 @@ It exits 4 with the first differing event if not.
 
 The files that --logs writes cover the window from its start to its end, without the run-up
 from the checkpoints before it. The lives of one name follow each other in the same file.
+If a process was killed as it printed, that last output may never have been seen live; it is
+then also quoted in NAME.unconfirmed.
 
 To share the work among N machines, run each with its own --part I/N and a --verdict file, and
 give the files to "reprise merge". A machine needs only what "reprise pull --part I/N" fetches.`,
@@ -128,6 +130,11 @@ func (a *app) printReplay(r *replay.Report, err error) error {
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%.16s\t%.16s\n", p.Name, p.Events, p.Deliveries, p.Checkpoints, p.MessageDigest, p.StateDigest)
 	}
 	err = table.Flush()
+	for _, p := range r.Processes {
+		if p.Unconfirmed != (replay.Unconfirmed{}) {
+			fmt.Fprintln(a.stdout, p.Unconfirmed)
+		}
+	}
 	_, last := fmt.Fprintf(a.stdout, "Exact: %d events, %d deliveries and %d checkpoints' memory matched, in %.1f s (%.1f s of CPU).\n",
 		r.Events, r.Deliveries, r.Checkpoints, r.Seconds, r.CPUSeconds)
 	return errors.Join(err, last)

@@ -29,6 +29,8 @@ type Event struct {
 	Time    time.Time      `json:"time"`             // hybrid logical time, which respects causes
 	Wall    time.Time      `json:"wall_time"`        // what the process's own clock said, which need not
 	RunUp   bool           `json:"run_up,omitempty"` // it is before the window's From
+	// Unconfirmed marks a write that may never have been made, since its process was killed just then.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 
 	// For whatever passes through a socket. Method is empty unless the message is an RPC's.
 	Peer   string  `json:"peer,omitempty"`
@@ -124,7 +126,7 @@ func (in *Inspector) Describe(s *window.Segment, r *abi.Record) Event {
 	e := Event{
 		ID: s.Process.Event(r.Seq), Process: s.Process.Name, Kind: KindOf(r),
 		Time: window.Time(r.Time), Wall: window.Time(r.Mono + r.Wall), RunUp: r.Time < in.From,
-		Segment: s, Record: *r,
+		Unconfirmed: in.Window.Unconfirmed(s, r), Segment: s, Record: *r,
 	}
 	switch r.Kind {
 	case abi.Send, abi.Deliver:

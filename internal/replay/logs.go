@@ -3,6 +3,7 @@ package replay
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,7 +40,7 @@ func openLogs(dir string, w *window.Window, epochs [][]goal) (*logs, error) {
 		l.due[g.segment.Process.Name] = append(l.due[g.segment.Process.Name], g.segment)
 	}
 	for _, p := range w.Processes {
-		if err := l.write(p.Name, os.O_TRUNC, nil, nil); err != nil {
+		if err := errors.Join(l.write(p.Name, os.O_TRUNC, nil, nil), os.RemoveAll(l.path(p.Name, ".unconfirmed"))); err != nil {
 			return nil, err
 		}
 	}
@@ -57,15 +58,23 @@ func (l *logs) add(s *window.Segment, o *outcome) error {
 		if err := l.write(name, os.O_APPEND, next.stdout, next.stderr); err != nil {
 			return err
 		}
+		if u := next.unconfirmed; u.Text != "" {
+			if err := writeFile(l.path(name, ".unconfirmed"), os.O_APPEND, fmt.Appendln(nil, u)); err != nil {
+				return err
+			}
+		}
 		next.stdout, next.stderr = nil, nil
 	}
 	return nil
 }
 
 func (l *logs) write(name string, how int, stdout, stderr []byte) error {
-	// The window chose the name, and may not choose the folder.
-	path := filepath.Join(l.dir, strings.ReplaceAll(name, "/", "_")+".out")
-	return errors.Join(writeFile(path, how, stdout), writeFile(strings.TrimSuffix(path, ".out")+".err", how, stderr))
+	return errors.Join(writeFile(l.path(name, ".out"), how, stdout), writeFile(l.path(name, ".err"), how, stderr))
+}
+
+// path names one of a name's files. The window chose the name, and may not choose the folder.
+func (l *logs) path(name, suffix string) string {
+	return filepath.Join(l.dir, strings.ReplaceAll(name, "/", "_")+suffix)
 }
 
 func writeFile(path string, how int, b []byte) error {

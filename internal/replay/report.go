@@ -45,6 +45,23 @@ type Process struct {
 	MessageDigest     Digest      `json:"message_digest"`      // of all that it sent in the replay
 	LiveMessageDigest Digest      `json:"live_message_digest"` // the same, from the live digests in its log
 	StateDigest       format.Hash `json:"state_digest"`        // of its memory after its last event
+
+	Unconfirmed Unconfirmed `json:"unconfirmed,omitzero"`
+}
+
+// An Unconfirmed is the last write of a killed process, which the replay makes and the live process
+// may not have lived to.
+type Unconfirmed struct {
+	Event format.EventID `json:"event"`
+	Text  string         `json:"text,omitempty"` // if it is to stdout or stderr
+}
+
+func (u Unconfirmed) String() string {
+	what := "its last write to a socket"
+	if u.Text != "" {
+		what = fmt.Sprintf("its last output, %q,", u.Text)
+	}
+	return fmt.Sprintf("%v: the process was killed just then, so %s may never have been written live.", u.Event, what)
 }
 
 // merge adds another stretch of the same process. Only its last has a StateDigest.
@@ -53,6 +70,7 @@ func (p *Process) merge(q Process) {
 	p.MessageDigest.merge(q.MessageDigest)
 	p.LiveMessageDigest.merge(q.LiveMessageDigest)
 	p.StateDigest = cmp.Or(p.StateDigest, q.StateDigest)
+	p.Unconfirmed = cmp.Or(p.Unconfirmed, q.Unconfirmed)
 }
 
 // A Digest stands for a process's writes: the sum of a hash of each one's event number, size and
@@ -90,6 +108,7 @@ type outcome struct {
 	Counts
 	recorded, regenerated Digest
 	state                 format.Hash
+	unconfirmed           Unconfirmed
 	stdout, stderr        []byte
 }
 
@@ -97,6 +116,11 @@ func (o *outcome) note(w *window.Window, s *window.Segment, r *abi.Record, bytes
 	o.Events++
 	if format.IsDelivery(r) {
 		o.Deliveries++
+	}
+	if w.Unconfirmed(s, r) {
+		if o.unconfirmed.Event = s.Process.Event(r.Seq); r.Kind == abi.Output {
+			o.unconfirmed.Text = string(bytes)
+		}
 	}
 	if o.logging && r.Kind == abi.Output && r.Time >= w.From {
 		if r.FD == 2 {
@@ -118,7 +142,7 @@ func newReport(w *window.Window, outcomes map[*window.Segment]*outcome) (report 
 		sum := Process{Name: p.Name, ID: p.ID}
 		for _, s := range p.Segments {
 			if o := outcomes[s]; o != nil {
-				sum.merge(Process{Counts: o.Counts, MessageDigest: o.regenerated, LiveMessageDigest: o.recorded, StateDigest: o.state})
+				sum.merge(Process{Counts: o.Counts, MessageDigest: o.regenerated, LiveMessageDigest: o.recorded, StateDigest: o.state, Unconfirmed: o.unconfirmed})
 			}
 		}
 		if sum.Events > 0 {

@@ -275,11 +275,11 @@ func killAndReplay(t *testing.T, p program, within time.Duration) {
 		_ = r.processes[role].Process.Kill() // it may have missed its peer, and gone
 		_ = r.processes[role].Wait()
 	}
-	again := map[string]string{}
+	again := map[string]replayed{}
 	w := r.finishIfBegun()
 	if w != nil {
 		for _, p := range replay(t, w.Dir()) {
-			again[p.Name] = p.stdout
+			again[p.Name] = p
 		}
 	}
 	for _, role := range roles {
@@ -287,7 +287,10 @@ func killAndReplay(t *testing.T, p program, within time.Duration) {
 		if w == nil && (live != "" || lived > 20*time.Millisecond) {
 			t.Errorf("%s printed %d bytes in %v, and nothing was recorded", role, len(live), lived)
 		}
-		requireAllButOneLine(t, live, again[role])
+		requireAllButOneLine(t, live, again[role].stdout)
+		if unseen := strings.TrimPrefix(again[role].stdout, live); !strings.HasSuffix(again[role].Unconfirmed.Text, unseen) {
+			t.Errorf("%s never printed %q live, and the replay does not own up to that", role, unseen)
+		}
 	}
 }
 

@@ -1,0 +1,36 @@
+package window
+
+import "reprise.dev/reprise/internal/shim/abi"
+
+// Unconfirmed reports whether r, a record of s, is a write that may never have been made.
+//
+// A write is recorded first, so that nothing which anyone saw is missing. Any later event shows
+// that the process went on to make it, and so does a read. That leaves the very last event of a
+// process that was killed. Damage proves nothing here, and is left for others to report.
+func (w *Window) Unconfirmed(s *Segment, r *abi.Record) bool {
+	if r.Seq+1 != s.Last || s.Next != nil || r.Kind != abi.Write && r.Kind != abi.Output {
+		return false
+	}
+	if end := w.RecordsFrom(s, s.Last); !end.Next() || end.Record.Kind != abi.Exit || end.Record.Op != 0 {
+		return false
+	}
+	return r.Flags&abi.Tagged == 0 || !w.wasRead(s, r)
+}
+
+// wasRead looks for a read of a write in the write's own epoch, which every part of a window that
+// holds the write holds too. So all give one answer.
+func (w *Window) wasRead(s *Segment, write *abi.Record) bool {
+	for _, p := range w.Processes {
+		for _, other := range p.Segments {
+			if uint64(p.ID) != write.Peer || other.Epoch != s.Epoch || other.To < write.Time {
+				continue
+			}
+			for c := w.Records(other); c.Next(); {
+				if r := &c.Record; r.Kind == abi.Read && r.Peer == uint64(s.Process.ID) && r.Sent == write.Seq {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
