@@ -12,6 +12,7 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/recorder/api"
+	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/recorder/disk"
 	"reprise.dev/reprise/internal/recorder/pack"
 	"reprise.dev/reprise/internal/retention"
@@ -30,8 +31,8 @@ func (r *recorder) Put(ctx context.Context, request *api.PutRequest) (*api.PutRe
 		if err := r.cluster.Verify(it); err != nil {
 			return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 		}
-		if role := callerOf(ctx).Role; !mayStore(role, it.Label) {
-			return nil, forbidden(role, fmt.Sprintf("store item %x in the topic %q", it.Label.Id, it.Label.Topic))
+		if caller := callerOf(ctx); !mayStore(caller, it.Label) {
+			return nil, forbidden(caller, fmt.Sprintf("store item %x in the topic %q", it.Label.Id, it.Label.Topic))
 		}
 	}
 	put := r.disk.Put
@@ -40,6 +41,11 @@ func (r *recorder) Put(ctx context.Context, request *api.PutRequest) (*api.PutRe
 	}
 	if err := put(request.Items...); err != nil {
 		return nil, unavailable(err)
+	}
+	if slices.ContainsFunc(request.Items, func(it *api.Item) bool { return it.Label.Topic == client.TopicRosters }) {
+		if err := r.memory.stored(); err != nil {
+			return nil, unavailable(err)
+		}
 	}
 	return &api.PutResponse{Disk: r.disk.ID()}, nil
 }
@@ -107,6 +113,9 @@ func (r *recorder) Has(_ context.Context, request *api.HasRequest) (*api.HasResp
 
 func (r *recorder) List(_ context.Context, request *api.ListRequest) (*api.ListResponse, error) {
 	current, damaged := r.current(), r.disk.Damaged()
+	if request.Topic == client.TopicRosters {
+		current = r.memory.isWhole()
+	}
 	answer, err := r.disk.List(request)
 	if err != nil {
 		return nil, unavailable(err)
@@ -142,12 +151,12 @@ func (r *recorder) Clock(context.Context, *api.ClockRequest) (*api.ClockResponse
 }
 
 func (r *recorder) Post(ctx context.Context, request *api.PostRequest) (*api.PostResponse, error) {
-	role := callerOf(ctx).Role
+	caller := callerOf(ctx)
 	for _, n := range request.Notices {
-		if !mayPost(role, n.Key) {
-			return nil, forbidden(role, fmt.Sprintf("post %q", n.Key))
+		if !mayPost(caller, n.Key) {
+			return nil, forbidden(caller, fmt.Sprintf("post %q", n.Key))
 		}
-		if role == config.RoleInjector {
+		if caller.Role == config.RoleInjector {
 			if err := r.auditFaults(ctx, n); err != nil {
 				return nil, unavailable(fmt.Errorf("the faults cannot be put in the audit log: %w", err))
 			}
@@ -170,10 +179,12 @@ func (r *recorder) Watch(ctx context.Context, request *api.WatchRequest) (*api.W
 	return r.board.News(request), nil
 }
 
-func (r *recorder) Report(_ context.Context, request *api.ReportRequest) (*api.ReportResponse, error) {
-	if request.Agent != nil {
-		r.agents.Store(request.Agent.Host, request.Agent)
+func (r *recorder) Report(ctx context.Context, request *api.ReportRequest) (*api.ReportResponse, error) {
+	caller := callerOf(ctx)
+	if host := request.Agent.GetHost(); host != caller.Host {
+		return nil, forbidden(caller, fmt.Sprintf("report for the host %q", host))
 	}
+	r.agents.Store(caller.Host, request.Agent)
 	return &api.ReportResponse{}, nil
 }
 
@@ -189,6 +200,9 @@ func (r *recorder) Health(context.Context, *api.HealthRequest) (*api.HealthRespo
 	}
 	if _, err := r.kv(); err != nil {
 		health.Problem = err.Error()
+	}
+	if !r.retiring() && !r.memory.isWhole() {
+		health.Problem = errForgetful.Error()
 	}
 	if err := r.disk.Writable(); err != nil {
 		health.Problem = err.Error()

@@ -41,6 +41,7 @@ type Options struct {
 	Config   *config.Config
 	Name     string
 	Dir      string
+	RunDir   string // a folder in memory that outlasts the recorder, if there is one; see memory
 	WallSkew time.Duration
 	Log      *slog.Logger
 	// Serve is called once the recorder is ready: it knows the time, and can change the roster.
@@ -61,6 +62,7 @@ type recorder struct {
 	cluster *client.Cluster
 	peers   []*client.Recorder // the others of this cluster
 	disk    *disk.Disk
+	memory  *memory
 	clock   *fleettime.Clock
 	board   *board.Board
 
@@ -98,6 +100,9 @@ func Run(ctx context.Context, o Options) (err error) {
 	}
 	defer func() { err = errors.Join(err, r.disk.Close()) }()
 	others := r.meet(fleet)
+	if r.memory, err = openMemory(r.disk, r.current, o.RunDir, o.Name); err != nil {
+		return err
+	}
 	switch {
 	case r.retiring():
 		r.kv = func() (clientv3.KV, error) { return nil, errors.New("it is retiring") }
@@ -184,7 +189,7 @@ func (r *recorder) meet(fleet *client.Fleet) (others []*client.Recorder) {
 }
 
 func (r *recorder) embedEtcd(cluster *config.Cluster) {
-	c := etcd.Config{Name: r.Name, Cluster: cluster, Keys: r.Config.Keys, Dir: filepath.Join(r.Dir, "etcd"), Log: r.Log}
+	c := etcd.Config{Name: r.Name, Cluster: cluster, Keys: r.Config.Keys, Dir: filepath.Join(r.Dir, "etcd"), Whole: r.memory.isWhole, Log: r.Log}
 	for _, peer := range r.peers {
 		c.Peers = append(c.Peers, peer)
 	}
@@ -195,7 +200,7 @@ func (r *recorder) embedEtcd(cluster *config.Cluster) {
 // announce calls Serve when it is time.
 func (r *recorder) announce(ctx context.Context) {
 	for poll := time.Tick(20 * time.Millisecond); ; {
-		if _, err := r.kv(); err == nil && r.clock.Now() != 0 {
+		if _, err := r.kv(); err == nil && r.clock.Now() != 0 && r.memory.isWhole() {
 			break
 		}
 		select {

@@ -15,7 +15,7 @@ import (
 )
 
 // An agent writes recordings, a client reads them, and an injector injects faults. None may do
-// another's part. A recorder may store what it likes, since its peers copy its disk in any case.
+// another's part, and an agent may speak only for its own host. A recorder may store what it likes, since its peers copy its disk in any case.
 
 type callerKey struct{}
 
@@ -25,8 +25,8 @@ func callerOf(ctx context.Context) config.Caller {
 	return caller
 }
 
-func forbidden(role config.Role, what string) error {
-	return connect.Errorf(connect.CodePermissionDenied, "the role %q may not %s", role, what)
+func forbidden(caller config.Caller, what string) error {
+	return connect.Errorf(connect.CodePermissionDenied, "%q may not %s", caller.Name, what)
 }
 
 // mayCall says who may call what. Only recorders speak to etcd.
@@ -47,7 +47,8 @@ func mayCall(role config.Role, path string) bool {
 
 // mayStore says who may store what. An item with a topic must be named by its own hash, so that it
 // cannot take the place of one that is yet to come.
-func mayStore(role config.Role, l *api.Label) bool {
+func mayStore(caller config.Caller, l *api.Label) bool {
+	role := caller.Role
 	switch {
 	case role == config.RoleRecorder:
 		return true
@@ -56,16 +57,17 @@ func mayStore(role config.Role, l *api.Label) bool {
 	case api.ID(l.Id) != format.Sum(l.Summary) || l.BodySize > 0:
 		return false
 	case l.Topic == client.TopicSummaries:
-		return role == config.RoleAgent
+		s, err := format.ParseSummary(l.Summary)
+		return role == config.RoleAgent && err == nil && s.Host == caller.Host
 	}
 	return role == config.RoleClient && (l.Topic == client.TopicSeals || l.Topic == retention.TopicPins)
 }
 
 // mayPost says who may post under a key.
-func mayPost(role config.Role, key string) bool {
-	switch role {
+func mayPost(caller config.Caller, key string) bool {
+	switch caller.Role {
 	case config.RoleAgent:
-		return strings.HasPrefix(key, board.Listeners) || strings.HasPrefix(key, board.Receipts)
+		return key == board.Listeners+caller.Host || key == board.Receipts+caller.Host
 	case config.RoleRecorder:
 		return strings.HasPrefix(key, board.Fenced)
 	case config.RoleInjector:
@@ -75,10 +77,10 @@ func mayPost(role config.Role, key string) bool {
 }
 
 // mayChangeRoster lets anyone read it, agents join it, and only recorders close it or fence a host.
-func mayChangeRoster(role config.Role, request *api.RosterRequest) bool {
-	if _, joins := request.Change.(*api.RosterRequest_Join); joins && role == config.RoleAgent {
+func mayChangeRoster(caller config.Caller, request *api.RosterRequest) bool {
+	if caller.Role == config.RoleAgent && request.GetJoin() == caller.Host {
 		return true
 	}
 	_, closes := request.Change.(*api.RosterRequest_CloseThrough)
-	return role == config.RoleRecorder || closes && request.GetCloseThrough() == 0
+	return caller.Role == config.RoleRecorder || closes && request.GetCloseThrough() == 0
 }

@@ -37,28 +37,43 @@ func TestRightsAreSeparate(t *testing.T) {
 	post := func(n *api.Notice) try { return func(c *client.Cluster) error { return c.Post(ctx, n) } }
 	squatter := note("seals")
 	squatter.ID[0]++
+	summary := func(host string) try {
+		text := (&format.Summary{Host: host, Cluster: "us", Time: 1}).Encode()
+		return store(client.Item{ID: format.Sum(text), Topic: client.TopicSummaries, Time: 1, Summary: text})
+	}
+	enlist := func(host string) try {
+		return func(c *client.Cluster) error { _, err := c.Join(ctx, host); return err }
+	}
+	report := func(host string) try {
+		return func(c *client.Cluster) error { return c.Report(ctx, &api.AgentHealth{Host: host}) }
+	}
 
 	for what, right := range map[string]struct {
 		try
 		roles string
 	}{
-		"store a chunk":     {store(client.Item{ID: client.ID{1}}), "agent recorder"},
-		"store a summary":   {store(note("summaries")), "agent recorder"},
-		"store a manifest":  {store(note("manifests")), "recorder"},
-		"store an entry":    {store(note("audit")), "recorder"},
-		"expire the past":   {store(note("horizons")), "recorder"},
-		"pin":               {store(note("pins")), "client recorder"},
-		"store a seal":      {store(note("seals")), "client recorder"},
-		"take another's id": {store(squatter), "recorder"},
-		"inject":            {post(bulletin(orders)), "injector"},
-		"post listeners":    {post(&api.Notice{Key: "listeners/host"}), "agent"},
-		"post fences":       {post(&api.Notice{Key: "fenced/us"}), "recorder"},
-		"fetch":             {func(c *client.Cluster) error { _, err := c.Stored(ctx, data.ID); return err }, "client recorder"},
-		"list":              {func(c *client.Cluster) error { _, err := c.List(ctx, "t", 0, 1); return err }, "client recorder"},
-		"join":              {func(c *client.Cluster) error { _, err := c.Join(ctx, "host"); return err }, "agent recorder"},
-		"fence":             {func(c *client.Cluster) error { _, err := c.Fence(ctx, "nobody", 1); return err }, "recorder"},
-		"close the roster":  {func(c *client.Cluster) error { _, err := c.Roster(ctx, 1); return err }, "recorder"},
-		"read the roster":   {func(c *client.Cluster) error { _, err := c.Roster(ctx, 0); return err }, "agent client injector recorder"},
+		"store a chunk":      {store(client.Item{ID: client.ID{1}}), "agent recorder"},
+		"store a summary":    {summary("host"), "agent recorder"},
+		"forge a summary":    {summary("other"), "recorder"},
+		"join for another":   {enlist("other"), "recorder"},
+		"report":             {report("host"), "agent"},
+		"report for another": {report("other"), ""},
+		"post for another":   {post(&api.Notice{Key: "listeners/host2"}), ""},
+		"store a manifest":   {store(note("manifests")), "recorder"},
+		"store an entry":     {store(note("audit")), "recorder"},
+		"expire the past":    {store(note("horizons")), "recorder"},
+		"pin":                {store(note("pins")), "client recorder"},
+		"store a seal":       {store(note("seals")), "client recorder"},
+		"take another's id":  {store(squatter), "recorder"},
+		"inject":             {post(bulletin(orders)), "injector"},
+		"post listeners":     {post(&api.Notice{Key: "listeners/host"}), "agent"},
+		"post fences":        {post(&api.Notice{Key: "fenced/us"}), "recorder"},
+		"fetch":              {func(c *client.Cluster) error { _, err := c.Stored(ctx, data.ID); return err }, "client recorder"},
+		"list":               {func(c *client.Cluster) error { _, err := c.List(ctx, "t", 0, 1); return err }, "client recorder"},
+		"join":               {enlist("host"), "agent recorder"},
+		"fence":              {func(c *client.Cluster) error { _, err := c.Fence(ctx, "nobody", 1); return err }, "recorder"},
+		"close the roster":   {func(c *client.Cluster) error { _, err := c.Roster(ctx, 1); return err }, "recorder"},
+		"read the roster":    {func(c *client.Cluster) error { _, err := c.Roster(ctx, 0); return err }, "agent client injector recorder"},
 	} {
 		for _, role := range []config.Role{config.RoleAgent, config.RoleClient, config.RoleInjector, config.RoleRecorder} {
 			c := f.Dial(role).Cluster("us")
@@ -111,6 +126,10 @@ func TestOnlyARecorderCanSignAManifest(t *testing.T) {
 		cfg.Keys = config.Keys(t.TempDir())
 		check(t, os.CopyFS(string(cfg.Keys), os.DirFS(string(f.Config.Keys))))
 		_, cert, key := keys.TLSFiles(role)
+		if role == config.RoleAgent {
+			check(t, keys.Issue("host"))
+			cert, key = keys.HostFile("host"), keys.HostFile("host")
+		}
 		_, asCert, asKey := cfg.Keys.TLSFiles(config.RoleRecorder)
 		check(t, os.WriteFile(asCert, must(os.ReadFile(cert)), 0o600))
 		check(t, os.WriteFile(asKey, must(os.ReadFile(key)), 0o600))

@@ -22,9 +22,11 @@ import (
 // rosterTimeout bounds a change. One that etcd lost with its leader is better begun again.
 const rosterTimeout = 4 * time.Second
 
+var errForgetful = errors.New("its disk may be old, so it has no say in the roster until it has caught up with its peers")
+
 func (r *recorder) Roster(ctx context.Context, request *api.RosterRequest) (*api.RosterResponse, error) {
-	if role := callerOf(ctx).Role; !mayChangeRoster(role, request) {
-		return nil, forbidden(role, "make that change to the roster")
+	if caller := callerOf(ctx); !mayChangeRoster(caller, request) {
+		return nil, forbidden(caller, "make that change to the roster")
 	}
 	now := r.clock.Now()
 	if now == 0 {
@@ -107,6 +109,9 @@ func (r *recorder) changeRoster(ctx context.Context, change func(roster.Roster) 
 	listing, err := r.cluster.Last(ctx, client.TopicRosters, math.MaxInt64, 2)
 	if err != nil {
 		return roster.Roster{}, err
+	}
+	if !listing.Complete {
+		return roster.Roster{}, errors.New("too few recorders know that they have lost no roster; start all of the cluster's, on an empty folder if need be")
 	}
 	var stored roster.Roster
 	for _, e := range listing.Entries {

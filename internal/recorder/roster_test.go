@@ -100,6 +100,39 @@ func TestAMemberIsRolledBackAsAnotherDies(t *testing.T) {
 	}
 }
 
+// A host joins while one recorder is away. Of the two that know, one dies and the other is rolled
+// back. The two that are left are a majority, and neither has heard of the host.
+func TestAForgetfulMajorityClosesNoRoster(t *testing.T) {
+	for _, rebooted := range []bool{false, true} {
+		t.Run(fmt.Sprint("rebooted=", rebooted), func(t *testing.T) {
+			f, c := start(t)
+			join(t, c, "first")
+			f.StopAll()
+			check(t, os.CopyFS(f.Dir("old"), os.DirFS(f.Dir("us-2"))))
+			f.Start("us-1")
+			f.Start("us-2")
+			join(t, c, "second") // a mere restart does not need the third
+			f.StopAll()
+			check(t, errors.Join(os.RemoveAll(f.Dir("us-2")), os.Rename(f.Dir("old"), f.Dir("us-2"))))
+			if rebooted {
+				check(t, os.Remove(filepath.Join(f.Dir("run"), "us-2.roster")))
+			}
+
+			f.Start("us-2")
+			f.Start("us-3")
+			for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+				if r, err := c.Roster(t.Context(), time.Now().UnixMicro()); err == nil {
+					t.Fatalf("a roster was closed without the second host: %+v", r)
+				}
+			}
+			f.Start("us-1")
+			if r := join(t, c, "third"); len(r.Members) != 3 {
+				t.Errorf("the roster is %+v", r)
+			}
+		})
+	}
+}
+
 func TestTheOperatorsEtcdServesInstead(t *testing.T) {
 	t.Parallel()
 	f := recordertest.New(t, "us")
@@ -113,8 +146,7 @@ func TestTheOperatorsEtcdServesInstead(t *testing.T) {
 	defer operators.Close()
 
 	f.Config.Clusters[0].Etcd = []string{"https://" + operators.Clients[0].Addr().String()}
-	f.Start("us-1")
-	f.Start("us-2") // with no etcd to found, the third is not needed
+	f.StartAll()
 	defer f.StopAll()
 	join(t, f.Dial(config.RoleAgent).Cluster("us"), "host")
 	if revision := operators.Server.KV().Rev(); revision < 2 {
@@ -126,7 +158,7 @@ func BenchmarkAThousandHostsJoin(b *testing.B) {
 	for range b.N {
 		b.StopTimer()
 		f := recordertest.Start(b, "us")
-		c := f.Dial(config.RoleAgent).Cluster("us")
+		c := f.DialInsider().Cluster("us")
 		b.StartTimer()
 		var hosts sync.WaitGroup
 		for i := range 1000 {

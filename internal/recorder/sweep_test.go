@@ -29,6 +29,9 @@ type past struct {
 
 const day = int64(24 * time.Hour / time.Microsecond)
 
+// often is how often to cut, for sweeps to come several times a second.
+const often = 5 * time.Millisecond
+
 func chunk(size int) client.Item {
 	body := make([]byte, size)
 	rand.Read(body)
@@ -36,10 +39,10 @@ func chunk(size int) client.Item {
 }
 
 // newPast stores a past, two days to a pack, while the recorders keep everything.
-func newPast(t *testing.T) *past {
+func newPast(t *testing.T, cutEvery time.Duration) *past {
 	t.Parallel()
 	p := &past{t: t, f: recordertest.New(t, "us"), now: time.Now().UnixMicro(), binary: chunk(1000)}
-	p.f.Config.CutEvery = 5 * time.Millisecond
+	p.f.Config.CutEvery = cutEvery
 	p.c = p.f.DialInsider().Cluster("us")
 	for ago := len(p.days) - 1; ago >= 0; ago-- {
 		if ago%2 == 1 {
@@ -90,7 +93,7 @@ func (p *past) awaitOnly(days ...int) {
 }
 
 func TestWhatHasExpiredGoesUnlessItIsPinnedOrNeeded(t *testing.T) {
-	p := newPast(t)
+	p := newPast(t, often)
 	pin := func(name string, ago int64) error {
 		return retention.Add(t.Context(), p.c, name, p.now-ago*day-1e6, p.now-ago*day+1e6)
 	}
@@ -115,10 +118,21 @@ func TestWhatHasExpiredGoesUnlessItIsPinnedOrNeeded(t *testing.T) {
 }
 
 func TestTheOldestGoWhenRoomIsShort(t *testing.T) {
-	p := newPast(t)
+	p := newPast(t, often)
 	p.restart(100*24*time.Hour, 450*config.KiB) // room for four days, and not for five
 	p.awaitOnly(0, 1, 2, 3)
 	if k := must(retention.Read(t.Context(), p.c)); k.Horizon <= p.now-4*day || k.Horizon > p.now-3*day {
 		t.Errorf("the horizon is %v ago", time.Duration(p.now-k.Horizon)*time.Microsecond)
 	}
+}
+
+// A recorder may first read a summary after a peer has moved the horizon past it. Here all of them
+// do, since none sweeps until the horizon is stored. Its chunks must not then pass for new ones.
+func TestWhatExpiredBeforeItWasReadGoesToo(t *testing.T) {
+	p := newPast(t, time.Hour)
+	eventually(t, "moving the horizon", func() error { _, err := retention.Advance(t.Context(), p.c, p.now-7*day/2); return err })
+	p.f.StopAll()
+	p.f.Config.CutEvery = often
+	p.f.StartAll()
+	p.awaitOnly(0, 1, 2, 3)
 }

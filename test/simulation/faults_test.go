@@ -39,6 +39,7 @@ var mildFaults = []fault{
 	{"empty a recorder's disk", at(unluckyRecorder, empty)},
 	{"roll a recorder's disk back", at(unluckyRecorder, rollBack)},
 	{"flip bits on a recorder's disk", at(unluckyRecorder, flipBits)},
+	{"leave a host's latest chunks on one silent recorder", hideChunks},
 	{"flip bits in a recorder's index", at(unluckyRecorder, func(n *node, dice dice, until time.Time) {
 		kill(n, dice, until)
 		n.flipBitsIn(dice, "/index/")
@@ -130,6 +131,26 @@ func at(choose func(*world, dice) *node, harm func(*node, dice, time.Time)) func
 		}
 		return fmt.Sprintf("%s in %d steps", n.name, steps)
 	}
+}
+
+// hideChunks takes three faults in the right order, which chance seldom deals. One recorder is full,
+// so the other two hold the latest chunks. Then one of those is emptied, and the last dies for a
+// while: a majority says that the chunks are not there, and yet they are not lost.
+func hideChunks(w *world, dice dice, until time.Time) string {
+	host := anyHost(w, dice)
+	emptied := host.cluster.unlucky
+	others := slices.DeleteFunc(slices.Clone(host.cluster.recorders), func(r *node) bool { return r == emptied })
+	if !host.running() {
+		return "none"
+	}
+	fill(others[0], dice, until)
+	host.life.steps, host.life.doom = 1+dice.IntN(20), func() {
+		w.tell("FAULT empties %s and kills %s", emptied.name, others[1].name)
+		fill(others[0], dice, time.Now())
+		empty(emptied, dice, time.Now())
+		kill(others[1], dice, w.healing(5*time.Second))
+	}
+	return host.name
 }
 
 func anyHost(w *world, dice dice) *node { return pick(dice, w.hosts...).node }

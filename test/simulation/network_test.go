@@ -13,6 +13,8 @@ import (
 	"strconv"
 	"time"
 
+	"reprise.dev/reprise/internal/config"
+
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
@@ -67,7 +69,11 @@ func (l *life) call(request *http.Request, body []byte, answer http.ResponseWrit
 	}
 	arrived := request.WithContext(server.serving)
 	arrived.Body = io.NopCloser(bytes.NewReader(body))
-	arrived.TLS = &tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{{{Subject: pkix.Name{CommonName: string(l.role)}}}}}
+	name := string(l.role)
+	if l.role == config.RoleAgent {
+		name = config.Agent(l.name)
+	}
+	arrived.TLS = &tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{{{Subject: pkix.Name{CommonName: name}}}}}
 	calls.ServeHTTP(answer, arrived)
 	if !server.step() || !w.carry(to, l.node, dice) {
 		return errReset

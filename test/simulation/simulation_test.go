@@ -35,9 +35,10 @@ var (
 // the code, so each bug is also among those that are planted.
 var kept = map[int]string{
 	25:   "a process that was killed in a hole ran on in sealed time",
+	45:   "a damaged index that was thrown away came back with each crash",
 	90:   "a read from a hole took back a seal",
 	143:  "a host that had only just joined made a hole",
-	188:  "a chunk was given up on the word of a rolled-back recorder",
+	280:  "a chunk was given up on the word of a rolled-back recorder",
 	468:  "an end was invented from a rolled-back spool",
 	3028: "a damaged index hung the simulation",
 	3450: "a damaged index made the simulation run away",

@@ -57,13 +57,26 @@ type Recorder struct {
 	inFlight atomic.Int64
 }
 
-// Dial prepares to call the fleet in a role, from one of its clusters.
+// Dial prepares to call the fleet in any role but an agent's, from one of its clusters.
 func Dial(cfg *config.Config, role config.Role, from string) (*Fleet, error) {
 	tlsConfig, err := cfg.Keys.ClientTLS(role)
 	if err != nil {
 		return nil, err
 	}
-	keys, err := loadKeys(cfg.Keys, role)
+	return dialAs(cfg, role, tlsConfig, from)
+}
+
+// DialAgent prepares to call the fleet as the agent of a host in one of its clusters.
+func DialAgent(cfg *config.Config, host, from string) (*Fleet, error) {
+	tlsConfig, err := cfg.Keys.AgentTLS(host)
+	if err != nil {
+		return nil, err
+	}
+	return dialAs(cfg, config.RoleAgent, tlsConfig, from)
+}
+
+func dialAs(cfg *config.Config, role config.Role, tlsConfig *tls.Config, from string) (*Fleet, error) {
+	keys, err := loadKeys(cfg.Keys, role, newNotary(tlsConfig, role))
 	if err != nil {
 		return nil, err
 	}

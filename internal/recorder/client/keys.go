@@ -24,7 +24,7 @@ type keyring struct {
 	identity  age.Identity
 }
 
-func loadKeys(files config.Keys, role config.Role) (*keyring, error) {
+func loadKeys(files config.Keys, role config.Role, n *notary) (*keyring, error) {
 	if role == config.RoleInjector {
 		return &keyring{}, nil
 	}
@@ -32,11 +32,8 @@ func loadKeys(files config.Keys, role config.Role) (*keyring, error) {
 	if err != nil {
 		return nil, err
 	}
-	k := &keyring{mac: make([]byte, 32)}
+	k := &keyring{mac: make([]byte, 32), notary: n}
 	blake3.DeriveKey(k.mac, "reprise label mac 1", fleetKey[:])
-	if k.notary, err = loadNotary(files, role); err != nil {
-		return nil, err
-	}
 	if role == config.RoleRecorder {
 		return k, nil
 	}

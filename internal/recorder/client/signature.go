@@ -4,6 +4,7 @@ import (
 	"crypto"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -34,17 +35,13 @@ type notary struct {
 	checked map[[32]byte]bool
 }
 
-func loadNotary(files config.Keys, role config.Role) (*notary, error) {
-	secure, err := files.ClientTLS(role)
-	if err != nil {
-		return nil, err
-	}
+func newNotary(secure *tls.Config, role config.Role) *notary {
 	n := &notary{authority: secure.RootCAs, checked: map[[32]byte]bool{}}
 	if role == config.RoleRecorder {
 		n.key, _ = secure.Certificates[0].PrivateKey.(crypto.Signer)
 		n.chain = secure.Certificates[0].Certificate
 	}
-	return n, nil
+	return n
 }
 
 // statement is what is signed. Its first words keep it apart from all that TLS signs with the same key.

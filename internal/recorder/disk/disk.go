@@ -132,7 +132,7 @@ func (d *Disk) Close() error {
 	}
 	err = errors.Join(err, d.index.Close())
 	if pebble.IsCorruptionError(d.Err()) {
-		err = errors.Join(err, d.fs.RemoveAll(d.indexPath()))
+		err = errors.Join(err, d.fs.RemoveAll(d.indexPath()), pack.SyncFolder(d.fs, d.path)) // or a crash brings it back
 	}
 	return errors.Join(err, d.lock.Close())
 }

@@ -89,7 +89,7 @@ func (f *Fleet) Start(name string) {
 	go func() {
 		defer close(n.done)
 		log := slog.New(slog.NewTextHandler(f.t.Output(), nil)).With("recorder", name)
-		o := recorder.Options{Config: f.Config, Name: name, Dir: f.Dir(name), Log: log}
+		o := recorder.Options{Config: f.Config, Name: name, Dir: f.Dir(name), RunDir: f.Dir("run"), Log: log}
 		o.Serve = func(context.Context, *client.Fleet, *client.Cluster, int) { close(n.ready) }
 		if err := recorder.Run(ctx, o); err != nil {
 			f.t.Errorf("recorder %s: %v", name, err)
@@ -119,10 +119,17 @@ func (f *Fleet) Stop(name string) {
 	<-n.done
 }
 
-// Dial returns a client in the given role.
+// Dial returns a client in the given role. An agent is that of the host named "host".
 func (f *Fleet) Dial(role config.Role) *client.Fleet {
 	f.t.Helper()
-	fleet, err := client.Dial(f.Config, role, f.Config.Home())
+	if role == config.RoleAgent {
+		return f.dialled(client.DialAgent(f.Config, "host", f.Config.Home()))
+	}
+	return f.dialled(client.Dial(f.Config, role, f.Config.Home()))
+}
+
+func (f *Fleet) dialled(fleet *client.Fleet, err error) *client.Fleet {
+	f.t.Helper()
 	f.must(err)
 	f.t.Cleanup(fleet.Close)
 	return fleet

@@ -1,0 +1,101 @@
+package recorder
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+
+	"reprise.dev/reprise/internal/recorder/api"
+	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/recorder/disk"
+)
+
+// A memory knows whether a disk still holds every roster that it helped to save. Until it does,
+// the recorder has no say in the roster: with one peer down and the other lagging, it could make a
+// majority that had never heard of some host, and windows would be sealed without that host.
+//
+// Catching up with both peers settles it, but one may be dead for good. So the height of the disk's
+// latest roster is also noted in the machine's memory, which no restoring of a disk turns back. A
+// recorder that has merely restarted finds its disk as high as its note.
+type memory struct {
+	disk     *disk.Disk
+	caughtUp func() bool
+	note     string // the path of a file, or "" for none
+
+	mu    sync.Mutex
+	whole bool
+}
+
+func openMemory(d *disk.Disk, caughtUp func() bool, runDir, name string) (*memory, error) {
+	m := &memory{disk: d, caughtUp: caughtUp}
+	if runDir == "" {
+		return m, nil
+	}
+	if err := os.MkdirAll(runDir, 0o700); err != nil {
+		return nil, err
+	}
+	m.note = filepath.Join(runDir, name+".roster")
+	text, _ := os.ReadFile(m.note) // a note that cannot be read proves nothing
+	noted, noteErr := strconv.ParseInt(string(text), 10, 64)
+	height, err := m.height()
+	if m.whole = noteErr == nil && err == nil && height >= noted; m.whole {
+		return m, nil
+	}
+	return m, m.dropNote() // or a disk that had caught up in part could come to pass
+}
+
+// isWhole reports whether the disk is known to have lost no roster.
+func (m *memory) isWhole() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.whole && m.caughtUp() {
+		m.whole = true
+		_ = m.writeNote() // there was none, so none is left too low
+	}
+	return m.whole
+}
+
+// stored must be called BEFORE anyone is told that the disk has a new roster.
+func (m *memory) stored() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.whole && m.writeNote() != nil {
+		return m.dropNote()
+	}
+	return nil
+}
+
+func (m *memory) writeNote() error {
+	if m.note == "" {
+		return nil
+	}
+	height, err := m.height()
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(m.note+".new", fmt.Append(nil, height), 0o600); err != nil {
+		return err
+	}
+	return os.Rename(m.note+".new", m.note)
+}
+
+func (m *memory) dropNote() error {
+	if err := os.Remove(m.note); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// height is that of the disk's latest roster, which holds all that the earlier ones did.
+func (m *memory) height() (int64, error) {
+	last, err := m.disk.List(&api.ListRequest{Topic: client.TopicRosters, To: math.MaxInt64, Last: 1})
+	if err != nil || len(last.Labels) == 0 {
+		return 0, err
+	}
+	return last.Labels[0].Time, nil
+}
