@@ -38,3 +38,4 @@ For what was built, see [the architecture](../ARCHITECTURE.md). A test fails if 
 - [workload.md](workload.md): Larkspur, and keeping it from flattering the recorder.
 - [standin.md](standin.md): three clusters on one machine, without root.
 - [checking.md](checking.md): a truth that Reprise had no hand in, and the bugs that it showed.
+- [hardening.md](hardening.md): a majority that forgets, forged tags, last writes, and a replay's memory.

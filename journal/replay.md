@@ -20,7 +20,7 @@ The filter has to allow the one exec that follows it, and a second exec would le
 `execveat` takes five arguments, so the sixth carries a random ticket which the filter demands and exec then wipes.
 Two smaller holes were closed on reading the allowed list: `madvise` can poison the machine's pages under root, and the 32-bit
 entry gives the same numbers other meanings. The tests use ELF files of a few instructions, and run each unconfined too, to
-show that it is the sandbox that stops them. Not bounded: how much memory a hostile binary maps.
+show that it is the sandbox that stops them. Memory is bounded from outside ([hardening](hardening.md)).
 
 Memory is read from outside, with `process_vm_readv`, so the process cannot tell. Its extents are gigabytes of untouched
 address space, so `pagemap` says which pages to read.

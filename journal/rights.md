@@ -7,7 +7,7 @@ We had three roles, and checked each call's name against the caller's. Listing w
 published a manifest, or stored a retention horizon and so had every recorder delete its past. Anyone who could read could inject.
 
 Recorders now look inside those three calls: at an item's topic, a notice's key, and the kind of change. Injecting is a fourth role, which holds no key to any data.
-`TestRightsAreSeparate` tries 17 deeds in each of the four roles.
+`TestRightsAreSeparate` tries 22 deeds in each of the four roles.
 
 A disk keeps the first of two items with one id. A client that may store seals could therefore have stored one under the id of a binary that is yet to be deployed.
 So an item with a topic must be named by its own hash. An agent can still do it with a chunk, whose name is keyed so that recorders cannot check it.
@@ -33,5 +33,4 @@ We sign in the label, beside the MAC, and not inside the manifest. One check the
 TLS certificate, which travels with the item. A key of its own would be cleaner, but is one more file to hand out and no more secret; a fixed opening keeps our statements apart from TLS's.
 The certificate is checked as of its own first day, since a pinned window may outlive it.
 
-This does not sign the summaries. A manifest that held a running hash of each host's would, but recorders see them out of order and twice, and would be vouching for what any host can forge anyway.
-The cure for that is a certificate for each host.
+This does not sign the summaries. A manifest that held a running hash of each host's would, but recorders see them out of order and twice, and they check whose each is as they take it ([hardening](hardening.md)).

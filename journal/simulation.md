@@ -11,7 +11,7 @@ three faults in the right order, so we wanted thousands of runs, each of which c
 | Rewrite the nodes as state machines without I/O | The surest way to determinism, and a rewrite of all of them. Not tried. |
 | **The real nodes in a `testing/synctest` bubble** | `agent.Run`, `recorder.Run`, `catalog.Publish` and `Catalog.Pull` as they are. The seams are a file system, a monotonic clock, a transport and etcd's client. |
 
-A seed draws one or two clusters, two or three hosts, a spool size, skews (one wild clock in five seeds), and two to nine of 23 kinds of
+A seed draws one or two clusters, two or three hosts, a spool size, skews (one wild clock in five seeds), and two to nine of 24 kinds of
 fault, which strike for 20 s: at once, or on a node's nth write, sync or call. Played processes keep the truth. An operator asks for
 spans throughout and pulls some. At the end, or in mid-storm, every host is lost, every recorder loses power and one in each cluster its
 disk; all that was ever called sealed must then pull, and hold the true events, images and binaries, each write before its read.
@@ -78,6 +78,6 @@ tries a failed compaction again at once, which with no preemption and no garbage
 | A window is cut by wall clock | 1 |
 | A window lacks the senders that it needs | 8 |
 | The fixes for seeds 25, 90, 143 and 468, each undone | 1, 352, 195, 370 |
+| The fix for seed 188, undone | 297 |
 
-The fix for seed 188, undone, had not been caught when its run was cut off after less than a minute. It needs three faults at once, and still
-wants a scripted test.
+That last one needs three faults in the right order, and was not caught until they were made one kind of fault, `hideChunks`.

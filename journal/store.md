@@ -55,9 +55,9 @@ encryption, which would have meant a construction of our own.
 ## etcd, which trusts its disks
 
 Raft assumes that a member remembers what it acknowledged. An emptied or rolled-back member can make a majority with one that lags, and silently lose a write; beside a
-live leader, it panics. No node can tell that its own disk was rolled back, so we do not try:
+live leader, it panics. No node can tell from its disk that it was rolled back, so:
 
-- Whenever the others can do without it, a restarting member throws its data away and is admitted under a new id. It uses its disk only when nobody has a leader.
+- Whenever the others can do without it, a restarting member throws its data away and is admitted under a new id. It uses its disk only when nobody has a leader, and it knows the disk to be whole.
 - etcd is trusted for order and not for memory. A roster only grows, and each is stored as an item on a quorum before anyone hears of it. Every change first merges in the latest of those.
   So when all the recorders are up and etcd is beyond help, they found a new one, and lose nothing.
 
@@ -66,7 +66,7 @@ The alternative was to drop etcd, since a roster that only grows could be closed
 It listens on no port: the recorder passes it its peers' requests. Nine recorders are ready 0.9 to 1.6 s after they start. An idle one, publishing a cut every second,
 took 25 MB of memory and 6% of a core (4% with `GOMAXPROCS=2`), and an idle agent 15 MB and 3%. We have not found out how much of that is etcd.
 
-What remains: a member that is rolled back while a second is down and the third lags can still vote, and a roster that only the first two held could be forgotten. That takes three failures at once, and we have not provoked it.
+At first a member that was rolled back, while a second was down and the third lagged, could still vote. [Hardening](hardening.md) tells how that was provoked and closed.
 
 ## What failed
 
@@ -108,4 +108,4 @@ With `keep_for: 1m`, the run-up cut to 24 s for the trial, and those 115 faults,
 packs go whole, and a recorder that keeps restarting seldom sweeps. A window pinned five minutes earlier, and the last 50 s, both replayed exactly.
 
 A recorder once skipped the summaries that a peer had already expired, so their chunks had no date and passed for new. It stayed over its budget, and moved
-the horizon again and again: its peers kept two days where four would fit. `TestTheOldestGoWhenRoomIsShort` showed it, though only now and then.
+the horizon again and again: its peers kept two days where four would fit. `TestTheOldestGoWhenRoomIsShort` showed it, though only now and then; `TestWhatExpiredBeforeItWasReadGoesToo` always does.

@@ -73,7 +73,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	if _, _, err := o.Config.Cluster(o.Cluster); err != nil {
 		return err
 	}
-	fleet, err := client.Dial(o.Config, config.RoleAgent, o.Cluster)
+	fleet, err := client.DialAgent(o.Config, o.Host, o.Cluster)
 	if err != nil {
 		return err
 	}

@@ -67,7 +67,7 @@ func newPast(t *testing.T) past {
 			flush(to)
 		}
 	}
-	check(t, f.Dial(config.RoleAgent).Cluster("us").Put(t.Context(), items...))
+	check(t, f.DialInsider().Cluster("us").Put(t.Context(), items...))
 	text := seal.Manifest{
 		Cluster: "us", Stored: map[string]int64{"h": promised},
 		Roster: roster.Roster{Through: promised, Members: []roster.Member{{Host: "h", Since: p.began}}},

@@ -1,7 +1,10 @@
 package config
 
 import (
+	"crypto"
 	"crypto/tls"
+	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -131,15 +134,36 @@ func TestRecorderAdmitsOnlyItsFleet(t *testing.T) {
 		}
 		return CallerOf(new(server.ConnectionState())).Role
 	}
-	for _, role := range []Role{RoleAgent, RoleRecorder, RoleClient, RoleInjector} {
+	for _, role := range sharedRoles {
 		if got := admitted(must(k.ClientTLS(role))); got != role {
 			t.Errorf("%s was admitted as %q", role, got)
 		}
 	}
-	stranger := must(k.ClientTLS(RoleAgent))
-	stranger.Certificates = must(newKeys(t).ClientTLS(RoleAgent)).Certificates
+	stranger := must(k.AgentTLS("host"))
+	if got := admitted(stranger); got != RoleAgent {
+		t.Errorf("an agent was admitted as %q", got)
+	}
+	issuer := must(tls.LoadX509KeyPair(k.path(issuerFile), k.path(issuerFile)))
+	usurper := must(holder{issuer.Leaf, issuer.PrivateKey.(crypto.Signer)}.sign(template(string(RoleRecorder))))
+	stranger.Certificates = []tls.Certificate{{Certificate: [][]byte{usurper.cert.Raw, issuer.Leaf.Raw}, PrivateKey: usurper.key}}
+	if got := admitted(stranger); got != "" {
+		t.Errorf("the issuer of hosts made a %q", got)
+	}
+	stranger.Certificates = must(newKeys(t).AgentTLS("host")).Certificates
 	if got := admitted(stranger); got != "" {
 		t.Errorf("another fleet's agent was admitted as %q", got)
+	}
+}
+
+func TestAHostNeedsItsOwnFile(t *testing.T) {
+	k := newKeys(t)
+	if err := errors.Join(k.Issue("a", "b"), os.Remove(k.path(issuerFile)), os.Rename(k.HostFile("b"), k.HostFile("c"))); err != nil {
+		t.Fatal(err)
+	}
+	for host, want := range map[string]string{"a": "<nil>", "b": "reprise keys FOLDER --host b", "c": `the certificate of "agent:b"`} {
+		if _, err := k.AgentTLS(host); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("host %s: got %v, want %s", host, err, want)
+		}
 	}
 }
 

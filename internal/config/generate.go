@@ -1,6 +1,7 @@
 package config
 
 import (
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -96,49 +97,41 @@ func randomKey() []byte {
 	return fmt.Appendf(nil, "%x\n", b)
 }
 
-// newCertificates returns the files of a new authority and of each role. The authority's own key
-// is thrown away, so that nobody can steal it.
+// newCertificates returns the files of a new authority, of the issuer of hosts and of each role.
+// The authority's own key is thrown away, so that nobody can steal it.
 func newCertificates(people, recorderNames []string) (map[string][]byte, error) {
-	template := func(name string) *x509.Certificate {
-		return &x509.Certificate{
-			Subject:               pkix.Name{Organization: []string{"Reprise"}, CommonName: name},
-			NotBefore:             time.Now().AddDate(0, 0, -2), // wall clocks are not to be trusted
-			NotAfter:              time.Now().AddDate(10, 0, 0),
-			KeyUsage:              x509.KeyUsageDigitalSignature,
-			BasicConstraintsValid: true,
-		}
-	}
-	encode := func(kind string, der []byte) []byte { return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}) }
-
-	authority := template("authority")
-	authority.IsCA, authority.KeyUsage = true, x509.KeyUsageCertSign
-	signer, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	root, limited := template("authority"), template(issuerName)
+	root.IsCA, root.KeyUsage, root.ExtKeyUsage = true, x509.KeyUsageCertSign, nil
+	limited.IsCA, limited.KeyUsage, limited.MaxPathLenZero = true, x509.KeyUsageCertSign, true
+	authority, err := holder{}.sign(root)
 	if err != nil {
 		return nil, err
 	}
-	der, err := x509.CreateCertificate(rand.Reader, authority, authority, signer.Public(), signer)
+	issuer, err := authority.sign(limited)
 	if err != nil {
 		return nil, err
 	}
-	files := map[string][]byte{authorityFile: encode("CERTIFICATE", der)}
+	issuerKey, err := issuer.keyPEM()
+	if err != nil {
+		return nil, err
+	}
+	files := map[string][]byte{authorityFile: authority.certPEM(), issuerFile: append(issuer.certPEM(), issuerKey...)}
 
 	holders := map[string]string{} // their common names, by the names of their files
-	for _, role := range roles {
+	for _, role := range sharedRoles {
 		holders[string(role)] = string(role)
 	}
 	for _, person := range people {
-		if person == "" || strings.ContainsRune(person, '/') {
-			return nil, fmt.Errorf("%q cannot be part of a file's name", person)
+		if err := checkHolder(person); err != nil {
+			return nil, err
 		}
 		for _, role := range []Role{RoleClient, RoleInjector} {
 			holders[person+"."+string(role)] = string(role) + ":" + person
 		}
 	}
 	for _, file := range slices.Sorted(maps.Keys(holders)) {
-		name := holders[file]
-		cert := template(name)
-		cert.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
-		if Role(name) == RoleRecorder {
+		cert := template(holders[file])
+		if Role(holders[file]) == RoleRecorder {
 			cert.ExtKeyUsage = append(cert.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 			for _, name := range recorderNames {
 				if ip := net.ParseIP(name); ip != nil {
@@ -148,17 +141,65 @@ func newCertificates(people, recorderNames []string) (map[string][]byte, error) 
 				}
 			}
 		}
-		key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+		h, err := authority.sign(cert)
 		if err != nil {
 			return nil, err
 		}
-		certDER, certErr := x509.CreateCertificate(rand.Reader, cert, authority, key.Public(), signer)
-		keyDER, keyErr := x509.MarshalPKCS8PrivateKey(key)
-		if err := errors.Join(certErr, keyErr); err != nil {
+		files[file+".crt"] = h.certPEM()
+		if files[file+".key"], err = h.keyPEM(); err != nil {
 			return nil, err
 		}
-		files[file+".crt"] = encode("CERTIFICATE", certDER)
-		files[file+".key"] = encode("PRIVATE KEY", keyDER)
 	}
 	return files, nil
+}
+
+func checkHolder(name string) error {
+	if name == "" || strings.ContainsRune(name, '/') {
+		return fmt.Errorf("%q cannot be part of a file's name", name)
+	}
+	return nil
+}
+
+// template describes a certificate for a caller.
+func template(name string) *x509.Certificate {
+	return &x509.Certificate{
+		Subject:               pkix.Name{Organization: []string{"Reprise"}, CommonName: name},
+		NotBefore:             time.Now().AddDate(0, 0, -2), // wall clocks are not to be trusted
+		NotAfter:              time.Now().AddDate(10, 0, 0),
+		KeyUsage:              x509.KeyUsageDigitalSignature,
+		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+		BasicConstraintsValid: true,
+	}
+}
+
+// A holder has a certificate and its key.
+type holder struct {
+	cert *x509.Certificate
+	key  crypto.Signer
+}
+
+// sign makes a new key, and a certificate for it. If h is the zero holder, that signs itself.
+func (h holder) sign(template *x509.Certificate) (holder, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return holder{}, err
+	}
+	if h.key == nil {
+		h = holder{template, key}
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, h.cert, key.Public(), h.key)
+	if err != nil {
+		return holder{}, err
+	}
+	cert, err := x509.ParseCertificate(der)
+	return holder{cert, key}, err
+}
+
+func (h holder) certPEM() []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: h.cert.Raw})
+}
+
+func (h holder) keyPEM() ([]byte, error) {
+	der, err := x509.MarshalPKCS8PrivateKey(h.key)
+	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), err
 }

@@ -19,7 +19,9 @@ import (
 //
 //	                    agent  recorder  client  injector
 //	ca.crt                x       x        x        x     the authority that all trust
-//	ROLE.crt, ROLE.key    x       x        x        x     the role's own certificate
+//	ROLE.crt, ROLE.key            x        x        x     the role's own certificate
+//	hosts/HOST.pem        x                               the host's own certificate
+//	issuer.pem                                            makes those, and is given to no node
 //	fleet.key             x       x        x              marks tags and summaries as this fleet's
 //	hash.key              x                x              keys the hashes of plain bytes
 //	data.recipient        x                               encrypts chunks
@@ -35,7 +37,7 @@ const (
 )
 
 // A Role is what a certificate entitles its holder to be. The certificate's common name is the
-// role, and may go on with a colon and the holder's name.
+// role, and may go on with a colon and the holder's name. An agent's must: the name is its host's.
 type Role string
 
 // The roles. A client is an engineer's command line, and an injector is that when it injects faults.
@@ -46,7 +48,8 @@ const (
 	RoleInjector Role = "injector"
 )
 
-var roles = []Role{RoleAgent, RoleRecorder, RoleClient, RoleInjector}
+// sharedRoles are those whose holders may share one certificate.
+var sharedRoles = []Role{RoleRecorder, RoleClient, RoleInjector}
 
 // ServerName is the name in every recorder's certificate. Callers check it instead of the
 // address that they dialled, which may be a relay's.
@@ -81,13 +84,17 @@ func (k Keys) TLSFiles(r Role) (authority, certificate, key string) {
 	return k.path(authorityFile), k.path(string(r) + ".crt"), k.path(string(r) + ".key")
 }
 
-// ClientTLS is for calling a recorder in the given role.
+// ClientTLS is for calling a recorder in any role but an agent's; see AgentTLS.
 func (k Keys) ClientTLS(r Role) (*tls.Config, error) {
 	_, certFile, keyFile := k.TLSFiles(r)
 	cert, err := tls.LoadX509KeyPair(certFile, keyFile)
 	if err != nil {
 		return nil, fmt.Errorf("loading the %s's certificate: %w; copy it from the fleet's keys", r, err)
 	}
+	return k.clientTLS(cert)
+}
+
+func (k Keys) clientTLS(cert tls.Certificate) (*tls.Config, error) {
 	pem, err := k.read(authorityFile)
 	if err != nil {
 		return nil, err
@@ -118,6 +125,7 @@ func (k Keys) ServerTLS() (*tls.Config, error) {
 type Caller struct {
 	Role        Role   // "" if it has proved nothing
 	Name        string // the whole common name
+	Host        string // an agent's
 	certificate []byte
 }
 
@@ -126,12 +134,16 @@ func CallerOf(c *tls.ConnectionState) Caller {
 	if c == nil || len(c.VerifiedChains) == 0 {
 		return Caller{}
 	}
-	cert := c.VerifiedChains[0][0]
-	role, _, _ := strings.Cut(cert.Subject.CommonName, ":")
-	if !slices.Contains(roles, Role(role)) {
-		role = ""
+	chain := c.VerifiedChains[0]
+	caller := Caller{Name: chain[0].Subject.CommonName, certificate: chain[0].Raw}
+	byIssuer := slices.ContainsFunc(chain, func(c *x509.Certificate) bool { return c.Subject.CommonName == issuerName })
+	switch role, holder, _ := strings.Cut(caller.Name, ":"); {
+	case Role(role) == RoleAgent && holder != "":
+		caller.Role, caller.Host = RoleAgent, holder
+	case slices.Contains(sharedRoles, Role(role)) && !byIssuer:
+		caller.Role = Role(role)
 	}
-	return Caller{Role(role), cert.Subject.CommonName, cert.Raw}
+	return caller
 }
 
 // Fingerprint returns the SHA-256 of the caller's certificate, in hex.

@@ -189,7 +189,7 @@ func (d Dir) layOut(p *plan, t *topology.Topology, o Options) *config.Config {
 				n := d.node(name, Recorder, cl.Name, name)
 				p.Jobs = append(p.Jobs, job{Node: n, Command: []string{
 					o.Program, "recorder", "--config", d.Config(), "--name", name, "--data-dir", n.DataDir,
-					"--wall-skew=" + cl.ClockOffset.String(),
+					"--run-dir", filepath.Join(p.HostsIn, "_recorders"), "--wall-skew=" + cl.ClockOffset.String(),
 				}})
 			}
 		}

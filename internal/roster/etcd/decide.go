@@ -40,14 +40,15 @@ const (
 type situation struct {
 	own     State
 	running bool
+	whole   bool // its disk has lost nothing
 	peers   []State
-	lasted  time.Duration // for how long all of the above has been so
+	lasted  time.Duration // for how long it and its peers have been so
 }
 
 // decide keeps a member from voting with a disk that was emptied or rolled back, which Raft does
-// not allow for. No node can tell that of its own disk. So whenever the others can do without it,
-// it does not try: it comes back as a stranger, and is sent all the data. It trusts its disk only
-// when the others are too few, and never comes back under its old id with an empty one.
+// not allow for. Whenever the others can do without it, it comes back as a stranger, and is sent
+// all the data. It uses its own only when the others are too few and the recorder knows its disk
+// to be whole, and never comes back under its old id with an empty one.
 func (s situation) decide() action {
 	count := map[State]int{}
 	for _, state := range s.peers {
@@ -71,7 +72,7 @@ func (s situation) decide() action {
 		return rejoin
 	case s.own == fresh && count[fresh] == len(s.peers):
 		return found
-	case s.own == stopped && (count[waiting] < quorum || s.lasted > electionAllowance):
+	case s.own == stopped && s.whole && (count[waiting] < quorum || s.lasted > electionAllowance):
 		return resume
 	}
 	return wait

@@ -31,8 +31,11 @@ func TestDecide(t *testing.T) {
 		{"all are up and nothing works", waiting, true, []State{waiting, fresh}, late, forget},
 		{"nothing is forgotten while one is away", waiting, true, []State{fresh, unreachable}, late, wait},
 	} {
-		if got := (situation{c.own, c.running, c.peers, c.lasted}).decide(); got != c.want {
+		if got := (situation{c.own, c.running, true, c.peers, c.lasted}).decide(); got != c.want {
 			t.Errorf("%s: got %q, want %q", c.story, got, c.want)
 		}
+	}
+	if got := (situation{own: stopped, peers: []State{waiting, unreachable}, lasted: late}).decide(); got != wait {
+		t.Errorf("a disk that may be rolled back must not make a majority with one that lags: got %q", got)
 	}
 }

@@ -44,6 +44,7 @@ type Config struct {
 	Keys    config.Keys
 	Dir     string
 	Peers   []api.RecorderClient // the cluster's other recorders
+	Whole   func() bool          // whether the recorder's disk is known not to have been rolled back
 	Log     *slog.Logger
 }
 
@@ -130,7 +131,7 @@ func (m *Member) Run(ctx context.Context) {
 		if s := m.server.Load(); s != nil && s.led() && !m.established.Load() && s.inQuorum(ctx) == nil {
 			m.established.Store(config.WriteFile(m.marker(), nil) == nil)
 		}
-		now := situation{own: m.State(), running: m.server.Load() != nil}
+		now := situation{own: m.State(), running: m.server.Load() != nil, whole: m.Whole()}
 		if now.own != serving {
 			now.peers = m.survey(ctx)
 		}

@@ -1,0 +1,59 @@
+# Hardening: old disks, forgers and gluttons
+
+The fixes for the roster, the forged tag and the kill at birth each have a test that was seen to fail with the fix taken out.
+
+## A majority that has forgotten a host
+
+A host joins while recorder C is away. A dies, B is rolled back, and C returns. B and C are a majority, and closed a roster without the host at the first
+attempt to provoke it. Every window after that would have been sealed without it. We had thought that the copies on the recorders' disks made etcd's memory
+harmless, but the code that read them never asked whether its listing was complete.
+
+From B and C this looks just like a plain restart of B while A is dead for good, which the published schedule of faults deals all the time. No rule can be safe in
+the one and live in the other without a witness that is not rolled back with the disk.
+
+| Option | Against |
+|---|---|
+| A restarted recorder waits for both peers | With one dead, any restart stops sealing until an operator comes. |
+| It waits for a while | It is then wrong after a while. |
+| A join needs all three disks | No host can join while a recorder is down, and its services then run unrecorded. |
+| Other clusters are the witness | A fleet may have one cluster, and cuts would wait on long links. |
+| **A note in the machine's memory** | A reboot loses it, and then the first row applies. |
+
+The note is the height of the disk's latest roster, written to tmpfs before that roster is acknowledged. A recorder whose disk is as high as its note has lost
+nothing. Any other neither resumes its etcd nor counts towards a listing of rosters until it has caught up with both peers. A machine that is restored from a
+snapshot *with* its memory defeats this.
+
+The stricter rule uncovered another bug (seed 45 of the simulation). A recorder threw a damaged index away without syncing the folder, so each crash brought
+it back. Its peers used to carry on without it, and nobody noticed.
+
+## A certificate for each host
+
+The authority's key is thrown away, but hosts are added for years. So there is an issuer below it, whose key is kept, and a recorder takes whatever that has
+signed for an agent or for nobody. A summary's host is compared with the caller's as it is stored. Signing each summary would cover the archive too, at a
+certificate and a signature in every one, and a check of each in every pull; we did not build it.
+
+## A tag from the far future
+
+| Option | Against |
+|---|---|
+| A hole until the tag's time | One datagram stops sealing for a year. |
+| Refuse the bytes | A wrong clock would then break live traffic. |
+| Take the bytes as from outside | We wrote this first. But it may be the *reader's* clock that is behind, as after its machine was suspended, and honest deliveries would be sealed before their sends. |
+| **A hole until the tag's time, or for 30 s** | A forger who keeps on keeps the process in a hole. |
+
+The delivery is in the hole, and so is never stamped. What is left is a tag that is honest and more than 30 s ahead, whose effects could outlast the hole. If the sender
+is wrong, its agent puts it in a hole on finding a stamp 15 s ahead. If a whole host, agent and all, stays over 30 s out for over 30 s, an effect can still be sealed before its cause.
+
+## The last write of a killed process
+
+Recording after the write would lose what others saw, which is worse. A second mark, "made", would cost every write and only narrow the gap. So nothing
+more is recorded, and the doubt is worked out from the window: a write is *unconfirmed* if the next event is an exit that the agent added, and no reader has it.
+The line stays in `NAME.out`, since it may well have been printed, and is quoted beside it.
+
+Testing that found a process killed between its start and its first checkpoint. It had done nothing, and yet it was a hole that broke its window.
+
+## A replay's memory
+
+An honest process maps gigabytes that it never touches, so a limit on addresses will not do, and a limit for each process does not bound their sum. A control group
+needs privilege. So a guard adds up what the replayer and its sandboxes hold, page tables too, and kills the largest sandbox when that passes fifteen sixteenths of what was free.
+It looks more often as the limit nears. Shared mappings, which could hide pages from it, are forbidden; and should a process outrun it, the kernel is told to choose sandboxes first.
