@@ -230,7 +230,8 @@ func TestRingOverflowBreaksTheSpan(t *testing.T) {
 func TestPeerKilledBehindACutCausesNoStorm(t *testing.T) {
 	f, finish := busy(t)
 	from := time.Now()
-	f.ok("link", "cut", "us", "eu", "--for", "6s", "--dir", f.path("fleet"))
+	// Calls still reach eu, so its replies are sure to be held. With both ways cut that is left to chance.
+	f.ok("link", "cut", "eu", "us", "--one-way", "--for", "6s", "--dir", f.path("fleet"))
 	time.Sleep(2 * time.Second)
 	f.restart(syscall.SIGKILL, f.node("booking-eu-1"))
 	time.Sleep(4 * time.Second)
