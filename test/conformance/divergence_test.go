@@ -2,6 +2,8 @@ package conformance
 
 import (
 	"bytes"
+	"fmt"
+	"hash/crc32"
 	"slices"
 	"strings"
 	"testing"
@@ -70,43 +72,35 @@ func flip(t *testing.T, w *window.Window, words string) windowtest.Edit {
 	}}
 }
 
-func TestChangedInputIsCaught(t *testing.T) {
+func TestAChangedFileIsCaught(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		program program
-		stock   string
-		change  func(*abi.Record) bool // reports whether it did
-		seenAt  abi.Kind
-	}{
-		"file": {program: motto, seenAt: abi.Write, change: func(r *abi.Record) bool {
-			at := bytes.Index(r.Data, []byte("a line from a file"))
-			if at >= 0 {
-				r.Data[at] = 'A'
-			}
-			return at >= 0
-		}},
-		"socket": {program: named("tcp"), stock: "client", seenAt: abi.Output, change: func(r *abi.Record) bool {
-			payload, _, _ := abi.NextPiece(r.Data)
-			if r.Kind != abi.Read || len(payload) == 0 {
-				return false
-			}
+	w := midRun(t, motto, "")
+	var changed uint64
+	d := diverges(t, w, windowtest.Edit{Record: func(_ *window.Segment, r *abi.Record) {
+		if at := bytes.Index(r.Data, []byte("a line from a file")); changed == 0 && at >= 0 {
+			r.Data[at], changed = 'A', r.Seq
+		}
+	}})
+	if want := following(t, w, changed, abi.Write)[0]; d.Event != want {
+		t.Errorf("changed event %d, and want a divergence at %s, got %+v", changed, want, d)
+	}
+}
+
+// The server prints the checksum of each read. Another connection's line may get out first, so
+// the one output that must differ is known by what it says, and not by its place.
+func TestAChangedReadIsCaught(t *testing.T) {
+	t.Parallel()
+	w := midRun(t, named("tcp"), "client")
+	var changed uint64
+	var line string
+	d := diverges(t, w, windowtest.Edit{Record: func(_ *window.Segment, r *abi.Record) {
+		if payload, _, _ := abi.NextPiece(r.Data); changed == 0 && r.Kind == abi.Read && len(payload) > 0 {
 			payload[0]++
-			return true
-		}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			w := midRun(t, c.program, c.stock)
-			var changed uint64
-			d := diverges(t, w, windowtest.Edit{Record: func(_ *window.Segment, r *abi.Record) {
-				if changed == 0 && c.change(r) {
-					changed = r.Seq
-				}
-			}})
-			if want := following(t, w, changed, c.seenAt)[0]; d.Event != want {
-				t.Errorf("changed event %d, and want a divergence at %s, got %+v", changed, want, d)
-			}
-		})
+			changed, line = r.Seq, fmt.Sprintf(" %d:%08x", len(payload), crc32.ChecksumIEEE(payload))
+		}
+	}})
+	if !slices.Contains(following(t, w, changed, abi.Output), d.Event) || !strings.Contains(d.Replayed, line) {
+		t.Errorf("changed event %d, and want a divergence at the output of%s, got %+v", changed, line, d)
 	}
 }
 
