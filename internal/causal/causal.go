@@ -1,9 +1,9 @@
 // Package causal decides how two events are related. It is pure.
 //
 // A tag tells a reader only which write it is reading, and the hybrid logical time of that
-// write. That is enough to recover happened-before exactly, afterwards: take the reads in the
-// stored order, and note for each process the first event that a cause has reached. Time never
-// falls along a chain of causes, so only the stretch between the two events is looked at.
+// write. That is enough to recover happened-before exactly, afterwards: follow reads back to their
+// writes, and note for each process its last event that leads to the effect. Time never falls
+// along a chain of causes, so only the stretch between the two events is looked at.
 package causal
 
 import (
@@ -44,17 +44,6 @@ const (
 	Return                     // learns something from the outside
 )
 
-// A History is what is known of a run.
-type History struct {
-	// Steps yields those stamped from one time through another, in the stored order.
-	Steps func(from, through int64) iter.Seq[Step]
-	// Every step stamped From through Through is known. Beyond these, some may be missing;
-	// whatever follows on missing steps must then be given as a Return too.
-	From, Through int64
-	// Uncertainty is how much earlier than its cause an event may be stamped, if no tag joins them.
-	Uncertainty int64
-}
-
 // A Relation says how a first event stands to a second.
 type Relation string
 
@@ -83,27 +72,6 @@ type Detour struct {
 	Left *Step
 	// Returned is in the past of the other.
 	Returned Step
-}
-
-// Relate says how a stands to b.
-func (h History) Relate(a, b Stamp) Answer {
-	if a.ID == b.ID {
-		return Answer{Relation: Same}
-	}
-	relation := Before
-	if Compare(a, b) > 0 {
-		a, b, relation = b, a, After
-	}
-	if chain, ok := Chain(h.Steps(a.Time, b.Time), a.ID, b.ID); ok {
-		return Answer{Relation: relation, Chain: chain}
-	}
-	// With no tag to order them, even the event that is stamped later may be the cause.
-	for _, pair := range [][2]Stamp{{a, b}, {b, a}} {
-		if d := h.detour(pair[0], pair[1]); d != nil {
-			return Answer{Relation: Unknown, Detour: d}
-		}
-	}
-	return Answer{Relation: Concurrent}
 }
 
 // Chain returns the Hear steps by which a first reaches b's process, if that is in time for b.
@@ -146,46 +114,4 @@ func (f future) extend(s Step) bool {
 	}
 	f[s.Process] = s
 	return true
-}
-
-// detour finds a way from a to b through the outside. The outside is taken to be one peer that
-// remembers everything, so it is enough to compare the first way out with the last way back in.
-func (h History) detour(a, b Stamp) *Detour {
-	left, at := h.firstLeave(a, b.Time+h.Uncertainty)
-	if returned, ok := h.lastReturn(b, at-h.Uncertainty); ok {
-		return &Detour{Left: left, Returned: returned}
-	}
-	return nil
-}
-
-// firstLeave returns the first Leave in a's future, and a time before which there is none.
-func (h History) firstLeave(a Stamp, limit int64) (*Step, int64) {
-	if a.Time < h.From {
-		return nil, a.Time
-	}
-	limit = min(limit, h.Through)
-	f := futureOf(a.ID)
-	for s := range h.Steps(a.Time, limit) {
-		if f.extend(s); s.Kind == Leave && f.holds(s.ID) {
-			return &s, s.Time
-		}
-	}
-	return nil, limit + 1
-}
-
-// lastReturn returns the last Return in b's past, if it is stamped at or after since.
-func (h History) lastReturn(b Stamp, since int64) (Step, bool) {
-	past := map[uint64]uint64{b.Process: b.Seq} // each process's last event that reaches b
-	for _, s := range slices.Backward(slices.Collect(h.Steps(since, b.Time))) {
-		if last, ok := past[s.Process]; !ok || s.Seq > last {
-			continue
-		}
-		switch s.Kind {
-		case Return:
-			return s, true
-		case Hear:
-			past[s.From.Process] = max(past[s.From.Process], s.From.Seq)
-		}
-	}
-	return Step{}, false
 }

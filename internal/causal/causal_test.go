@@ -1,7 +1,7 @@
 package causal_test
 
 import (
-	"iter"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -75,11 +75,47 @@ func newRun(rng *rand.Rand, processes, length int, outside float64) *run {
 
 // history is the run as far as a cut.
 func (r *run) history(cut int64) causal.History {
-	return causal.History{Through: cut, Uncertainty: 2 * skew, Steps: func(from, through int64) iter.Seq[causal.Step] {
-		i := sort.Search(len(r.steps), func(i int) bool { return r.steps[i].Time >= from })
-		j := sort.Search(len(r.steps), func(i int) bool { return r.steps[i].Time > min(through, cut) })
-		return slices.Values(r.steps[i:max(i, j)])
-	}}
+	end := sort.Search(len(r.steps), func(i int) bool { return r.steps[i].Time > cut })
+	l := logs{}
+	for _, s := range r.steps[:end] {
+		l[s.Process] = append(l[s.Process], s)
+	}
+	return causal.History{Logs: l, Through: cut, Uncertainty: 2 * skew}
+}
+
+// logs are each process's steps.
+type logs map[uint64][]causal.Step
+
+func (l logs) in(span causal.Span, kind causal.StepKind) []causal.Step {
+	return slices.DeleteFunc(slices.Clone(l[span.Process]), func(s causal.Step) bool {
+		return s.Kind != kind || s.Seq < span.First || s.Seq > span.Last || s.Time < span.Since || s.Time > span.Through
+	})
+}
+
+func (l logs) Processes() []uint64 { return slices.Sorted(maps.Keys(l)) }
+
+func (l logs) Heard(spans []causal.Span) [][]causal.ID {
+	heard := make([][]causal.ID, len(spans))
+	for i, span := range spans {
+		for _, s := range l.in(span, causal.Hear) {
+			heard[i] = append(heard[i], s.From)
+		}
+	}
+	return heard
+}
+
+func (l logs) Hearing(process uint64, of causal.ID, since int64) causal.Step {
+	return l[process][slices.IndexFunc(l[process], func(s causal.Step) bool {
+		return s.Time >= since && s.From.Process == of.Process && s.From.Seq >= of.Seq
+	})]
+}
+
+func (l logs) Last(kind causal.StepKind, spans []causal.Span) (last []causal.Step) {
+	for _, span := range spans {
+		steps := l.in(span, kind)
+		last = append(last, steps[max(len(steps)-1, 0):]...)
+	}
+	return last
 }
 
 // pair picks two events, mostly close together, where the answer is least obvious.

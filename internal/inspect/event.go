@@ -97,14 +97,15 @@ func ParseKind(name string) (Kind, error) {
 // An Inspector answers questions about one window. It is safe for concurrent use.
 type Inspector struct {
 	*window.Window
-	ends    func() map[uint64][]format.ProcessID // of each tagged connection
-	schemas sync.Map                             // for each binary, a function that scans it once
+	audiences func() []audience
+	ends      sync.Map // for a process and a connection, the other end that had to be looked for
+	schemas   sync.Map // for each binary, a function that scans it once
 }
 
 // New returns an Inspector, which is good for as long as the window is open.
 func New(w *window.Window) *Inspector {
 	in := &Inspector{Window: w}
-	in.ends = sync.OnceValue(in.findEnds)
+	in.audiences = sync.OnceValue(in.listAudiences)
 	return in
 }
 
@@ -155,43 +156,6 @@ func (in *Inspector) Describe(s *window.Segment, r *abi.Record) Event {
 		e.Detail = fmt.Sprintf("call %d on descriptor %d returned %d", r.Op, r.FD, r.Result)
 	}
 	return e
-}
-
-// peer names the other end of a socket. One that the window does not hold goes by its id.
-func (in *Inspector) peer(s *window.Segment, r *abi.Record) string {
-	if r.Flags&abi.Tagged == 0 && r.Peer == 0 {
-		return Outside
-	}
-	id := format.ProcessID(r.Peer)
-	if id == 0 { // a client may write before it has heard who answered
-		for _, end := range in.ends()[r.Conn] {
-			if id == 0 || end != s.Process.ID {
-				id = end
-			}
-		}
-	}
-	if p := in.Process(id); p != nil {
-		return p.Name
-	} else if id == 0 {
-		return "unknown"
-	}
-	return id.String()
-}
-
-// findEnds notes the peers that any record names for each connection.
-func (in *Inspector) findEnds() map[uint64][]format.ProcessID {
-	ends := map[uint64][]format.ProcessID{}
-	for _, p := range in.Processes {
-		for _, s := range p.Segments {
-			// Damage only leaves a peer unnamed here. Whoever reads those records reports it.
-			for c := in.Records(s); c.Next(); {
-				if r := &c.Record; r.Conn != 0 && r.Peer != 0 && ends[r.Conn] == nil {
-					ends[r.Conn] = []format.ProcessID{p.ID, format.ProcessID(r.Peer)}
-				}
-			}
-		}
-	}
-	return ends
 }
 
 func signalName(n int64) string {

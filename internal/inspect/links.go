@@ -25,6 +25,9 @@ type Links struct {
 // reach is how far from a message its links are sought.
 const reach = 2 * time.Minute
 
+// nearby is how far they are sought at first. Nearly all are found there.
+const nearby = 2 * time.Second
+
 // An end names one end of a message. An RPC's is named by its connection and place in a stream.
 // Plain bytes go by the process and number of their write.
 type end struct {
@@ -47,45 +50,53 @@ func endOf(s *window.Segment, r *abi.Record) end {
 
 var opposite = map[abi.Kind]abi.Kind{abi.Send: abi.Deliver, abi.Deliver: abi.Send, abi.Write: abi.Read, abi.Read: abi.Write}
 
-// Link returns the links of each event, in one pass over the logs of their processes and peers.
+// Link returns the links of each event, from the logs of their processes and peers.
 func (in *Inspector) Link(events []Event) ([]Links, error) {
+	links := make([]Links, len(events))
+	if err := in.link(events, links, nearby); err != nil {
+		return nil, err
+	}
+	return links, in.link(events, links, reach)
+}
+
+// link seeks the links that are still nil, so far from their events.
+func (in *Inspector) link(events []Event, links []Links, within time.Duration) error {
 	type seeker struct {
 		link  **format.EventID
 		from  causal.Stamp
 		ahead bool // it wants the nearest match after from, rather than before
 	}
-	links := make([]Links, len(events))
 	seekers := map[end][]seeker{}
 	involved := map[format.ProcessID]*window.Process{}
-	from, to := in.To, int64(0)
+	var times []int64
 	for i := range events {
 		e, l, r := &events[i], &links[i], &events[i].Record
 		if opposite[r.Kind] == 0 {
 			continue
 		}
-		from, to = min(from, r.Time), max(to, r.Time)
-		for _, id := range append([]format.ProcessID{e.Segment.Process.ID}, in.peers(r)...) {
-			if p := in.Process(id); p != nil {
-				involved[id] = p
+		seek := func(at end, link **format.EventID, ahead bool, among ...format.ProcessID) {
+			for _, id := range among {
+				if p := in.Process(id); p != nil && *link == nil {
+					involved[id], times = p, append(times, r.Time)
+					seekers[at] = append(seekers[at], seeker{link, e.Stamp(), ahead})
+				}
 			}
 		}
-		seek := func(at end, link **format.EventID, ahead bool) {
-			seekers[at] = append(seekers[at], seeker{link, e.Stamp(), ahead})
-		}
+		own := e.Segment.Process.ID
 		other := endOf(e.Segment, r)
 		other.kind = opposite[r.Kind]
 		if r.Kind == abi.Send || r.Kind == abi.Write {
-			seek(other, &l.DeliveredAt, true)
+			seek(other, &l.DeliveredAt, true, in.peers(e.Segment, r)...)
 		} else {
-			seek(other, &l.SentAt, false)
+			seek(other, &l.SentAt, false, in.peers(e.Segment, r)...)
 		}
 		if r.Kind == abi.Send || r.Kind == abi.Deliver {
 			if other.reply, other.stream = !other.reply, other.stream>>32<<32; other.reply {
-				seek(other, &l.RepliedAt, true)
+				seek(other, &l.RepliedAt, true, own)
 				other.stream |= math.MaxUint32 // the place of a gRPC status, which may be the only reply
-				seek(other, &l.RepliedAt, true)
+				seek(other, &l.RepliedAt, true, own)
 			} else {
-				seek(other, &l.RequestedAt, false)
+				seek(other, &l.RequestedAt, false, own)
 			}
 		}
 	}
@@ -93,31 +104,23 @@ func (in *Inspector) Link(events []Event) ([]Links, error) {
 	scan := Scan{Window: in.Window, Processes: slices.Collect(maps.Values(involved)), Keep: func(s *window.Segment, r *abi.Record) bool {
 		return opposite[r.Kind] != 0 && seekers[endOf(s, r)] != nil
 	}}
-	for s, r := range scan.Records(from-reach.Microseconds(), to+reach.Microseconds()) {
-		for _, k := range seekers[endOf(s, r)] {
-			if ahead := causal.Compare(stamp(s, r), k.from) > 0; ahead == k.ahead && (!ahead || *k.link == nil) {
-				*k.link = new(s.Process.Event(r.Seq))
+	slices.Sort(times)
+	for step := within.Microseconds(); len(times) > 0; {
+		// Events that are close together share one pass.
+		n := 1
+		for n < len(times) && times[n]-times[n-1] <= 2*step {
+			n++
+		}
+		for s, r := range scan.Records(times[0]-step, times[n-1]+step) {
+			for _, k := range seekers[endOf(s, r)] {
+				if ahead := causal.Compare(stamp(s, r), k.from) > 0; ahead == k.ahead && (!ahead || *k.link == nil) {
+					*k.link = new(s.Process.Event(r.Seq))
+				}
 			}
 		}
+		times = times[n:]
 	}
-	return links, scan.Err
-}
-
-// peers returns the processes that may be at the other end of a record's socket.
-func (in *Inspector) peers(r *abi.Record) []format.ProcessID {
-	switch {
-	case r.Peer != 0:
-		return []format.ProcessID{format.ProcessID(r.Peer)}
-	case r.Flags&abi.Tagged == 0:
-		return nil
-	case r.Conn != 0:
-		return in.ends()[r.Conn]
-	}
-	var all []format.ProcessID // a datagram may have gone to anyone
-	for _, p := range in.Processes {
-		all = append(all, p.ID)
-	}
-	return all
+	return scan.Err
 }
 
 // Delivery returns the event at which a message arrived, given that or its send.

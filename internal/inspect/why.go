@@ -3,6 +3,7 @@ package inspect
 import (
 	"iter"
 	"math"
+	"slices"
 	"time"
 
 	"reprise.dev/reprise/internal/causal"
@@ -31,18 +32,13 @@ type Explanation struct {
 
 // Why says how a stands to b.
 func (in *Inspector) Why(a, b Event, uncertainty time.Duration) (*Explanation, error) {
-	scan := &Scan{Window: in.Window, Processes: in.Processes, Keep: func(s *window.Segment, r *abi.Record) bool {
-		return in.passage(s, r) != 0
-	}}
-	history := causal.History{From: in.From, Through: in.To, Uncertainty: uncertainty.Microseconds(), Steps: func(from, through int64) iter.Seq[causal.Step] {
-		return in.steps(scan.Records(from, through))
-	}}
+	l := &logs{in: in, whole: in.From}
 	if len(in.Absent) > 0 || in.Whole() != nil { // then no time is known completely
-		history.From = math.MaxInt64
+		l.whole = math.MaxInt64
 	}
-	answer := history.Relate(a.Stamp(), b.Stamp())
-	if scan.Err != nil {
-		return nil, scan.Err
+	answer := causal.History{Logs: l, From: l.whole, Through: in.To, Uncertainty: uncertainty.Microseconds()}.Relate(a.Stamp(), b.Stamp())
+	if err := l.failure(); err != nil {
+		return nil, err
 	}
 
 	x := &Explanation{Relation: answer.Relation, Chain: []Event{}}
@@ -75,14 +71,28 @@ func (in *Inspector) at(id causal.ID) (*Event, error) {
 	return &e, err
 }
 
+// A chain of whole messages is sought among all processes for the first of these times after a
+// cause, and among those of the proof for the second.
+const widely, narrowly = 500 * time.Millisecond, 20 * time.Second
+
 // chain returns the events by which a reaches b. The proof is in reads and writes, but one of
-// those may be a ping, or hold ten RPCs; so a chain of whole messages is shown if there is one.
+// those may be a ping, or hold ten RPCs; so a chain of whole messages is shown if one is near.
 func (in *Inspector) chain(a, b Event, proof []causal.Step) ([]Event, error) {
-	scan := &Scan{Window: in.Window, Processes: in.Processes, Keep: func(_ *window.Segment, r *abi.Record) bool {
+	scan := &Scan{Window: in.Window, Processes: []*window.Process{a.Segment.Process}, Keep: func(_ *window.Segment, r *abi.Record) bool {
 		return r.Kind == abi.Send || format.IsDelivery(r)
 	}}
-	if hops, ok := causal.Chain(messages(scan.Records(a.Record.Time, b.Record.Time)), a.Stamp().ID, b.Stamp().ID); ok {
-		proof = hops
+	for _, hop := range proof {
+		if p := in.Process(format.ProcessID(hop.Process)); !slices.Contains(scan.Processes, p) {
+			scan.Processes = append(scan.Processes, p)
+		}
+	}
+	for _, within := range []time.Duration{narrowly, widely} {
+		until := min(b.Record.Time, a.Record.Time+within.Microseconds())
+		if hops, ok := causal.Chain(messages(scan.Records(a.Record.Time, until)), a.Stamp().ID, b.Stamp().ID); ok {
+			proof = hops
+			break
+		}
+		scan.Processes = in.Processes
 	}
 	chain := []Event{a}
 	for _, hop := range proof {
@@ -126,49 +136,4 @@ func messages(records iter.Seq2[*window.Segment, *abi.Record]) iter.Seq[causal.S
 			}
 		}
 	}
-}
-
-// A passage is a set of ways in which an event lets a cause through, one bit for each causal.StepKind.
-type passage uint8
-
-const (
-	hears   passage = 1 << causal.Hear
-	leaves  passage = 1 << causal.Leave
-	returns passage = 1 << causal.Return
-)
-
-func (in *Inspector) steps(records iter.Seq2[*window.Segment, *abi.Record]) iter.Seq[causal.Step] {
-	return func(yield func(causal.Step) bool) {
-		for s, r := range records {
-			ways := in.passage(s, r)
-			for kind := causal.Hear; kind <= causal.Return; kind++ {
-				if ways&(1<<kind) != 0 && !yield(causal.Step{Stamp: stamp(s, r), Kind: kind, From: causal.ID{Process: r.Peer, Seq: r.Sent}}) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// passage says how a record lets causes into or out of its process. Events that the window lacks
-// count as outside.
-func (in *Inspector) passage(s *window.Segment, r *abi.Record) passage {
-	switch {
-	case r.Kind == abi.Checkpoint && r.Seq == s.First && s.Process.Segment(r.Seq-1) == nil:
-		return returns
-	case r.Kind != abi.Read || r.Flags&abi.Tagged == 0:
-	case in.holds(causal.ID{Process: r.Peer, Seq: r.Sent}):
-		return hears
-	default:
-		return hears | returns
-	}
-	var ways passage
-	out, back := format.Outside(r)
-	if out {
-		ways |= leaves
-	}
-	if back {
-		ways |= returns
-	}
-	return ways
 }

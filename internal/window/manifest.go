@@ -117,6 +117,15 @@ type Epoch struct {
 	Segments []*Segment // in the order of Manifest.Processes; a process may have more than one
 }
 
+// Times returns those of an epoch's first event and its last.
+func (e Epoch) Times() (from, to int64) {
+	from = e.Segments[0].From
+	for _, s := range e.Segments {
+		from, to = min(from, s.From), max(to, s.To)
+	}
+	return from, to
+}
+
 // Epochs returns the window's epochs in order.
 func (m *Manifest) Epochs() []Epoch {
 	segments := map[int64][]*Segment{}
