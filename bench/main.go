@@ -3,6 +3,7 @@
 //	go run ./bench service    one service, recorded and replayed, beside stock Go
 //	go run ./bench fleet      three clusters at several sizes, beside a stock fleet
 //	go run ./bench faults     the share of windows that seal and replay exactly, while things fail
+//	go run ./bench replay     a window's replay, against what it cost live
 //	go run ./bench hosts      how the seal's lag and the cost of recording grow with the number of hosts
 //	go run ./bench scale-record, scale-replay, scale-report
 //	                          the whole fleet on real machines; docs/full-scale.md says how
@@ -34,6 +35,7 @@ var benchmarks = map[string]benchmark{
 	"fleet":        fleetBenchmark,
 	"hosts":        hostsBenchmark,
 	"programs":     programsBenchmark,
+	"replay":       replayBenchmark,
 	"scale-record": scaleRecordBenchmark,
 	"scale-replay": scaleReplayBenchmark,
 	"scale-report": scaleReportBenchmark,

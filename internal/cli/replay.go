@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -44,6 +45,7 @@ give the files to "reprise merge". A machine needs only what "reprise pull --par
 				}
 			}
 			a.label(w.Manifest)
+			debug.SetGCPercent(25) // the heap is mostly decoded logs, which cost little to mark
 			options.Progress = a.replayProgress()
 			verdict, err := judge(cmd.Context(), w, options, verdictFile)
 			if err != nil {
@@ -58,7 +60,7 @@ give the files to "reprise merge". A machine needs only what "reprise pull --par
 	cmd.Flags().Var(&options.Part, "part", "replay only the epochs of part `I/N`")
 	cmd.Flags().StringVar(&verdictFile, "verdict", "", "write the verdict to `FILE`, for \"reprise merge\"")
 	cmd.Flags().StringVar(&options.Logs, "logs", "", "write the regenerated output to `DIR`/NAME.out and NAME.err")
-	cmd.Flags().IntVar(&options.Epochs, "epochs-at-once", 0, "replay at most `N` epochs at once (default: as cores and memory allow)")
+	cmd.Flags().IntVar(&options.Epochs, "epochs-at-once", 0, "replay at most `N` epochs at once (default: one of a large fleet, several of a small one)")
 	return cmd
 }
 

@@ -3,8 +3,6 @@ package replay
 import (
 	"testing"
 
-	"golang.org/x/sys/unix"
-
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
@@ -25,29 +23,6 @@ func TestAnAnswerCountsTheChecksThatFollowIt(t *testing.T) {
 	} {
 		if got := answer(&event, nil, &c.next, nil).Checks; got != c.want {
 			t.Errorf("before %s: %d checks, want %d", name, got, c.want)
-		}
-	}
-}
-
-func TestSharesUseEveryCoreAndLeaveNoPartWithout(t *testing.T) {
-	var all unix.CPUSet
-	for _, core := range []int{1, 2, 3, 8, 70} {
-		all.Set(core)
-	}
-	for n := 1; n < 12; n++ {
-		var union unix.CPUSet
-		total := 0
-		for i := range n {
-			mine := share(all, i, n)
-			if total += mine.Count(); mine.Count() == 0 {
-				t.Errorf("part %d of %d has no core", i, n)
-			}
-			for word := range union {
-				union[word] |= mine[word]
-			}
-		}
-		if union != all || total != max(n, all.Count()) {
-			t.Errorf("%d parts have %d cores in all: %v", n, total, union)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -23,54 +24,84 @@ type goal struct {
 // that they read, and so on. The segments of an epoch need only each other, so it usually adds
 // nothing to those; but a segment that runs on past a lost image may belong to two epochs.
 func plan(ctx context.Context, w *window.Window, goals []*goal) ([]*goal, error) {
-	type scan struct {
-		*goal
-		records *window.Cursor
-		next    uint64 // the first event not yet scanned
-		queued  bool
-	}
 	scans := map[*window.Segment]*scan{}
-	var queue []*scan
+	var round []*scan
 	for _, g := range goals {
-		scans[g.segment] = &scan{goal: g, next: g.segment.First, queued: true}
-		queue = append(queue, scans[g.segment])
+		scans[g.segment] = &scan{goal: g, next: g.segment.First}
+		round = append(round, scans[g.segment])
 	}
-	for ; len(queue) > 0 && ctx.Err() == nil; queue = queue[1:] {
-		s := queue[0]
-		if s.records == nil {
-			s.records = w.Records(s.segment)
-		}
-		for s.next <= s.through && s.records.Next() {
-			r := &s.records.Record
-			if s.next = r.Seq + 1; !needsWrite(r) {
-				continue
-			}
-			from := writer(w, r)
-			if from == nil {
-				return nil, missingSend(s.segment, r, "which is not in the window")
-			}
-			sender := scans[from]
-			if sender == nil {
-				sender = &scan{goal: &goal{segment: from}, next: from.First}
-				scans[from], goals = sender, append(goals, sender.goal)
-			}
-			sender.wanted = append(sender.wanted, r.Sent)
-			sender.through = max(sender.through, r.Sent)
-			if !sender.queued && sender.next <= sender.through {
-				sender.queued, queue = true, append(queue, sender)
-			}
-		}
-		if err := s.records.Err(); err != nil {
+	for len(round) > 0 {
+		// A host's processes share their chunks, which are so unpacked once.
+		slices.SortStableFunc(round, func(a, b *scan) int { return strings.Compare(a.segment.Process.Host, b.segment.Process.Host) })
+		// Errors are kept in order, so that the same one is reported every time.
+		if err := forEach(ctx, round, func(s *scan) error { s.err = s.read(w); return nil }); err != nil {
 			return nil, err
 		}
-		if s.queued = false; s.next > s.segment.Last {
-			s.records = nil
+		var behind []*scan
+		for _, s := range round {
+			if s.err != nil {
+				return nil, s.err
+			}
+			for _, n := range s.needs {
+				sender := scans[n.from]
+				if sender == nil {
+					sender = &scan{goal: &goal{segment: n.from}, next: n.from.First}
+					scans[n.from], goals = sender, append(goals, sender.goal)
+				}
+				sender.wanted = append(sender.wanted, n.writes...)
+				if sender.through = max(sender.through, slices.Max(n.writes)); !sender.queued && sender.next <= sender.through {
+					sender.queued, behind = true, append(behind, sender)
+				}
+			}
+			s.needs = nil
 		}
+		round = behind
 	}
-	for _, g := range goals {
-		slices.Sort(g.wanted)
+	return goals, forEach(ctx, goals, func(g *goal) error { slices.Sort(g.wanted); return nil })
+}
+
+// A scan goes through a goal's log for the reads that need another's writes.
+type scan struct {
+	*goal
+	records *window.Cursor
+	next    uint64 // the first event not yet scanned
+	queued  bool
+	needs   []*need // found in this round
+	err     error
+}
+
+// A need is writes of one segment, once for each read.
+type need struct {
+	from   *window.Segment
+	writes []uint64
+}
+
+func (s *scan) read(w *window.Window) error {
+	if s.queued = false; s.records == nil {
+		s.records = w.Records(s.segment)
 	}
-	return goals, ctx.Err()
+	needs := map[*window.Segment]*need{}
+	for s.next <= s.through && s.records.Next() {
+		r := &s.records.Record
+		if s.next = r.Seq + 1; !needsWrite(r) {
+			continue
+		}
+		from := writer(w, r)
+		if from == nil {
+			return missingSend(s.segment, r, "which is not in the window")
+		}
+		n := needs[from]
+		if n == nil {
+			n = &need{from: from}
+			needs[from], s.needs = n, append(s.needs, n)
+		}
+		n.writes = append(n.writes, r.Sent)
+	}
+	err := s.records.Err()
+	if s.next > s.segment.Last {
+		s.records = nil
+	}
+	return err
 }
 
 // writer returns the segment that holds the write which a read names, or nil.

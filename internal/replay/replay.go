@@ -2,8 +2,9 @@
 //
 // Each segment is restored from its image and fed its own events in its own order. A read whose
 // payload was not kept takes it from the replay of the write, and that is the only thing for
-// which one process waits for another: there is no global order. Epochs need nothing of each
-// other, so they run side by side.
+// which one process waits for another: there is no global order. A crew of workers,
+// one to a core, gives the processes their turns. Epochs need nothing of each other, so they can
+// run side by side, or on different machines.
 //
 // Three things are checked. Each process must ask the questions that it asked live. Each write
 // must have the live digest. And at the end of a segment its memory must be, byte for byte,
@@ -14,7 +15,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"runtime"
 	"sync"
 	"time"
 
@@ -27,7 +27,7 @@ import (
 
 // An Observer hears each event of a segment in order, the run-up included, once the process has
 // followed it. Bytes are the regenerated ones of a Write, Output, Send or Deliver, or the payload
-// of a Read. They and the record are valid only during the call. Different epochs call at once.
+// of a Read. They and the record are valid only during the call. Different segments call at once.
 // An error ends the replay.
 type Observer func(s *window.Segment, r *abi.Record, bytes []byte) error
 
@@ -50,7 +50,7 @@ type Options struct {
 	// Progress, if set, is told how many events have been replayed, from any goroutine.
 	Progress func(done, total uint64)
 
-	Epochs   int           // how many to run at once; by default, as many as cores and memory allow
+	Epochs   int           // how many to run at once; by default, one of a large fleet and several of a small one
 	Memory   uint64        // how many bytes to use at most; by default, what the machine has free
 	Patience time.Duration // how long a process may spin; by default, puppet.DefaultPatience
 }
@@ -69,7 +69,7 @@ func Run(ctx context.Context, w *window.Window, o Options) (*Report, error) {
 // Judge is Run for one who will Merge the result with those of other parts. A divergence is then
 // a verdict, and not an error.
 func Judge(ctx context.Context, w *window.Window, o Options) (*Verdict, error) {
-	began, cpu := time.Now(), usedCPU()
+	spent := meter()
 	s, err := newSession(w, o)
 	if err != nil {
 		return nil, err
@@ -82,12 +82,13 @@ func Judge(ctx context.Context, w *window.Window, o Options) (*Verdict, error) {
 	}
 
 	epochs := s.epochs()
-	logs, err := openLogs(o.Logs, w, epochs)
+	breadth, err := s.breadth(epochs)
 	if err != nil {
 		return nil, err
 	}
-	if o.Epochs <= 0 {
-		o.Epochs = runtime.GOMAXPROCS(0)
+	logs, err := openLogs(o.Logs, w, epochs)
+	if err != nil {
+		return nil, err
 	}
 
 	var mu sync.Mutex // guards what follows
@@ -96,7 +97,7 @@ func Judge(ctx context.Context, w *window.Window, o Options) (*Verdict, error) {
 	finished, written := make([]bool, len(epochs)), 0
 
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(o.Epochs)
+	group.SetLimit(breadth)
 	for i, goals := range epochs {
 		group.Go(func() error {
 			mu.Lock()
@@ -139,7 +140,8 @@ func Judge(ctx context.Context, w *window.Window, o Options) (*Verdict, error) {
 	v := &Verdict{Version: verdictVersion, Window: w.Outline(), Part: cmp.Or(o.Part, window.Share{Index: 1, Of: 1}), Diverged: first}
 	if first == nil {
 		v.Exact, v.Places = newReport(w, outcomes)
-		v.Exact.Seconds, v.Exact.CPUSeconds = time.Since(began).Seconds(), (usedCPU() - cpu).Seconds()
+		v.Exact.Cost = spent()
+		v.Exact.Turns = s.turns.Load()
 	}
 	return v, nil
 }
@@ -173,7 +175,7 @@ func earliest(goals []goal) int64 {
 func (s *session) verify(l *lane) (err error) {
 	if l.segment.Next != nil {
 		l.Checkpoints++
-		if err := s.compare(l.segment, l.puppet, &l.next); err != nil {
+		if err := s.compare(l.segment, l.puppet, l.next()); err != nil {
 			return err
 		}
 	}

@@ -90,7 +90,7 @@ func TestReplayIsExactHoweverItIsRun(t *testing.T) {
 				}
 			}
 		}
-		if report.Seconds, report.CPUSeconds = 0, 0; first == nil {
+		if report.Cost = (Cost{}); first == nil {
 			first = report
 		}
 		if diff := cmp.Diff(first, report); diff != "" || len(report.Processes) != 3 {

@@ -12,7 +12,7 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-// A Report is what an exact replay did. All but its two timings are the same every time.
+// A Report is what an exact replay did. All but its Cost is the same every time.
 type Report struct {
 	Derived string   `json:"derived,omitempty"`
 	Absent  []string `json:"absent,omitempty"`
@@ -20,8 +20,23 @@ type Report struct {
 	Counts
 	Processes []Process `json:"processes"`
 
-	Seconds    float64 `json:"seconds"`
-	CPUSeconds float64 `json:"cpu_seconds"` // of the replayer and the replayed together
+	Cost
+}
+
+// A Cost is what a replay took.
+type Cost struct {
+	Seconds        float64 `json:"seconds"`
+	CPUSeconds     float64 `json:"cpu_seconds"`     // of the replayer and the replayed together
+	ServiceSeconds float64 `json:"service_seconds"` // the part that the replayed spent outside the kernel
+	Turns          int64   `json:"turns"`           // how often a core was handed to a process
+}
+
+// alongside adds the cost of a replay that ran on another machine at the same time.
+func (c *Cost) alongside(d Cost) {
+	c.Seconds = max(c.Seconds, d.Seconds)
+	c.CPUSeconds += d.CPUSeconds
+	c.ServiceSeconds += d.ServiceSeconds
+	c.Turns += d.Turns
 }
 
 // Counts measure a replay, run-up included.

@@ -3,6 +3,7 @@ package replay
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -10,35 +11,97 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
+const (
+	// leastMemory is what the smallest Go process grows to. Its image may be far smaller, since
+	// that leaves out garbage.
+	leastMemory = 6 << 20
+	// laneMemory is a lane's decoded log and buffers, and its process's page tables and socket.
+	laneMemory = 2 << 20
+	// memoryPerCore bounds the epochs that run at once. One epoch of a large fleet keeps every core
+	// busy, and a second would only double the memory.
+	memoryPerCore = 128 << 20
+)
+
 // footprint estimates the memory that a segment's replay takes: the larger of the images at its
-// two ends, a quarter more for the heap's swings between them, and its log and buffers.
+// two ends, and a quarter more for the heap's swings between them.
 func footprint(w *window.Window, s *window.Segment) uint64 {
 	size := w.ImageSize(s)
 	if s.Next != nil {
 		size = max(size, w.ImageSize(s.Next))
 	}
-	return size + size/4 + 2<<20
+	return max(size+size/4, leastMemory) + laneMemory
+}
+
+// afford returns the memory that some segments need to run together, or refuses them.
+func (s *session) afford(segments []*window.Segment) (need uint64, err error) {
+	for _, segment := range segments {
+		need += footprint(s.window, segment)
+	}
+	if need > s.limit {
+		return 0, fmt.Errorf("%d processes must replay together and need about %d MiB, but only %d MiB are free; use a machine with more memory",
+			len(segments), need>>20, s.limit>>20)
+	}
+	var files unix.Rlimit
+	spare := uint64(64 + 4*runtime.GOMAXPROCS(0))
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &files) == nil && uint64(len(segments))+spare > files.Cur {
+		return 0, fmt.Errorf("%d processes must replay together, but only %d files may be open; raise `ulimit -Hn` to %d",
+			len(segments), files.Cur, uint64(len(segments))+spare)
+	}
+	return need, nil
+}
+
+// breadth returns how many epochs to run at once. If the machine is too small for any one of them,
+// it says so now, and not after the others have been replayed.
+func (s *session) breadth(epochs [][]goal) (int, error) {
+	var most uint64
+	for _, goals := range epochs {
+		var segments []*window.Segment
+		for _, g := range goals {
+			segments = append(segments, g.segment)
+		}
+		need, err := s.afford(segments)
+		if err != nil {
+			return 0, err
+		}
+		most = max(most, need)
+	}
+	if s.options.Epochs > 0 {
+		return s.options.Epochs, nil
+	}
+	if s.options.Only != nil { // what those need may be the whole of their epochs
+		for _, e := range s.window.Share(s.options.Part) {
+			most = max(most, uint64(len(e.Segments))*(leastMemory+laneMemory))
+		}
+	}
+	cores := runtime.GOMAXPROCS(0)
+	return max(1, min(cores, int(uint64(cores)*memoryPerCore/max(most, 1)))), nil
 }
 
 // reserve waits until there is memory for the goals, which must run together, or refuses them.
 func (s *session) reserve(ctx context.Context, goals []*goal) (release func(), err error) {
-	var need uint64
+	var segments []*window.Segment
 	for _, g := range goals {
-		need += footprint(s.window, g.segment)
+		segments = append(segments, g.segment)
 	}
-	if need > s.limit {
-		return nil, fmt.Errorf("%d processes must replay together and need about %d MiB, but only %d MiB are free; use a machine with more memory",
-			len(goals), need>>20, s.limit>>20)
+	need, err := s.afford(segments)
+	if err != nil {
+		return nil, err
 	}
 	return func() { s.memory.Release(int64(need)) }, s.memory.Acquire(ctx, int64(need))
 }
 
-// usedCPU is the processor time of this program and of the children that it has waited for.
-func usedCPU() (total time.Duration) {
-	for _, who := range []int{unix.RUSAGE_SELF, unix.RUSAGE_CHILDREN} {
-		var u unix.Rusage
-		_ = unix.Getrusage(who, &u) // fails only for a bad argument
-		total += time.Duration(u.Utime.Nano() + u.Stime.Nano())
+// meter returns a function that tells what this program has used since, with the children that it
+// has waited for.
+func meter() func() Cost {
+	read := func() (all, children float64) {
+		var self, waited unix.Rusage
+		_, _ = unix.Getrusage(unix.RUSAGE_SELF, &self), unix.Getrusage(unix.RUSAGE_CHILDREN, &waited) // they fail only for a bad argument
+		return float64(self.Utime.Nano()+self.Stime.Nano()+waited.Utime.Nano()+waited.Stime.Nano()) / 1e9, float64(waited.Utime.Nano()) / 1e9
 	}
-	return total
+	began := time.Now()
+	all, children := read()
+	return func() Cost {
+		allNow, childrenNow := read()
+		return Cost{Seconds: time.Since(began).Seconds(), CPUSeconds: allNow - all, ServiceSeconds: childrenNow - children}
+	}
 }

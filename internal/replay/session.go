@@ -1,12 +1,15 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -16,15 +19,19 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-// A session is what the parts of one replay share.
+// A session is what the jobs of one replay share.
 type session struct {
 	*Stage
-	options Options
-	limit   uint64 // on memory
-	memory  *semaphore.Weighted
-	cores   cores
-	total   uint64 // events to replay
-	done    atomic.Uint64
+	options   Options
+	limit     uint64 // on memory
+	memory    *semaphore.Weighted
+	crew      *crew
+	phrases   *phrases
+	patience  time.Duration
+	examining chan struct{} // holds a token for each process whose memory is being read
+	total     uint64        // events to replay
+	turns     atomic.Int64
+	done      atomic.Uint64
 }
 
 func newSession(w *window.Window, o Options) (*session, error) {
@@ -35,12 +42,21 @@ func newSession(w *window.Window, o Options) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &session{Stage: stage, options: o, limit: o.Memory}
+	s := &session{
+		Stage: stage, options: o, limit: o.Memory, crew: newCrew(), phrases: new(phrases),
+		patience: cmp.Or(o.Patience, puppet.DefaultPatience), examining: make(chan struct{}, runtime.GOMAXPROCS(0)),
+	}
 	if s.limit == 0 {
 		s.limit = sandbox.FreeMemory()
 	}
 	s.memory = semaphore.NewWeighted(int64(s.limit))
 	return s, nil
+}
+
+// Close ends the crew, and frees the binaries.
+func (s *session) Close() {
+	s.crew.close()
+	s.Stage.Close()
 }
 
 // A Stage makes puppets from a window's segments, and keeps one copy of each binary for them.

@@ -57,7 +57,7 @@ func Merge(verdicts []*Verdict) (*Report, error) {
 	sums := map[int]Process{}
 	for _, v := range verdicts {
 		whole.add(v.Exact.Counts)
-		whole.Seconds, whole.CPUSeconds = max(whole.Seconds, v.Exact.Seconds), whole.CPUSeconds+v.Exact.CPUSeconds
+		whole.alongside(v.Exact.Cost)
 		for i, p := range v.Exact.Processes {
 			p.merge(sums[v.Places[i]])
 			sums[v.Places[i]] = p

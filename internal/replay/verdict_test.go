@@ -37,7 +37,7 @@ func TestPartsMergeIntoTheVerdictOnTheWhole(t *testing.T) {
 	for _, n := range []int{2, len(w.Epochs()) + 1} {
 		got, err := Merge(inParts(t, w, n))
 		must(t, err)
-		if diff := cmp.Diff(want, got, cmpopts.IgnoreFields(Report{}, "Seconds", "CPUSeconds")); diff != "" {
+		if diff := cmp.Diff(want, got, cmpopts.IgnoreFields(Report{}, "Cost")); diff != "" {
 			t.Errorf("in %d parts: %s", n, diff)
 		}
 	}

@@ -1,8 +1,8 @@
 // Package puppet is one replayed process, seen from the other end of its tape.
 //
 // A puppet is the service's own binary in a sandbox, restored from an image. It moves only
-// when it is given answers. One can be driven in lockstep, with Queue and Ask; or many at
-// once, by polling each one's FD and calling Flush and Receive, which never wait.
+// when it is given answers: Queue some, and then Ask for its next question, or Exchange them for
+// the bytes that it makes.
 //
 // A puppet belongs to one goroutine at a time.
 package puppet
@@ -23,7 +23,7 @@ import (
 
 // A Puppet is one replayed process.
 type Puppet struct {
-	// Patience is how long Ask lets the process run or sleep without a word.
+	// Patience is how long the process may run or sleep while it owes a word.
 	Patience time.Duration
 
 	pid    int
@@ -32,12 +32,11 @@ type Puppet struct {
 	ended  error // how, once it has been waited for
 	cpu    time.Duration
 
-	out  []byte // the tape, of which sent bytes have gone
-	sent int
-	in   []byte     // the start of a record from the process
-	last abi.Record // here so that Receive does not allocate
+	out  buffer     // the tape
+	in   buffer     // the start of a record from the process
+	last abi.Record // here so that receive does not allocate
 
-	moved      bool // since the last Watch
+	moved      bool // since the last watch
 	stillSince time.Duration
 	asleep     time.Duration
 }
@@ -50,7 +49,7 @@ const DefaultPatience = 20 * time.Second
 func Start(ctx context.Context, b *Binary, image io.Reader) (*Puppet, abi.Record, error) {
 	p := &Puppet{Patience: DefaultPatience, moved: true}
 	// The image goes on the tape as it is read. Were it cut short, the process would wait for ever.
-	pages, err := format.NewImageReader(io.TeeReader(image, (*queue)(p)))
+	pages, err := format.NewImageReader(io.TeeReader(image, &p.out))
 	if err != nil {
 		return nil, abi.Record{}, unfit(err)
 	}
@@ -86,14 +85,6 @@ func unfit(err error) error {
 	return err
 }
 
-// A queue is a puppet that takes raw bytes for its tape.
-type queue Puppet
-
-func (q *queue) Write(b []byte) (int, error) {
-	q.out = append(q.out, b...)
-	return len(b), nil
-}
-
 func (p *Puppet) spawn(b *Binary) error {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
@@ -101,21 +92,25 @@ func (p *Puppet) spawn(b *Binary) error {
 	}
 	defer unix.Close(pair[1])
 	p.tape = pair[0]
-	p.pid, err = sandbox.Start(sandbox.Spec{
-		Program: b.file, Env: abi.EnvTape + "=1", Channel: pair[1], As: abi.TapeFD, Syscalls: abi.TapeSyscalls[:],
-	})
+	err = unix.SetsockoptTimeval(p.tape, unix.SOL_SOCKET, unix.SO_RCVTIMEO, new(unix.NsecToTimeval(int64(tick))))
+	if err == nil {
+		p.pid, err = sandbox.Start(sandbox.Spec{
+			Program: b.file, Env: abi.EnvTape + "=1", Channel: pair[1], As: abi.TapeFD, Syscalls: abi.TapeSyscalls[:],
+		})
+	}
 	if err != nil {
 		_ = unix.Close(p.tape)
 		return err
 	}
-	// A process that does not preempt whoever woke it lets more tape gather. It is only a hint.
-	_ = unix.SchedSetAttr(p.pid, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: niceness()}, 0)
+	Yield(p.pid)
 	return nil
 }
 
-func niceness() int32 {
+// Yield has a process, or the calling thread if pid is 0, wait for whoever wakes it to give up the
+// core. A hand-off is then one switch, and not three. It is only a hint.
+func Yield(pid int) {
 	priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0) // cannot fail for oneself
-	return int32(20 - priority)
+	_ = unix.SchedSetAttr(pid, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: int32(20 - priority)}, 0)
 }
 
 func (p *Puppet) restore(ctx context.Context, pages *format.ImageReader) (abi.Record, error) {
@@ -123,13 +118,12 @@ func (p *Puppet) restore(ctx context.Context, pages *format.ImageReader) (abi.Re
 	for done := false; !done; {
 		_, _, err := pages.Next()
 		if done = err == io.EOF; done || err == nil {
-			err = p.exchange(ctx, func() bool { return p.Queued() == 0 }, early)
+			err = p.Exchange(ctx, func() bool { return true }, early)
 		}
 		if err != nil {
 			return abi.Record{}, err
 		}
 	}
-	p.out = nil // most tapes never need so much room
 	return p.Ask(ctx, early)
 }
 

@@ -1,9 +1,11 @@
 package puppet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 	"unsafe"
 
@@ -12,71 +14,92 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// Queue adds a record to the tape, for Flush to send. It copies Data.
-func (p *Puppet) Queue(r *abi.Record) {
-	p.out = slices.Grow(p.out, abi.MaxOverhead+len(r.Data))
-	p.out = p.out[:len(p.out)+r.Put(p.out[len(p.out):cap(p.out)])]
+// buffers are lent to a puppet only while bytes are on their way, so that thousands of puppets need
+// only a few, and those stay in the cache.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// A buffer is bytes on their way to or from a process.
+type buffer struct {
+	b    []byte
+	lent *[]byte
 }
 
+// room returns space for at least n more bytes.
+func (b *buffer) room(n int) []byte {
+	if b.lent == nil {
+		b.lent = buffers.Get().(*[]byte)
+		b.b = (*b.lent)[:0]
+	}
+	if cap(b.b)-len(b.b) < n {
+		b.b = slices.Grow(b.b, n)
+		*b.lent = b.b
+	}
+	return b.b[len(b.b):cap(b.b)]
+}
+
+// add takes in n bytes that were put in the room.
+func (b *buffer) add(n int) { b.b = b.b[:len(b.b)+n] }
+
+// drop removes the first n bytes.
+func (b *buffer) drop(n int) {
+	if b.b = b.b[n:]; len(b.b) == 0 && b.lent != nil {
+		buffers.Put(b.lent)
+		*b = buffer{}
+	}
+}
+
+// Write takes raw bytes for the tape.
+func (b *buffer) Write(p []byte) (int, error) {
+	b.add(copy(b.room(len(p)), p))
+	return len(p), nil
+}
+
+// Queue adds a record to the tape, for Ask or Exchange to send. It copies Data.
+func (p *Puppet) Queue(r *abi.Record) { p.out.add(r.Put(p.out.room(abi.MaxOverhead + len(r.Data)))) }
+
 // Queued is how many bytes of the tape have not been sent.
-func (p *Puppet) Queued() int { return len(p.out) - p.sent }
+func (p *Puppet) Queued() int { return len(p.out.b) }
 
-// FD is the descriptor to poll: readable for Receive, and writable for Flush.
-func (p *Puppet) FD() int { return p.tape }
-
-// Flush sends as much of the tape as the process has room for, without waiting.
-func (p *Puppet) Flush() {
+// flush sends as much of the tape as the process has room for, without waiting.
+func (p *Puppet) flush() {
 	if p.Queued() == 0 {
 		return
 	}
-	n, errno := transfer(unix.SYS_SENDTO, p.tape, p.out[p.sent:])
-	switch errno {
+	switch n, errno := transfer(unix.SYS_SENDTO, p.tape, p.out.b, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL); errno {
 	case 0:
-		p.sent += n
+		p.out.drop(n)
 		p.moved = true
 	case unix.EAGAIN:
-	default: // it has died, which Receive reports after its last words
-		p.sent = len(p.out)
-	}
-	if p.sent >= len(p.out)/2 {
-		p.out, p.sent = p.out[:copy(p.out, p.out[p.sent:])], 0
+	default: // it has died, which receive reports after its last words
+		p.out.drop(p.Queued())
 	}
 }
 
-// Receive passes on each record that the process has sent, without waiting for any: bytes that
-// were shown, or a question, which has no Kind. A record and its Data are valid only during the
-// call. If the process is gone or talks nonsense, the error is a *Failure.
-func (p *Puppet) Receive(each func(*abi.Record) error) error {
-	p.in = slices.Grow(p.in, 16<<10)
-	n, errno := transfer(unix.SYS_RECVFROM, p.tape, p.in[len(p.in):cap(p.in)])
-	if errno == unix.EAGAIN {
-		return nil
+// receive passes on the records that the process has sent, and reports whether any bytes came.
+func (p *Puppet) receive(flags uintptr, each func(*abi.Record) error) (heard bool, err error) {
+	n, errno := transfer(unix.SYS_RECVFROM, p.tape, p.in.room(32<<10), flags)
+	if errno == unix.EAGAIN || errno == unix.EINTR {
+		return false, nil
 	}
 	if errno != 0 || n == 0 {
-		return p.died()
+		return false, p.died()
 	}
 	p.moved = true
-	p.in = p.in[:len(p.in)+n]
-	rest := p.in
-	defer func() { p.in = p.in[:copy(p.in, rest)] }()
-	for {
-		var size int
-		if p.last, size = abi.Parse(rest); size < 0 {
-			return &Failure{"the process sent something that is not a record"}
-		} else if size == 0 {
-			return nil
+	for p.in.add(n); err == nil; p.in.drop(n) {
+		if p.last, n = abi.Parse(p.in.b); n < 0 {
+			return true, &Failure{"the process sent something that is not a record"}
+		} else if n == 0 {
+			break
 		}
-		rest = rest[size:]
-		if err := each(&p.last); err != nil {
-			return err
-		}
+		err = each(&p.last)
 	}
+	return true, err
 }
 
-// transfer never blocks, so the Go scheduler need not hear of it. It is made once a hand-off.
-func transfer(call uintptr, fd int, b []byte) (int, unix.Errno) {
-	n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)),
-		unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+// transfer does not tell the Go scheduler, even when it waits: the caller is lending its core to
+// the process, and the runtime's signal still interrupts it, since the socket has a timeout.
+func transfer(call uintptr, fd int, b []byte, flags uintptr) (int, unix.Errno) {
+	n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)), flags, 0, 0)
 	return int(n), errno
 }
 
@@ -87,7 +110,7 @@ func transfer(call uintptr, fd int, b []byte) (int, unix.Errno) {
 func (p *Puppet) Ask(ctx context.Context, shown func(*abi.Record) error) (question abi.Record, err error) {
 	p.Queue(&abi.Record{Op: abi.OpAsk})
 	answered := false
-	err = p.exchange(ctx, func() bool { return answered }, func(r *abi.Record) error {
+	err = p.Exchange(ctx, func() bool { return answered }, func(r *abi.Record) error {
 		if r.Kind != 0 || r.Op == abi.OpBody {
 			if shown == nil {
 				return nil
@@ -104,27 +127,25 @@ func (p *Puppet) Ask(ctx context.Context, shown func(*abi.Record) error) (questi
 	return question, err
 }
 
-// exchange sends and receives until done.
-func (p *Puppet) exchange(ctx context.Context, done func() bool, each func(*abi.Record) error) error {
-	for p.Flush(); !done(); p.Flush() {
-		fds := [1]unix.PollFd{{Fd: int32(p.tape), Events: unix.POLLIN}}
+// Exchange sends what is queued, and passes on each record that comes back, until done: bytes that
+// were shown, or a question, which has no Kind. A record and its Data are valid only during the
+// call. If the process is gone, stalls or talks nonsense, the error is a *Failure.
+func (p *Puppet) Exchange(ctx context.Context, done func() bool, each func(*abi.Record) error) error {
+	var watched time.Time
+	for p.flush(); p.Queued() > 0 || !done(); p.flush() {
+		var flags uintptr
 		if p.Queued() > 0 {
-			fds[0].Events |= unix.POLLOUT
+			fds := [1]unix.PollFd{{Fd: int32(p.tape), Events: unix.POLLIN | unix.POLLOUT}}
+			if _, err := unix.Poll(fds[:], int(tick/time.Millisecond)); err != nil && !errors.Is(err, unix.EINTR) {
+				return err
+			}
+			flags = unix.MSG_DONTWAIT
 		}
-		n, err := unix.Poll(fds[:], int(Tick/time.Millisecond))
-		switch {
-		case ctx.Err() != nil:
-			return ctx.Err()
-		case errors.Is(err, unix.EINTR):
-			continue
-		case err != nil:
-			return err
-		case n == 0:
-			err = p.Watch(p.Patience)
-		default:
-			err = p.Receive(each)
+		heard, err := p.receive(flags, each)
+		if err == nil && !heard && time.Since(watched) >= tick {
+			watched, err = time.Now(), p.watch()
 		}
-		if err != nil {
+		if err = cmp.Or(ctx.Err(), err); err != nil {
 			return err
 		}
 	}

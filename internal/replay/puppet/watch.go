@@ -16,13 +16,12 @@ type Failure struct{ What string }
 
 func (f *Failure) Error() string { return f.What }
 
-// Tick is how often to call Watch.
-const Tick = 250 * time.Millisecond
+// tick is how often a process that owes a record is watched.
+const tick = 250 * time.Millisecond
 
-// Watch is called every Tick while the process owes a record, and fails once the tape has stood
-// still for longer than patience. Only the time that the process spends computing or asleep
-// counts, so a busy or suspended machine never makes a divergence.
-func (p *Puppet) Watch(patience time.Duration) error {
+// watch fails once the tape has stood still for longer than Patience. Only the time that the
+// process spends computing or asleep counts, so a busy or suspended machine never makes a divergence.
+func (p *Puppet) watch() error {
 	if p.moved {
 		p.moved, p.stillSince, p.asleep = false, -1, 0
 		return nil
@@ -31,14 +30,14 @@ func (p *Puppet) Watch(patience time.Duration) error {
 	if p.stillSince < 0 {
 		p.stillSince = used
 	}
-	if used-p.stillSince > patience {
+	if used-p.stillSince > p.Patience {
 		return &Failure{"the process spun, and never asked its next question"}
 	}
-	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", p.pid)) // if it is gone, Receive will say so
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", p.pid)) // if it is gone, the tape will say so
 	if bytes.HasPrefix(stat[bytes.LastIndexByte(stat, ')')+1:], []byte(" S")) {
-		p.asleep += Tick
+		p.asleep += tick
 	}
-	if p.asleep > patience {
+	if p.asleep > p.Patience {
 		return &Failure{"the process slept, and never asked its next question"}
 	}
 	return nil

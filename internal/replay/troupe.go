@@ -1,0 +1,263 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise.dev/reprise/internal/replay/puppet"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A job is segments to replay together: as a rule, one epoch.
+type job struct {
+	goals []goal
+	// begin prepares the lane of one of those goals. End is called, on another goroutine, when
+	// it has got there.
+	begin func(*lane)
+	end   func(*lane) error
+}
+
+// A troupe is one attempt at a job: a lane for each goal, and for each segment that those need.
+type troupe struct {
+	*session
+	job
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	lanes     []*lane
+	bySegment map[*window.Segment]*lane
+	guessing  bool // writes that are phrases go to their readers early
+
+	active  atomic.Int64  // lanes that are queued or having a turn
+	still   chan struct{} // is sent to when there are none
+	horizon atomic.Int64  // the time of first
+	ending  sync.WaitGroup
+
+	mu      sync.Mutex
+	first   *Divergence       // the earliest so far
+	suspect []*window.Segment // those whose processes failed at an unknown event
+}
+
+// run does a job. If the replay leaves the recording, the error is the earliest *Divergence,
+// whatever the order in which the processes happened to run.
+func (s *session) run(ctx context.Context, j job) error {
+	var goals []*goal
+	for _, g := range j.goals {
+		goals = append(goals, &g)
+	}
+	goals, err := plan(ctx, s.window, goals)
+	if err != nil {
+		return err
+	}
+	release, err := s.reserve(ctx, goals)
+	if err != nil {
+		return err
+	}
+	defer release()
+
+	// A process that dies takes with it the news of how far it got, and that depends on how its
+	// tape was batched. So the job is done again, with that process in lockstep.
+	lockstep := map[*window.Segment]bool{}
+	for guessing := true; ; guessing = false {
+		t := s.newTroupe(j, goals, lockstep, guessing)
+		switch err := t.perform(ctx); {
+		case errors.Is(err, errMisheard):
+		case err != nil:
+			return err
+		case len(t.suspect) > 0:
+			for _, segment := range t.suspect {
+				lockstep[segment] = true
+			}
+		case t.first != nil:
+			return t.first
+		case len(lockstep) > 0:
+			return errors.New("a replayed process failed once, and not when it was run again; this is a bug in Reprise, or a fault of this machine")
+		default:
+			return nil
+		}
+	}
+}
+
+func (s *session) newTroupe(j job, goals []*goal, lockstep map[*window.Segment]bool, guessing bool) *troupe {
+	t := &troupe{session: s, job: j, bySegment: map[*window.Segment]*lane{}, guessing: guessing && !noGuesses, still: make(chan struct{}, 1)}
+	t.horizon.Store(math.MaxInt64)
+	for i, g := range goals {
+		l := &lane{goal: new(*g), outcome: &outcome{}, troupe: t, index: i, lockstep: lockstep[g.segment]}
+		if t.lanes, t.bySegment[g.segment] = append(t.lanes, l), l; i < len(j.goals) {
+			j.begin(l)
+		}
+		if len(lockstep) > 0 {
+			l.observer, l.parts = nil, nil // it has heard these events, and the job can only fail
+		}
+		// What an observer has heard cannot be taken back.
+		t.guessing = t.guessing && l.observer == nil && l.parts == nil
+	}
+	return t
+}
+
+// perform runs the lanes until each has arrived, or can go no further for a divergence.
+func (t *troupe) perform(ctx context.Context) error {
+	t.ctx, t.cancel = context.WithCancelCause(ctx)
+	defer t.cancel(nil)
+	defer func() { _ = forEach(context.Background(), t.lanes, func(l *lane) error { l.close(); return nil }) }()
+	err := forEach(ctx, t.lanes, func(l *lane) (err error) {
+		l.records = t.window.Records(l.segment)
+		l.puppet, _, err = t.Restore(ctx, l.segment)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	// A lane may be left resting for a reader that has failed, and may itself fail earlier.
+	for lanes := t.lanes; len(lanes) > 0; {
+		t.act(lanes)
+		lanes = slices.DeleteFunc(slices.Clone(t.lanes), func(l *lane) bool { return !l.outbox.rouse() })
+	}
+	t.ending.Wait()
+
+	// A lane that is left is parked for good. Any event that it has not confirmed may be the first
+	// divergence, and if there is none the logs are at fault.
+	var left []*lane
+	for _, l := range t.lanes {
+		if !l.over {
+			l.over, left = true, append(left, l)
+		}
+	}
+	t.act(left)
+	if err := context.Cause(t.ctx); err != nil || len(left) == 0 || t.first != nil || len(t.suspect) > 0 {
+		return err
+	}
+	return missingSend(left[0].segment, left[0].next(), "which cannot come first: the logs wait for each other")
+}
+
+// act gives lanes to the crew, and waits until no lane can move.
+func (t *troupe) act(lanes []*lane) {
+	if len(lanes) > 0 {
+		t.active.Store(int64(len(lanes)))
+		t.crew.deal(lanes)
+		<-t.still
+	}
+}
+
+// turn takes a lane as far as its inputs allow. Once it is parked it may be another worker's.
+func (t *troupe) turn(l *lane, w *worker) {
+	var err error
+	switch {
+	case t.ctx.Err() != nil:
+	case l.over:
+		err = l.play(w, true)
+	default:
+		err = t.advance(l, w)
+	}
+	if err != nil {
+		l.over = true
+		t.fail(l, err)
+	}
+	if t.active.Add(-1) == 0 {
+		t.still <- struct{}{}
+	}
+}
+
+func (t *troupe) advance(l *lane, w *worker) error {
+	for played := false; t.ctx.Err() == nil; {
+		writer, err := l.prepare(w)
+		if err != nil {
+			return err
+		}
+		// The process is left alone for as long as nobody needs it, since each run begins cold.
+		if confirm := l.arrived() || l.full(); confirm || l.awaitedWrites {
+			if played {
+				w.share()
+			}
+			if err := l.play(w, confirm); err != nil {
+				return err
+			}
+			if played = true; confirm {
+				t.report(l)
+			}
+			if l.arrived() {
+				t.finish(l)
+				return nil
+			}
+			if l.outbox.rest(l) {
+				return nil
+			}
+		} else if writer == nil { // the rest is moot
+			return nil
+		}
+		if writer != nil && writer.outbox.await(l.next().Sent, l, w) {
+			return nil
+		}
+	}
+	return nil
+}
+
+// moot reports whether an event is too late to be the first divergence.
+func (t *troupe) moot(time int64) bool { return time > t.horizon.Load() }
+
+// finish ends a lane that has arrived. Reading its memory is no work for a thread that is pinned.
+func (t *troupe) finish(l *lane) {
+	l.over = true
+	t.turns.Add(l.turns)
+	t.ending.Go(func() {
+		t.examining <- struct{}{}
+		defer func() { <-t.examining }()
+		if l.index < len(t.goals) && t.ctx.Err() == nil {
+			if err := t.end(l); err != nil {
+				t.fail(l, err)
+			}
+		}
+		l.close()
+	})
+}
+
+// fail ends a lane. A divergence does not end the troupe, since another may yet come before it.
+func (t *troupe) fail(l *lane, err error) {
+	l.close()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if failure, ok := errors.AsType[*puppet.Failure](err); ok {
+		if !l.lockstep {
+			t.suspect = append(t.suspect, l.segment)
+			return
+		}
+		at := l.next()
+		if at.Kind == 0 {
+			at = &l.steps[l.ready-1].Record
+		}
+		err = l.diverged(at, failure.What)
+	}
+	if d, ok := errors.AsType[*Divergence](err); !ok {
+		t.cancel(err)
+	} else if d.before(t.first) {
+		t.first = d
+		t.horizon.Store(d.Time.UnixMicro())
+	}
+}
+
+// report passes on a lane's progress.
+func (t *troupe) report(l *lane) {
+	done := t.done.Add(l.Events - l.reported)
+	if l.reported = l.Events; t.options.Progress != nil {
+		t.options.Progress(min(done, t.total), t.total)
+	}
+}
+
+// forEach calls f for each item, on all cores, until one fails.
+func forEach[T any](ctx context.Context, items []T, f func(T) error) error {
+	group, stopped := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, item := range items {
+		if stopped.Err() == nil {
+			group.Go(func() error { return f(item) })
+		}
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}
