@@ -143,6 +143,10 @@ const (
 	MaxJobs     = 1024 // jobs are numbered below this
 )
 
+// Tidy is the one Wakeup with no bits. It says that a checkpoint is near, so that the process
+// may clear away its garbage first.
+const Tidy Wakeup = 1 << WakeupShift
+
 // In a ring and on a tape, a record is little-endian 64-bit words:
 //
 //	| size:32 kind:8 present:8 flags:16 | op:16 0:16 len(Data):32 | Seq | Time | Mono | Wall |

@@ -13,6 +13,7 @@ type poller struct {
 	signals int64 // a signalfd
 	bell    int64 // an eventfd that workers ring
 
+	warnedOf  int64 // when the last checkpoint that the process was told of was due
 	signalled bool
 	coarse    bool // the kernel has no epoll_pwait2, so timeouts are in milliseconds
 	events    [maxEvents]kernel.EpollEvent
@@ -113,7 +114,7 @@ func (d *driver) wait(x *exchange) {
 				break
 			}
 		}
-		events := p.sleep(max(0, min(d.untilBusy(end), d.untilCheckpoint())))
+		events := p.sleep(max(0, min(d.untilBusy(end), d.untilCheckpoint(), d.untilWarning())))
 		d.clock.read()
 		d.heedPlan()
 		for _, e := range events {
@@ -121,6 +122,7 @@ func (d *driver) wait(x *exchange) {
 		}
 		d.workers.finish(p, d.clock.mono)
 		d.release()
+		d.warn()
 	}
 	d.clock.startSlice()
 }
@@ -131,6 +133,25 @@ func (d *driver) untilBusy(end int64) int64 {
 		return 0
 	}
 	return min(end-d.clock.mono, d.untilRelease(), d.workers.untilDone(d.clock.mono), d.faults.NextNotice()-d.clock.fleet())
+}
+
+// warning is how long before a checkpoint the process is told of it, in µs. That is ample for
+// a small heap to be tidied, and too short for much new garbage.
+const warning = 60_000
+
+// untilWarning is how long it is until the process must be told of its next checkpoint, in µs.
+func (d *driver) untilWarning() int64 {
+	if due := d.checkpoints.due; due != d.poller.warnedOf {
+		return due - warning - d.clock.fleet()
+	}
+	return 1<<63 - 1
+}
+
+func (d *driver) warn() {
+	if p := &d.poller; d.untilWarning() <= 0 && !p.full() {
+		p.warnedOf, p.wakeups[p.count] = d.checkpoints.due, abi.Tidy
+		p.count++
+	}
 }
 
 // takeSignal makes r a Signal, if one has come and no Wakeups are ahead of it.

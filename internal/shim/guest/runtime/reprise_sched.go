@@ -115,7 +115,9 @@ func reprisePoll(op shim.Op, timeout int64) {
 		if w == 0 {
 			break
 		}
-		if n := w >> shim.WakeupShift; w&shim.JobDone != 0 {
+		if n := w >> shim.WakeupShift; w == shim.Tidy {
+			repriseUntidy.finish(&woken)
+		} else if w&shim.JobDone != 0 {
 			repriseJobs[n%shim.MaxJobs].finish(&woken)
 		} else {
 			repriseFileOf(uintptr(n)).wake(w, &woken)
