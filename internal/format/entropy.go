@@ -2,8 +2,6 @@ package format
 
 import (
 	"cmp"
-	"encoding/binary"
-	"maps"
 	"math/bits"
 	"slices"
 )
@@ -15,16 +13,44 @@ import (
 // a class, which is coded by how common that class is in that context, and low bits, which are
 // taken for noise. How common each is, is counted over the whole chunk and stored in it. So all of
 // a host's processes share one set of odds, and yet each is read without reading the others.
+// The writer is in counter.go, and the reader in odds.go.
 
 // A context is a kind of number, and whatever is known that predicts it.
 //
 //	| hint:24 | field:8 |
 type context uint32
 
-// A token is a number and its context.
-type token struct {
+// contexts numbers the contexts of a chunk from 0, as they come. It is asked for every number that
+// is coded, and a map took a third of a reader's time.
+type contexts struct {
+	all   []context
+	table []entry // open addressing; a power of two long, and at most a quarter full
+}
+
+type entry struct {
 	context context
-	value   uint64
+	place   int32 // counted from 1
+}
+
+// find returns the entry that holds c, or else the empty one that would.
+func (x *contexts) find(c context) *entry {
+	for at := uint(uint64(c) * 0x9e3779b97f4a7c15 >> 40); ; at++ {
+		if e := &x.table[at&uint(len(x.table)-1)]; e.context == c || e.place == 0 {
+			return e
+		}
+	}
+}
+
+// add gives the next number to a context that is new.
+func (x *contexts) add(c context) {
+	if x.all = append(x.all, c); 4*len(x.all) <= len(x.table) {
+		*x.find(c) = entry{c, int32(len(x.all))}
+		return
+	}
+	x.table = make([]entry, max(2*len(x.table), 256))
+	for i, c := range x.all {
+		*x.find(c) = entry{c, int32(i + 1)}
+	}
 }
 
 // exact is how many of the smallest numbers have a class each, as a power of two. Beyond those
@@ -39,13 +65,13 @@ func (c context) exact() int {
 // classes bounds the classes of any context.
 const classes = 1<<7 + 2*(64-7)
 
-// split returns a token's class, and how many of its low bits that leaves to code.
-func (t token) split() (class, low int) {
-	exact, n := t.context.exact(), bits.Len64(t.value)
+// split returns a number's class, and how many of its low bits that leaves to code.
+func (c context) split(v uint64) (class, low int) {
+	exact, n := c.exact(), bits.Len64(v)
 	if n <= exact {
-		return int(t.value), 0
+		return int(v), 0
 	}
-	return 1<<exact + 2*(n-1-exact) + int(t.value>>(n-2)&1), n - 2
+	return 1<<exact + 2*(n-1-exact) + int(v>>(n-2)&1), n - 2
 }
 
 // base undoes split: it returns the least number of a class, and how many low bits to add.
@@ -69,10 +95,8 @@ const (
 type slot struct {
 	start, size uint16
 	class, low  uint8
+	high        uint8 // the class's numbers, shifted right by low
 }
-
-// odds are the slots of each context, the likeliest first.
-type odds map[context][]slot
 
 // A census is how common each class is in one context. It is stored, so it is rough: 0 is never,
 // and each step up from 1 is half an octave more often.
@@ -81,168 +105,31 @@ type census struct {
 	steps   []byte
 }
 
-func count(streams [][]token) []census {
-	counts := map[context]*[classes]uint64{}
-	for _, tokens := range streams {
-		for _, t := range tokens {
-			if field(t.context) == noiseField {
-				continue
-			}
-			n := counts[t.context]
-			if n == nil {
-				n = new([classes]uint64)
-				counts[t.context] = n
-			}
-			class, _ := t.split()
-			n[class]++
+func (c census) valid() bool {
+	return len(c.steps) > 0 && len(c.steps) <= classes && slices.Max(c.steps)-1 < 64
+}
+
+// appendSlots turns a census into odds, the likeliest first. It works in integers, so that every
+// machine gets the same.
+func (c context) appendSlots(all []slot, steps []byte) []slot {
+	weight := func(s slot) uint64 { step := steps[s.class]; return uint64(5+2*(step&1)) << (step / 2) }
+	first, total := len(all), uint64(0)
+	for class, step := range steps {
+		if step != 0 {
+			least, low := c.base(class)
+			all = append(all, slot{class: uint8(class), low: uint8(low), high: uint8(least >> low)})
+			total += weight(all[len(all)-1])
 		}
 	}
-	var all []census
-	var before context
-	for _, c := range slices.Sorted(maps.Keys(counts)) {
-		var steps []byte
-		for class, n := range counts[c] {
-			if n > 0 {
-				steps = append(append(steps, make([]byte, class-len(steps))...), byte(bits.Len64(n*n)))
-			}
-		}
-		all, before = append(all, census{context: uint64(c - before), steps: steps}), c
+	slots := all[first:]
+	slices.SortStableFunc(slots, func(a, b slot) int { return cmp.Compare(weight(b), weight(a)) })
+	// Every class gets one part, and shares the rest. The likeliest takes what rounding leaves.
+	end := uint16(1 << precision)
+	for i := len(slots) - 1; i > 0; i-- {
+		slots[i].size = 1 + uint16(weight(slots[i])*uint64(1<<precision-len(slots))/total)
+		end -= slots[i].size
+		slots[i].start = end
 	}
+	slots[0].size = end
 	return all
 }
-
-// newOdds turns censuses into odds, in integers, so that every machine gets the same. It reports
-// false if they are not ones that count could have made.
-func newOdds(all []census) (odds, bool) {
-	o := odds{}
-	var c context
-	for _, census := range all {
-		c += context(census.context)
-		weight := func(s slot) uint64 { step := census.steps[s.class]; return uint64(5+2*(step&1)) << (step / 2) }
-		if len(census.steps) == 0 || len(census.steps) > classes || slices.Max(census.steps)-1 >= 64 {
-			return nil, false
-		}
-		var slots []slot
-		var total uint64
-		for class, step := range census.steps {
-			if step != 0 {
-				_, low := c.base(class)
-				slots = append(slots, slot{class: uint8(class), low: uint8(low)})
-				total += weight(slots[len(slots)-1])
-			}
-		}
-		slices.SortStableFunc(slots, func(a, b slot) int { return cmp.Compare(weight(b), weight(a)) })
-		// Every class gets one part, and shares the rest. The likeliest takes what rounding leaves.
-		end := uint16(1 << precision)
-		for i := len(slots) - 1; i > 0; i-- {
-			slots[i].size = 1 + uint16(weight(slots[i])*uint64(1<<precision-len(slots))/total)
-			end -= slots[i].size
-			slots[i].start = end
-		}
-		slots[0].size = end
-		o[c] = slots
-	}
-	return o, true
-}
-
-// encode returns the bytes for tokens, all of which the odds must have counted. It works from the
-// last token to the first, so that a reader can go forwards.
-func (o odds) encode(tokens []token) []byte {
-	var words []uint16
-	state := uint64(floor)
-	put := func(start, size uint64, width int) {
-		if state >= size<<(32-width) {
-			words, state = append(words, uint16(state)), state>>16
-		}
-		state = uint64(uint32(state)/uint32(size))<<width + uint64(uint32(state)%uint32(size)) + start
-	}
-	putNoise := func(value uint64, width int) {
-		for ; width > 0; width, value = width-16, value>>16 {
-			n := min(width, 16)
-			put(value&(1<<n-1), 1, n)
-		}
-	}
-	for _, t := range slices.Backward(tokens) {
-		if field(t.context) == noiseField {
-			putNoise(t.value, int(t.context>>8))
-			continue
-		}
-		class, low := t.split()
-		putNoise(t.value, low)
-		slots := o[t.context]
-		s := slots[slices.IndexFunc(slots, func(s slot) bool { return int(s.class) == class })]
-		put(uint64(s.start), uint64(s.size), precision)
-	}
-	b := binary.LittleEndian.AppendUint32(make([]byte, 0, 4+2*len(words)), uint32(state))
-	for _, w := range slices.Backward(words) {
-		b = binary.LittleEndian.AppendUint16(b, w)
-	}
-	return b
-}
-
-// A tokenReader reads what encode wrote. Once it has failed, every number reads as zero.
-type tokenReader struct {
-	odds   odds
-	b      []byte
-	state  uint32
-	left   uint64 // tokens; a likely one takes no input, so without this a reader might never stop
-	failed bool
-}
-
-func newTokenReader(o odds, b []byte, tokens uint64) tokenReader {
-	if len(b) < 4 {
-		return tokenReader{left: tokens, failed: true}
-	}
-	return tokenReader{odds: o, b: b[4:], state: binary.LittleEndian.Uint32(b), left: tokens}
-}
-
-func (r *tokenReader) number(c context) uint64 {
-	if r.left == 0 || r.failed {
-		r.failed = true
-		return 0
-	}
-	r.left--
-	if field(c) == noiseField {
-		return r.noise(int(c >> 8))
-	}
-	at := uint16(r.state & (1<<precision - 1))
-	for _, s := range r.odds[c] {
-		if at-s.start < s.size {
-			r.state = uint32(s.size)*(r.state>>precision) + uint32(at-s.start)
-			r.refill()
-			if s.low == 0 {
-				return uint64(s.class)
-			}
-			least, low := c.base(int(s.class))
-			return least | r.noise(low)
-		}
-	}
-	r.failed = true
-	return 0
-}
-
-// noise reads bits that have no odds, the highest first.
-func (r *tokenReader) noise(width int) (value uint64) {
-	for width > 0 {
-		n := (width-1)%16 + 1
-		value = value<<n | uint64(r.state&(1<<n-1))
-		r.state >>= n
-		r.refill()
-		width -= n
-	}
-	return value
-}
-
-func (r *tokenReader) refill() {
-	if r.state >= floor {
-		return
-	}
-	if len(r.b) < 2 {
-		r.failed = true
-		return
-	}
-	r.state, r.b = r.state<<16|uint32(binary.LittleEndian.Uint16(r.b)), r.b[2:]
-}
-
-// spent reports whether the reader has come back to where the writer began.
-func (r *tokenReader) spent() bool { return r.state == floor && len(r.b) == 0 }

@@ -59,10 +59,11 @@ const tokenSize = 16
 
 // A LogWriter makes one log chunk. The zero LogWriter is empty and ready.
 type LogWriter struct {
-	shapes []shape
-	index  map[shape]uint64
-	models map[ProcessID]*model
-	size   int
+	shapes  []shape
+	index   map[shape]uint64
+	models  map[ProcessID]*model
+	counter counter
+	size    int
 }
 
 // Append adds the next record of a process. It keeps nothing that r points to.
@@ -72,19 +73,19 @@ func (w *LogWriter) Append(process ProcessID, r *abi.Record) {
 	}
 	m := w.models[process]
 	if m == nil {
-		m = new(model)
+		m = &model{counter: &w.counter}
 		w.models[process] = m
 	}
 	// A record's shape comes first, but is known only once the rest has been coded.
-	first := len(m.tokens)
-	m.tokens = append(m.tokens, token{context: m.shapeContext()})
+	first, context := len(m.tokens), m.shapeContext()
+	m.tokens = append(m.tokens, token{})
 	s := m.write(r)
 	i, known := w.index[s]
 	if !known {
 		i = uint64(len(w.shapes))
 		w.index[s], w.shapes = i, append(w.shapes, s)
 	}
-	m.tokens[first].value = i
+	m.tokens[first] = w.counter.note(context, i)
 	w.size += tokenSize*(len(m.tokens)-first) + len(r.Data)
 }
 
@@ -96,17 +97,13 @@ func (w *LogWriter) Finish() []byte {
 	if w.size == 0 {
 		return nil
 	}
-	var streams [][]token
-	for _, m := range w.models {
-		streams = append(streams, m.tokens)
-	}
-	d := directory{shapes: w.shapes, censuses: count(streams)}
-	odds, _ := newOdds(d.censuses)
+	censuses, code := w.counter.close()
+	d := directory{shapes: w.shapes, censuses: censuses}
 	var joined [parts][]byte
 	for _, id := range slices.Sorted(maps.Keys(w.models)) {
 		m := w.models[id]
 		s := share{process: id, tokens: uint64(len(m.tokens))}
-		for i, b := range [parts][]byte{m.data.b, m.payloads.b, odds.encode(m.tokens)} {
+		for i, b := range [parts][]byte{m.data.b, m.payloads.b, code.appendTokens(nil, m.tokens)} {
 			s.lengths[i], joined[i] = uint64(len(b)), append(joined[i], b...)
 		}
 		d.shares = append(d.shares, s)
@@ -128,7 +125,7 @@ func (w *LogWriter) Finish() []byte {
 // A Log is a log chunk, ready to read. It never changes, so goroutines may share it.
 type Log struct {
 	shapes    []shape
-	odds      odds
+	odds      *odds
 	processes map[ProcessID]logShare
 	size      int
 }
@@ -182,7 +179,7 @@ func ParseLog(chunk []byte) (*Log, error) {
 	if l.odds, ok = newOdds(d.censuses); !ok || c.failed {
 		return nil, malformed("log: its directory cannot be read")
 	}
-	l.shapes, l.size = d.shapes, l.size+8*len(all[0])
+	l.shapes, l.size = d.shapes, l.size+l.odds.size()
 
 	var rest [parts]coder
 	for i := range rest {
@@ -234,7 +231,7 @@ type LogReader struct {
 // false at the end, or after an error.
 func (l *LogReader) Next(r *abi.Record) bool {
 	numbers := &l.model.numbers
-	if numbers.left == 0 || l.err != nil {
+	if numbers.left <= 0 || l.err != nil {
 		return false
 	}
 	i := numbers.number(l.model.shapeContext())

@@ -57,10 +57,12 @@ type shape uint64
 type model struct {
 	reading        bool
 	tokens         []token     // when writing
+	counter        *counter    // as tokens
 	numbers        tokenReader // when reading
 	data, payloads coder
 
-	shape shape // of the record being coded
+	shape shape     // of the record being coded
+	rest  leftovers // of that record; always zero when reading
 
 	next, mono, wall int64
 	lead             int64 // Time less Mono, which changes only when a tag pushes the clock
@@ -80,6 +82,15 @@ const (
 	smallWrite = 64 // protocols' own frames, such as pings, are smaller than this
 )
 
+// leftovers are the fields of a record that only some kinds have.
+type leftovers struct {
+	FD                       int32
+	Digest                   uint32
+	Result                   int64
+	Peer, Conn, Sent, Stream uint64
+	Data                     []byte
+}
+
 // A socket is what was last seen of one descriptor.
 type socket struct {
 	fd         int32
@@ -94,15 +105,17 @@ type socket struct {
 func (m *model) write(r *abi.Record) shape {
 	m.shape = shape(r.Kind) | shape(r.Flags)<<8 | shape(r.Op)<<24
 	copied := *r
+	m.rest = leftovers{r.FD, r.Digest, r.Result, r.Peer, r.Conn, r.Sent, r.Stream, r.Data}
 	m.code(&copied)
+	m.rest.Data = nil
 	return m.shape
 }
 
 func (m *model) read(s shape, r *abi.Record) bool {
-	m.shape = s
-	*r = abi.Record{Kind: abi.Kind(s), Flags: abi.Flags(s >> 8), Op: abi.Op(s >> 24)}
+	m.shape, *r = s, abi.Record{}
+	r.Kind, r.Flags, r.Op = abi.Kind(s), abi.Flags(s>>8), abi.Op(s>>24)
 	m.code(r)
-	return !m.numbers.failed && !m.data.failed && !m.payloads.failed && len(r.Data) <= abi.MaxData
+	return m.numbers.sound() && !m.data.failed && !m.payloads.failed && len(r.Data) <= abi.MaxData
 }
 
 func (m *model) uint(f field, hint uint32, v uint64) uint64 {
@@ -110,7 +123,7 @@ func (m *model) uint(f field, hint uint32, v uint64) uint64 {
 	if m.reading {
 		return m.numbers.number(c)
 	}
-	m.tokens = append(m.tokens, token{context: c, value: v})
+	m.tokens = append(m.tokens, m.counter.note(c, v))
 	return v
 }
 
@@ -141,31 +154,40 @@ func (m *model) shapeContext() context {
 
 func (m *model) code(r *abi.Record) {
 	kind := uint32(r.Kind) & 0x1f
-	r.Seq = uint64(m.near(seqField, int64(r.Seq), m.next))
-	m.next = int64(r.Seq + 1)
-	unit := int64(1)
-	if m.surprise(grainField, (r.Mono|m.mono)%abi.ClockGrain == 0) {
-		unit = abi.ClockGrain
+	// Few records have any of the first surprises, and a reader can tell that at a glance.
+	rare := !m.reading || m.shape>>40&(1<<otherField-1) != 0
+	if rare {
+		m.next = m.near(seqField, int64(r.Seq), m.next)
 	}
-	m.mono += unit * int64(m.uint(monoField, m.monoHint(kind), uint64((r.Mono-m.mono)/unit)))
-	m.lead = m.near(leadField, r.Time-r.Mono, m.lead)
-	m.wall = m.near(wallField, r.Wall, m.wall)
-	r.Mono, r.Time, r.Wall = m.mono, m.mono+m.lead, m.wall
-	r.Offset = uint64(m.near(offsetField, int64(r.Offset), 0))
-	r.Checks = uint64(m.near(checksField, int64(r.Checks), 0))
+	var grain int // as a shift
+	if m.surprise(grainField, (r.Mono|m.mono)%abi.ClockGrain == 0) {
+		grain = bits.TrailingZeros(abi.ClockGrain)
+	}
+	m.mono += int64(m.uint(monoField, m.monoHint(kind), uint64((r.Mono-m.mono)>>grain))) << grain
+	if rare {
+		m.lead = m.near(leadField, r.Time-r.Mono, m.lead)
+		m.wall = m.near(wallField, r.Wall, m.wall)
+		r.Offset = uint64(m.near(offsetField, int64(r.Offset), 0))
+		r.Checks = uint64(m.near(checksField, int64(r.Checks), 0))
+	}
+	r.Seq, r.Mono, r.Time, r.Wall = uint64(m.next), m.mono, m.mono+m.lead, m.wall
+	m.next++
 
 	// What its kind usually has is coded by its kind's method. Each clears what it coded from
 	// rest, so that anything more is still kept.
-	rest, step := *r, kind
+	rest, step := &m.rest, kind
 	switch r.Kind {
 	case abi.Read, abi.Write:
-		step = m.transfer(r, &rest)
+		step = m.transfer(r, rest)
 	case abi.Send, abi.Deliver:
-		step = m.message(r, &rest)
+		step = m.message(r, rest)
 	case abi.Poll:
-		m.poll(r, &rest)
+		m.poll(r, rest)
 	}
-	m.other(r, &rest)
+	numbers := uint64(rest.FD) | uint64(rest.Digest) | uint64(rest.Result) | rest.Peer | rest.Conn | rest.Sent | rest.Stream
+	if m.surprise(otherField, numbers != 0 || len(rest.Data) != 0) {
+		m.other(r, rest)
+	}
 
 	if r.Kind == abi.Clock {
 		m.clocks = min(m.clocks+1, maxClocks)
@@ -182,7 +204,7 @@ func (m *model) monoHint(kind uint32) uint32 {
 }
 
 // transfer codes a read or a write, and returns it as a step: its kind, and a class of its size.
-func (m *model) transfer(r, rest *abi.Record) (step uint32) {
+func (m *model) transfer(r *abi.Record, rest *leftovers) (step uint32) {
 	kind := uint32(r.Kind)
 	s := m.socket(kind, r, rest)
 	r.Result, rest.Result = int64(m.uint(resultField, kind<<16|s.step, uint64(r.Result))), 0
@@ -214,7 +236,7 @@ func (m *model) digest(r *abi.Record) uint32 {
 }
 
 // message codes an RPC message, and returns it as a step: its kind and its direction.
-func (m *model) message(r, rest *abi.Record) (step uint32) {
+func (m *model) message(r *abi.Record, rest *leftovers) (step uint32) {
 	step = uint32(r.Kind) | uint32(bit(r.Flags&abi.Reply != 0))<<5
 	s := m.socket(step, r, rest)
 	stream := s.stream>>32 + uint64(m.int(streamField, step, int64(int32(r.Stream>>32-s.stream>>32))))
@@ -230,7 +252,7 @@ func (m *model) message(r, rest *abi.Record) (step uint32) {
 }
 
 // poll codes a list of wakeups. That brings their sockets to the front, for the reads that follow.
-func (m *model) poll(r, rest *abi.Record) {
+func (m *model) poll(r *abi.Record, rest *leftovers) {
 	const size = 4
 	if m.surprise(methodField, len(r.Data)%size != 0) {
 		r.Data, rest.Data = m.data.bytes(r.Data), nil
@@ -255,7 +277,7 @@ func (m *model) poll(r, rest *abi.Record) {
 }
 
 // socket codes a record's descriptor and who is at its other end.
-func (m *model) socket(step uint32, r, rest *abi.Record) *socket {
+func (m *model) socket(step uint32, r *abi.Record, rest *leftovers) *socket {
 	s := m.use(step<<8|m.step&0x1f, r.FD)
 	if m.surprise(peerField, r.Peer != s.peer || r.Conn != s.conn) {
 		s.peer, s.conn = m.data.word(r.Peer), m.data.word(r.Conn)
@@ -287,18 +309,16 @@ func (m *model) use(hint uint32, fd int32) (s *socket) {
 		}
 		place = uint64(len(m.recent))
 	}
-	copy(m.recent[1:place], m.recent)
-	m.recent[0] = s
+	if m.recent[0] != s {
+		copy(m.recent[1:place], m.recent)
+		m.recent[0] = s
+	}
 	return s
 }
 
 // other codes what is left in rest. That is nothing for most records, and nearly all of a system
 // call. It goes among the data, where zstd finds a call that repeats.
-func (m *model) other(r, rest *abi.Record) {
-	numbers := uint64(rest.FD) | uint64(rest.Digest) | uint64(rest.Result) | rest.Peer | rest.Conn | rest.Sent | rest.Stream
-	if !m.surprise(otherField, numbers != 0 || len(rest.Data) != 0) {
-		return
-	}
+func (m *model) other(r *abi.Record, rest *leftovers) {
 	c := &m.data
 	r.FD |= int32(c.int(int64(rest.FD)))
 	r.Digest |= uint32(c.uint(uint64(rest.Digest)))
