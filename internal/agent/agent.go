@@ -173,7 +173,7 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 	})
 	for ; ctx.Err() == nil; joined = 0 {
 		c, err := collect.New(dir, a.sink, collect.Config{
-			Host: a.Host, Cluster: a.Cluster, Every: a.Config.CutEvery, Last: a.sink.restart(), Joined: joined,
+			Host: a.Host, Cluster: a.Cluster, Every: a.Config.CutEvery, Last: a.sink.last(), Joined: joined,
 		})
 		if err != nil {
 			return err

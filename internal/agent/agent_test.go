@@ -203,15 +203,14 @@ func (f *fleet) compare(s *service, summary *format.Summary, events, images map[
 	}
 	for _, report := range summary.Reports {
 		for _, image := range report.Images {
-			var stream []byte
-			for _, name := range image.Pieces {
-				chunk, err := f.us.Get(f.t.Context(), name)
-				if err != nil {
-					return err
-				}
-				stream = append(stream, must(format.ParsePiece(chunk))...)
+			if image.Lost != "" {
+				continue
 			}
-			if image.Lost == "" && bytes.Equal(stream, s.images[image.Seq]) {
+			stream, err := io.ReadAll(format.JoinImage(image.Pieces, func(name format.Hash) ([]byte, error) { return f.us.Get(f.t.Context(), name) }))
+			if err != nil {
+				return err
+			}
+			if bytes.Equal(stream, s.images[image.Seq]) {
 				images[image.Seq] = true
 			}
 		}

@@ -20,13 +20,7 @@ type sink struct {
 
 	mu     sync.Mutex
 	latest *format.Summary
-	// The pieces that were spooled lately, in two generations. Most of an image is as it was in
-	// the last one, and costs only its hash.
-	recent, older map[format.Hash]bool
 }
-
-// generation is how many pieces a sink remembers at least.
-const generation = 50_000
 
 // Put names a chunk by a keyed hash of its plain bytes. So equal chunks are stored once in a
 // whole cluster, and a recorder, which lacks the key, cannot test a guess at what one holds.
@@ -36,16 +30,11 @@ func (s *sink) Put(ctx context.Context, chunk []byte) (format.Hash, error) {
 	_, _ = h.Write(chunk) // a hash never fails
 	h.Sum(name[:0])
 
+	lane := spool.Pieces
 	if format.IsLog(chunk) {
-		return name, s.add(ctx, spool.Logs, client.Item{ID: name, Body: chunk})
+		lane = spool.Logs
 	}
-	if !s.knows(name) {
-		if err := s.add(ctx, spool.Pieces, client.Item{ID: name, Body: chunk}); err != nil {
-			return name, err
-		}
-	}
-	s.remember(name)
-	return name, nil
+	return name, s.add(ctx, lane, client.Item{ID: name, Body: chunk})
 }
 
 func (s *sink) Commit(ctx context.Context, summary *format.Summary) error {
@@ -71,25 +60,9 @@ func (s *sink) add(ctx context.Context, lane spool.Lane, it client.Item) error {
 	return s.spool.Add(ctx, lane, wrapped)
 }
 
-func (s *sink) knows(name format.Hash) bool {
+// last returns the latest summary that was committed.
+func (s *sink) last() *format.Summary {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.recent[name] || s.older[name]
-}
-
-func (s *sink) remember(name format.Hash) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.recent == nil || len(s.recent) >= generation {
-		s.recent, s.older = map[format.Hash]bool{}, s.recent
-	}
-	s.recent[name] = true
-}
-
-// restart forgets which pieces were spooled, and returns the latest summary that was committed.
-func (s *sink) restart() *format.Summary {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.recent, s.older = nil, nil
 	return s.latest
 }

@@ -45,7 +45,7 @@ func (f *flush) run(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := f.images.work(ctx, jobs(f.marks)); err != nil {
+	if err := f.images.work(ctx, f.marks); err != nil {
 		return err
 	}
 	return f.commit(ctx, f.time)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"maps"
 	"slices"
 	"sync"
@@ -38,27 +37,27 @@ func jobs(marks map[format.ProcessID]mark) []job {
 
 // An imager stores images and binaries in the background, one piece in memory at a time.
 type imager struct {
-	dir  *hostdir.Dir
 	sink Sink
 	ctx  context.Context // outlasts any one flush, as its work may
 	stop context.CancelFunc
 
-	rounds   sync.WaitGroup
-	running  chan error               // not nil until the last round of work has been heard from
-	binaries map[string][]format.Hash // those already stored; only a round touches this
+	rounds  sync.WaitGroup
+	running chan error // not nil until the last round of work has been heard from
+	keeper  *keeper    // only a round touches this
 
 	mu    sync.Mutex
 	fates map[hostdir.Checkpoint]format.Image
 }
 
 func newImager(dir *hostdir.Dir, sink Sink) *imager {
-	i := &imager{dir: dir, sink: sink, binaries: map[string][]format.Hash{}, fates: map[hostdir.Checkpoint]format.Image{}}
+	i := &imager{sink: sink, fates: map[hostdir.Checkpoint]format.Image{}}
+	i.keeper = newKeeper(dir, i.put)
 	i.ctx, i.stop = context.WithCancel(context.Background())
 	return i
 }
 
 // work starts a round on the pending jobs, unless the last is still going, and waits a little.
-func (i *imager) work(ctx context.Context, pending []job) error {
+func (i *imager) work(ctx context.Context, marks map[format.ProcessID]mark) error {
 	if i.running != nil {
 		select {
 		case err := <-i.running:
@@ -71,7 +70,14 @@ func (i *imager) work(ctx context.Context, pending []job) error {
 	}
 	running := make(chan error, 1)
 	i.running = running
-	i.rounds.Go(func() { running <- i.round(pending) })
+	pending, processes := jobs(marks), map[format.ProcessID]string{}
+	for id, m := range marks {
+		processes[id] = m.Process.Binary
+	}
+	i.rounds.Go(func() {
+		i.keeper.keepOnly(processes)
+		running <- i.round(pending)
+	})
 	select {
 	case err := <-running:
 		i.running = nil
@@ -94,7 +100,7 @@ func (i *imager) round(pending []job) error {
 		if _, known := i.fate(j.Checkpoint); known {
 			continue
 		}
-		image, err := i.store(j)
+		image, err := i.keeper.store(j)
 		switch {
 		case errors.Is(err, hostdir.ErrImagePending):
 			continue
@@ -121,41 +127,12 @@ func isOurs(err error) bool {
 	return fromSink || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
-func (i *imager) store(j job) (image format.Image, err error) {
-	image.Seq = j.Seq
-	image.Pieces, err = i.cut(format.CutImage, func() (io.ReadCloser, error) { return i.dir.OpenImage(j.Checkpoint) })
-	if err != nil {
-		return image, err
+func (i *imager) put(chunk []byte) (format.Hash, error) {
+	name, err := i.sink.Put(i.ctx, chunk)
+	if err := cmp.Or(err, i.ctx.Err()); err != nil {
+		return name, sinkError{err}
 	}
-	if i.binaries[j.binary] == nil {
-		i.binaries[j.binary], err = i.cut(format.CutBinary, func() (io.ReadCloser, error) { return i.dir.OpenBinary(j.binary) })
-	}
-	if image.Binary = i.binaries[j.binary]; image.Binary == nil {
-		return image, cmp.Or(err, errors.New("its binary is empty"))
-	}
-	return image, nil
-}
-
-// cut puts the pieces of a file, and returns their names.
-func (i *imager) cut(cutter func(io.Reader, func([]byte) error) error, open func() (io.ReadCloser, error)) ([]format.Hash, error) {
-	f, err := open()
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	var names []format.Hash
-	err = cutter(f, func(chunk []byte) error {
-		name, err := i.sink.Put(i.ctx, chunk)
-		if err := cmp.Or(err, i.ctx.Err()); err != nil {
-			return sinkError{err}
-		}
-		names = append(names, name)
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	return names, nil
+	return name, nil
 }
 
 // fate returns what became of a checkpoint, if that is known.

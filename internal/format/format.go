@@ -3,7 +3,7 @@
 //
 // A host's recording is a series of summaries, each of which names the chunks that came with it.
 // A chunk is a log, which holds what all of a host's processes did since the last summary, or
-// a piece of an image or a binary. A summary holds no payload and no memory, so it can be kept
+// a piece of an image or of a binary. A summary holds no payload and no memory, so it can be kept
 // in the clear, and is all that sealing needs.
 //
 // Every stored form begins with two bytes: its version, then a letter for what it is.
@@ -24,6 +24,7 @@ const Version = 1
 
 // The second byte of each stored form.
 const (
+	imageLetter   = 'I'
 	logLetter     = 'L'
 	pieceLetter   = 'P'
 	summaryLetter = 'S'

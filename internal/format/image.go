@@ -85,44 +85,6 @@ var zeroPage [abi.PageSize]byte
 
 func isZero(page []byte) bool { return bytes.Equal(page, zeroPage[:]) }
 
-// CutImage reads an image, and hands each of its pieces to put, in order. The header is a piece
-// of its own, since it always differs. So is the Span that ends the stream, which never does.
-func CutImage(r io.Reader, put func(chunk []byte) error) error {
-	image, err := NewImageReader(r)
-	if err != nil {
-		return err
-	}
-	plain := must(binary.Append(make([]byte, 0, imagePiece+abi.PageSize), binary.LittleEndian, &image.Header))
-	flush := func() error {
-		chunk := EncodePiece(plain)
-		plain = plain[:0]
-		return put(chunk)
-	}
-	var end uint64 // the address after the last page; 0 while plain holds the header
-	var endAt int  // where in plain the End of that page's run is
-	err = image.each(func(address uint64, page []byte) error {
-		if end == 0 || address/imagePiece != (end-1)/imagePiece {
-			if err := flush(); err != nil {
-				return err
-			}
-		}
-		if len(plain) == 0 || address != end {
-			plain = binary.LittleEndian.AppendUint64(plain, address)
-			endAt, plain = len(plain), binary.LittleEndian.AppendUint64(plain, 0)
-		}
-		end, plain = address+abi.PageSize, append(plain, page...)
-		binary.LittleEndian.PutUint64(plain[endAt:], end)
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	if err := flush(); err != nil {
-		return err
-	}
-	return put(EncodePiece(make([]byte, binary.Size(abi.Span{}))))
-}
-
 // A State computes the digest of a process's memory. It does not depend on how the pages were
 // grouped, nor on whether pages of zeros were added, so an image and a running process compare.
 type State struct{ h *blake3.Hasher }

@@ -2,9 +2,13 @@ package format_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"io"
 	"maps"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"reprise.dev/reprise/internal/format"
@@ -14,7 +18,7 @@ import (
 
 const megabyte = 1 << 20
 
-// memory has a run of pages that crosses from one piece to the next, and two pages on their own.
+// memory has a run of pages, and two pages on their own.
 var memory = map[uint64][]byte{
 	abi.HeapBase + megabyte - abi.PageSize: []byte("end of the first"),
 	abi.HeapBase + megabyte:                []byte("start of the second"),
@@ -23,17 +27,23 @@ var memory = map[uint64][]byte{
 	abi.OffHeapBase:                        []byte("far"),
 }
 
-// cut returns the hashes of an image's pieces, and the image that they make.
-func cut(t testing.TB, image []byte) (pieces []format.Hash, joined []byte, err error) {
-	err = format.CutImage(bytes.NewReader(image), func(chunk []byte) error {
-		plain, err := format.ParsePiece(chunk)
-		if err != nil {
-			t.Fatal(err)
-		}
-		pieces, joined = append(pieces, format.Sum(chunk)), append(joined, plain...)
-		return nil
-	})
-	return pieces, joined, err
+// A shelf holds chunks.
+type shelf map[format.Hash][]byte
+
+func (s shelf) put(chunk []byte) (format.Hash, error) {
+	s[format.Sum(chunk)] = chunk
+	return format.Sum(chunk), nil
+}
+
+func (s shelf) join(names []format.Hash) ([]byte, error) {
+	return io.ReadAll(format.JoinImage(names, func(h format.Hash) ([]byte, error) { return s[h], nil }))
+}
+
+func (s shelf) size() (bytes int) {
+	for _, chunk := range s {
+		bytes += len(chunk)
+	}
+	return bytes
 }
 
 func digest(t testing.TB, image []byte) format.Hash {
@@ -50,19 +60,99 @@ func with(address uint64, page []byte) map[uint64][]byte {
 	return changed
 }
 
-func TestUnchangedPiecesAreShared(t *testing.T) {
-	image := windowtest.Image(abi.Image{Seq: 1}, memory)
-	before, joined, err := cut(t, image)
-	if err != nil || digest(t, joined) != digest(t, image) {
-		t.Fatalf("the pieces make another image, or the error %v", err)
+// A mutator changes a memory at random, as a process might.
+type mutator struct {
+	*rand.ChaCha8
+	pages  map[uint64][]byte
+	extent uint64 // in pages
+}
+
+func newMutator(pages uint64) *mutator {
+	m := &mutator{ChaCha8: rand.NewChaCha8([32]byte{}), pages: map[uint64][]byte{}, extent: pages}
+	for i := range pages {
+		m.pages[abi.HeapBase+i*abi.PageSize] = make([]byte, abi.PageSize)
+		_, _ = m.Read(m.pages[abi.HeapBase+i*abi.PageSize][:1024])
 	}
-	after, _, err := cut(t, windowtest.Image(abi.Image{Seq: 2}, with(abi.HeapBase, []byte("a new page, before all the rest"))))
+	return m
+}
+
+// change writes, clears and drops some pages, and returns the image.
+func (m *mutator) change(times int) []byte {
+	for range times {
+		address := abi.HeapBase + m.Uint64()%(m.extent+9)*abi.PageSize
+		if m.pages[address] == nil {
+			m.pages[address] = make([]byte, abi.PageSize)
+		}
+		switch at := m.Uint64() % abi.PageSize; m.Uint64() % 8 {
+		case 0:
+			delete(m.pages, address)
+		case 1:
+			clear(m.pages[address][at:])
+		default:
+			m.pages[address][at]++
+		}
+	}
+	header := abi.Image{Seq: m.Uint64()}
+	header.Extents[abi.Data] = abi.Span{Start: abi.HeapBase, End: abi.HeapBase + 20*abi.PageSize}
+	return windowtest.Image(header, m.pages)
+}
+
+// The larger memory takes several chunks, and is too large to be remembered line by line.
+func TestLayersComeBack(t *testing.T) {
+	for _, pages := range []uint64{50, 2500} {
+		s, m := shelf{}, newMutator(pages)
+		root, err := format.CutRoot(bytes.NewReader(m.change(0)), s.put)
+		if err != nil {
+			t.Fatal(err)
+		}
+		lineage, bases := format.Lineage{Root: root}, map[format.Hash]bool{}
+		for i := range 12 {
+			image := m.change(int(pages) / 2)
+			if i%3 == 0 { // a failure must leave nothing behind that a later image relies on
+				if _, err := lineage.Cut(bytes.NewReader(image), func([]byte) (format.Hash, error) { return format.Hash{}, io.ErrClosedPipe }); err == nil {
+					t.Fatal("a failure to store went unreported")
+				}
+			}
+			names, err := lineage.Cut(bytes.NewReader(image), s.put)
+			if err != nil {
+				t.Fatal(err)
+			}
+			joined, err := s.join(names)
+			if err != nil || digest(t, joined) != digest(t, image) || !bytes.HasPrefix(joined, image[:binary.Size(abi.Image{})]) {
+				t.Fatalf("%d pages: image %d came back as another, or with the error %v", pages, i, err)
+			}
+			bases[names[len(names)-2]] = true
+		}
+		if len(bases) < 2 || len(bases) > 6 {
+			t.Errorf("%d pages: 12 images that drift had %d bases", pages, len(bases))
+		}
+	}
+}
+
+func TestLayerHoldsOnlyWhatChanged(t *testing.T) {
+	s, m, lineage := shelf{}, newMutator(1500), format.Lineage{}
+	var names [2][]format.Hash
+	var sizes [2]int
+	for i := range names {
+		var err error
+		if names[i], err = lineage.Cut(bytes.NewReader(m.change(50)), s.put); err != nil {
+			t.Fatal(err)
+		}
+		sizes[i] = s.size()
+	}
+	if added := sizes[1] - sizes[0]; added > 50*128 {
+		t.Errorf("50 small changes took %d bytes, after an image of %d", added, sizes[0])
+	}
+	other, err := format.CutImage(bytes.NewReader(m.change(50)), s.put)
 	if err != nil {
 		t.Fatal(err)
 	}
-	fresh := slices.DeleteFunc(after, func(h format.Hash) bool { return slices.Contains(before, h) })
-	if len(before) != 5 || len(fresh) != 2 {
-		t.Errorf("%d of %d pieces are new; want the header and one more, of 5", len(fresh), len(before))
+	for name, wrong := range map[string][]format.Hash{
+		"no base": names[1][:1], "half a base": names[1][:2], "another base": slices.Concat(names[1][:1], other), "nothing": nil,
+	} {
+		if _, err := s.join(wrong); !errors.Is(err, format.ErrMalformed) {
+			t.Errorf("with %s: got %v", name, err)
+		}
 	}
 }
 
@@ -92,10 +182,10 @@ func TestImageCutShort(t *testing.T) {
 func TestBinaryComesBack(t *testing.T) {
 	want := bytes.Repeat([]byte("an executable "), 700_000)
 	var got []byte
-	err := format.CutBinary(bytes.NewReader(want), func(chunk []byte) error {
+	_, err := format.CutBinary(bytes.NewReader(want), func(chunk []byte) (format.Hash, error) {
 		plain, err := format.ParsePiece(chunk)
 		got = append(got, plain...)
-		return err
+		return format.Hash{}, err
 	})
 	if err != nil || !bytes.Equal(got, want) {
 		t.Errorf("got %d other bytes, and %v", len(got), err)
@@ -105,13 +195,25 @@ func TestBinaryComesBack(t *testing.T) {
 func FuzzImage(f *testing.F) {
 	f.Add(windowtest.Image(abi.Image{}, memory))
 	f.Fuzz(func(t *testing.T, image []byte) {
-		if _, joined, err := cut(t, image); err == nil && digest(t, joined) != digest(t, image) {
-			t.Error("cutting changed the state")
+		s := shelf{}
+		if names, err := format.CutImage(bytes.NewReader(image), s.put); err == nil {
+			if joined, err := s.join(names); err != nil || digest(t, joined) != digest(t, image) {
+				t.Errorf("cutting changed the state, or gave the error %v", err)
+			}
 		}
 	})
 }
 
-func FuzzPiece(f *testing.F) {
-	f.Add(format.EncodePiece([]byte("some bytes, some bytes")))
-	f.Fuzz(func(_ *testing.T, chunk []byte) { _, _ = format.ParsePiece(chunk) })
+func FuzzChunk(f *testing.F) {
+	s := shelf{}
+	_, _ = format.CutBinary(strings.NewReader("some bytes, some bytes"), s.put)
+	base, _ := format.CutImage(bytes.NewReader(windowtest.Image(abi.Image{}, memory)), s.put)
+	for _, chunk := range s {
+		f.Add(chunk)
+	}
+	f.Fuzz(func(_ *testing.T, chunk []byte) {
+		_, _ = format.ParsePiece(chunk)
+		format.ImageSize(chunk)
+		_, _ = shelf{{}: chunk, base[0]: s[base[0]]}.join([]format.Hash{{}, base[0]})
+	})
 }

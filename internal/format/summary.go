@@ -81,8 +81,8 @@ type Hole struct {
 type Image struct {
 	Seq    uint64 // the number of the Checkpoint event
 	Lost   string // the cause; if not empty, there are no chunks
-	Pieces []Hash // the abi.Image stream is these, decoded and joined
-	Binary []Hash // and so is the executable
+	Pieces []Hash // for JoinImage; other images may name some of them too
+	Binary []Hash // the executable is these, decoded and joined
 }
 
 // Chunks returns the name of every chunk that s refers to. A name may come more than once.

@@ -127,12 +127,7 @@ func (a *actor) Checkpoint(r *abi.Record) error {
 	if err := a.puppet.WriteImage(&image, r.Seq); err != nil {
 		return err
 	}
-	var pieces []format.Hash
-	err := format.CutImage(&image, func(chunk []byte) error {
-		h, err := a.log.writer.Put(a.ctx, chunk)
-		pieces = append(pieces, h)
-		return err
-	})
+	pieces, err := format.CutImage(&image, func(chunk []byte) (format.Hash, error) { return a.log.writer.Put(a.ctx, chunk) })
 	if err == nil {
 		err = a.log.begin(max(r.Result, a.log.epoch()), r.Seq, pieces)
 	}

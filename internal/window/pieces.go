@@ -14,21 +14,24 @@ import (
 // Image returns the abi.Image stream of the checkpoint that begins s.
 func (w *Window) Image(s *Segment) io.Reader {
 	c, err := w.Contents(s)
-	return &pieces{window: w, left: c.Image, err: err}
+	if err != nil {
+		return &pieces{err: err}
+	}
+	return format.JoinImage(c.Image, w.Chunk)
 }
 
 // ImageSize estimates how many bytes the image that begins s holds, without unpacking it.
 // Damage is left for whoever reads the image to find.
-func (w *Window) ImageSize(s *Segment) (size uint64) {
-	var head [format.PieceHead]byte
+func (w *Window) ImageSize(s *Segment) uint64 {
+	var head [format.ImageHead]byte
 	c, _ := w.Contents(s)
-	for _, h := range c.Image {
-		size += format.PieceSize(w.packs.Peek(h, head[:]))
+	if len(c.Image) == 0 {
+		return 0
 	}
-	return size
+	return format.ImageSize(w.packs.Peek(c.Image[0], head[:]))
 }
 
-// pieces reads an image or a binary, one piece in memory at a time.
+// pieces reads a binary, one piece in memory at a time.
 type pieces struct {
 	window *Window
 	left   []format.Hash

@@ -139,8 +139,9 @@ func run(t *testing.T, seed uint64) {
 	keys := config.Keys(t.TempDir())
 	must(t, keys.Generate())
 	// The compressors make their channels when first used, and those must not belong to the bubble.
-	format.EncodePiece([]byte("warm"))
-	_, err := format.ParseSummary(new(format.Summary).Encode())
+	_, err := format.CutBinary(strings.NewReader("warm"), func([]byte) (format.Hash, error) { return format.Hash{}, nil })
+	must(t, err)
+	_, err = format.ParseSummary(new(format.Summary).Encode())
 	must(t, err)
 
 	synctest.Test(t, func(t *testing.T) {

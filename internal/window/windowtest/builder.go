@@ -4,6 +4,7 @@ package windowtest
 import (
 	"bytes"
 	"encoding/binary"
+	"io"
 	"maps"
 	"slices"
 	"testing"
@@ -85,10 +86,11 @@ func (p *Process) Checkpoint(epoch int64) abi.Record {
 	p.b.t.Helper()
 	r := p.Add(abi.Record{Kind: abi.Checkpoint, Result: epoch})
 	stream := Image(abi.Image{Process: uint64(p.ID), Seq: r.Seq}, map[uint64][]byte{abi.HeapBase: []byte(p.Name)})
-	image := format.Image{Seq: r.Seq}
-	must(p.b.t, format.CutImage(bytes.NewReader(stream), putter(p.b.t, p.b.writer, &image.Pieces)))
-	must(p.b.t, format.CutBinary(bytes.NewReader([]byte("#!/bin/sh\necho "+p.Name+"\n")), putter(p.b.t, p.b.writer, &image.Binary)))
-	p.images = append(p.images, image)
+	p.images = append(p.images, format.Image{
+		Seq:    r.Seq,
+		Pieces: store(p.b.t, p.b.writer, format.CutImage, stream),
+		Binary: store(p.b.t, p.b.writer, format.CutBinary, []byte("#!/bin/sh\necho "+p.Name+"\n")),
+	})
 	return r
 }
 
@@ -208,13 +210,11 @@ func Image(header abi.Image, pages map[uint64][]byte) []byte {
 	return stream.Bytes()
 }
 
-// putter returns a function that stores chunks and lists their hashes.
-func putter(t testing.TB, w *window.Writer, hashes *[]format.Hash) func([]byte) error {
-	return func(chunk []byte) error {
-		h, err := w.Put(t.Context(), chunk)
-		*hashes = append(*hashes, h)
-		return err
-	}
+// store has an image or a binary cut, and returns the hashes of its chunks.
+func store(t testing.TB, w *window.Writer, cut func(io.Reader, format.Put) ([]format.Hash, error), whole []byte) []format.Hash {
+	hashes, err := cut(bytes.NewReader(whole), func(chunk []byte) (format.Hash, error) { return w.Put(t.Context(), chunk) })
+	must(t, err)
+	return hashes
 }
 
 func must(t testing.TB, err error) {

@@ -86,9 +86,7 @@ func rewriteImage(t testing.TB, from *window.Window, to *window.Writer, s *windo
 		pages[address] = bytes.Clone(page)
 		edit.Page(s, address, pages[address])
 	}
-	var pieces []format.Hash
-	must(t, format.CutImage(bytes.NewReader(Image(image.Header, pages)), putter(t, to, &pieces)))
-	return pieces
+	return store(t, to, format.CutImage, Image(image.Header, pages))
 }
 
 // Source is a store that has get's chunks.
