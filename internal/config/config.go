@@ -85,8 +85,8 @@ func DefaultRecording() Recording {
 }
 
 // Stagger is the part of an epoch over which checkpoints are spread. Payloads between processes
-// on either side of their checkpoints are kept, and a twelfth holds those to about 1.4%.
-func (r Recording) Stagger() time.Duration { return r.CheckpointEvery / 12 }
+// on either side of their checkpoints are kept, and a twentieth holds those to about 2%.
+func (r Recording) Stagger() time.Duration { return r.CheckpointEvery / 20 }
 
 // RunUp bounds how far before a window its replay may start. It is long enough for a process
 // that was paused for minutes to wake in the segment that it slept in.

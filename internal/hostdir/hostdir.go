@@ -66,7 +66,7 @@ type Config struct {
 
 func (c Config) withDefaults() Config {
 	c.Epoch = cmp.Or(c.Epoch, time.Minute)
-	c.Stagger = cmp.Or(c.Stagger, c.Epoch/12)
+	c.Stagger = cmp.Or(c.Stagger, c.Epoch/20)
 	c.MaxAhead = cmp.Or(c.MaxAhead, 5*time.Second)
 	c.RingSize = cmp.Or(c.RingSize, 64<<20)
 	c.FirstPort, c.LastPort = cmp.Or(c.FirstPort, 61000), cmp.Or(c.LastPort, 65535) // above the kernel's own range

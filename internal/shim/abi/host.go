@@ -26,6 +26,9 @@ const (
 	EnvHost    = "REPRISE_HOST"    // the host folder; without it the service runs as stock Go
 	EnvProcess = "REPRISE_PROCESS" // the process's name; by default, that of its binary
 	EnvService = "REPRISE_SERVICE" // the service's name; by default, that of its binary
+	// If this is not empty, every payload that the process reads is kept. That takes many times
+	// the space, and then the process replays without waiting for any other.
+	EnvKeep = "REPRISE_KEEP_PAYLOADS"
 )
 
 // EnvPause may allow a service's checkpoints to stop it for that many ms, in place of MaxStall.

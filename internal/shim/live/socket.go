@@ -246,7 +246,7 @@ func flagsOf(x *exchange) uintptr {
 func (d *driver) hear(r *abi.Record, from *tag.Hello, t *tag.Tag) {
 	r.Kind, r.Peer, r.Sent = abi.Read, from.Process, t.Seq
 	r.Flags |= abi.Tagged
-	if epoch := d.epoch(); epoch == 0 || epoch != t.Epoch || fenced(from.Host) {
+	if epoch := d.epoch(); epoch == 0 || epoch != t.Epoch || d.setup.Keep != 0 || fenced(from.Host) {
 		r.Flags |= abi.Kept
 	}
 	if t.Time >= d.log.time && t.Time-d.clock.fleet() > host().MaxAhead {

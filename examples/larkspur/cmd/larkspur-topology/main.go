@@ -27,6 +27,7 @@ func main() {
 	flag.BoolVar(&o.Simulate, "simulate", true, "simulate long links and skewed clocks")
 	flag.IntVar(&o.LargeHeaps, "large-heaps", 0, "how many processes have a large heap")
 	flag.IntVar(&o.HeapMB, "heap", 256, "the size of a large heap, in `megabytes`")
+	flag.StringVar(&o.KeepPayloads, "keep-payloads", "", "record every payload that the services which match this `pattern` read")
 	flag.Parse()
 	if err := run(o); err != nil {
 		fmt.Fprintln(os.Stderr, "larkspur-topology:", err)

@@ -51,6 +51,7 @@ type Options struct {
 	Simulate        bool       // whether to simulate long links and skewed clocks
 	LargeHeaps      int        // how many desks keep HeapMB of past rulings
 	HeapMB          int
+	KeepPayloads    string // a pattern for the services that are recorded with every payload
 }
 
 // An instance is a process whose command is still being put together.
@@ -146,7 +147,13 @@ func Generate(o Options) (*Topology, error) {
 	binary := o.Binaries + string(filepath.Separator) + "larkspur" // Join would drop a leading "./"
 	for _, p := range f.all {
 		command := append([]string{binary, p.role, "-name", p.name, "-listen", p.address}, p.flags...)
-		t.Processes = append(t.Processes, Process{Name: p.name, Service: p.service, Host: p.host, Command: command})
+		process := Process{Name: p.name, Service: p.service, Host: p.host, Command: command}
+		if keep, err := filepath.Match(o.KeepPayloads, p.service); err != nil {
+			return nil, err
+		} else if keep {
+			process.Env = map[string]string{"REPRISE_KEEP_PAYLOADS": "1"}
+		}
+		t.Processes = append(t.Processes, process)
 	}
 	return t, nil
 }

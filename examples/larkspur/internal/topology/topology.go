@@ -49,10 +49,11 @@ type Machine struct {
 
 // A Process is one instance of a service.
 type Process struct {
-	Name    string   `yaml:"name"`
-	Service string   `yaml:"service"`
-	Host    string   `yaml:"host"`
-	Command []string `yaml:"command,flow"`
+	Name    string            `yaml:"name"`
+	Service string            `yaml:"service"`
+	Host    string            `yaml:"host"`
+	Command []string          `yaml:"command,flow"`
+	Env     map[string]string `yaml:"env,flow,omitempty"`
 }
 
 // Flag returns the value that follows a flag in the process's command, or "".

@@ -44,6 +44,7 @@ func repriseOpen() {
 		Host: repriseEnv(shim.EnvHost), Name: repriseEnv(shim.EnvProcess), Service: repriseEnv(shim.EnvService),
 		Pause:        repriseEnv(shim.EnvPause),
 		Remaps:       uintptr(unsafe.Pointer(&repriseRemaps)),
+		Keep:         repriseEnv(shim.EnvKeep),
 		Memory:       uintptr(unsafe.Pointer(&repriseMemory)),
 		Clock:        vdsoClockgettimeSym,
 		TLS:          uintptr(unsafe.Pointer(&m0.tls)) + 8,
@@ -83,7 +84,7 @@ func repriseEnv(name string) uintptr {
 func repriseBegin() {
 	kept := envs[:0]
 	for _, e := range envs {
-		if name, _, _ := stringslite.Cut(e, "="); name != shim.EnvHost && name != shim.EnvProcess && name != shim.EnvService {
+		if name, _, _ := stringslite.Cut(e, "="); name != shim.EnvHost && name != shim.EnvProcess && name != shim.EnvService && name != shim.EnvKeep {
 			kept = append(kept, e)
 		}
 	}
