@@ -23,6 +23,7 @@ Start services once the agent is ready, with REPRISE_HOST set to the host folder
 either may be stopped or killed without the other. On SIGTERM the agent ships what it has.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			limitCores(2) // one for logs and one for images
 			return n.run(a, "host", o.Host, func(log *slog.Logger, ready func()) error {
 				o.Dir, o.WallSkew, o.Log, o.Ready = n.dir, n.wallSkew, log, ready
 				atOnce := func(*config.Config) time.Duration { return 0 }

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
+	"os"
 	"reflect"
 	"time"
 
@@ -37,14 +39,20 @@ func (a *app) followConfig(ctx context.Context, log *slog.Logger, delay func(*co
 // awaitChange returns a config whose recorders can safely follow those of old, or nil once ctx ends.
 func (a *app) awaitChange(ctx context.Context, log *slog.Logger, old *config.Config, delay time.Duration) *config.Config {
 	unchanged, complaint := time.Now(), ""
+	var settled []byte // the file, when it was last found to change nothing
 	for poll := time.Tick(reloadPoll); ; {
 		select {
 		case <-poll:
 		case <-ctx.Done():
 			return nil
 		}
+		text, _ := os.ReadFile(a.config) // if it cannot be read, Load says why
+		if len(text) > 0 && bytes.Equal(text, settled) {
+			unchanged = time.Now()
+			continue
+		}
 		cfg, err := config.Load(a.config)
-		if err == nil {
+		if settled = nil; err == nil {
 			err = cfg.Follows(old)
 		}
 		if err != nil && err.Error() != complaint {
@@ -52,7 +60,9 @@ func (a *app) awaitChange(ctx context.Context, log *slog.Logger, old *config.Con
 			log.Error("carrying on with the config as it was", "error", err)
 		}
 		if err != nil || reflect.DeepEqual(cfg.Clusters, old.Clusters) {
-			unchanged = time.Now()
+			if unchanged = time.Now(); err == nil {
+				settled = text
+			}
 		} else if time.Since(unchanged) > reloadPoll+delay { // and so it is not a file half written
 			return cfg
 		}

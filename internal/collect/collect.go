@@ -43,7 +43,7 @@ type Config struct {
 
 const (
 	// glance is how often rings are checked for filling. That reads no records.
-	glance = 50 * time.Millisecond
+	glance = 100 * time.Millisecond
 	// maxLog bounds a log chunk before compression, and with it the collector's memory.
 	maxLog = format.MaxLogSize / 4
 )

@@ -14,7 +14,7 @@ import (
 type Links []Link
 
 // LinksPoll is how often the readers of a links file look at it.
-const LinksPoll = 50 * time.Millisecond
+const LinksPoll = 100 * time.Millisecond
 
 // A Link is one direction between two clusters.
 type Link struct {
