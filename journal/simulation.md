@@ -55,6 +55,9 @@ The first 400 seeds failed 13 times, for four reasons. A fifth showed in the nex
 | 188 | **Saved data given up.** One recorder rolled back, one that never had the chunk, and the third silent: a majority said that it was gone. | All must answer, or 45 s pass. |
 | 143 | An agent killed just after joining came back as a host with a lost past, and made a hole. | A note in the host folder, which cannot be rolled back, says that it is unused. |
 
+Later, 2 seeds of 2,048 made a recorder **panic in its index**. Pebble takes a flipped bit in its manifest for a torn end, and can then open old files with
+its sequence numbers back at the start. A recorder now reads that manifest through first, and builds the index again if it cannot.
+
 The simulation had three bugs of its own. A delayed fault ended before it began, and a call outlived its recorder's listener. And Pebble
 tries a failed compaction again at once, which with no preemption and no garbage collection filled the machine's memory (seeds 3028 and
 3450). Reads of the index now yield, and a run has a memory limit.

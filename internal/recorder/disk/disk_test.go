@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -219,6 +220,28 @@ func TestDamageCostsOnlyWhatItTouches(t *testing.T) {
 		shut(t, d)
 		if !bytes.Equal(must(os.ReadFile(path)), text) {
 			t.Error("the damaged pack was changed")
+		}
+	}
+}
+
+// Pebble itself would open most of these, as if the damage were where its manifest ended.
+func TestAnIndexWithADamagedManifestIsBuiltAgain(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	for range 2 {
+		d := open(t, memory, "/disk")
+		store(t, d, packtest.Item("", 0, 100))
+		shut(t, d)
+	}
+	path := must(pebble.Peek("/disk/index", memory)).ManifestFilename
+	for offset := range must(memory.Stat(path)).Size() {
+		damaged := memory.CrashClone(vfs.CrashCloneCfg{})
+		f, b := must(damaged.OpenReadWrite(path, vfs.WriteCategoryUnspecified)), []byte{0}
+		must(f.ReadAt(b, offset))
+		must(f.WriteAt([]byte{b[0] ^ 1<<(offset%8)}, offset))
+		var said bytes.Buffer
+		shut(t, must(Open(damaged, "/disk", slog.New(slog.NewTextHandler(&said, nil)))))
+		if !bytes.Contains(said.Bytes(), []byte("building the index again")) {
+			t.Errorf("the index was believed with damage at byte %d of its manifest", offset)
 		}
 	}
 }

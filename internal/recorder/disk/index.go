@@ -4,11 +4,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"log/slog"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/record"
 
 	"reprise.dev/reprise/internal/recorder/api"
 	"reprise.dev/reprise/internal/recorder/pack"
@@ -109,6 +112,9 @@ func (d *Disk) openIndex() error {
 }
 
 func (d *Disk) tryIndex() (err error) {
+	if err := d.checkManifest(); err != nil {
+		return err
+	}
 	var opened atomic.Bool
 	options := &pebble.Options{
 		FS: d.fs, DisableWAL: true, Logger: pebbleLog{d.log}, CacheSize: 16 << 20,
@@ -131,6 +137,35 @@ func (d *Disk) tryIndex() (err error) {
 	}
 	opened.Store(true)
 	return nil
+}
+
+// checkManifest fails unless Pebble's list of its files can be read to the end. Pebble takes damage
+// there for a torn write, and goes on from what came before. That may leave it with old files and
+// no memory of their sequence numbers, so that old values win over new, or compaction panics.
+func (d *Disk) checkManifest() error {
+	index, err := pebble.Peek(d.indexPath(), d.fs)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !index.Exists {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	f, err := d.fs.Open(index.ManifestFilename)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	for edits := record.NewReader(f, 0); ; {
+		edit, err := edits.Next()
+		if err == io.EOF {
+			return nil
+		}
+		if err == nil {
+			_, err = io.Copy(io.Discard, edit)
+		}
+		if err != nil {
+			return fmt.Errorf("its manifest is damaged: %w", err)
+		}
+	}
 }
 
 func (d *Disk) catchUpIndex() error {
