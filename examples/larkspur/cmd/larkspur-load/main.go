@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -38,7 +39,9 @@ func run(o load.Options, file string, length time.Duration) error {
 	if o.Seed == 0 {
 		o.Seed = rand.Uint64N(1 << 53) // what any JSON reader holds exactly
 	}
-	if o.Desk == "" {
+	if o.Desk != "" {
+		debug.SetGCPercent(2000) // one hop is so quick that our own collections would be its tail
+	} else {
 		t, err := topology.Read(file)
 		if err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -90,14 +91,29 @@ func Run(ctx context.Context, o Options) (Report, error) {
 	g.tally.report = Report{Seed: o.Seed, From: due, DoubleBookings: []Race{}, NearMisses: []Race{}}
 	for ctx.Err() == nil {
 		due = due.Add(time.Duration(g.random.ExpFloat64() / o.Rate * float64(time.Second)))
-		select {
-		case <-time.After(time.Until(due)):
-			g.inFlight.Go(g.arrival(due))
-		case <-ctx.Done():
+		if work := g.arrival(due); sleepUntil(ctx, due) {
+			g.inFlight.Go(work)
 		}
 	}
 	g.inFlight.Wait()
 	return g.tally.finish(), nil
+}
+
+// sleepUntil reports whether t came before ctx ended. Go's timers fire up to a millisecond late
+// in an idle process, which is more than a hop takes; so the kernel times the last of the wait.
+func sleepUntil(ctx context.Context, t time.Time) bool {
+	const coarse = 2 * time.Millisecond
+	if left := time.Until(t); left > coarse {
+		select {
+		case <-time.After(left - coarse):
+		case <-ctx.Done():
+		}
+	}
+	for left := time.Until(t); left > 0 && ctx.Err() == nil; left = time.Until(t) {
+		rest := syscall.NsecToTimespec(int64(left))
+		_ = syscall.Nanosleep(&rest, nil) // a signal only sends us round again
+	}
+	return ctx.Err() == nil
 }
 
 // arrival makes all of an arrival's choices, so that they follow from the seed, and returns its work.

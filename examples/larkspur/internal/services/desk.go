@@ -22,6 +22,8 @@ type desk struct {
 	freight.UnimplementedDeskServer
 	specialists node.Peers[freight.DeskClient]
 	rulings     []atomic.Pointer[ruling]
+	scrutiny    int
+	journal     journal
 }
 
 // Past rulings make a large heap: many small objects with pointers, slowly replaced.
@@ -35,10 +37,22 @@ func runDesk(ctx context.Context, n *node.Node, s settings) error {
 	if err != nil {
 		return err
 	}
-	d := &desk{specialists: specialists}
+	d := &desk{specialists: specialists, scrutiny: s.scrutiny}
 	d.rulings = make([]atomic.Pointer[ruling], s.heapMB<<20/int(unsafe.Sizeof(ruling{})))
 	for i := range d.rulings {
 		d.file(i, "archive", paper.Write("archive"))
+	}
+	if s.journal != "" {
+		if d.journal, err = openJournal(s.journal, n.Log); err != nil {
+			return err
+		}
+	}
+	for range s.planners {
+		go func() {
+			for ctx.Err() == nil {
+				planRoute()
+			}
+		}()
 	}
 	return n.ServeGRPC(ctx, func(r grpc.ServiceRegistrar) { freight.RegisterDeskServer(r, d) })
 }
@@ -59,6 +73,10 @@ func (d *desk) Assess(ctx context.Context, r *freight.AssessRequest) (*freight.A
 	for _, rule := range mine {
 		charges = append(charges, &freight.Charge{Rule: rule, Cents: tariff.Surcharge(r.Shipment, rule)})
 	}
+	for range d.scrutiny {
+		planRoute()
+	}
+	d.journal.note(r.Paperwork)
 	if len(d.rulings) > 0 {
 		d.file(rand.IntN(len(d.rulings)), id, r.Paperwork)
 	}

@@ -27,7 +27,8 @@ var (
 // settings are the addresses of the services that one calls, and its other flags.
 type settings struct {
 	pricing, booking, capacity, ledger, desks, regions []string
-	heapMB                                             int
+	heapMB, planners, scrutiny                         int
+	journal                                            string
 }
 
 var roles = map[string]func(context.Context, *node.Node, settings) error{
@@ -61,6 +62,9 @@ func Run(ctx context.Context, n *node.Node, args []string) error {
 	list("desks", "the desks to consult", &s.desks)
 	list("regions", "the same booking shard in the other regions", &s.regions)
 	flags.IntVar(&s.heapMB, "heap", 0, "megabytes of past rulings for a desk to keep")
+	flags.IntVar(&s.planners, "planners", 0, "how many goroutines of a desk plan routes, without rest")
+	flags.IntVar(&s.scrutiny, "scrutiny", 0, "how many routes a desk plans before each ruling; one takes about 50 µs")
+	flags.StringVar(&s.journal, "journal", "", "a `file` to which a desk syncs its rulings, without making callers wait")
 	if err := flags.Parse(args[1:]); err != nil {
 		return err
 	}
