@@ -4,7 +4,7 @@ import "slices"
 
 // Runtime makes the runtime, and the packages that enter the kernel, go through the port.
 // What the hooks call is in internal/shim/guest/runtime.
-var Runtime = slices.Concat(lifetime, oneThread, scheduler, clocks, memory, signals, syscalls)
+var Runtime = slices.Concat(lifetime, oneThread, scheduler, collector, clocks, memory, signals, syscalls)
 
 // after puts code on the line of its anchor, just behind it.
 func after(file, anchor, code, why string) Edit {
@@ -22,6 +22,8 @@ const (
 	sysLinux   = "runtime/sys_linux_amd64.s"
 	signalUnix = "runtime/signal_unix.go"
 	epoll      = "runtime/netpoll_epoll.go"
+	mark       = "runtime/mgcmark.go"
+	pacer      = "runtime/mgcpacer.go"
 	skip       = "if repriseOn { return };"
 )
 
@@ -54,16 +56,21 @@ var scheduler = []Edit{
 		"goroutines differ in how often they must check for preemption"),
 	{File: proc, Why: "a scheduler that is never idle must still hear of input",
 		Old: "\tnow, pollUntil, _ := pp.timers.check(0, nil)", New: "\trepriseSliceOver(); now, pollUntil, _ := pp.timers.check(0, nil)"},
+	before(proc, "if pp.schedtick%61 == 0 && !sched.runq.empty() {", "if gp := repriseOverdue(pp); gp != nil { return gp, false, false }; ",
+		"the back lane has a share of even the busiest thread"),
+	before(proc, "if gcBlackenEnabled != 0 && gcShouldScheduleWorker(pp) && gcController.addIdleMarkWorker() {",
+		"if repriseAlone { if gp := repriseFromBack(pp); gp != nil { return gp, false, false } }; ",
+		"and all that the front lane leaves"),
+	before(proc, "if preempted && sched.gcwaiting.Load() {", "if repriseSetBack(gp) {} else ",
+		"a goroutine that never blocks goes to the back lane"),
+	after(proc, "func park_m(gp *g) {", "gp.repriseGauge.turns = 0;", "until it does"),
+	after(proc, "func gdestroy(gp *g) {", "gp.repriseGauge.turns = 0;", "or ends"),
 	{File: proc, Why: "there is no other P to steal from",
 		Old: "\tif mp.spinning || 2*sched.nmspinning.Load() < gomaxprocs-sched.npidle.Load() {",
-		New: "\tif !repriseOn && (mp.spinning || 2*sched.nmspinning.Load() < gomaxprocs-sched.npidle.Load()) {"},
+		New: "\tif !repriseAlone && (mp.spinning || 2*sched.nmspinning.Load() < gomaxprocs-sched.npidle.Load()) {"},
 	{File: proc, Why: "an idle process waits at the port, and keeps its P",
 		Old: "\tgp, otherReady := beforeIdle(now, pollUntil)",
-		New: "\tif repriseOn { repriseIdle(pollUntil); goto top }; gp, otherReady := beforeIdle(now, pollUntil)"},
-	after(proc, "func pollWork() bool {", "if repriseSliceOver() { return true };",
-		"the collector's idle worker gives way at the end of a slice"),
-	after("runtime/mgc.go", "func pollFractionalWorkerExit() bool {", "if repriseSliceOver() { return true };",
-		"and so does its fractional worker"),
+		New: "\tif repriseAlone { repriseIdle(pollUntil); goto top }; gp, otherReady := beforeIdle(now, pollUntil)"},
 	after(epoll, "func netpollinit() {", skip,
 		"the driver owns epoll; without one, the runtime's netpoll finds nothing"),
 	after(epoll, "func netpollopen(fd uintptr, pd *pollDesc) uintptr {", "if repriseOn { return repriseWatch(fd, pd) };",
@@ -72,6 +79,38 @@ var scheduler = []Edit{
 		"descriptors are watched through the port"),
 	after(epoll, "func netpollIsPollDescriptor(fd uintptr) bool {", "if repriseOn { return false };",
 		"the runtime has no descriptors of its own"),
+}
+
+var collector = slices.Concat(oblets("runtime/mgcmark_greenteagc.go"), oblets("runtime/mgcmark_nogreenteagc.go"), []Edit{
+	{File: pacer, Why: "the marker runs in the back lane, and not ahead of traffic",
+		Old: "} else if c.fractionalUtilizationGoal == 0 {", New: "} else if repriseAlone || c.fractionalUtilizationGoal == 0 {"},
+	after(proc, "func pollWork() bool {", "if repriseAlone { return repriseSliceOver() };",
+		"its turn lasts to the end of the slice"),
+	after(mark, "checkWork -= gcw.heapScanWork", "; if repriseAlone { checkWork = 0 }",
+		"which it looks for every few hundred pointers"),
+	after(pacer, "trigger = min(trigger, maxTrigger)", "; trigger = repriseEarlier(trigger, c.heapMarked, goal)",
+		"a cycle begins early enough for the marker to finish by itself"),
+	{File: mark, Why: "so traffic seldom has to help it",
+		Old: "\tif gcCPULimiter.limiting() {", New: "\tif gcCPULimiter.limiting() || repriseExcused(gp) {"},
+	before(mark, "if scanWork < gcOverAssistWork {", "gcOverAssistWork := repriseLeastAssist(); ",
+		"and then does little more than it owes"),
+	after(mark, "workFlushed += gcw.heapScanWork\n\t\t\tgcw.heapScanWork = 0", "; if repriseCutAssist() { break }",
+		"an assist stops at the end of a slice"),
+	before(mark, "completed := gp.param != nil", "cut := repriseAssistYields(); ", "its goroutine hears of that"),
+	{File: mark, Why: "and takes another turn for the rest",
+		Old: "\t\tif gp.preempt {\n\t\t\tGosched()", New: "\t\tif gp.preempt || cut {\n\t\t\tGosched()"},
+	{File: "runtime/mgcscavenge.go", Why: "by a clock that stands still, giving memory back would seem free, and all be done at once",
+		Old: "if start >= end {", New: "if start >= end || repriseAlone {"},
+	after("runtime/malloc.go", "for voff := v; voff < vsize; voff = voff + chunkBytes {", "if voff != v { repriseBreathe() };",
+		"clearing a large object can take many slices"),
+})
+
+// oblets has large objects scanned in small pieces, in either of Go's markers.
+func oblets(file string) []Edit {
+	return []Edit{
+		before(file, "if n > maxObletBytes {", "maxObletBytes := repriseOblet(n); ", "one piece of a large array of pointers could take milliseconds"),
+		before(file, "if b == s.base() {", "if repriseOn { repriseNextOblet(b, s, gcw) } else ", "each piece queues the next"),
+	}
 }
 
 var clocks = []Edit{

@@ -22,6 +22,9 @@ import (
 //go:linkname repriseOn
 var repriseOn bool
 
+// repriseAlone says that the process keeps to one thread, as it must to be recorded.
+var repriseAlone bool
+
 var (
 	repriseNow  int64 // nanotime
 	repriseWall int64 // the wall clock, less nanotime
@@ -64,6 +67,7 @@ func repriseOpen() {
 		setup.Service = uintptr(unsafe.Pointer(unsafe.StringData(program)))
 	}
 	if repriseOn = gate.Record(&setup); repriseOn {
+		repriseAlone = true
 		repriseMapMemory()
 		repriseReadClock()
 	}

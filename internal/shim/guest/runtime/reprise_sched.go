@@ -26,16 +26,19 @@ const repriseTank = 64
 // A repriseGauge fits the size of a goroutine's tank to how far apart its ticks are. Each may be
 // a long call into assembly, and then a full tank would last for many slices.
 type repriseGauge struct {
-	halvings uint8 // of repriseTank
-	checks   uint8 // made in this slice, with this tank
+	halvings uint8  // of repriseTank
+	checks   uint8  // made in this slice, with this tank
+	turns    uint32 // that it has had since it last blocked
 }
+
+func (g *repriseGauge) greedy() bool { return g.turns >= repriseGreedy }
 
 func (g *repriseGauge) tank() int32 { return repriseTank >> g.halvings }
 
 // inTime doubles the tank once it has run out many times in one slice.
 func (g *repriseGauge) inTime() {
 	if g.checks++; g.checks == 64 {
-		*g = repriseGauge{halvings: max(g.halvings, 1) - 1}
+		g.checks, g.halvings = 0, max(g.halvings, 1)-1
 	}
 }
 
@@ -75,14 +78,17 @@ func repriseRefuel() {
 
 // repriseSliceOver lets input in if the slice is over, and reports whether it was. It runs on g0.
 func repriseSliceOver() bool {
-	if !repriseOn || !gate.Due() {
+	if !repriseAlone || !gate.Due() {
 		return false
 	}
 	reprisePreempt()
 	return true
 }
 
-func reprisePreempt() { reprisePoll(shim.OpPreempt, 0) }
+func reprisePreempt() {
+	reprisePoll(shim.OpPreempt, 0)
+	repriseEndSlice(getg().m.p.ptr())
+}
 
 // repriseIdle waits for input, or until a time if that is not 0.
 func repriseIdle(until int64) {

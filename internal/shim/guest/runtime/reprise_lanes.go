@@ -1,0 +1,64 @@
+//go:build reprise
+
+package runtime
+
+// With one thread, whatever runs holds up traffic. So there are two lanes. The front one is Go's
+// own run queues. The back one holds the collector's marker, and the goroutines that keep taking
+// the thread without ever blocking; they run when the front lane is empty.
+
+const (
+	// repriseGreedy is how many turns in a row send a goroutine to the back lane. A request seldom
+	// takes so many, even if a slice happens to end as it begins.
+	repriseGreedy = 4
+	// repriseBackShare gives the back lane one slice in so many, however busy the front one is.
+	repriseBackShare = 8
+)
+
+var repriseBack struct {
+	queue   gQueue
+	starved int  // slices that have ended since it last had the thread
+	marked  bool // the marker had the last turn
+}
+
+// repriseSetBack is told of a goroutine that has yielded or been preempted. It reports whether it
+// has put it in the back lane.
+func repriseSetBack(gp *g) bool {
+	if !repriseAlone {
+		return false
+	}
+	if gp.repriseGauge.turns++; !gp.repriseGauge.greedy() {
+		return false
+	}
+	repriseBack.queue.pushBack(gp)
+	return true
+}
+
+// repriseOverdue is the back lane's next goroutine, if its share is due.
+func repriseOverdue(pp *p) *g {
+	if !repriseAlone || repriseBack.starved < repriseBackShare {
+		return nil
+	}
+	return repriseFromBack(pp)
+}
+
+// repriseFromBack is the back lane's next goroutine, if any. The marker takes every other turn.
+func repriseFromBack(pp *p) *g {
+	b := &repriseBack
+	b.starved = 0
+	if b.marked = !b.marked || b.queue.empty(); b.marked {
+		if gp := repriseMarker(pp); gp != nil {
+			return gp
+		}
+	}
+	return b.queue.pop()
+}
+
+// repriseEndSlice sends to the end of the line the goroutine that would have run next. Two that
+// keep waking each other would otherwise never let a third in.
+func repriseEndSlice(pp *p) {
+	repriseBack.starved++
+	if gp := pp.runnext.ptr(); gp != nil {
+		pp.runnext = 0
+		runqput(pp, gp, false)
+	}
+}
