@@ -44,6 +44,7 @@ Other processes are recorded in the same window if they are started with REPRISE
 	flags.StringVar(&o.Name, "name", "", "the process's `name` (default: that of its binary)")
 	flags.DurationVar(&o.CheckpointEvery, "checkpoint-every", time.Minute, "the length of an epoch")
 	flags.IntVar(&o.FromCheckpoint, "from-checkpoint", 0, "start the window at the checkpoint with this `number`: 0 is the first, -1 the last")
+	flags.DurationVar(&o.OutgrowAfter, "outgrow-after", 0, "take all cores, and make a hole, once traffic has queued this long; if negative, by turns of this length, as a drill (default: never)")
 	flags.Uint64Var(&o.RingSize, "ring-size", 256<<20, "the `bytes` of events that a process may be ahead of the recording")
 	flags.StringVar(&o.HostDir, "host-dir", "", "the host `folder`, for other processes to join (default: a temporary one)")
 	flags.StringVar(&o.PidFile, "pid-file", "", "write the command's pid to this `file`")

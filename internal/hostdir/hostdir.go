@@ -50,7 +50,7 @@ type Config struct {
 	Clusters []string // the fleet's, in order
 
 	Epoch, Stagger, MaxAhead time.Duration
-	Spread                   time.Duration
+	Spread, OutgrowAfter     time.Duration
 	RingSize                 uint64
 	FirstPort, LastPort      uint64
 
@@ -177,6 +177,7 @@ func configure(h *abi.Host, c Config) {
 	atomic.StoreInt64(&h.Epoch, c.Epoch.Microseconds())
 	atomic.StoreInt64(&h.Stagger, c.Stagger.Microseconds())
 	atomic.StoreInt64(&h.Spread, c.Spread.Microseconds())
+	atomic.StoreInt64(&h.OutgrowAfter, c.OutgrowAfter.Microseconds())
 	atomic.StoreUint64(&h.RingSize, c.RingSize)
 	atomic.StoreUint64(&h.FirstPort, c.FirstPort)
 	atomic.StoreUint64(&h.LastPort, c.LastPort)

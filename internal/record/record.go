@@ -29,6 +29,7 @@ type Options struct {
 	Window          string // the folder to write
 	Name            string // the process's name
 	CheckpointEvery time.Duration
+	OutgrowAfter    time.Duration
 	RingSize        uint64
 
 	// FromCheckpoint starts the window at the command's checkpoint with this number, counted from
@@ -71,7 +72,9 @@ func Run(cmd *exec.Cmd, o Options) (result Result, err error) {
 	if o.HostDir, err = filepath.Abs(o.HostDir); err != nil {
 		return result, err
 	}
-	dir, err := hostdir.Open(o.HostDir, hostdir.Config{Name: local, Secret: rand.Uint64(), Epoch: o.CheckpointEvery, RingSize: o.RingSize})
+	dir, err := hostdir.Open(o.HostDir, hostdir.Config{
+		Name: local, Secret: rand.Uint64(), Epoch: o.CheckpointEvery, OutgrowAfter: o.OutgrowAfter, RingSize: o.RingSize,
+	})
 	if err != nil {
 		return result, err
 	}

@@ -109,6 +109,7 @@ type recording struct {
 	*stage
 	host     string
 	window   string
+	host     string
 	recorder *exec.Cmd
 	release  io.Closer
 	said     bytes.Buffer

@@ -4,7 +4,7 @@ import "slices"
 
 // Runtime makes the runtime, and the packages that enter the kernel, go through the port.
 // What the hooks call is in internal/shim/guest/runtime.
-var Runtime = slices.Concat(lifetime, oneThread, scheduler, collector, clocks, memory, signals, syscalls)
+var Runtime = slices.Concat(lifetime, oneThread, outgrowing, scheduler, collector, clocks, memory, signals, syscalls)
 
 // after puts code on the line of its anchor, just behind it.
 func after(file, anchor, code, why string) Edit {
@@ -38,17 +38,28 @@ var lifetime = []Edit{
 
 var oneThread = []Edit{
 	{File: proc, Why: "one P, so that goroutines take turns in an order that follows from the inputs",
-		Old: "\tif procresize(procs) != nil {", New: "\tif repriseOn { procs = 1 }; if procresize(procs) != nil {"},
-	after("runtime/debug.go", "func GOMAXPROCS(n int) int {", "if repriseOn { return 1 };",
+		Old: "\tif procresize(procs) != nil {", New: "\tif repriseOn { repriseGrowth.procs, procs = procs, 1 }; if procresize(procs) != nil {"},
+	after("runtime/debug.go", "func GOMAXPROCS(n int) int {", "if repriseOn { return int(gomaxprocs) };",
 		"the service may not ask for more"),
 	after("runtime/debug.go", "func SetDefaultGOMAXPROCS() {", skip,
 		"nor have the runtime choose more"),
-	after(proc, "func LockOSThread() {", skip,
-		"every goroutine is already on the one thread, and none may have it to itself"),
+	after(proc, "func LockOSThread() {", "if repriseOn { repriseClaim(); return };",
+		"every goroutine stays on the one thread from now on, and none may have it to itself"),
 	after(proc, "func lockOSThread() {", skip, "as LockOSThread"),
 	after(proc, "func unlockOSThread() {", skip, "as LockOSThread"),
 	after("runtime/lock_futex.go", "func notetsleepg(n *note, ns int64) bool {", "if repriseOn { return repriseAwaitNote(n, ns) };",
 		"a goroutine that waits for a note may not take the thread with it"),
+}
+
+var outgrowing = []Edit{
+	after(proc, "mput(gp.m)\n\tunlock(&sched.lock)\n\tmPark()", "; repriseMayLeave(false)", "idle threads end when the process gathers itself"),
+	after(proc, "\t\tusleep(delay)", "; repriseMayLeave(true)", "and so does sysmon"),
+	{File: proc, Why: "they have no P to hand on",
+		Old: "handoffp(releasep())\n\t// After this point", New: "if mp.p != 0 { handoffp(releasep()) }\n\t// After this point"},
+	after(signalUnix, "func minitSignalMask() {", "if repriseOn && !repriseAlone { repriseMaskSignals(); return };",
+		"signals arrive as events, on any number of threads"),
+	after(signalUnix, "func sigtrampgo(sig uint32, info *siginfo, ctx unsafe.Pointer) {", "if sig == sigPreempt && repriseInPort() { return };",
+		"a driver is no goroutine, and cannot be preempted"),
 }
 
 var scheduler = []Edit{
@@ -71,8 +82,9 @@ var scheduler = []Edit{
 	{File: proc, Why: "an idle process waits at the port, and keeps its P",
 		Old: "\tgp, otherReady := beforeIdle(now, pollUntil)",
 		New: "\tif repriseAlone { repriseIdle(pollUntil); goto top }; gp, otherReady := beforeIdle(now, pollUntil)"},
-	after(epoll, "func netpollinit() {", skip,
-		"the driver owns epoll; without one, the runtime's netpoll finds nothing"),
+	after(epoll, "func netpollinit() {", "if repriseAlone { return };", "the driver owns epoll"),
+	after(epoll, "func netpoll(delay int64) (gList, int32) {", "if repriseAlone { return gList{}, 0 };",
+		"the runtime's own is only for the timers of a process that has spread"),
 	after(epoll, "func netpollopen(fd uintptr, pd *pollDesc) uintptr {", "if repriseOn { return repriseWatch(fd, pd) };",
 		"descriptors are watched through the port"),
 	after(epoll, "func netpollclose(fd uintptr) uintptr {", "if repriseOn { return repriseUnwatch(fd) };",

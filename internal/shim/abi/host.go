@@ -90,6 +90,11 @@ type Host struct {
 
 	// Spread is how long, in µs, other machines may take to hear of a new Listener; 0 if there are none.
 	Spread int64
+
+	// OutgrowAfter is how long, in µs, traffic may queue for a process's one thread before it gives
+	// up recording and takes all cores; 0 for never. Below 0 it is a drill: whatever the load,
+	// processes take all cores and give them back, by turns of that length.
+	OutgrowAfter int64
 }
 
 // A Link is a simulated long link, applied as tagged bytes are received.

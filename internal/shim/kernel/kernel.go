@@ -99,8 +99,11 @@ func MapZeros(addr, size uintptr) bool {
 // Exit ends the process.
 func Exit(code uintptr) { Call3(SysExitGroup, code, 0, 0) }
 
-// SetSignalMask sets which signals this thread blocks.
-func SetSignalMask(mask uint64) { Call(SysSigprocmask, 2, Addr(&mask), 0, 8, 0, 0) }
+// SetSignalMask sets which signals this thread blocks, and returns those that it did.
+func SetSignalMask(mask uint64) (before uint64) {
+	Call(SysSigprocmask, 2, Addr(&mask), Addr(&before), 8, 0, 0)
+	return before
+}
 
 // SetSignalHandler has a signal handled on the alternate stack, or by default if handler is 0.
 func SetSignalHandler(signal, handler uintptr) {

@@ -155,6 +155,8 @@ const (
 
 	ClockRealtime  = 0
 	ClockMonotonic = 1
+	ClockProcess   = 2 // CPU time
+	ClockThread    = 3
 
 	PollIn       = 0x1
 	PollOut      = 0x4

@@ -67,7 +67,7 @@ func (d *driver) keepCheckpoints(c *port.Call, idleUntil int64) {
 		d.askWriter()
 	}
 	now := max(d.clock.fleet(), d.log.time)
-	if k.copying || k.writer != 0 || now < d.nextCheckpoint() {
+	if k.copying || k.writer != 0 || d.outgrown || now < d.nextCheckpoint() {
 		return
 	}
 	k.retry = now + min(host().Epoch/4, 1e6)
@@ -225,6 +225,16 @@ func (d *driver) commitCheckpoint(c *port.Call, seq uint64, descriptors []byte) 
 
 // stalled counts a stall that began at a monotonic time in ns, and ends now.
 func (d *driver) stalled(cause abi.StallCause, began int64) {
-	ring().Stalls[cause].Add(d.clock.nanos() - began)
+	took := d.clock.nanos() - began
+	ring().Stalls[cause].Add(took)
+	d.clock.sliceBegan += took / 1000
 	d.clock.read()
+}
+
+// overran counts as a stall what began at a monotonic time in µs, if it was long beside a slice.
+// It goes by the clock, so it includes any wait for a core.
+func (d *driver) overran(cause abi.StallCause, began int64) {
+	if d.clock.mono-began > 2*port.Slice && d.begun && !d.outgrown && !d.forked {
+		d.stalled(cause, began*1000)
+	}
 }

@@ -13,6 +13,7 @@ type clock struct {
 	wall int64 // less mono
 	step int64 // what faults add to wall
 
+	sliceBegan int64 // but for the stalls since then that have been counted
 	wallReadAt int64
 	firstMono  int64 // these two give the time-stamp counter's rate
 	firstTicks uint64
@@ -48,6 +49,7 @@ func (c *clock) fleet() int64 { return c.mono + host().ClockOffset }
 
 // startSlice lets the process run for one slice before Due preempts it.
 func (c *clock) startSlice() {
+	c.sliceBegan = c.mono
 	now := kernel.Ticks()
 	if c.firstTicks == 0 || now < c.firstTicks {
 		c.firstMono, c.firstTicks = c.mono, now

@@ -12,6 +12,7 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/shim/port"
+	"reprise.dev/reprise/internal/shim/strain"
 )
 
 // The plan of the address space above the gate's. Only the driver's own state is passed on to
@@ -27,6 +28,7 @@ const (
 type driver struct {
 	begun     bool // until then the runtime is starting, and nothing needs recording
 	forked    bool // this is a child on its way to exec
+	outgrown  bool // the process has been told to take all cores, and is not yet back on one
 	ownPoller bool // the service has an epoll of its own, which would not see staged bytes
 	setup     port.Setup
 	folder    int64 // the host folder
@@ -39,6 +41,7 @@ type driver struct {
 	workers     workers
 	sockets     sockets
 	faults      faults
+	load        strain.Gauge
 	files       [maxFiles]file
 	highest     int32 // no higher descriptor has been open
 
@@ -115,7 +118,9 @@ func (d *driver) ask(x *exchange) {
 	case abi.OpTimer:
 		r.Kind = abi.Timer
 	case abi.OpWait, abi.OpPreempt:
+		d.overran(abi.BySlice, d.clock.sliceBegan)
 		d.wait(x)
+		d.weigh(x)
 	case abi.OpWatch:
 		r.Result = d.watch(r.FD)
 	case abi.OpUnwatch:
@@ -127,7 +132,12 @@ func (d *driver) ask(x *exchange) {
 	case abi.OpExit:
 		d.exit(x)
 	default:
+		began := d.clock.mono
 		d.syscall(x)
+		d.overran(abi.ByCall, began)
+		if r.Kind == abi.Read {
+			d.load.Read(r.Result)
+		}
 	}
 }
 

@@ -46,7 +46,10 @@ func (w *workers) start(x *exchange, bell int64) bool {
 	state, wk := &w.state[n], workerAt(int64(n))
 	if !state.started {
 		wk.job = kernel.Job{Bell: bell, One: 1}
-		if state.started = kernel.StartWorker(&wk.job) > 0; !state.started {
+		// A worker has no stack for a signal, and the asker may be a thread that takes them.
+		mask := kernel.SetSignalMask(port.AsyncSignals)
+		state.started = kernel.StartWorker(&wk.job) > 0
+		if kernel.SetSignalMask(mask); !state.started {
 			return false
 		}
 		w.count = max(w.count, n+1)

@@ -40,6 +40,15 @@ const (
 	OpBegin                      // the runtime is ready: record from here on
 )
 
+// Waiting is the argument of OpWait and OpPreempt that tells how many goroutines want the one
+// thread, the asker included; or 0 if the process must keep to it. It is not recorded. A Result above 0 has the process spread over all cores, and is a
+// descriptor that is readable when it should ask again. From then until it is back on one thread,
+// the argument is Outgrown. All of that happens within a hole.
+const (
+	Waiting  = 3
+	Outgrown = ^uintptr(0)
+)
+
 // The instructions that OpInstruction stands in for.
 const (
 	CPUID = iota

@@ -22,7 +22,8 @@ import (
 //go:linkname repriseOn
 var repriseOn bool
 
-// repriseAlone says that the process keeps to one thread, as it must to be recorded.
+// repriseAlone says that the process keeps to one thread, as it must to be recorded. It
+// changes only while the world is stopped; see reprise_outgrow.go.
 var repriseAlone bool
 
 var (
@@ -114,6 +115,10 @@ func repriseBegin() {
 //
 //go:nosplit
 func repriseAsk(c *port.Call) int64 {
+	if !repriseAlone {
+		repriseAskInTurn(c)
+		return c.Result
+	}
 	gate.Ask(c)
 	repriseNow, repriseWall = max(repriseNow, c.Mono*1000), c.Wall*1000
 	return c.Result
@@ -131,7 +136,7 @@ func repriseNote(op shim.Op, arg uintptr) int64 {
 //
 //go:nosplit
 func repriseReadClock() {
-	if repriseOn {
+	if repriseAlone {
 		repriseNote(shim.OpClock, 0)
 	}
 }
@@ -140,6 +145,9 @@ func repriseReadClock() {
 //
 //go:nosplit
 func repriseNanotime() int64 {
+	if !repriseAlone {
+		return nanotime1()
+	}
 	repriseNow++
 	return repriseNow
 }
@@ -156,7 +164,7 @@ func repriseStockTimeNow() (sec int64, nsec int32, mono int64)
 
 //go:nosplit
 func repriseTimerFires() {
-	if repriseOn {
+	if repriseAlone {
 		repriseNote(shim.OpTimer, 0)
 	}
 }

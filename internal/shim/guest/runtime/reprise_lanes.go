@@ -12,12 +12,15 @@ const (
 	repriseGreedy = 4
 	// repriseBackShare gives the back lane one slice in so many, however busy the front one is.
 	repriseBackShare = 8
+	// repriseOld is how many turns in a row show that a goroutine is background work, and not traffic.
+	repriseOld = 100
 )
 
 var repriseBack struct {
 	queue   gQueue
-	starved int  // slices that have ended since it last had the thread
-	marked  bool // the marker had the last turn
+	old     int32 // how many of those are old
+	starved int   // slices that have ended since it last had the thread
+	marked  bool  // the marker had the last turn
 }
 
 // repriseSetBack is told of a goroutine that has yielded or been preempted. It reports whether it
@@ -26,8 +29,12 @@ func repriseSetBack(gp *g) bool {
 	if !repriseAlone {
 		return false
 	}
-	if gp.repriseGauge.turns++; !gp.repriseGauge.greedy() {
+	gauge := &gp.repriseGauge
+	if gauge.turns = min(gauge.turns+1, repriseOld); !gauge.greedy() {
 		return false
+	}
+	if gauge.turns == repriseOld {
+		repriseBack.old++
 	}
 	repriseBack.queue.pushBack(gp)
 	return true
@@ -50,7 +57,16 @@ func repriseFromBack(pp *p) *g {
 			return gp
 		}
 	}
-	return b.queue.pop()
+	gp := b.queue.pop()
+	if gp != nil && gp.repriseGauge.turns == repriseOld {
+		b.old--
+	}
+	return gp
+}
+
+// repriseWaiting counts the goroutines that wait for the thread, but for background work.
+func repriseWaiting(pp *p) uintptr {
+	return uintptr(pp.runqtail-pp.runqhead) + uintptr(sched.runq.size+repriseBack.queue.size-repriseBack.old)
 }
 
 // repriseEndSlice sends to the end of the line the goroutine that would have run next. Two that

@@ -3,6 +3,7 @@
 package runtime
 
 import (
+	"internal/runtime/atomic"
 	"unsafe"
 
 	shim "reprise.dev/reprise/internal/shim/abi"
@@ -45,12 +46,13 @@ func reprisePlace(hint unsafe.Pointer, size uintptr, flags int32) (unsafe.Pointe
 	if flags&_MAP_FIXED != 0 {
 		return hint, flags
 	}
-	extent, at := &repriseMemory[shim.Heap], uint64(uintptr(hint))
+	at, pages := uint64(uintptr(hint)), uint64(alignUp(size, shim.PageSize))
 	if at < shim.HeapBase || at >= shim.OffHeapBase {
-		extent = &repriseMemory[shim.OffHeap]
-		at = extent.End
+		at = atomic.Xadd64(&repriseMemory[shim.OffHeap].End, int64(pages)) - pages
+	} else {
+		heap := &repriseMemory[shim.Heap] // the caller has the heap's lock
+		heap.End = max(heap.End, at+pages)
 	}
-	extent.End = max(extent.End, at+uint64(alignUp(size, shim.PageSize)))
 	return unsafe.Pointer(uintptr(at)), flags | _MAP_FIXED
 }
 

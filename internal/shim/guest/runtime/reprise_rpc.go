@@ -15,8 +15,8 @@ import (
 //go:linkname repriseCarry
 func repriseCarry(fd uintptr, carrier bool) {
 	f := repriseFileOf(fd)
-	if f.flags &^= shim.Carrier; carrier {
-		f.flags |= shim.Carrier
+	if f.carrier = 0; carrier {
+		f.carrier = shim.Carrier
 	}
 }
 
@@ -34,5 +34,7 @@ func repriseTell(m port.Message, method string, body []byte) port.Message {
 func repriseShow(event uint64, part []byte) {
 	c := port.Call{Op: shim.OpBody}
 	c.Args[0], c.Args[4], c.Args[5] = uintptr(event), uintptr(unsafe.Pointer(unsafe.SliceData(part))), uintptr(len(part))
-	gate.Ask(&c) // there is no answer, and so no time in it
+	if repriseAlone {
+		gate.Ask(&c) // there is no answer, and so no time in it
+	}
 }

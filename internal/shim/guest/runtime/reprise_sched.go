@@ -11,7 +11,7 @@ import (
 	"reprise.dev/reprise/internal/shim/port"
 )
 
-// The scheduler keeps its one P on its one thread for ever. Where stock Go would sleep, block
+// The scheduler keeps its one P on its one thread. Where stock Go would sleep, block
 // in a system call or be interrupted by sysmon, it asks the port.
 
 // repriseFuel counts down in every loop and recursion that `reprise build` has marked. It stays
@@ -26,9 +26,9 @@ const repriseTank = 64
 // A repriseGauge fits the size of a goroutine's tank to how far apart its ticks are. Each may be
 // a long call into assembly, and then a full tank would last for many slices.
 type repriseGauge struct {
-	halvings uint8  // of repriseTank
-	checks   uint8  // made in this slice, with this tank
-	turns    uint32 // that it has had since it last blocked
+	halvings uint8 // of repriseTank
+	checks   uint8 // made in this slice, with this tank
+	turns    uint8 // that it has had since it last blocked
 }
 
 func (g *repriseGauge) greedy() bool { return g.turns >= repriseGreedy }
@@ -56,6 +56,9 @@ var repriseSliceBegan int64
 //
 //go:linkname repriseRefuel
 func repriseRefuel() {
+	if !repriseAlone {
+		return
+	}
 	gp := getg()
 	gauge := &gp.repriseGauge
 	repriseFuel = gauge.tank()
@@ -72,8 +75,9 @@ func repriseRefuel() {
 	began := repriseSliceBegan
 	systemstack(reprisePreempt)
 	gauge.preempted(repriseSliceBegan - began)
-	goschedguarded()
-	repriseFuel = gauge.tank()
+	if goschedguarded(); repriseAlone {
+		repriseFuel = gauge.tank()
+	}
 }
 
 // repriseSliceOver lets input in if the slice is over, and reports whether it was. It runs on g0.
@@ -86,8 +90,8 @@ func repriseSliceOver() bool {
 }
 
 func reprisePreempt() {
-	reprisePoll(shim.OpPreempt, 0)
 	repriseEndSlice(getg().m.p.ptr())
+	reprisePoll(shim.OpPreempt, 0)
 }
 
 // repriseIdle waits for input, or until a time if that is not 0.
@@ -111,6 +115,7 @@ var repriseWakeups [shim.MaxWakeups]shim.Wakeup
 func reprisePoll(op shim.Op, timeout int64) {
 	clear(repriseWakeups[:])
 	c := port.Call{Op: op, Args: [6]uintptr{uintptr(timeout), uintptr(unsafe.Pointer(&repriseWakeups)), unsafe.Sizeof(repriseWakeups)}}
+	repriseTellLoad(&c)
 	if signal := repriseAsk(&c); c.Kind == shim.Signal {
 		repriseSignal(uint32(signal))
 	}
@@ -129,7 +134,9 @@ func reprisePoll(op shim.Op, timeout int64) {
 			repriseFileOf(uintptr(n)).wake(w, &woken)
 		}
 	}
-	repriseTend(&woken)
+	if repriseAlone {
+		repriseTend(&woken)
+	}
 
 	// The list is last in, first out, and input should be served in the order that it came.
 	var inOrder gList
@@ -138,6 +145,7 @@ func reprisePoll(op shim.Op, timeout int64) {
 	}
 	injectglist(&inOrder)
 	repriseWakeNotes()
+	repriseHeedLoad(&c)
 }
 
 // repriseTend does sysmon's chores.
@@ -159,20 +167,28 @@ type repriseJob struct {
 
 var repriseJobs [shim.MaxJobs]repriseJob
 
+// repriseWaitersLock guards the jobs and the sleepers, in a process that has spread.
+var repriseWaitersLock mutex
+
 func (j *repriseJob) finish(woken *gList) {
+	lock(&repriseWaitersLock)
 	if j.done = true; j.waiter != 0 {
 		woken.push(j.waiter.ptr())
 		j.waiter = 0
 	}
+	unlock(&repriseWaitersLock)
 }
 
 func (j *repriseJob) await() {
 	gopark(func(gp *g, p unsafe.Pointer) bool {
 		j := (*repriseJob)(p)
-		if !j.done {
+		lock(&repriseWaitersLock)
+		waits := !j.done
+		if waits {
 			j.waiter.set(gp)
 		}
-		return !j.done
+		unlock(&repriseWaitersLock)
+		return waits
 	}, unsafe.Pointer(j), waitReasonIOWait, traceBlockNet, 2)
 	j.done = false
 }
@@ -191,27 +207,32 @@ func repriseAwaitNote(n *note, ns int64) bool {
 			timeSleep(min(ns, 1e6))
 			continue
 		}
-		gopark(func(gp *g, p unsafe.Pointer) bool {
+		gopark(func(gp *g, p unsafe.Pointer) (waits bool) {
+			lock(&repriseWaitersLock)
 			for i := range repriseSleepers {
-				if s := &repriseSleepers[i]; s.waiter == 0 {
-					s.note = uintptr(p)
+				if s := &repriseSleepers[i]; s.waiter == 0 && !waits {
+					s.note, waits = uintptr(p), true
 					s.waiter.set(gp)
-					return true
 				}
 			}
-			return false
+			unlock(&repriseWaitersLock)
+			return waits
 		}, unsafe.Pointer(n), waitReasonIOWait, traceBlockGeneric, 2)
 	}
 	return n.key != 0
 }
 
 func repriseWakeNotes() (any bool) {
+	var woken gList
+	lock(&repriseWaitersLock)
 	for i := range repriseSleepers {
 		if s := &repriseSleepers[i]; s.waiter != 0 && (*note)(unsafe.Pointer(s.note)).key != 0 {
-			ready(s.waiter.ptr(), 0, false)
+			woken.push(s.waiter.ptr())
 			s.waiter, any = 0, true
 		}
 	}
+	unlock(&repriseWaitersLock)
+	injectglist(&woken)
 	return any
 }
 

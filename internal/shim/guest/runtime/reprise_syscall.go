@@ -13,7 +13,8 @@ import (
 // A repriseFile is what the runtime knows of one descriptor.
 type repriseFile struct {
 	watcher taggedPointer // its pollDesc, if it is watched
-	flags   shim.Flags    // Dry and Carrier
+	carrier shim.Flags    // Carrier, or none
+	dry     bool          // a read would fail, until its next Wakeup
 	locked  bool          // by flock
 	inode   repriseInode  // once a mirror has needed to know
 }
@@ -40,16 +41,20 @@ func repriseWatch(fd uintptr, pd *pollDesc) (errno uintptr) {
 	if fd >= repriseMaxFiles {
 		return kernel.EPERM
 	}
+	// Another thread may hear of the first Wakeup before this one has its answer.
+	f := repriseFileOf(fd)
+	before := f.watcher
+	f.watcher = taggedPointerPack(unsafe.Pointer(pd), pd.fdseq.Load())
 	if result := repriseNote(shim.OpWatch, fd); result < 0 {
+		f.watcher = before
 		return uintptr(-result)
 	}
-	repriseFileOf(fd).watcher = taggedPointerPack(unsafe.Pointer(pd), pd.fdseq.Load())
 	return 0
 }
 
 func repriseUnwatch(fd uintptr) (errno uintptr) {
 	f := repriseFileOf(fd)
-	f.watcher, f.flags = 0, f.flags&^shim.Dry
+	f.watcher, f.dry = 0, false
 	return uintptr(-repriseNote(shim.OpUnwatch, fd))
 }
 
@@ -57,13 +62,14 @@ func (f *repriseFile) wake(w shim.Wakeup, woken *gList) {
 	var mode int32
 	if w&shim.Readable != 0 {
 		mode += 'r'
-		f.flags &^= shim.Dry
+		f.dry = false
 	}
 	if w&shim.Writable != 0 {
 		mode += 'w'
 	}
-	if pd := (*pollDesc)(f.watcher.pointer()); pd != nil && mode != 0 && pd.fdseq.Load() == f.watcher.tag() {
-		pd.setEventErr(w&shim.Broken != 0, f.watcher.tag())
+	watcher := f.watcher
+	if pd := (*pollDesc)(watcher.pointer()); pd != nil && mode != 0 && pd.fdseq.Load() == watcher.tag() {
+		pd.setEventErr(w&shim.Broken != 0, watcher.tag())
 		netpollAdjustWaiters(netpollready(woken, pd, mode))
 	}
 }
@@ -82,10 +88,10 @@ func repriseSyscall(nr, a1, a2, a3, a4, a5, a6 uintptr, mayPark bool) int64 {
 
 	switch nr {
 	case kernel.SysRead:
-		if f.flags&shim.Dry != 0 {
+		if f.dry {
 			return -kernel.EAGAIN
 		}
-		r.Flags = f.flags & shim.Carrier
+		r.Flags = f.carrier
 		if f.watcher != 0 {
 			gp.repriseServing = int32(a1)
 		}
@@ -96,12 +102,12 @@ func repriseSyscall(nr, a1, a2, a3, a4, a5, a6 uintptr, mayPark bool) int64 {
 		// arrives at the same keys, and what an outside peer really sent can still be decrypted.
 		r.Args[3] = uintptr(gp.repriseServing)
 	case kernel.SysWrite, kernel.SysWritev:
-		r.Flags = f.flags & shim.Carrier
+		r.Flags = f.carrier
 	case kernel.SysClose:
-		f.flags, f.locked, f.inode = 0, false, repriseInode{}
+		f.carrier, f.dry, f.locked, f.inode = 0, false, false, repriseInode{}
 	case kernel.SysDup2, kernel.SysDup3:
 		to := repriseFileOf(a2)
-		to.flags, to.inode = 0, repriseInode{}
+		to.carrier, to.dry, to.inode = 0, false, repriseInode{}
 	case kernel.SysExitGroup:
 		repriseExit(int32(a1))
 	}
@@ -153,6 +159,7 @@ func (r *repriseRequest) await() int64 {
 func (r *repriseRequest) run(f *repriseFile) int64 {
 	switch r.Op {
 	case kernel.SysMmap, kernel.SysMunmap, kernel.SysMadvise, kernel.SysMprotect:
+		repriseClaim() // for good: the list of mappings has no lock
 		if result, ok := repriseMapping(r); ok {
 			return result
 		}
@@ -160,10 +167,11 @@ func (r *repriseRequest) run(f *repriseFile) int64 {
 		return r.firstMessage()
 	}
 
+	alone := repriseAlone // otherwise the next Wakeup may overtake this answer
 	result := r.await()
 	switch {
-	case r.Op == kernel.SysRead && f.watcher != 0 && (result == -kernel.EAGAIN || r.Flags&shim.Dry != 0):
-		f.flags |= shim.Dry
+	case r.Op == kernel.SysRead && alone && f.watcher != 0 && (result == -kernel.EAGAIN || r.Flags&shim.Dry != 0):
+		f.dry = true
 	case r.Op == kernel.SysFlock && result == 0:
 		f.locked = r.Args[1]&kernel.LockRelease == 0
 	case len(repriseMappings) > 0 && result >= 0:
@@ -212,7 +220,9 @@ func repriseFcntl(fd, cmd, arg int32) (ret, errno int32) {
 }
 
 func repriseAllThreads(nr, a1, a2, a3, a4, a5, a6 uintptr) (r1, r2, errno uintptr) {
+	repriseClaim()
 	result := repriseRawSyscall(nr, a1, a2, a3, a4, a5, a6)
+	repriseDropClaim()
 	if result < 0 {
 		return ^uintptr(0), 0, uintptr(-result)
 	}

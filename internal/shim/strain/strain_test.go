@@ -1,0 +1,50 @@
+package strain
+
+import "testing"
+
+const second, patience = 1_000_000, 3_000_000
+
+// A spell is a stretch of steady load.
+type spell struct {
+	seconds, waiting int64
+	cpu              int64 // percent of a core
+	input            int64 // bytes a millisecond
+	spread           bool  // the verdict at its end
+}
+
+func TestVerdicts(t *testing.T) {
+	overload := spell{5, 200, 99, 1000, true}
+	var bursts []spell
+	for range 20 {
+		bursts = append(bursts, spell{2, 200, 99, 1000, false}, spell{1, 1, 30, 1000, false})
+	}
+	for name, spells := range map[string][]spell{
+		"overloaded":              {{60, 1, 20, 100, false}, {2, 200, 99, 1000, false}, {2, 200, 99, 1000, true}},
+		"starved of its core":     {{60, 200, 40, 1000, false}},
+		"starting, with no input": {{60, 200, 99, 0, false}},
+		"computing behind":        {{60, 2, 99, 1000, false}},
+		"bursts":                  bursts,
+		"still too much":          {overload, {600, 0, 250, 1000, true}},
+		"a lull":                  {overload, {5, 0, 20, 100, true}, {1, 0, 250, 1000, true}, {5, 0, 20, 100, true}},
+		"cheaper requests":        {overload, {10, 0, 50, 1000, false}},
+		"less traffic, and a hog": {overload, {10, 0, 120, 300, false}},
+		"twice":                   {overload, {10, 0, 20, 100, false}, overload},
+	} {
+		var g Gauge
+		now, cpu := int64(1000*second), int64(second)
+		for i, s := range spells {
+			for range s.seconds * 1000 {
+				now, cpu = now+1000, cpu+10*s.cpu
+				if s.input > 0 {
+					g.Read(s.input)
+				}
+				if g.Look(now, s.waiting) {
+					g.Judge(cpu, patience)
+				}
+			}
+			if g.Spread != s.spread {
+				t.Errorf("%s: after spell %d, Spread is %v", name, i, g.Spread)
+			}
+		}
+	}
+}
