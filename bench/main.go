@@ -1,6 +1,8 @@
 // Command bench measures Reprise on Larkspur. Run it from the repository's root:
 //
 //	go run ./bench service    one service, recorded and replayed, beside stock Go
+//	go run ./bench latency    what recording adds to one hop, beside hogs, fsync, large heaps and failing recorders
+//	go run ./bench outgrow    a service that is given more than one core can do, and then less
 //	go run ./bench fleet      three clusters at several sizes, beside a stock fleet
 //	go run ./bench faults     the share of windows that seal and replay exactly, while things fail
 //	go run ./bench replay     a window's replay, against what it cost live
@@ -34,6 +36,8 @@ var benchmarks = map[string]benchmark{
 	"faults":       faultsBenchmark,
 	"fleet":        fleetBenchmark,
 	"hosts":        hostsBenchmark,
+	"latency":      latencyBenchmark,
+	"outgrow":      outgrowBenchmark,
 	"programs":     programsBenchmark,
 	"replay":       replayBenchmark,
 	"scale-record": scaleRecordBenchmark,

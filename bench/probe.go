@@ -69,15 +69,20 @@ func lastPause(pid int) (float64, error) {
 	return float64(vitals.Stalls[abi.ByCheckpoint].Last) / 1e6, err
 }
 
-// vitalsOf reads a recorded process's vitals from its ring.
 func vitalsOf(pid int) (abi.Vitals, error) {
+	ring, err := ringOf(pid)
+	return ring.Vitals, err
+}
+
+// ringOf reads the header of a recorded process's ring.
+func ringOf(pid int) (abi.Ring, error) {
 	proc, err := procfs.NewProc(pid)
 	if err != nil {
-		return abi.Vitals{}, err
+		return abi.Ring{}, err
 	}
 	maps, err := proc.ProcMaps()
 	if err != nil {
-		return abi.Vitals{}, err
+		return abi.Ring{}, err
 	}
 	for _, m := range maps {
 		if !strings.HasSuffix(m.Pathname, ".ring") {
@@ -85,14 +90,31 @@ func vitalsOf(pid int) (abi.Vitals, error) {
 		}
 		file, err := os.Open(m.Pathname)
 		if err != nil {
-			return abi.Vitals{}, err
+			return abi.Ring{}, err
 		}
 		defer file.Close()
 		var ring abi.Ring
 		err = binary.Read(file, binary.LittleEndian, &ring)
-		return ring.Vitals, err
+		return ring, err
 	}
-	return abi.Vitals{}, fmt.Errorf("process %d is not being recorded", pid)
+	return abi.Ring{}, fmt.Errorf("process %d is not being recorded", pid)
+}
+
+// shimMemory is what a recorded process holds for its driver, in MB: all that is resident outside
+// Go's memory, but for the ring.
+func shimMemory(pid int) (float64, error) {
+	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/smaps", pid))
+	var total float64
+	var ours bool
+	for line := range strings.Lines(string(text)) {
+		var start, end, kB uint64
+		if n, _ := fmt.Sscanf(line, "%x-%x", &start, &end); n == 2 {
+			ours = abi.DriverBase <= start && end < abi.DriverBase+1<<45 && !strings.HasSuffix(line, ".ring\n")
+		} else if n, _ := fmt.Sscanf(line, "Rss: %d", &kB); n == 1 && ours {
+			total += float64(kB) * 1024 / 1e6
+		}
+	}
+	return total, err
 }
 
 // sampleEvery takes samples in the background until the function that it returns is called.

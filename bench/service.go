@@ -74,6 +74,8 @@ func (b *serviceBench) round(ctx context.Context, f *figures, window string) err
 	f.add("checkpoint pause, max, ms", slices.Max(live.pauses)).AtMost = 1
 	f.add("log, B/message", t.LogBytes/float64(2*live.calls)).AtMost = 32
 	f.add("payloads, B/message", t.PayloadBytes/float64(2*live.calls))
+	f.add("the driver's memory, MB", live.shimMB).AtMost = 4
+	f.add("private memory, recorded less stock on one thread, MB", live.privateMB-oneThread.privateMB).AtMost = 4
 	f.addLatency("stock, all cores: ", allCores.Latency)
 	f.addLatency("recorded: ", live.Latency)
 	return nil
@@ -85,6 +87,7 @@ type serving struct {
 	calls             int // in all its life
 	cpu, collectorCPU float64
 	pauses            []float64
+	privateMB, shimMB float64 // at the end
 }
 
 // serve runs a desk under load: a stock one, or a recorded one if a window is named.
@@ -137,5 +140,7 @@ func (b *serviceBench) serve(ctx context.Context, env, window string) (s serving
 		return s, fmt.Errorf("%d of %d RPCs got no answer", s.Errors, s.Requests)
 	}
 	s.calls, s.cpu, s.collectorCPU = warmUp.Requests+s.Requests, microsEach(cpu[0], s.Requests), microsEach(cpu[1], s.Requests)
-	return s, nil
+	s.privateMB = privateMemory(desk[0])
+	s.shimMB, err = shimMemory(desk[0])
+	return s, err
 }
