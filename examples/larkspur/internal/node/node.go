@@ -28,6 +28,17 @@ const (
 	maxBody     = 1 << 20
 )
 
+// Middleware wraps every call that is made or served. Set it before anything else.
+var Middleware = struct {
+	Server    []grpc.ServerOption
+	Dial      []grpc.DialOption
+	Handler   func(http.Handler) http.Handler
+	Transport func(http.RoundTripper) http.RoundTripper
+}{
+	Handler:   func(h http.Handler) http.Handler { return h },
+	Transport: func(t http.RoundTripper) http.RoundTripper { return t },
+}
+
 // A Node is one running instance of a service.
 type Node struct {
 	Name    string
@@ -43,7 +54,7 @@ type Node struct {
 
 // ServeGRPC serves until ctx ends, and then drains.
 func (n *Node) ServeGRPC(ctx context.Context, register func(grpc.ServiceRegistrar)) error {
-	options := []grpc.ServerOption{grpc.UnaryInterceptor(n.intercept)}
+	options := append([]grpc.ServerOption{grpc.UnaryInterceptor(n.intercept)}, Middleware.Server...)
 	if _, secure := split(n.Address); secure {
 		options = append(options, grpc.Creds(credentials.NewTLS(serverTLS())))
 	}
@@ -55,7 +66,7 @@ func (n *Node) ServeGRPC(ctx context.Context, register func(grpc.ServiceRegistra
 
 // ServeJSON serves HTTP until ctx ends, and then drains.
 func (n *Node) ServeJSON(ctx context.Context, handler http.Handler) error {
-	server := &http.Server{Handler: handler, ReadHeaderTimeout: time.Minute}
+	server := &http.Server{Handler: Middleware.Handler(handler), ReadHeaderTimeout: time.Minute}
 	defer server.Close()
 	accept := func(l net.Listener) error {
 		if _, secure := split(n.Address); secure {

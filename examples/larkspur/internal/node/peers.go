@@ -32,13 +32,14 @@ func Dial[Client any](addresses []string, client func(grpc.ClientConnInterface) 
 		if secure {
 			security = credentials.NewTLS(clientTLS())
 		}
-		conn, err := grpc.NewClient("passthrough:///"+hostPort,
+		conn, err := grpc.NewClient("passthrough:///"+hostPort, append([]grpc.DialOption{
 			grpc.WithTransportCredentials(security),
 			grpc.WithNoProxy(),
 			grpc.WithConnectParams(grpc.ConnectParams{
 				Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 250 * time.Millisecond},
 				MinConnectTimeout: 5 * time.Second,
-			}))
+			}),
+		}, Middleware.Dial...)...)
 		if err != nil {
 			return nil, fmt.Errorf("peer %s: %w", address, err)
 		}
@@ -73,7 +74,7 @@ func DialJSON(addresses []string) Peers[JSONClient] {
 		if secure {
 			url, transport.TLSClientConfig = "https://"+hostPort, clientTLS()
 		}
-		peers = append(peers, JSONClient{url, &http.Client{Transport: transport}})
+		peers = append(peers, JSONClient{url, &http.Client{Transport: Middleware.Transport(transport)}})
 	}
 	return peers
 }
