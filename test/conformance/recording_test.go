@@ -109,7 +109,6 @@ type recording struct {
 	*stage
 	host     string
 	window   string
-	host     string
 	recorder *exec.Cmd
 	release  io.Closer
 	said     bytes.Buffer
