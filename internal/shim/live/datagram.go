@@ -64,7 +64,7 @@ func (d *driver) writeDatagram(x *exchange, s *socket) {
 	countTag(n)
 	x.shape.Gather(st.Payload[n:][:size])
 	if s.out.to = to; !s.sendDatagram(st.Payload[:n+size]) {
-		s.out.keep(s.buffers(), st.Payload[:n+size])
+		s.out.keep(st.Payload[:n+size])
 		d.holdUntil(s, d.clock.fleet()+resend)
 	}
 }

@@ -165,7 +165,7 @@ func (d *driver) nextArrival(s *socket) (from tag.Hello, at int64, ok bool) {
 	var t tag.Tag
 	switch {
 	case s.kind == stream && s.tagged:
-		ok = !s.dialling && d.advance(s) && s.in.start < s.in.end && s.in.left == s.in.tag.Size
+		ok = !s.dialling && d.advance(s) && s.in.waiting() && s.in.left == s.in.tag.Size
 		from, t = s.peer, s.in.tag
 	case s.kind == stream || s.kind == datagram && !(s.entry != 0 && d.heldDatagram(s)):
 		from, t, ok = s.peek()
@@ -185,7 +185,8 @@ func (d *driver) reset(s *socket) {
 		s.dissolve()
 	}
 	s.in.refuse()
-	s.out.start, s.out.err, s.hungUp = s.out.end, -kernel.ECONNRESET, true
+	s.out.clear()
+	s.out.err, s.hungUp = -kernel.ECONNRESET, true
 	d.holdUntil(s, d.clock.fleet())
 }
 

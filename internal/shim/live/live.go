@@ -18,11 +18,12 @@ import (
 // The plan of the address space above the gate's. Only the driver's own state is passed on to
 // a fork, which keeps the checkpoint's pause independent of these.
 const (
-	hostAt    = abi.DriverBase + 1<<30
-	ringAt    = abi.DriverBase + 1<<32
-	copierAt  = abi.DriverBase + 1<<31
-	workersAt = abi.DriverBase + 1<<40
-	socketsAt = abi.DriverBase + 2<<40
+	hostAt     = abi.DriverBase + 1<<30
+	ringAt     = abi.DriverBase + 1<<32
+	copierAt   = abi.DriverBase + 1<<31
+	workersAt  = abi.DriverBase + 1<<40
+	buffersAt  = abi.DriverBase + 2<<40
+	controlsAt = buffersAt + 1<<39
 )
 
 type driver struct {
@@ -40,6 +41,7 @@ type driver struct {
 	poller      poller
 	workers     workers
 	sockets     sockets
+	buffers     buffers
 	faults      faults
 	load        strain.Gauge
 	files       [maxFiles]file

@@ -139,7 +139,8 @@ func (d *driver) closeSocket(s *socket, fd int32) {
 	if s.out.waiting() && !s.flush() && d.linger(s, fd) {
 		return
 	}
-	s.giveBackBuffers()
+	s.in.clear()
+	s.out.clear()
 	s.kind, s.watched, s.nextFree, d.sockets.free = 0, false, d.sockets.free, s.number
 }
 

@@ -14,7 +14,8 @@ func (d *driver) open(setup *port.Setup) int64 {
 	why := d.openHost()
 	switch {
 	case why != "":
-	case !mapAside(copierAt, copierSize) || !mapAside(workersAt, maxWorkers*workerSize) || !mapAside(socketsAt, maxSockets*buffersSize):
+	case !mapAside(copierAt, copierSize) || !mapAside(workersAt, maxWorkers*workerSize) ||
+		!mapAside(buffersAt, maxBuffers*bufferSize) || !mapAside(controlsAt, maxSockets*abi.PageSize):
 		why = "there is not enough address space"
 	case !d.poller.open():
 		why = "epoll is not available"

@@ -6,56 +6,40 @@ import (
 	"reprise.dev/reprise/internal/shim/tag"
 )
 
-// Each stream has buffers of its own, which cost only as much as they have held.
-type buffers struct {
-	in      [tag.MaxFrame]byte
-	out     [tag.MaxFrame + abi.PageSize]byte
-	control [abi.PageSize]byte
-}
-
-const buffersSize = 2*tag.MaxFrame + 2*abi.PageSize
-
-func (s *socket) buffers() *buffers {
-	return kernel.At[buffers](socketsAt + uintptr(s.number)*buffersSize)
-}
-
-func (s *socket) giveBackBuffers() {
-	if s.in.large || s.out.used {
-		kernel.Call3(kernel.SysMadvise, kernel.Addr(s.buffers()), buffersSize, kernel.MadvDontNeed)
-	}
+// control is where a stream keeps a control message, for the frame that it came with.
+func (s *socket) control() *[abi.PageSize]byte {
+	return kernel.At[[abi.PageSize]byte](controlsAt + uintptr(s.number)*abi.PageSize)
 }
 
 // inbound is the bytes of a tagged stream that have left the kernel and not reached the
 // process. To a checkpoint they are still in flight.
 type inbound struct {
-	greeted    bool
-	tag        tag.Tag // of the current frame
-	left       int     // its bytes not yet read
-	start, end int     // what is staged
-	control    uintptr // the size of a staged control message
-	large      bool
-	ended      bool
-	err        int64 // told once, before the end
+	staged
+	greeted bool
+	tag     tag.Tag // of the current frame
+	left    int     // its bytes not yet read
+	control uintptr // the size of a staged control message
+	ended   bool
+	err     int64 // told once, before the end
 }
 
 // outbound lets a write be recorded BEFORE its bytes leave. The write is said to succeed, and
 // what the kernel does not take at once waits here, as it would in a larger socket buffer.
 type outbound struct {
-	greeted    bool
-	tag        tag.Tag
-	start, end int
-	to         address // of a datagram
-	used       bool
-	wanted     bool  // the process was refused, and waits to be told that it may write
-	shutdown   int64 // one that is put off until the bytes have left
-	lingering  bool  // the process has closed the socket
-	err        int64
+	staged
+	greeted   bool
+	tag       tag.Tag
+	to        address // of a datagram
+	wanted    bool    // the process was refused, and waits to be told that it may write
+	shutdown  int64   // one that is put off until the bytes have left
+	lingering bool    // the process has closed the socket
+	err       int64
 }
 
-func (o *outbound) waiting() bool { return o.start < o.end }
-
-func (o *outbound) keep(b *buffers, rest []byte) {
-	o.start, o.end, o.used = 0, copy(b.out[:], rest), true
+func (o *outbound) keep(rest []byte) {
+	o.clear()
+	n := copy(o.room(), rest)
+	o.end = n
 }
 
 // noticeStream acts on an epoll event, and returns the Wakeup that the process should get.
@@ -103,7 +87,7 @@ func (d *driver) advance(s *socket) bool {
 	for {
 		switch {
 		case in.left == 0 && s.nextTag():
-		case in.left > 0 && in.start < in.end:
+		case in.left > 0 && in.waiting():
 			return !d.hold(s, &s.peer, &in.tag)
 		case in.ended:
 			return true
@@ -118,42 +102,45 @@ func (d *driver) advance(s *socket) bool {
 // nextTag takes a hello or a tag from the staged bytes, and reports whether there was one.
 func (s *socket) nextTag() bool {
 	in := &s.in
-	staged := s.buffers().in[in.start:in.end]
 	if !in.greeted {
-		hello, n := tag.ParseHello(staged)
+		hello, n := tag.ParseHello(in.bytes())
 		ok := n > 0
 		if ok && (hello.Secret != host().Secret || hello.Port != s.port || hello.Cluster >= abi.MaxClusters) {
 			in.refuse()
 			return false
 		}
 		if ok {
-			in.greeted, in.start, s.peer = true, in.start+n, hello
+			in.greeted, s.peer = true, hello
+			in.skip(n)
 			if !s.dialled {
 				s.conn = hello.Conn
 			}
 		}
 		return ok
 	}
-	t, n := tag.Parse(staged, &in.tag)
+	t, n := tag.Parse(in.bytes(), &in.tag)
 	if n < 0 {
 		in.refuse()
 	} else if n > 0 {
-		in.tag, in.left, in.start = t, t.Size, in.start+n
+		in.tag, in.left = t, t.Size
+		in.skip(n)
 	}
 	return n > 0
 }
 
 // refuse ends a stream that does not speak our tags.
-func (in *inbound) refuse() { in.start, in.ended, in.err = in.end, true, -kernel.ECONNRESET }
+func (in *inbound) refuse() {
+	in.clear()
+	in.ended, in.err = true, -kernel.ECONNRESET
+}
 
 func (s *socket) fill() {
-	in, b := &s.in, s.buffers()
-	in.start, in.end = 0, copy(b.in[:], b.in[in.start:in.end])
-	room := b.in[in.end:]
+	in := &s.in
+	room := in.room()
 	var n int64
 	if s.family == kernel.FamilyUnix {
 		iov := kernel.Iovec{Base: kernel.Base(room), Len: uintptr(len(room))}
-		msg := kernel.Msghdr{Iov: kernel.Addr(&iov), IovLen: 1, Control: kernel.Addr(&b.control), ControlLen: uintptr(len(b.control))}
+		msg := kernel.Msghdr{Iov: kernel.Addr(&iov), IovLen: 1, Control: kernel.Addr(s.control()), ControlLen: abi.PageSize}
 		n = kernel.Call3(kernel.SysRecvmsg, uintptr(s.fd), kernel.Addr(&msg), kernel.MsgDontWait|kernel.MsgControlCloexec)
 		if n > 0 && msg.ControlLen > 0 {
 			in.control = msg.ControlLen
@@ -164,19 +151,19 @@ func (s *socket) fill() {
 	switch {
 	case n > 0:
 		in.end += int(n)
-		in.large = in.large || in.end > 2*abi.PageSize
 		s.more = int(n) == len(room) || s.hungUp || s.family == kernel.FamilyUnix
 	case n == -kernel.EAGAIN:
 		s.more = false
 	case n != -kernel.EINTR:
 		in.ended, in.err, s.hungUp = true, n, true
 	}
+	in.skip(0) // if nothing came, no buffer is needed
 }
 
 // readFrame gives the process bytes from one frame, so that each Read has one Write.
 func (d *driver) readFrame(x *exchange, s *socket) {
 	r, in := &x.record, &s.in
-	if in.start == in.end && (flagsOf(x) != 0 || !s.watched) {
+	if !in.waiting() && (flagsOf(x) != 0 || !s.watched) {
 		s.more = true // the caller is not going by Wakeups
 	}
 	if s.dialling || !d.advance(s) {
@@ -191,15 +178,15 @@ func (d *driver) readFrame(x *exchange, s *socket) {
 		return
 	}
 	r.Result, r.Conn, r.Offset = int64(n), s.conn, uint64(in.tag.Size-in.left)
-	x.payload = spanOf(s.buffers().in[in.start:][:n])
+	x.payload = spanOf(in.bytes()[:n])
 	d.clock.read()
 	d.hear(r, &s.peer, &in.tag)
 	d.stageSender(x, s)
 	if flagsOf(x)&kernel.MsgPeek != 0 {
 		return
 	}
-	in.start, in.left = in.start+n, in.left-n
-	if in.start == in.end && !s.more && !in.ended {
+	in.skip(n)
+	if in.left -= n; !in.waiting() && !s.more && !in.ended {
 		r.Flags |= abi.Dry
 	}
 }
@@ -215,7 +202,7 @@ func (d *driver) stageSender(x *exchange, s *socket) {
 	case kernel.SysRecvmsg:
 		var control []byte
 		if in.tag.Control && in.left == in.tag.Size {
-			control, in.control = s.buffers().control[:in.control], 0
+			control, in.control = s.control()[:in.control], 0
 		}
 		st.Msg.ControlLen = uintptr(copy(kernel.Bytes(st.Msg.Control, st.Msg.ControlLen), control))
 		st.Msg.NameLen, st.Msg.Flags = 0, 0
@@ -232,7 +219,7 @@ func (d *driver) writeStream(x *exchange, s *socket) {
 		s.tagged && control && kernel.Poll(int64(s.fd), kernel.PollOut, 0) == 0:
 		r.Result, out.wanted = -kernel.EAGAIN, true
 		return
-	case s.tagged && s.held && s.hungUp && s.in.start < s.in.end && x.shape.Room > 0:
+	case s.tagged && s.held && s.hungUp && s.in.waiting() && x.shape.Room > 0:
 		// A reset may not cross a simulated link ahead of the bytes before it. gRPC retries without
 		// a pause for as long as its writer has failed and its reader has not.
 	case out.err != 0:
@@ -274,13 +261,13 @@ func (d *driver) writeStream(x *exchange, s *socket) {
 		frame = s.send(frame)
 	}
 	if len(frame) > 0 {
-		out.keep(s.buffers(), frame)
+		out.keep(frame)
 	}
 }
 
 // writable finds out, by writing nothing, whether a stream whose peer has hung up still takes bytes.
 func (s *socket) writable() bool {
-	s.send(s.buffers().out[:0])
+	s.send(s.control()[:0])
 	return s.out.err == 0
 }
 
@@ -306,10 +293,10 @@ func (s *socket) flush() bool {
 	if !out.waiting() {
 		return true
 	}
-	if rest := s.buffers().out[out.start:out.end]; s.kind == stream {
-		out.start = out.end - len(s.send(rest))
+	if rest := out.bytes(); s.kind == stream {
+		out.skip(len(rest) - len(s.send(rest)))
 	} else if s.sendDatagram(rest) {
-		out.start = out.end
+		out.clear()
 	}
 	if out.waiting() {
 		return false

@@ -104,6 +104,7 @@ func (d *driver) wait(x *exchange) {
 		end = d.clock.mono + (timeout+999)/1000
 	}
 
+	d.trim()
 	p.count = 0
 	for looked := false; !d.takeSignal(r) && !d.faultWait(x); looked = true {
 		if looked {

@@ -18,6 +18,7 @@ type workers struct {
 type workerState struct {
 	started, busy, announced bool
 	stale                    bool  // the process has changed identity since this thread began
+	large                    bool  // a job has touched much of its stage
 	notBefore                int64 // if not 0, a fault keeps the job from ending until this monotonic time
 }
 
@@ -57,7 +58,7 @@ func (w *workers) start(x *exchange, bell int64) bool {
 	wk.stage.Load(x.call, &x.shape)
 	wk.stage.LoadPayload(&x.shape)
 	wk.ask(wk.stage.Nr, wk.stage.Args)
-	state.busy, state.announced = true, false
+	state.busy, state.announced, state.large = true, false, state.large || x.shape.Room > 4*abi.PageSize
 	x.record.Kind, x.record.Result = abi.Pending, int64(n)
 	return true
 }
@@ -112,6 +113,19 @@ func (w *workers) collect(n int64) (*port.Stage, int64) {
 		wk.ask(kernel.SysExit, [6]uintptr{})
 	}
 	return &wk.stage, wk.job.Result
+}
+
+// trim gives back the memory of one idle worker's large payload, and reports whether there was any.
+func (w *workers) trim() bool {
+	for n := range w.count {
+		if state := &w.state[n]; state.large && !state.busy {
+			from := (kernel.Addr(&workerAt(int64(n)).stage.Payload) + abi.PageSize - 1) &^ (abi.PageSize - 1)
+			kernel.Call3(kernel.SysMadvise, from, port.MaxPayload-abi.PageSize, kernel.MadvDontNeed)
+			state.large = false
+			return true
+		}
+	}
+	return false
 }
 
 // retire ends every worker. Linux keeps a user id for each thread, and workers must not keep
