@@ -11,7 +11,6 @@ import (
 	"unsafe"
 
 	"reprise.dev/reprise/internal/shim/abi"
-	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -85,7 +84,7 @@ func (r *recording) ringOf(pid int) *abi.Ring {
 		if err != nil {
 			continue // its process has ended
 		}
-		_, err = io.ReadFull(file, kernel.BytesOf(&ring))
+		_, err = io.ReadFull(file, unsafe.Slice((*byte)(unsafe.Pointer(&ring)), unsafe.Sizeof(ring)))
 		if file.Close(); err == nil && ring.Pid == uint64(pid) {
 			return &ring
 		}
