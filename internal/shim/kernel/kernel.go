@@ -99,7 +99,7 @@ func MapZeros(addr, size uintptr) bool {
 // Exit ends the process.
 func Exit(code uintptr) { Call3(SysExitGroup, code, 0, 0) }
 
-// SetSignalMask sets which signals this thread blocks, and returns those that it did.
+// SetSignalMask sets which signals this thread blocks, and returns the mask that it had.
 func SetSignalMask(mask uint64) (before uint64) {
 	Call(SysSigprocmask, 2, Addr(&mask), Addr(&before), 8, 0, 0)
 	return before
