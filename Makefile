@@ -29,6 +29,7 @@ test: build lint ## everything, the end-to-end tests included
 	done
 	go test -timeout 40m ./test/simulation
 	go test -timeout 40m -count 1 -parallel $$(($$(nproc) / 2 + 2)) ./test/conformance
+	go test -timeout 40m -count 1 -parallel $$(($$(nproc) / 2 + 2)) ./test/conformance -go go1.27.3 -grpc v1.81.1
 	go test -timeout 60m -count 1 -parallel $(FLEETS) -tags "$(ROOT)" ./test/fleet
 	go -C test/promises test -timeout 60m -count 1 -parallel $(FLEETS) .
 	$(MAKE) demo

@@ -29,6 +29,8 @@ For what was built, see [the architecture](../ARCHITECTURE.md). A test fails if 
 ## Afterwards
 
 - [replay.md](replay.md): the sandbox, the schedule, and what they cost.
+- [stopping.md](stopping.md): reaching any event quickly, going back, and Delve.
+- [export.md](export.md): spans that claim no more than is known.
 - [rerun.md](rerun.md): what answers a process once its log is no longer true.
 - [faults.md](faults.md): faults that take effect live, replay with no plan, and end by themselves.
 

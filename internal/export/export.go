@@ -60,6 +60,9 @@ func Write(ctx context.Context, w io.Writer, in *inspect.Inspector, o Options) (
 		if next.wanted {
 			events++
 		}
+		if l.Unconfirmed {
+			l.Detail = "its process was killed just then, so this may never have been written"
+		}
 		if l.Body != nil && !o.NoBodies {
 			next.body = masked(hide, l)
 		}

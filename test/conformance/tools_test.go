@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -18,7 +19,13 @@ import (
 // patience bounds any one command. It is there to end a hang, not to judge speed.
 const patience = 2 * time.Minute
 
-var binaries string // the folder that holds all that the tests build
+var (
+	goRelease   = flag.String("go", "local", "build the programs with this toolchain, such as go1.27.3")
+	grpcRelease = flag.String("grpc", "", "build them with this release of grpc-go, in place of their go.mod's")
+
+	binaries    string   // the folder that holds all that the tests build
+	programsEnv []string // what those flags come to
+)
 
 func TestMain(m *testing.M) {
 	var err error
@@ -26,6 +33,16 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(binaries)
+	flag.Parse()
+	programsEnv = []string{"GOTOOLCHAIN=" + *goRelease}
+	if *grpcRelease != "" {
+		modfile := filepath.Join(binaries, "programs.mod")
+		programsEnv = append(programsEnv, "GOFLAGS=-modfile="+modfile)
+		const script = `cd programs && cp go.mod "$1.mod" && cp go.sum "$1.sum" && go get -modfile="$1.mod" "google.golang.org/grpc@$2" ./...`
+		if out, err := exec.Command("sh", "-c", script, "sh", strings.TrimSuffix(modfile, ".mod"), *grpcRelease).CombinedOutput(); err != nil {
+			panic(fmt.Sprintf("%v\n%s", err, out))
+		}
+	}
 	m.Run()
 }
 
@@ -48,6 +65,9 @@ func built(by binary, name, dir string) binary {
 		path := filepath.Join(binaries, name)
 		build := exec.Command(tool, "build", "-o", path, ".")
 		build.Dir, build.Env = dir, append(os.Environ(), "CGO_ENABLED=0")
+		if strings.HasPrefix(dir, "programs") {
+			build.Env = append(build.Env, programsEnv...)
+		}
 		if out, err := build.CombinedOutput(); err != nil {
 			return "", fmt.Errorf("building %s: %w\n%s", name, err, out)
 		}
