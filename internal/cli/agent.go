@@ -3,6 +3,9 @@ package cli
 import (
 	"context"
 	"log/slog"
+	"os"
+	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,7 +26,7 @@ Start services once the agent is ready, with REPRISE_HOST set to the host folder
 either may be stopped or killed without the other. On SIGTERM the agent ships what it has.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			limitCores(2) // one for logs and one for images
+			beModest()
 			return n.run(a, "host", o.Host, func(log *slog.Logger, ready func()) error {
 				o.Dir, o.WallSkew, o.Log, o.Ready = n.dir, n.wallSkew, log, ready
 				atOnce := func(*config.Config) time.Duration { return 0 }
@@ -43,4 +46,16 @@ either may be stopped or killed without the other. On SIGTERM the agent ships wh
 		cobra.CheckErr(cmd.MarkFlagRequired(flag))
 	}
 	return cmd
+}
+
+// beModest suits the runtime to a guest on the services' host, unless the operator has chosen.
+func beModest() {
+	// One core is for logs and one for images. More would be spent in looking for work.
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2))
+	}
+	// An agent's heap is nearly all buffers with no pointers in them, so collecting often is cheap.
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(50)
+	}
 }

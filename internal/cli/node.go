@@ -4,7 +4,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,14 +21,6 @@ func (n *node) addFlags(cmd *cobra.Command) {
 	cmd.Flags().DurationVar(&n.wallSkew, "wall-skew", 0, "pretend that the wall clock is wrong by this much (for the stand-in)")
 	cmd.Flags().TextVar(&n.level, "log-level", slog.LevelInfo, "the least `level` that is logged: debug, info, warn or error")
 	cobra.CheckErr(cmd.MarkFlagRequired("data-dir"))
-}
-
-// limitCores keeps the runtime to a few cores, unless the operator has chosen. Nodes wake often
-// to do little, and with more cores the runtime spends more in looking for work than on the work.
-func limitCores(n int) {
-	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > n {
-		runtime.GOMAXPROCS(n)
-	}
 }
 
 // run gives body a log, which is JSON under --json, and a way to say that it is ready.

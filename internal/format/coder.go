@@ -137,11 +137,11 @@ func optional[T any](c *coder, p **T, each func(*T)) {
 // all of a reader's memory.
 const maxDecoded = 64 << 20
 
-// An agent compresses one log and one image at a time. Images are most of its work, and the
-// quickest level makes them only 2% larger.
+// An agent compresses one log and one image at a time. The quickest level is for images and
+// payloads, which it makes only 1 to 4% larger.
 var (
 	encoder      = newEncoder(zstd.SpeedDefault)
-	pieceEncoder = newEncoder(zstd.SpeedFastest)
+	quickEncoder = newEncoder(zstd.SpeedFastest)
 	decoder      = sync.OnceValue(func() *zstd.Decoder {
 		return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxDecoded)))
 	})

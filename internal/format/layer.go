@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"io"
 	"math/bits"
+	"sync"
 
 	"reprise.dev/reprise/internal/shim/abi"
 )
@@ -76,6 +77,18 @@ type layerWriter struct {
 	packed coder
 }
 
+// layerWriters keeps buffers from one image to the next, since a host's come all together.
+var layerWriters = sync.Pool{New: func() any { return new(layerWriter) }}
+
+// newLayerWriter returns a writer that is good until its finish.
+func newLayerWriter(put Put) *layerWriter {
+	w := layerWriters.Get().(*layerWriter)
+	lines := w.sheet.lines.b[:0]
+	*w = layerWriter{put: put, packed: w.packed}
+	w.sheet.lines.b = lines
+	return w
+}
+
 func (w *layerWriter) add(address uint64, page []byte, changed mask) error {
 	s := &w.sheet
 	if len(s.lines.b)+len(s.masks.b) >= layerPiece {
@@ -100,13 +113,14 @@ func (w *layerWriter) flush(pages uint64) error {
 	w.packed.b = w.packed.b[:0]
 	w.packed.sheet(s)
 	s.addresses.b, s.masks.b, s.lines.b = s.addresses.b[:0], s.masks.b[:0], s.lines.b[:0]
-	name, err := w.put(pieceEncoder().EncodeAll(w.packed.b, binary.AppendUvarint([]byte{Version, imageLetter}, pages)))
+	name, err := w.put(quickEncoder().EncodeAll(w.packed.b, binary.AppendUvarint([]byte{Version, imageLetter}, pages)))
 	w.names = append(w.names, name)
 	return err
 }
 
 // finish returns the names of the image, given those of the one below.
 func (w *layerWriter) finish(header *abi.Image, below []Hash) ([]Hash, error) {
+	defer layerWriters.Put(w)
 	others := len(w.names)
 	w.sheet.head = head{must(binary.Append(nil, binary.LittleEndian, header)), uint64(others), uint64(len(below)), uint64(w.sum)}
 	if err := w.flush(w.pages); err != nil {

@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"io"
 	"math/bits"
+	"slices"
 
 	"reprise.dev/reprise/internal/shim/abi"
 )
@@ -28,7 +29,7 @@ func CutRoot(r io.Reader, put Put) (Base, error) {
 	}
 	var root Base
 	enough := errors.New("enough")
-	w, nothing := layerWriter{put: put}, new(index[uint64]).cursor()
+	w, nothing := newLayerWriter(put), new(index[uint64]).cursor()
 	err = image.each(func(address uint64, page []byte) error {
 		if address >= image.Header.Extents[abi.Data].End || w.pages == finePages {
 			return enough
@@ -40,6 +41,7 @@ func CutRoot(r io.Reader, put Put) (Base, error) {
 	if err != nil && err != enough {
 		return Base{}, err
 	}
+	root.sums.trim()
 	root.names, err = w.finish(&abi.Image{Magic: abi.ImageMagic}, nil)
 	return root, err
 }
@@ -70,7 +72,7 @@ func (l *Lineage) Cut(r io.Reader, put Put) ([]Hash, error) {
 	}
 	rebase := l.base.names == nil || l.stale
 	next := Lineage{Root: l.Root}
-	w, root, base, last := layerWriter{put: put}, l.Root.sums.cursor(), l.base.sums.cursor(), l.last.cursor()
+	w, root, base, last := newLayerWriter(put), l.Root.sums.cursor(), l.base.sums.cursor(), l.last.cursor()
 	var overRoot, overBase, overLast int // in lines
 	err = image.each(func(address uint64, page []byte) error {
 		s := sumsOf(page)
@@ -100,6 +102,8 @@ func (l *Lineage) Cut(r io.Reader, put Put) ([]Hash, error) {
 		next.base, next.age, next.regret = l.base, l.age+1, l.regret+overBase-overLast
 		next.stale = next.regret >= overRoot-overBase || next.age == maxAge
 	}
+	next.last.trim()
+	next.base.sums.trim()
 	*l = next
 	return names, nil
 }
@@ -141,6 +145,13 @@ func (x *index[T]) add(address uint64, s *sums) {
 	}
 	for _, sum := range s.lines {
 		x.sums = append(x.sums, T(sum))
+	}
+}
+
+// trim gives back the room that an index grew and did not use.
+func (x *index[T]) trim() {
+	if cap(x.sums)-len(x.sums) > len(x.sums)/8 {
+		x.addresses, x.sums = slices.Clone(x.addresses), slices.Clone(x.sums)
 	}
 }
 

@@ -111,8 +111,10 @@ func (w *LogWriter) Finish() []byte {
 	var dir coder
 	dir.directory(&d)
 	chunk := coder{b: []byte{Version, logLetter}}
-	for _, part := range [][]byte{dir.b, joined[dataPart], joined[payloadPart]} {
-		if len(part) > 0 {
+	for i, part := range [][]byte{dir.b, joined[dataPart], joined[payloadPart]} {
+		if len(part) > 0 && i == 1+payloadPart {
+			part = quickEncoder().EncodeAll(part, nil)
+		} else if len(part) > 0 {
 			part = compress(nil, part)
 		}
 		chunk.bytes(part)

@@ -19,6 +19,7 @@ func main() {
 		"finalizers": finalizers,
 		"weak":       weakPointers,
 		"collector":  collector,
+		"garbage":    garbage,
 		"largeheap":  largeHeap,
 
 		"mathrand":   mathRand,

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -179,4 +180,27 @@ func largeHeap(ctx context.Context) {
 		}
 		fmt.Println(i, heap[a][0], mappings[m][rand.N(1024)*page])
 	})
+}
+
+// garbage fills objects of many sizes with one byte, and leaves them in a pool.
+// It keeps some neighbours that hold another, and prints how many of those bytes are still there.
+func garbage(ctx context.Context) {
+	const dropped, kept = 0xa7, 0x5c
+	var neighbours [][]byte
+	var buffers sync.Pool
+	for size := 256; size < 100_000; size += size / 2 {
+		for range 4 {
+			neighbours = append(neighbours, bytes.Repeat([]byte{kept}, size))
+			litter := bytes.Repeat([]byte{dropped}, size)
+			buffers.Put(&litter)
+		}
+	}
+	Repeat(ctx, func(i int) {
+		n := 0
+		for _, b := range neighbours {
+			n += bytes.Count(b, []byte{kept})
+		}
+		fmt.Println(i, n)
+	})
+	runtime.KeepAlive(&buffers)
 }
