@@ -24,33 +24,34 @@ func init() {
 func repriseTidier() {
 	for {
 		repriseUntidy.await()
-		if gcController.heapMarked > repriseMaxTidy || gcController.gcPercent.Load() < 0 {
+		if !repriseAlone || gcController.heapMarked > repriseMaxTidy || gcController.gcPercent.Load() < 0 {
 			continue
 		}
 		// A pool keeps its buffers through one collection, and they are full of old messages.
-		if mp := acquirem(); gcphase == _GCoff && poolcleanup != nil {
-			poolcleanup()
-			releasem(mp)
-		} else {
-			releasem(mp)
-		}
+		repriseInTurns(func(int) bool {
+			if poolcleanup != nil {
+				poolcleanup()
+			}
+			return false
+		})
 		GC()
 		repriseInTurns(func(i int) bool { return i < len(mheap_.allspans) && repriseClearSpan(mheap_.allspans[i]) })
 		repriseInTurns(func(i int) bool { return i < len(allgs) && repriseClearStack(allgs[i]) })
-		systemstack(func() {
+		repriseInTurns(func(int) bool {
 			lock(&mheap_.lock)
 			getg().m.p.ptr().pcache.flush(&mheap_.pages)
 			unlock(&mheap_.lock)
+			return mheap_.pages.scavenge(64<<10, nil, true) != 0
 		})
-		repriseInTurns(func(int) bool { return mheap_.pages.scavenge(64<<10, nil, true) != 0 })
 	}
 }
 
 // repriseInTurns takes steps until one returns false, and lets the service run between them.
-// It gives up if another collection begins, since that changes what is known to be free.
+// Nothing else runs during a step. It gives up if another collection begins or the process
+// spreads over other threads, since it could then no longer tell what is free.
 func repriseInTurns(step func(i int) bool) {
-	for i, more := 0, true; more && gcphase == _GCoff && isSweepDone(); i++ {
-		systemstack(func() { more = step(i) })
+	for i, more := 0, true; more; i++ {
+		systemstack(func() { more = repriseAlone && gcphase == _GCoff && isSweepDone() && step(i) })
 		if i%8 == 7 {
 			Gosched()
 		}
