@@ -42,23 +42,25 @@ func (h *hex) UnmarshalText(text []byte) error {
 const maxWords = 16
 
 // compare returns a *Divergence unless a process that has run a segment is in the state of the next
-// image, whose checkpoint is at.
-func (s *Stage) compare(segment *window.Segment, replayed *puppet.Puppet, at *abi.Record) error {
+// image, whose checkpoint is at. It returns that image's header.
+func (s *Stage) compare(segment *window.Segment, replayed *puppet.Puppet, at *abi.Record) (*abi.Image, error) {
 	p, next := segment.Process, segment.Next
 	d := &Difference{After: p.Event(segment.Checkpoint), Before: p.Event(next.Checkpoint)}
 	live, err := format.NewImageReader(s.window.Image(next))
 	if err == nil {
 		err = d.find(live.Next, replayed.Pages)
 	}
-	if errors.Is(err, format.ErrMalformed) {
-		return &window.Damaged{What: d.Before.String(), Why: err.Error()}
-	}
-	if err != nil || d.Bytes == 0 {
-		return err
+	switch {
+	case errors.Is(err, format.ErrMalformed):
+		return nil, &window.Damaged{What: d.Before.String(), Why: err.Error()}
+	case err != nil:
+		return nil, err
+	case d.Bytes == 0:
+		return &live.Header, nil
 	}
 	b, err := s.Binary(p)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for i, w := range d.Words {
 		d.Words[i].Region = region(b, live.Header.Extents, uint64(w.Address))
@@ -67,7 +69,7 @@ func (s *Stage) compare(segment *window.Segment, replayed *puppet.Puppet, at *ab
 	divergence := newDivergence(p, at, fmt.Sprintf("memory with %#x there", first.Replayed))
 	divergence.Recorded = fmt.Sprintf("a checkpoint with %#x at %#x, in %s", first.Recorded, first.Address, first.Region)
 	divergence.Memory = d
-	return divergence
+	return nil, divergence
 }
 
 var zeroPage = make([]byte, abi.PageSize)

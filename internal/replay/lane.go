@@ -26,12 +26,13 @@ const (
 // A lane takes one process through one segment, in that process's own order. Whichever worker has
 // its turn owns it, all but the outbox.
 type lane struct {
-	*goal
+	goal
 	*outcome
-	troupe *troupe
-	index  int
-	puppet *puppet.Puppet
-	worker *worker // the last to run the process, which is still on that core
+	troupe    *troupe
+	index     int
+	puppet    *puppet.Puppet
+	successor *lane   // the one for the process's next segment, if that waits for this
+	worker    *worker // the last to run the process, which is still on that core
 
 	records  *window.Cursor // nil once there is no more to decode
 	lockstep bool           // the process must confirm each event before the next

@@ -20,17 +20,17 @@ type goal struct {
 	wanted []uint64
 }
 
-// plan adds to goals the past that they depend on: whatever must run to regenerate the bytes
-// that they read, and so on. The segments of an epoch need only each other, so it usually adds
-// nothing to those; but a segment that runs on past a lost image may belong to two epochs.
-func plan(ctx context.Context, w *window.Window, goals []*goal) ([]*goal, error) {
+// plan adds to the goals that are asked for the past that they depend on: whatever must run to
+// regenerate the bytes that they read, and so on. The segments of an epoch need only each other, so
+// it usually adds nothing; but a segment that runs on past a lost image may belong to two epochs.
+func plan(ctx context.Context, w *window.Window, asked []goal) ([]goal, error) {
 	scans := map[*window.Segment]*scan{}
-	var round []*scan
-	for _, g := range goals {
+	var all []*scan
+	for _, g := range asked {
 		scans[g.segment] = &scan{goal: g, next: g.segment.First}
-		round = append(round, scans[g.segment])
+		all = append(all, scans[g.segment])
 	}
-	for len(round) > 0 {
+	for round := slices.Clone(all); len(round) > 0; {
 		// A host's processes share their chunks, which are so unpacked once.
 		slices.SortStableFunc(round, func(a, b *scan) int { return strings.Compare(a.segment.Process.Host, b.segment.Process.Host) })
 		// Errors are kept in order, so that the same one is reported every time.
@@ -45,8 +45,8 @@ func plan(ctx context.Context, w *window.Window, goals []*goal) ([]*goal, error)
 			for _, n := range s.needs {
 				sender := scans[n.from]
 				if sender == nil {
-					sender = &scan{goal: &goal{segment: n.from}, next: n.from.First}
-					scans[n.from], goals = sender, append(goals, sender.goal)
+					sender = &scan{goal: goal{segment: n.from}, next: n.from.First}
+					scans[n.from], all = sender, append(all, sender)
 				}
 				sender.wanted = append(sender.wanted, n.writes...)
 				if sender.through = max(sender.through, slices.Max(n.writes)); !sender.queued && sender.next <= sender.through {
@@ -57,12 +57,16 @@ func plan(ctx context.Context, w *window.Window, goals []*goal) ([]*goal, error)
 		}
 		round = behind
 	}
-	return goals, forEach(ctx, goals, func(g *goal) error { slices.Sort(g.wanted); return nil })
+	var goals []goal
+	for _, s := range all {
+		goals = append(goals, s.goal)
+	}
+	return goals, forEach(ctx, goals, func(g goal) error { slices.Sort(g.wanted); return nil })
 }
 
 // A scan goes through a goal's log for the reads that need another's writes.
 type scan struct {
-	*goal
+	goal
 	records *window.Cursor
 	next    uint64 // the first event not yet scanned
 	queued  bool

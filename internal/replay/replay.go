@@ -15,6 +15,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -85,6 +86,11 @@ func Judge(ctx context.Context, w *window.Window, o Options) (*Verdict, error) {
 	breadth, err := s.breadth(epochs)
 	if err != nil {
 		return nil, err
+	}
+	if breadth == 1 {
+		for _, g := range slices.Concat(epochs...) {
+			s.survivors.expect(g.segment)
+		}
 	}
 	logs, err := openLogs(o.Logs, w, epochs)
 	if err != nil {
@@ -173,14 +179,22 @@ func earliest(goals []goal) int64 {
 
 // verify judges the state in which a segment ends.
 func (s *session) verify(l *lane) (err error) {
-	if l.segment.Next != nil {
-		l.Checkpoints++
-		if err := s.compare(l.segment, l.puppet, l.next()); err != nil {
-			return err
+	next := l.segment.Next
+	if next == nil {
+		if all := l.segment.Process.Segments; l.segment == all[len(all)-1] {
+			l.state, err = l.puppet.Digest()
 		}
+		return err
 	}
-	if all := l.segment.Process.Segments; l.segment == all[len(all)-1] {
-		l.state, err = l.puppet.Digest()
+	l.Checkpoints++
+	live, err := s.compare(l.segment, l.puppet, l.next())
+	if err != nil {
+		return err
+	}
+	// An image that differs in anything else is left for its restore to judge.
+	header, err := l.puppet.Header()
+	if header.Seq = next.Checkpoint; err == nil && header == *live && s.survivors.keep(next, l.puppet) {
+		l.puppet = nil
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -199,6 +200,35 @@ func TestALostImageIsPassedOver(t *testing.T) {
 	got, err := Run(t.Context(), lost, Options{})
 	must(t, err)
 	want.Processes[0].Checkpoints--
+	if diff := cmp.Diff(want.Processes, got.Processes); diff != "" {
+		t.Error(diff)
+	}
+}
+
+// Epochs that a lost image has joined must fit in the memory of one.
+func TestJoinedEpochsRunOneAfterAnother(t *testing.T) {
+	w := replaytest.Relay(t).Window
+	want, err := Run(t.Context(), w, Options{})
+	must(t, err)
+	joined := windowtest.Open(t, windowtest.Rewrite(t, w.Dir(), windowtest.Edit{Manifest: func(m *window.Manifest) {
+		for _, p := range m.Processes {
+			for _, s := range p.Segments {
+				s.Epoch = 1
+			}
+		}
+	}}))
+	s, err := newSession(joined, Options{})
+	must(t, err)
+	defer s.Close()
+	var pids sync.Map
+	must(t, s.run(t.Context(), job{goals: s.epochs()[0], begin: func(*lane) {}, end: func(l *lane) error {
+		if pid, _ := pids.LoadOrStore(l.segment.Process, l.puppet.Pid()); pid != l.puppet.Pid() {
+			t.Errorf("%s was restored again", l.segment.Process.Name)
+		}
+		return s.verify(l)
+	}}))
+	got, err := Run(t.Context(), joined, Options{})
+	must(t, err)
 	if diff := cmp.Diff(want.Processes, got.Processes); diff != "" {
 		t.Error(diff)
 	}

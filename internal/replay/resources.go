@@ -32,20 +32,22 @@ func footprint(w *window.Window, s *window.Segment) uint64 {
 	return max(size+size/4, leastMemory) + laneMemory
 }
 
-// afford returns the memory that some segments need to run together, or refuses them.
-func (s *session) afford(segments []*window.Segment) (need uint64, err error) {
-	for _, segment := range segments {
-		need += footprint(s.window, segment)
+// afford returns the memory that some goals need to run together, or refuses them.
+func (s *session) afford(goals []goal) (need uint64, err error) {
+	largest := map[*window.Process]uint64{} // a process's segments run one after another
+	for _, g := range goals {
+		largest[g.segment.Process] = max(largest[g.segment.Process], footprint(s.window, g.segment))
+	}
+	for _, size := range largest {
+		need += size
 	}
 	if need > s.limit {
 		return 0, fmt.Errorf("%d processes must replay together and need about %d MiB, but only %d MiB are free; use a machine with more memory",
-			len(segments), need>>20, s.limit>>20)
+			len(largest), need>>20, s.limit>>20)
 	}
-	var files unix.Rlimit
-	spare := uint64(64 + 4*runtime.GOMAXPROCS(0))
-	if unix.Getrlimit(unix.RLIMIT_NOFILE, &files) == nil && uint64(len(segments))+spare > files.Cur {
-		return 0, fmt.Errorf("%d processes must replay together, but only %d files may be open; raise `ulimit -Hn` to %d",
-			len(segments), files.Cur, uint64(len(segments))+spare)
+	var limit unix.Rlimit
+	if files := uint64(len(largest) + 64 + 4*runtime.GOMAXPROCS(0)); unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) == nil && files > limit.Cur {
+		return 0, fmt.Errorf("%d processes must replay together, but only %d files may be open; raise `ulimit -Hn` to %d", len(largest), limit.Cur, files)
 	}
 	return need, nil
 }
@@ -55,11 +57,7 @@ func (s *session) afford(segments []*window.Segment) (need uint64, err error) {
 func (s *session) breadth(epochs [][]goal) (int, error) {
 	var most uint64
 	for _, goals := range epochs {
-		var segments []*window.Segment
-		for _, g := range goals {
-			segments = append(segments, g.segment)
-		}
-		need, err := s.afford(segments)
+		need, err := s.afford(goals)
 		if err != nil {
 			return 0, err
 		}
@@ -78,12 +76,8 @@ func (s *session) breadth(epochs [][]goal) (int, error) {
 }
 
 // reserve waits until there is memory for the goals, which must run together, or refuses them.
-func (s *session) reserve(ctx context.Context, goals []*goal) (release func(), err error) {
-	var segments []*window.Segment
-	for _, g := range goals {
-		segments = append(segments, g.segment)
-	}
-	need, err := s.afford(segments)
+func (s *session) reserve(ctx context.Context, goals []goal) (release func(), err error) {
+	need, err := s.afford(goals)
 	if err != nil {
 		return nil, err
 	}

@@ -26,6 +26,7 @@ type session struct {
 	limit     uint64 // on memory
 	memory    *semaphore.Weighted
 	crew      *crew
+	survivors survivors
 	phrases   *phrases
 	patience  time.Duration
 	examining chan struct{} // holds a token for each process whose memory is being read
@@ -53,9 +54,10 @@ func newSession(w *window.Window, o Options) (*session, error) {
 	return s, nil
 }
 
-// Close ends the crew, and frees the binaries.
+// Close ends the crew and any processes that are left, and frees the binaries.
 func (s *session) Close() {
 	s.crew.close()
+	s.survivors.close()
 	s.Stage.Close()
 }
 

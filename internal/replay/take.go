@@ -210,7 +210,8 @@ func (t *take) follow(ctx context.Context, output func(text []byte)) error {
 	if t.segment.Next == nil {
 		return nil
 	}
-	return t.stage.compare(t.segment, t.actor.Puppet, &t.script[t.length()].Record)
+	_, err := t.stage.compare(t.segment, t.actor.Puppet, &t.script[t.length()].Record)
+	return err
 }
 
 // play takes a runner to a line in batches, and leaves marks on the way.

@@ -35,10 +35,9 @@ type troupe struct {
 	bySegment map[*window.Segment]*lane
 	guessing  bool // writes that are phrases go to their readers early
 
-	active  atomic.Int64  // lanes that are queued or having a turn
+	active  atomic.Int64  // lanes that are queued, having a turn or finishing
 	still   chan struct{} // is sent to when there are none
 	horizon atomic.Int64  // the time of first
-	ending  sync.WaitGroup
 
 	mu      sync.Mutex
 	first   *Divergence       // the earliest so far
@@ -48,11 +47,7 @@ type troupe struct {
 // run does a job. If the replay leaves the recording, the error is the earliest *Divergence,
 // whatever the order in which the processes happened to run.
 func (s *session) run(ctx context.Context, j job) error {
-	var goals []*goal
-	for _, g := range j.goals {
-		goals = append(goals, &g)
-	}
-	goals, err := plan(ctx, s.window, goals)
+	goals, err := plan(ctx, s.window, j.goals)
 	if err != nil {
 		return err
 	}
@@ -85,11 +80,11 @@ func (s *session) run(ctx context.Context, j job) error {
 	}
 }
 
-func (s *session) newTroupe(j job, goals []*goal, lockstep map[*window.Segment]bool, guessing bool) *troupe {
+func (s *session) newTroupe(j job, goals []goal, lockstep map[*window.Segment]bool, guessing bool) *troupe {
 	t := &troupe{session: s, job: j, bySegment: map[*window.Segment]*lane{}, guessing: guessing && !noGuesses, still: make(chan struct{}, 1)}
 	t.horizon.Store(math.MaxInt64)
 	for i, g := range goals {
-		l := &lane{goal: new(*g), outcome: &outcome{}, troupe: t, index: i, lockstep: lockstep[g.segment]}
+		l := &lane{goal: g, outcome: &outcome{}, troupe: t, index: i, lockstep: lockstep[g.segment]}
 		if t.lanes, t.bySegment[g.segment] = append(t.lanes, l), l; i < len(j.goals) {
 			j.begin(l)
 		}
@@ -107,26 +102,21 @@ func (t *troupe) perform(ctx context.Context) error {
 	t.ctx, t.cancel = context.WithCancelCause(ctx)
 	defer t.cancel(nil)
 	defer func() { _ = forEach(context.Background(), t.lanes, func(l *lane) error { l.close(); return nil }) }()
-	err := forEach(ctx, t.lanes, func(l *lane) (err error) {
-		l.records = t.window.Records(l.segment)
-		l.puppet, _, err = t.Restore(ctx, l.segment)
-		return err
-	})
-	if err != nil {
+	lanes := t.chain()
+	if err := forEach(ctx, lanes, t.start); err != nil {
 		return err
 	}
 	// A lane may be left resting for a reader that has failed, and may itself fail earlier.
-	for lanes := t.lanes; len(lanes) > 0; {
+	for len(lanes) > 0 {
 		t.act(lanes)
 		lanes = slices.DeleteFunc(slices.Clone(t.lanes), func(l *lane) bool { return !l.outbox.rouse() })
 	}
-	t.ending.Wait()
 
 	// A lane that is left is parked for good. Any event that it has not confirmed may be the first
 	// divergence, and if there is none the logs are at fault.
 	var left []*lane
 	for _, l := range t.lanes {
-		if !l.over {
+		if !l.over && l.puppet != nil {
 			l.over, left = true, append(left, l)
 		}
 	}
@@ -135,6 +125,28 @@ func (t *troupe) perform(ctx context.Context) error {
 		return err
 	}
 	return missingSend(left[0].segment, left[0].next(), "which cannot come first: the logs wait for each other")
+}
+
+// chain returns the lanes that can begin at once. Where a lost image has joined two epochs, a
+// process's second segment waits for its first, so that they need the memory of only one.
+func (t *troupe) chain() []*lane {
+	follows := map[*lane]bool{}
+	for _, l := range t.lanes {
+		if next := t.bySegment[l.segment.Next]; next != nil && l.through == l.segment.Last {
+			l.successor, follows[next] = next, true
+			t.survivors.expect(next.segment)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(t.lanes), func(l *lane) bool { return follows[l] })
+}
+
+// start gives a lane its process.
+func (t *troupe) start(l *lane) (err error) {
+	l.records = t.window.Records(l.segment)
+	if l.puppet = t.survivors.take(l.segment); l.puppet == nil {
+		l.puppet, _, err = t.Restore(t.ctx, l.segment)
+	}
+	return err
 }
 
 // act gives lanes to the crew, and waits until no lane can move.
@@ -160,6 +172,11 @@ func (t *troupe) turn(l *lane, w *worker) {
 		l.over = true
 		t.fail(l, err)
 	}
+	t.settle()
+}
+
+// settle takes one from the lanes that are active.
+func (t *troupe) settle() {
 	if t.active.Add(-1) == 0 {
 		t.still <- struct{}{}
 	}
@@ -206,16 +223,25 @@ func (t *troupe) moot(time int64) bool { return time > t.horizon.Load() }
 func (t *troupe) finish(l *lane) {
 	l.over = true
 	t.turns.Add(l.turns)
-	t.ending.Go(func() {
+	t.active.Add(1)
+	go func() {
+		defer t.settle()
 		t.examining <- struct{}{}
 		defer func() { <-t.examining }()
-		if l.index < len(t.goals) && t.ctx.Err() == nil {
-			if err := t.end(l); err != nil {
-				t.fail(l, err)
+		err := t.ctx.Err()
+		if err == nil && l.index < len(t.goals) {
+			err = t.end(l)
+		}
+		if l.close(); err == nil && l.successor != nil {
+			if err = t.start(l.successor); err == nil {
+				t.active.Add(1)
+				t.crew.deal([]*lane{l.successor})
 			}
 		}
-		l.close()
-	})
+		if err != nil {
+			t.fail(l, err)
+		}
+	}()
 }
 
 // fail ends a lane. A divergence does not end the troupe, since another may yet come before it.
