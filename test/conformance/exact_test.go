@@ -60,6 +60,7 @@ var programs = []program{
 	{name: "recover", from: plain},
 	{name: "panic", from: plain, status: 2},
 	{name: "overflow", from: plain, status: 2},
+	{name: "deadlock", from: plain, status: 2},
 	{name: "quit", from: plain, status: 2},
 	{name: "exit", from: plain, status: 7},
 	{name: "signaled", from: plain, status: -int(syscall.SIGTERM)},

@@ -99,6 +99,9 @@ func repriseIdle(until int64) {
 	if repriseWakeNotes() {
 		return
 	}
+	if until == 0 && repriseDeadlocked() {
+		fatal("all goroutines are asleep - deadlock!")
+	}
 	timeout := int64(60e9) // the periodic collection must be noticed
 	if until != 0 {
 		timeout = min(timeout, max(until-repriseNow, 0))
@@ -108,6 +111,20 @@ func repriseIdle(until int64) {
 	repriseIdleTime += repriseNow - before
 	sched.idleTime.Add(repriseNow - before)
 	gcCPULimiter.addIdleTime(repriseNow - before)
+}
+
+// repriseDeadlocked reports whether an idle process's goroutines all wait for each other. Stock Go
+// learns that as its last thread goes to sleep, which ours never does.
+func repriseDeadlocked() bool {
+	for _, gp := range allgs {
+		if readgstatus(gp) == _Gdead || isSystemGoroutine(gp, false) {
+			continue
+		}
+		if why := gp.waitreason; !why.isChanWait() && !why.isSyncWait() && why != waitReasonSelectNoCases {
+			return false
+		}
+	}
+	return gcphase == _GCoff
 }
 
 var repriseWakeups [shim.MaxWakeups]shim.Wakeup

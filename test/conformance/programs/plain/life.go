@@ -84,6 +84,11 @@ func overflows(ctx context.Context) {
 	fmt.Println(descend(1 << 20))
 }
 
+func deadlocks(ctx context.Context) {
+	goroutines(ctx)
+	select {}
+}
+
 // quits has the runtime print every goroutine's stack, as an operator's SIGQUIT does.
 func quits(ctx context.Context) { signalSelf(ctx, syscall.SIGQUIT) }
 

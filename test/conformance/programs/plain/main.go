@@ -43,6 +43,7 @@ func main() {
 		"recover":  recovers,
 		"panic":    panics,
 		"overflow": overflows,
+		"deadlock": deadlocks,
 		"quit":     quits,
 		"exit":     exits,
 		"signaled": diesOfSignal,
