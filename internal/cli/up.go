@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -45,7 +47,7 @@ Other commands find the fleet through D/config.yaml.`,
 			if a.json {
 				return a.printJSON(map[string]string{"config": path})
 			}
-			fmt.Fprintf(a.stdout, "export REPRISE_CONFIG=%s\n", path)
+			fmt.Fprintf(a.stdout, "export REPRISE_CONFIG=%s\n", forShell(path))
 			return nil
 		},
 	}
@@ -75,4 +77,14 @@ func awaitSeal(ctx context.Context, cfg *config.Config) error {
 	}
 	defer c.Close()
 	return c.Settle(ctx)
+}
+
+var plainWord = regexp.MustCompile(`^[\w./-]+$`)
+
+// forShell quotes a word, if a shell would not take it as it is.
+func forShell(word string) string {
+	if plainWord.MatchString(word) {
+		return word
+	}
+	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
 }

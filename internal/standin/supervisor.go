@@ -1,7 +1,9 @@
 package standin
 
 import (
+	"bytes"
 	"context"
+	"debug/buildinfo"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/shim/abi"
 )
 
 const (
@@ -148,6 +151,9 @@ func (s *supervisor) startKind(ctx context.Context, kind Kind) error {
 		if len(waiting) > 0 && time.Since(said) > 5*time.Second {
 			said = time.Now()
 			s.say("waiting for %s", names(waiting))
+			if kind == Service && isStock(waiting[0].Pid) {
+				return true
+			}
 		}
 		return len(waiting) == 0 || time.Since(progressed) > patience || slices.ContainsFunc(waiting, failing)
 	})
@@ -163,6 +169,14 @@ func (s *supervisor) startKind(ctx context.Context, kind Kind) error {
 	default:
 		return fmt.Errorf("not ready after %v: %s; %s ends:\n%s", patience, names(waiting), waiting[0].Stderr, tail(waiting[0].Stderr))
 	}
+}
+
+// isStock reports whether a process runs a Go program that has never heard of a host folder.
+// Anything else may yet start one that has.
+func isStock(pid int) bool {
+	program, _ := os.ReadFile(fmt.Sprintf("/proc/%d/exe", pid)) // nothing is no Go program
+	_, err := buildinfo.Read(bytes.NewReader(program))
+	return err == nil && !bytes.Contains(program, []byte(abi.EnvHost))
 }
 
 // dropReady returns the children that are not yet ready. Agents and recorders say that they are
