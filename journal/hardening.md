@@ -24,7 +24,11 @@ nothing. Any other neither resumes its etcd nor counts towards a listing of rost
 snapshot *with* its memory defeats this.
 
 The stricter rule uncovered another bug (seed 45 of the simulation). A recorder threw a damaged index away without syncing the folder, so each crash brought
-it back. Its peers used to carry on without it, and nobody noticed.
+it back. Its peers used to carry on without it, and nobody noticed. Seed 1187 showed a second: Pebble takes a flipped bit in its manifest for a torn write, opens
+with part of it, and panics in a later compaction. The manifest is now read strictly first, and the index rebuilt if that fails.
+
+`TestPeerKilledBehindACutCausesNoStorm` passed with its fix taken out, since a cut both ways holds a reply only by chance. With a cut one way, it failed three times
+of three, with 660,000 to 1,040,000 events against its limit of 100,000.
 
 ## A certificate for each host
 
