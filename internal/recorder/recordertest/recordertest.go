@@ -46,8 +46,8 @@ func New(t testing.TB, clusters ...string) *Fleet {
 		c.Clusters = append(c.Clusters, cluster)
 	}
 	f := &Fleet{Config: c, Path: filepath.Join(dir, "config.yaml"), t: t, running: map[string]*node{}}
-	f.must(c.Keys.Generate())
-	f.must(c.Save(f.Path))
+	Check(f.t, c.Keys.Generate())
+	Check(f.t, c.Save(f.Path))
 	t.Cleanup(f.StopAll)
 	return f
 }
@@ -130,7 +130,7 @@ func (f *Fleet) Dial(role config.Role) *client.Fleet {
 
 func (f *Fleet) dialled(fleet *client.Fleet, err error) *client.Fleet {
 	f.t.Helper()
-	f.must(err)
+	Check(f.t, err)
 	f.t.Cleanup(fleet.Close)
 	return fleet
 }
@@ -142,16 +142,29 @@ func (f *Fleet) DialInsider() *client.Fleet {
 	insider, keys := *f, f.t.TempDir()
 	insider.Config = new(*f.Config)
 	insider.Config.Keys = config.Keys(keys)
-	f.must(os.CopyFS(keys, os.DirFS(string(f.Config.Keys))))
+	Check(f.t, os.CopyFS(keys, os.DirFS(string(f.Config.Keys))))
 	for _, file := range []string{".crt", ".key"} {
-		f.must(os.Rename(filepath.Join(keys, "recorder"+file), filepath.Join(keys, "client"+file)))
+		Check(f.t, os.Rename(filepath.Join(keys, "recorder"+file), filepath.Join(keys, "client"+file)))
 	}
 	return insider.Dial(config.RoleClient)
 }
 
-func (f *Fleet) must(err error) {
-	f.t.Helper()
+// Check ends the test if there is an error.
+func Check(t testing.TB, err error) {
+	t.Helper()
 	if err != nil {
-		f.t.Fatal(err)
+		t.Fatal(err)
+	}
+}
+
+// Eventually tries something until it succeeds, for longer than any healing takes.
+func Eventually(t testing.TB, what string, try func() error) {
+	t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(50 * time.Millisecond) {
+		if err := try(); err == nil {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatalf("%s: %v", what, err)
+		}
 	}
 }
