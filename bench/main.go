@@ -33,6 +33,7 @@ import (
 type benchmark func(*flag.FlagSet) func(context.Context, *rig, *figures) error
 
 var benchmarks = map[string]benchmark{
+	"checkpoints":  checkpointsBenchmark,
 	"faults":       faultsBenchmark,
 	"fleet":        fleetBenchmark,
 	"hosts":        hostsBenchmark,
