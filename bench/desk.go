@@ -37,7 +37,7 @@ func (r *rig) startDesk(ctx context.Context, recorded bool, settings map[string]
 		"clusters": []object{{"name": "us", "recorders": 3}},
 		"hosts":    []object{{"name": "us-1", "cluster": "us"}},
 		"processes": []object{{
-			"name": "desk", "host": "us-1", "record": recorded, "env": object{"REPRISE_PAUSE_MS": os.Getenv("REPRISE_PAUSE_MS")},
+			"name": "desk", "host": "us-1", "record": recorded,
 			"command": append([]string{binary, "desk", "-listen", d.address}, flags...),
 		}},
 	}

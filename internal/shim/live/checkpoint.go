@@ -26,14 +26,12 @@ type checkpoints struct {
 	writer  int64 // the child that is writing an image, if any
 	askedAt int64
 
-	way       byte
-	gathering bool
-	tracker   kernel.Tracker
-	tracked   bool
-	copying   bool  // there is a copier
-	restless  bool  // the last could not keep up
-	misses    int64 // how often this one has parked in vain
-	resume    int64 // if not 0, when it goes on, by the monotonic clock
+	tracker  kernel.Tracker
+	tracked  bool
+	copying  bool  // there is a copier
+	restless bool  // the last could not keep up
+	misses   int64 // how often this one has parked in vain
+	resume   int64 // if not 0, when it goes on, by the monotonic clock
 }
 
 const (
@@ -50,9 +48,6 @@ const (
 // open is given the value of abi.EnvPause.
 func (k *checkpoints) open(pause []byte) {
 	k.tracked = k.tracker.Open()
-	if string(pause) == "huge" || string(pause) == "fork" {
-		k.way = pause[0]
-	}
 	if k.allowed = min(kernel.Decimal(pause), 3600e3) * 1e6; k.allowed == 0 {
 		k.allowed = abi.MaxStall
 	}
@@ -79,10 +74,6 @@ func (d *driver) keepCheckpoints(c *port.Call, idleUntil int64) {
 	if k.unshared > 0 || d.log.lost && d.log.free() < d.log.size/2 {
 		return
 	}
-	if k.gathering && kernel.Load(&theCopier().state) != done {
-		k.retry = 0
-		return
-	}
 	switch size := d.resident(); {
 	case !k.taken:
 		d.forkCheckpoint(c, size) // the first cannot wait, and the process has hardly begun
@@ -90,7 +81,6 @@ func (d *driver) keepCheckpoints(c *port.Call, idleUntil int64) {
 		d.putOff(abi.Backlogged)
 	case size > large && !d.hasRoomFor(size):
 		d.putOff(abi.Cramped)
-	case d.keepByForking(c, size):
 	case (k.restless || d.log.lost || !k.safe) && d.forkable(size):
 		d.forkCheckpoint(c, size)
 	case k.tracked:
