@@ -54,6 +54,7 @@ var programs = []program{
 	{name: "blocking", from: plain},
 	{name: "stdio", from: plain},
 	{name: "mmap", from: plain},
+	{name: "discards", from: plain},
 	{name: "exec", from: plain},
 	{name: "handoff", from: plain},
 

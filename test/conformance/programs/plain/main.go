@@ -21,6 +21,7 @@ func main() {
 		"collector":  collector,
 		"garbage":    garbage,
 		"largeheap":  largeHeap,
+		"discards":   discards,
 
 		"mathrand":   mathRand,
 		"cryptorand": cryptoRand,

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 	"unique"
 	"weak"
 
@@ -203,4 +204,20 @@ func garbage(ctx context.Context) {
 		fmt.Println(i, n)
 	})
 	runtime.KeepAlive(&buffers)
+}
+
+// discards keeps emptying pages that it has written, which changes them without a write.
+func discards(ctx context.Context) {
+	const page, pages = 4096, 256
+	memory := Must(syscall.Mmap(-1, 0, pages*page, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_ANON))
+	Repeat(ctx, func(i int) {
+		for n := range pages {
+			memory[n*page] = byte(1 + rand.N(255))
+		}
+		fmt.Println(i, memory[0])
+		for n := range pages {
+			Check(syscall.Madvise(memory[n*page:][:page], syscall.MADV_DONTNEED))
+			time.Sleep(100 * time.Microsecond)
+		}
+	})
 }
