@@ -61,7 +61,7 @@ func (m *mirror) nextRun() (abi.Span, error) {
 	extents := &m.image.Extents
 	for ; m.extent < len(extents); m.extent++ {
 		e := extents[m.extent]
-		if e.End-e.Start > abi.MirrorStride {
+		if e.End < e.Start || e.End-e.Start > abi.MirrorStride || (e.Start|e.End)%abi.PageSize != 0 {
 			return abi.Span{}, errors.New("its image has an extent that no mirror can hold")
 		}
 		m.at = max(m.at, e.Start)

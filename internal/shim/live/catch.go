@@ -14,7 +14,7 @@ func (d *driver) startCopier() {
 		return // the last one is on its way out, and the next try will do
 	}
 	began := d.clock.nanos()
-	c.state, c.abandoned, c.remaps, c.count = copying, 0, d.remaps(), 0
+	c.state, c.abandoned, c.remaps, c.count, c.net = copying, 0, d.remaps(), 0, 0
 	k.misses, k.resume = 0, 0
 	k.copying = c.thread.Start(copyAhead)
 	d.stalled(abi.ByCopier, began)
@@ -110,7 +110,7 @@ func (d *driver) catchWritten(stop *stop) bool {
 		for c.scan.Begin(&d.checkpoints.tracker, s.Start, s.End, s.sought); c.scan.More(); {
 			for _, run := range c.scan.Step() {
 				for page := run.Start; page < run.End; page += abi.PageSize {
-					if c.caught == catchPages || d.overdue(stop) {
+					if c.caught == c.net || d.overdue(stop) {
 						return false
 					}
 					copy(kernel.Bytes(netAt+uintptr(c.caught)*abi.PageSize, abi.PageSize), kernel.Bytes(uintptr(page), abi.PageSize))

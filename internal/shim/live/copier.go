@@ -27,6 +27,7 @@ type copier struct {
 	lately    uint64 // how many pages the last round copied
 
 	image  abi.Image
+	net    int // how many pages can be caught
 	caught int
 	places [catchPages]int64 // in the mirror, of each page caught
 
@@ -55,7 +56,7 @@ type stretch struct {
 const catchPages = 1024
 
 const (
-	netAt      = copierAt + 1<<20 // where they are put
+	netAt      = copierAt + 1<<20 // the net, where they are put
 	copierSize = 1<<20 + catchPages*abi.PageSize
 )
 
@@ -99,8 +100,6 @@ func (c *copier) follow(d *driver) bool {
 	if !c.copyAll(d) {
 		return false
 	}
-	// The catch must not wait for the kernel to find it memory.
-	clear(kernel.Bytes(netAt, catchPages*abi.PageSize))
 	for {
 		// Each round is shorter than the last, and so leaves less for the next, up to a point.
 		for before := ^uint64(0); ; before = c.lately {
@@ -111,16 +110,27 @@ func (c *copier) follow(d *driver) bool {
 				break
 			}
 		}
+		c.spreadNet()
 		c.tell(d, parked)
 		for kernel.Load(&c.state) == parked {
-			kernel.Await(&c.state, parked)
 			if kernel.Load(&c.abandoned) != 0 {
 				return false
 			}
+			kernel.Await(&c.state, parked)
 		}
 		if c.state == caught {
 			return true
 		}
+	}
+}
+
+// spreadNet touches as much of the net as the catch is likely to need, so that it does not have to
+// wait for the kernel to find it memory. Each miss doubles that.
+func (c *copier) spreadNet() {
+	const least = 128
+	want := int(min(max(least, 2*c.lately, 2*uint64(c.net)), catchPages))
+	for ; c.net < want; c.net++ {
+		*kernel.At[byte](netAt + uintptr(c.net)*abi.PageSize) = 1
 	}
 }
 
@@ -245,6 +255,6 @@ func (c *copier) finish() bool {
 	}
 	var stat kernel.Stat
 	kernel.Call3(kernel.SysFstat, uintptr(c.mirror), kernel.Addr(&stat), 0)
-	c.size = 512*stat.Blocks + catchPages*abi.PageSize
+	c.size = 512*stat.Blocks + int64(c.net)*abi.PageSize
 	return ok && kernel.WriteAllAt(c.mirror, kernel.BytesOf(&c.image), 0)
 }
