@@ -321,3 +321,15 @@ func TestALossIsOwnedUpTo(t *testing.T) {
 		})
 	}
 }
+
+func TestACheckpointThatIsPutOffIsReported(t *testing.T) {
+	f := start(t, "us")
+	newService(t, f.agent("host", "us")).Header.Delayed = abi.Untracked
+	eventually(t, "hearing of it", func() error {
+		health := f.us.Health(t.Context())[0].GetAgents()
+		if len(health) == 0 || !strings.Contains(health[0].GetProblem(), "by service because "+abi.Untracked.String()) {
+			return fmt.Errorf("the recorder has heard %v", health)
+		}
+		return nil
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/hostdir"
 	"reprise.dev/reprise/internal/recorder/api"
 	"reprise.dev/reprise/internal/recorder/board"
@@ -131,10 +132,23 @@ func (a *agent) tendPage(dir *hostdir.Dir) {
 // report tells the recorders how the agent is doing, for 'reprise status' to show.
 func (a *agent) report(ctx context.Context) {
 	every(ctx, reportEvery, func() {
+		a.troubles.note("taking checkpoints", putOff(a.sink.last()))
 		health := &api.AgentHealth{Host: a.Host, Time: a.clock.Now(), Problem: a.troubles.String()}
 		health.SpoolBytes, health.UnshippedBytes = a.spool.Size()
 		_ = a.cluster.Report(ctx, health) // shipping complains of recorders that cannot be reached
 	})
+}
+
+// putOff tells of the processes whose checkpoints are overdue in a summary, if there is one.
+func putOff(s *format.Summary) error {
+	if s == nil {
+		return nil
+	}
+	late := slices.DeleteFunc(slices.Clone(s.Reports), func(r format.Report) bool { return r.Vitals.Delayed == 0 || r.Exited })
+	if len(late) == 0 {
+		return nil
+	}
+	return fmt.Errorf("put off by %d of its processes, whose inputs are being kept; by %s because %v", len(late), late[0].Name, late[0].Vitals.Delayed)
 }
 
 // troubles is what is going wrong at present. Each is logged as it begins and as it ends, and

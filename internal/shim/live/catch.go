@@ -57,16 +57,19 @@ func (c *copier) order(state uint64) {
 // missed has the copier try again: at once at first, and then ever more seldom, since a process
 // that outruns it is likely to be collecting garbage, which takes a while.
 func (d *driver) missed() {
-	const eager, step, longest = 3, 10_000, 500_000 // tries, and µs
+	const eager, worthSaying, step, longest = 3, 16, 10_000, 500_000 // two counts, and two times in µs
 	k := &d.checkpoints
-	if k.misses++; k.misses <= eager {
+	switch k.misses++; {
+	case k.misses <= eager:
 		theCopier().order(copying)
-		return
-	}
-	d.putOff(abi.Restless)
-	if k.resume = d.clock.mono + min((k.misses-eager)*step, longest); d.forkable(d.resident()) {
+	case d.forkable(d.resident()):
 		k.restless, k.retry = true, 0
 		d.abandonCopier()
+	default:
+		k.resume = d.clock.mono + min((k.misses-eager)*step, longest)
+		if k.misses >= worthSaying {
+			d.putOff(abi.Restless)
+		}
 	}
 }
 
