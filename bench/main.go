@@ -7,6 +7,7 @@
 //	go run ./bench faults     the share of windows that seal and replay exactly, while things fail
 //	go run ./bench replay     a window's replay, against what it cost live
 //	go run ./bench hosts      how the seal's lag and the cost of recording grow with the number of hosts
+//	go run ./bench wait       how long an engineer waits for a history, a pull, a check and the rest
 //	go run ./bench scale-record, scale-replay, scale-report
 //	                          the whole fleet on real machines; docs/full-scale.md says how
 //	go run ./bench programs   build everything into a folder, for another machine
@@ -45,6 +46,7 @@ var benchmarks = map[string]benchmark{
 	"scale-replay": scaleReplayBenchmark,
 	"scale-report": scaleReportBenchmark,
 	"service":      serviceBenchmark,
+	"wait":         waitBenchmark,
 }
 
 func main() {

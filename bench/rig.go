@@ -105,6 +105,7 @@ func command(ctx context.Context, program string, args ...string) *exec.Cmd {
 type result struct {
 	stdout    []byte
 	wall, cpu time.Duration
+	memory    float64 // the most bytes that any one of them held
 }
 
 func execute(cmd *exec.Cmd) (result, error) {
@@ -119,7 +120,8 @@ func execute(cmd *exec.Cmd) (result, error) {
 		}
 		return result{}, fmt.Errorf("%s %s: %w: %s", filepath.Base(cmd.Path), cmd.Args[1], err, said)
 	}
-	return result{stdout.Bytes(), time.Since(start), cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()}, nil
+	state := cmd.ProcessState
+	return result{stdout.Bytes(), time.Since(start), state.UserTime() + state.SystemTime(), 1024 * float64(state.SysUsage().(*syscall.Rusage).Maxrss)}, nil
 }
 
 // ask runs a command of Reprise's, and decodes its JSON into answer unless that is nil.

@@ -34,6 +34,7 @@ var commands = []func(*app) *cobra.Command{
 	uiCommand,
 	statusCommand,
 	windowsCommand,
+	historyCommand,
 	pullCommand,
 	pinCommand,
 	faultCommand,

@@ -16,10 +16,10 @@ import (
 
 func eventsCommand(a *app) *cobra.Command {
 	var (
-		q        inspect.Query
-		kinds    []string
-		all      bool
-		from, to time.Time
+		q     inspect.Query
+		kinds []string
+		all   bool
+		times func() (from, to int64)
 	)
 	cmd := &cobra.Command{
 		Use:   "events WINDOW",
@@ -40,12 +40,7 @@ What a process printed is not stored. To show it, the process is replayed.`,
 			if len(kinds) == 0 && !all {
 				q.Kinds = inspect.UsualKinds
 			}
-			if !from.IsZero() {
-				q.From = from.UnixMicro()
-			}
-			if !to.IsZero() {
-				q.To = to.UnixMicro()
-			}
+			q.From, q.To = times()
 			q.Progress = a.replayProgress()
 			a.label(in.Manifest)
 
@@ -61,15 +56,22 @@ What a process printed is not stored. To show it, the process is replayed.`,
 			return cmp.Or(err, out.Flush())
 		}),
 	}
-	flags, formats := cmd.Flags(), []string{time.RFC3339Nano}
+	flags := cmd.Flags()
 	flags.StringSliceVar(&kinds, "kind", nil, "only these kinds (default "+strings.Trim(fmt.Sprint(inspect.UsualKinds), "[]")+")")
 	flags.BoolVar(&all, "all", false, "every kind: clock readings, system calls and the rest")
 	flags.StringSliceVar(&q.Processes, "process", nil, "only the processes with these names, in which * matches anything")
-	flags.TimeVar(&from, "from", time.Time{}, formats, "only from this time on")
-	flags.TimeVar(&to, "to", time.Time{}, formats, "only up to this time")
+	times = timeFlags(cmd)
 	flags.BoolVar(&q.NoText, "no-text", false, "leave out what was printed, and so replay nothing")
 	cmd.MarkFlagsMutuallyExclusive("kind", "all")
 	return cmd
+}
+
+// timeFlags declares --from and --to, and returns a function that reads them. One that is not given is 0.
+func timeFlags(cmd *cobra.Command) func() (from, to int64) {
+	var times [2]time.Time
+	cmd.Flags().TimeVar(&times[0], "from", time.Time{}, []string{time.RFC3339Nano}, "only from this time on")
+	cmd.Flags().TimeVar(&times[1], "to", time.Time{}, []string{time.RFC3339Nano}, "only up to this time")
+	return func() (from, to int64) { return max(times[0].UnixMicro(), 0), max(times[1].UnixMicro(), 0) }
 }
 
 // withInspector runs a command on the window that is its first argument, and passes on the rest.

@@ -17,6 +17,7 @@ import (
 
 func findCommand(a *app) *cobra.Command {
 	var q inspect.Search
+	var times func() (from, to int64)
 	cmd := &cobra.Command{
 		Use:   "find WINDOW TEXT",
 		Short: "List the messages and outputs that hold some text",
@@ -30,27 +31,28 @@ TEXT may also be one of the services' own trace ids, as OpenTelemetry writes the
 				return &exit{code: exitUsage, err: errors.New("the text to find is empty; `reprise events` lists everything")}
 			}
 			a.label(in.Manifest)
-			found, err := in.Find(cmd.Context(), q)
-			if err != nil {
-				return err
-			}
-			if len(found) == 0 {
+			q.From, q.To = times()
+			out, found := bufio.NewWriter(a.stdout), 0
+			lines := json.NewEncoder(out)
+			err := in.FindEach(cmd.Context(), q, func(some []inspect.Message) error {
+				for _, m := range some {
+					if found++; !a.json {
+						printMessage(out, m, q.Text)
+					} else if err := lines.Encode(m); err != nil {
+						return err
+					}
+				}
+				return out.Flush()
+			})
+			if err == nil && found == 0 {
 				fmt.Fprintf(a.stderr, "Nothing holds %q. If it is not a string in its message, try --decoded.\n", q.Text)
 			}
-			out := bufio.NewWriter(a.stdout)
-			lines := json.NewEncoder(out)
-			for _, m := range found {
-				if !a.json {
-					printMessage(out, m, q.Text)
-				} else if err := lines.Encode(m); err != nil {
-					return err
-				}
-			}
-			return out.Flush()
+			return err
 		}),
 	}
 	cmd.Flags().StringSliceVar(&q.Processes, "process", nil, "only the processes with these names, in which * matches anything")
 	cmd.Flags().BoolVar(&q.Decoded, "decoded", false, "also search protobuf as it is shown, with field names and enums (slower)")
+	times = timeFlags(cmd)
 	return cmd
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -61,13 +62,8 @@ Such a folder serves only "reprise check" and "reprise replay --part I/N".`,
 			return nil
 		},
 		RunE: a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
-			say := a.progress()
-			r.Waiting = func(s seal.Span) { say("%s", strings.Join(catalog.Report(s).Reasons(1), "; ")) }
-			r.Fetched = func(chunks, of int, bytes int64) { say("fetched %d of %d chunks, %s", chunks, of, showBytes(bytes)) }
-			m, size, err := c.Pull(cmd.Context(), r)
-			if refusal, ok := errors.AsType[*catalog.Refusal](err); ok {
-				return refused(refusal)
-			} else if err != nil {
+			m, size, err := a.pull(cmd.Context(), c, r)
+			if err != nil {
 				return err
 			}
 			return a.printPulled(r.Dir, m, size)
@@ -88,6 +84,18 @@ Such a folder serves only "reprise check" and "reprise replay --part I/N".`,
 	cmd.MarkFlagsOneRequired("from", "around", "last")
 	cmd.MarkFlagsMutuallyExclusive("from", "around", "last")
 	return cmd
+}
+
+// pull says how it is getting on, and puts a refusal in words.
+func (a *app) pull(ctx context.Context, c *catalog.Catalog, r catalog.Request) (*window.Manifest, int64, error) {
+	say := a.progress()
+	r.Waiting = func(s seal.Span) { say("%s", strings.Join(catalog.Report(s).Reasons(1), "; ")) }
+	r.Fetched = func(chunks, of int, bytes int64) { say("fetched %d of %d chunks, %s", chunks, of, showBytes(bytes)) }
+	m, size, err := c.Pull(ctx, r)
+	if refusal, ok := errors.AsType[*catalog.Refusal](err); ok {
+		err = refused(refusal)
+	}
+	return m, size, err
 }
 
 func (a *app) printPulled(dir string, m *window.Manifest, size int64) error {

@@ -80,6 +80,15 @@ func TestDoubleBookingReplaysEveryTime(t *testing.T) {
 		return i >= 0
 	})
 	w := f.pull(span{From: race.First.Sent.Add(-blur), To: time.Now().Add(blur)})
+	// With no window, and a time that is an epoch too early, the history is found all the same.
+	cold := f.ok("history", race.Shipment, "--around", race.First.Sent.Add(-epoch).Format(time.RFC3339Nano), "--gap", "1s", "-o", f.path("cold"))
+	history := one[struct{ Events []struct{ Text string } }](f, cold)
+	if !slices.ContainsFunc(history.Events, func(e struct{ Text string }) bool {
+		return strings.Contains(e.Text, "msg=booked shipment="+race.Shipment)
+	}) {
+		t.Errorf("the history lacks the booking: %+v", history)
+	}
+	f.ok("check", f.path("cold"))
 	f.down()
 	for range 3 {
 		if !strings.Contains(f.replaysExactly(w, f.services())[ledger], alarm) {

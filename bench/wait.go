@@ -1,0 +1,236 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A waitBench records a window, and times what an engineer then asks of it.
+type waitBench struct {
+	*fleet
+	figures  *figures
+	runs     int
+	pairs    int
+	epoch    time.Duration
+	services []node
+	seen     traffic
+	from, to time.Time
+	window   string
+}
+
+// A waitRow is a question that is timed. Those that are live need the recorders.
+type waitRow struct {
+	name string
+	live bool
+	time func(*waitBench, context.Context) error
+}
+
+var waitRows = []waitRow{
+	{"cold", true, (*waitBench).timeCold},
+	{"pull", true, (*waitBench).timePull},
+	{"check", false, (*waitBench).timeCheck},
+	{"why", false, (*waitBench).timeWhy},
+}
+
+func waitBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures) error {
+	var b waitBench
+	processes := flags.Int("processes", 120, "the fleet's size")
+	epochs := flags.Int("epochs", 3, "the window's length")
+	share := flags.Float64("load", 1, "the `share` of 75 messages a second to send for each process")
+	simulate := flags.Bool("simulate", true, "give the fleet long links and skewed clocks")
+	only := flags.String("rows", "", "time only these `rows`, such as cold,why")
+	flags.DurationVar(&b.epoch, "checkpoint-every", time.Minute, "the length of an epoch")
+	flags.IntVar(&b.runs, "runs", 3, "how many times to ask each question")
+	flags.IntVar(&b.pairs, "pairs", 30, "how many pairs of events to ask why about")
+	return func(ctx context.Context, r *rig, f *figures) (err error) {
+		b.figures = f
+		b.fleet, err = r.newFleet(ctx, r.recorded[0], *processes, "-checkpoint-every", b.epoch.String(), fmt.Sprint("-simulate=", *simulate))
+		if err != nil {
+			return err
+		}
+		defer b.down()
+		if err := b.record(ctx, time.Duration(*epochs)*b.epoch, *share); err != nil {
+			return err
+		}
+		for _, live := range []bool{true, false} {
+			for _, row := range waitRows {
+				if row.live != live || *only != "" && !slices.Contains(strings.Split(*only, ","), row.name) {
+					continue
+				}
+				log.Print("timing ", row.name)
+				if err := row.time(&b, ctx); err != nil {
+					return fmt.Errorf("%s: %w", row.name, err)
+				}
+			}
+			if _, err := os.Stat(b.window); err != nil {
+				if _, _, err := b.pull(ctx, b.from, b.to, time.Minute, b.window); err != nil {
+					return err
+				}
+			}
+			b.down()
+		}
+		return nil
+	}
+}
+
+func (b *waitBench) record(ctx context.Context, length time.Duration, share float64) (err error) {
+	log.Printf("recording %d processes for %v", b.processes, length)
+	if err := b.up(ctx); err != nil {
+		return err
+	}
+	if b.services, err = b.nodes(ctx, "service"); err != nil {
+		return err
+	}
+	b.from, b.window = time.Now(), filepath.Join(b.home, "window")
+	if b.seen, err = b.drive(ctx, length, share); err != nil {
+		return err
+	}
+	b.to = time.Now()
+	b.figures.add("unanswered requests", float64(b.seen.Errors))
+	// The questions are about the past, so the wait for its seal is no part of them.
+	return sleepUntil(ctx, b.to.Add(2*stragglers))
+}
+
+// A story is a shipment that two orders were sent for.
+type story struct {
+	Shipment string
+	First    struct{ Sent time.Time }
+}
+
+// pickStory returns one at random.
+func (b *waitBench) pickStory() (s story, err error) {
+	all := slices.Concat(b.seen.NearMisses, b.seen.DoubleBookings)
+	if len(all) == 0 {
+		return s, errors.New("no shipment was contested; record for longer")
+	}
+	return s, json.Unmarshal(all[rand.IntN(len(all))], &s)
+}
+
+// A said is an event as "reprise history" and "reprise find" list it.
+type said struct{ ID, Process, Kind, Text string }
+
+// timeCold asks for a shipment's history, with nothing pulled and a time that is up to 15 s out.
+func (b *waitBench) timeCold(ctx context.Context) error {
+	for range b.runs {
+		s, err := b.pickStory()
+		if err != nil {
+			return err
+		}
+		blur := b.epoch / 4
+		around, dir := s.First.Sent.Add(rand.N(2*blur)-blur), filepath.Join(b.home, "cold")
+		events, took, err := b.history(ctx, s.Shipment, around, dir)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(b.toldAll(s.Shipment, events), os.RemoveAll(dir)); err != nil {
+			return err
+		}
+		b.figures.add("cold history, s", took.Seconds()).AtMost = 120
+		b.figures.add("events in it", float64(len(events)))
+	}
+	return nil
+}
+
+func (b *waitBench) history(ctx context.Context, text string, around time.Time, dir string) ([]said, time.Duration, error) {
+	var history struct{ Events []said }
+	res, err := b.ask(ctx, &history, "history", text, "--around", around.Format(time.RFC3339Nano), "-o", dir, "--config", b.config())
+	if err == nil || !strings.Contains(err.Error(), "unknown command") {
+		return history.Events, res.wall, err
+	}
+	// A version without that command pulls what is sure to hold it, and searches all of that.
+	reach := b.epoch/4 + 2*stragglers
+	pull, _, err := b.pull(ctx, around.Add(-reach), slices.MinFunc([]time.Time{around.Add(reach), time.Now()}, time.Time.Compare), time.Minute, dir)
+	if err != nil {
+		return nil, 0, err
+	}
+	events, find, err := askList[said](ctx, b.rig, "find", dir, text)
+	return events, pull.wall + find.wall, err
+}
+
+// askList runs a command of Reprise's that prints a list.
+func askList[T any](ctx context.Context, r *rig, args ...string) (list []T, res result, err error) {
+	res, err = r.ask(ctx, nil, args...)
+	for line := range bytes.Lines(res.stdout) {
+		list = append(list, *new(T))
+		err = errors.Join(err, json.Unmarshal(line, &list[len(list)-1]))
+	}
+	return list, res, err
+}
+
+// toldAll checks that a history has just the lines about a shipment that were printed live.
+func (b *waitBench) toldAll(shipment string, events []said) error {
+	var live, told []string
+	for _, s := range b.services {
+		printed, err := os.ReadFile(s.Stdout)
+		if err != nil {
+			return err
+		}
+		for line := range bytes.Lines(printed) {
+			if bytes.Contains(line, []byte(shipment)) {
+				live = append(live, s.Name+": "+string(line))
+			}
+		}
+	}
+	for _, e := range events {
+		if e.Kind == "output" {
+			told = append(told, e.Process+": "+e.Text)
+		}
+	}
+	slices.Sort(live)
+	if slices.Sort(told); len(live) == 0 || !slices.Equal(live, told) {
+		return fmt.Errorf("of %s, the history has %q, and the services printed %q", shipment, told, live)
+	}
+	return nil
+}
+
+// timePull fetches the whole window afresh each time. What it fetched is checked by the next rows.
+func (b *waitBench) timePull(ctx context.Context) error {
+	for range b.runs {
+		if err := os.RemoveAll(b.window); err != nil {
+			return err
+		}
+		res, size, err := b.pull(ctx, b.from, b.to, time.Minute, b.window)
+		if err != nil {
+			return err
+		}
+		b.figures.add("window, MB", size/1e6)
+		b.figures.add("pull, s", res.wall.Seconds())
+		b.figures.add("pull, MB/s", size/1e6/res.wall.Seconds())
+		b.figures.add("pull, CPU s", res.cpu.Seconds())
+		b.figures.add("pull, peak MB", res.memory/1e6)
+	}
+	return nil
+}
+
+func (b *waitBench) timeCheck(ctx context.Context) error {
+	for i := range b.runs {
+		var t struct{ Events, Deliveries float64 }
+		res, err := b.ask(ctx, &t, "check", b.window)
+		if err != nil {
+			return err
+		}
+		// Each request that was answered is delivered to a gateway at the least.
+		if answered := float64(b.seen.Requests - b.seen.Errors); t.Deliveries < answered {
+			return fmt.Errorf("it counts %v deliveries, and %v requests were answered", t.Deliveries, answered)
+		}
+		if i == 0 {
+			b.figures.add("messages, millions", t.Deliveries/1e6)
+			b.figures.add("events, millions", t.Events/1e6)
+		}
+		b.figures.add("check, s", res.wall.Seconds()).AtMost = 60
+		b.figures.add("check, CPU ns/event", res.cpu.Seconds()*1e9/t.Events)
+		b.figures.add("check, peak MB", res.memory/1e6)
+	}
+	return nil
+}

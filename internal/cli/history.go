@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"reprise.dev/reprise/internal/catalog"
+	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/window"
+)
+
+func historyCommand(a *app) *cobra.Command {
+	var (
+		q      inspect.Search
+		hunt   inspect.Hunt
+		r      = catalog.Request{Wait: usualWait}
+		around time.Time
+	)
+	cmd := &cobra.Command{
+		Use:   "history (TEXT --around T -o W | WINDOW TEXT [--around T])",
+		Short: "Tell what became of something, given its id and roughly when",
+		Long: `History lists the messages and outputs that hold TEXT, with the other ends of those messages and
+their requests and replies, in an order that respects causes. It comes from a verified replay.
+
+With -o it begins with no window. It pulls the epoch nearest to T, and searches that. If TEXT is not
+there, or is close to one end, it pulls and searches another epoch, and so on. W is left holding
+all that was searched, for "reprise why", "state" and "rerun". Given a window, it widens within that.
+
+It says just what stretch it searched. It cannot know that TEXT does not appear again long after.`,
+		Args: cobra.RangeArgs(1, 2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			q.Text, q.Progress, q.Remember, hunt.Around = args[len(args)-1], a.replayProgress(), true, around.UnixMicro()
+			hunt.Searched = func(from, to int64, found int) {
+				fmt.Fprintf(a.stderr, "searched %s to %s: %d events\n", showTime(from), showTime(to), found)
+			}
+			switch cold := len(args) == 1; {
+			case q.Text == "":
+				return &exit{code: exitUsage, err: errors.New("the text to find is empty")}
+			case cold != (r.Dir != ""), cold && around.IsZero():
+				return &exit{code: exitUsage, err: errors.New("give either a window, or --around and a folder to pull into with -o")}
+			case cold:
+				return a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
+					p := &puller{app: a, catalog: c, request: r}
+					defer p.close()
+					hunt.Reach = func(earlier, later int) (inspect.Stretch, error) {
+						return p.pull(cmd.Context(), c.Epochs(hunt.Around, earlier, later))
+					}
+					return a.printHistory(inspect.Trace(cmd.Context(), q, hunt))
+				})(cmd, args)
+			}
+			return withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
+				if around.IsZero() {
+					return a.printHistory(in.History(cmd.Context(), q))
+				}
+				hunt.Reach = in.Around(hunt.Around)
+				return a.printHistory(inspect.Trace(cmd.Context(), q, hunt))
+			})(cmd, args)
+		},
+	}
+	flags := cmd.Flags()
+	flags.TimeVar(&around, "around", time.Time{}, []string{time.RFC3339Nano}, "roughly when it happened")
+	flags.DurationVar(&hunt.Within, "within", 10*time.Minute, "how far from that to look, at most")
+	flags.DurationVar(&hunt.Gap, "gap", 10*time.Second, "how long TEXT must be absent, at each end, for the search to stop")
+	flags.BoolVar(&q.Decoded, "decoded", false, "also search protobuf as it is shown, with field names and enums (slower)")
+	flags.StringSliceVar(&r.AcceptAbsent, "accept-absent", nil, "a fenced `host` that the window may lack; repeat for each")
+	flags.StringVarP(&r.Dir, "output", "o", "", "the `folder` to pull into")
+	return cmd
+}
+
+// A puller pulls wider and wider windows into one folder.
+type puller struct {
+	app     *app
+	catalog *catalog.Catalog
+	request catalog.Request
+	window  *window.Window
+	now     int64
+}
+
+func (p *puller) pull(ctx context.Context, span func(now int64) (from, to int64)) (inspect.Stretch, error) {
+	p.request.Span = func(now int64) (int64, int64) {
+		p.now = cmp.Or(p.now, now) // or a search for what is not there would chase the present
+		return span(p.now)
+	}
+	if _, _, err := p.app.pull(ctx, p.catalog, p.request); err != nil {
+		return inspect.Stretch{}, err
+	}
+	w, err := window.Open(p.request.Dir)
+	if err != nil {
+		return inspect.Stretch{}, err
+	}
+	p.close()
+	p.window = w
+	return inspect.Stretch{In: inspect.New(w), Holds: func(s *window.Segment) bool { return s.To >= w.From }}, nil
+}
+
+func (p *puller) close() {
+	if p.window != nil {
+		_ = p.window.Close() // it fails only to remove a temporary folder
+	}
+}
+
+func (a *app) printHistory(h *inspect.History, err error) error {
+	if err != nil {
+		return err
+	}
+	if a.label(&window.Manifest{Derived: h.Derived, Absent: h.Absent}); a.json {
+		return a.printJSON(h)
+	}
+	out := bufio.NewWriter(a.stdout)
+	holding := 0
+	for _, m := range h.Events {
+		if printMessage(out, m, h.Text); !m.Linking {
+			holding++
+		}
+	}
+	fmt.Fprintf(out, "%d events hold %q, and %d more link them.\nAll from %s to %s was replayed exactly, and searched.\n",
+		holding, h.Text, len(h.Events)-holding, showTime(h.From.UnixMicro()), showTime(h.To.UnixMicro()))
+	for _, why := range h.Unfinished {
+		fmt.Fprintln(out, "There may be more", why)
+	}
+	return out.Flush()
+}

@@ -1,0 +1,232 @@
+package inspect
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"reprise.dev/reprise/internal/causal"
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A History is what became of something: the messages and outputs that hold some text, the other
+// ends of those messages, and their requests and replies.
+type History struct {
+	Text string `json:"text"`
+	// Every event from one time through the other was replayed, verified and searched. So were
+	// some around them.
+	From time.Time `json:"from"`
+	To   time.Time `json:"to"`
+	// Unfinished says, for each end that the text comes close to, why the search went no further.
+	Unfinished []string  `json:"unfinished,omitempty"`
+	Derived    string    `json:"derived,omitempty"`
+	Absent     []string  `json:"absent,omitempty"`
+	Events     []Message `json:"events"` // in the stored order
+}
+
+// History searches all that q chooses.
+func (in *Inspector) History(ctx context.Context, q Search) (*History, error) {
+	t := trail{Search: q}
+	if err := t.extend(ctx, Stretch{In: in}); err != nil {
+		return nil, err
+	}
+	return t.history()
+}
+
+// A Stretch is some epochs of a window.
+type Stretch struct {
+	In    *Inspector
+	Holds func(*window.Segment) bool // nil for all
+}
+
+// A Hunt says how to look for a history, outwards from the epoch that it is likeliest to be in.
+type Hunt struct {
+	// Reach returns that epoch, with so many earlier and later ones. If it has to put one window in
+	// the place of another, the last must be left as it is by a failure.
+	Reach func(earlier, later int) (Stretch, error)
+	// Around is the likeliest time. Nothing is looked at that is further from it than Within.
+	Around int64
+	Within time.Duration
+	// Gap is how long the text must have been absent at each end for the history to be over.
+	Gap time.Duration
+	// Searched, if set, is told of each widening.
+	Searched func(from, to int64, found int)
+}
+
+// Trace searches a wider and wider stretch, until the text is found and has stopped appearing.
+func Trace(ctx context.Context, q Search, h Hunt) (*History, error) {
+	const earlier, later = 0, 1
+	t := trail{Search: q}
+	var epochs [2]int
+	var ended [2]string // why a side can be widened no more
+	for side := -1; ; {
+		before := len(t.searched)
+		stretch, err := h.Reach(epochs[earlier], epochs[later])
+		switch {
+		case err != nil && (side < 0 || ctx.Err() != nil):
+			return nil, err
+		case err != nil:
+			epochs[side], ended[side] = epochs[side]-1, err.Error()
+		default:
+			if err := t.extend(ctx, stretch); err != nil {
+				return nil, err
+			}
+			if side >= 0 && len(t.searched) == before {
+				ended[side] = "the recording has no more"
+			}
+			if h.Searched != nil {
+				h.Searched(t.from, t.to, len(t.found))
+			}
+		}
+
+		// Of the ends that may hide more, the nearer is widened.
+		distance, quiet := [2]int64{h.Around - t.from, t.to - h.Around}, t.quiet()
+		var unfinished []string
+		side = -1
+		for s, name := range [2]string{"earlier", "later"} {
+			if ended[s] == "" && distance[s] >= h.Within.Microseconds() {
+				ended[s] = "that is as far as was asked"
+			}
+			switch {
+			case quiet[s] >= h.Gap.Microseconds():
+			case ended[s] != "":
+				unfinished = append(unfinished, name+": "+ended[s])
+			case side < 0 || distance[s] < distance[side]:
+				side = s
+			}
+		}
+		if side < 0 {
+			history, err := t.history()
+			if err == nil {
+				history.Unfinished = unfinished
+			}
+			return history, err
+		}
+		epochs[side]++
+	}
+}
+
+// A trail is what has been found so far, perhaps in windows that have since been widened.
+type trail struct {
+	Search
+	in       *Inspector
+	searched map[causal.ID]bool // segments, by their last events
+	found    []*utterance
+	from, to int64
+}
+
+// extend searches the segments of a stretch that have not been.
+func (t *trail) extend(ctx context.Context, stretch Stretch) error {
+	in := stretch.In
+	choose, err := in.chooser(t.Processes, t.From, t.To)
+	if err != nil {
+		return err
+	}
+	if t.searched == nil {
+		t.searched = map[causal.ID]bool{}
+	}
+	t.in, t.from, t.to = in, max(in.From, t.From), min(in.To, until(t.To))
+	fresh, began := map[*window.Segment]bool{}, false
+	for _, e := range in.Epochs() {
+		for _, s := range e.Segments {
+			switch last := (causal.ID{Process: uint64(s.Process.ID), Seq: s.Last}); {
+			case stretch.Holds == nil || stretch.Holds(s):
+				if began = true; choose(s) && !t.searched[last] {
+					fresh[s], t.searched[last] = true, true
+				}
+			case began && s.To >= in.From:
+				t.to = min(t.to, s.From-1)
+			default:
+				t.from = max(t.from, s.To+1)
+			}
+		}
+	}
+	found, err := in.listen(ctx, t.Search, fresh, true)
+	t.found = append(t.found, found...)
+	return err
+}
+
+// quiet returns how long the text is absent at the start of what was searched, and at its end.
+func (t *trail) quiet() (quiet [2]int64) {
+	first, last := int64(0), int64(0)
+	for _, u := range t.found {
+		if !u.linking {
+			if last = max(last, u.record.Time); first == 0 || u.record.Time < first {
+				first = u.record.Time
+			}
+		}
+	}
+	if first == 0 {
+		return [2]int64{-1, -1}
+	}
+	return [2]int64{first - t.from, t.to - last}
+}
+
+func (t *trail) history() (*History, error) {
+	in := t.in
+	for _, u := range t.found {
+		if p := in.Process(u.segment.Process.ID); p == nil {
+			u.segment = nil
+		} else {
+			u.segment = p.Segment(u.record.Seq)
+		}
+	}
+	// A wider window may have a shorter run-up.
+	all, err := in.messages(slices.DeleteFunc(t.found, func(u *utterance) bool { return u.segment == nil }))
+	if err != nil {
+		return nil, err
+	}
+	held := map[format.EventID]bool{}
+	for i := range all {
+		held[all[i].ID] = true
+	}
+	// Two steps lead from a request's send to its reply's.
+	for step, from := 0, 0; step < 2; step++ {
+		next := len(all)
+		for _, m := range all[from:next] {
+			for _, id := range []*format.EventID{m.SentAt, m.DeliveredAt, m.RepliedAt, m.RequestedAt} {
+				if id != nil && !held[*id] {
+					e, err := in.Event(*id)
+					if err != nil {
+						return nil, err
+					}
+					all, held[*id] = append(all, Message{Event: e, Linking: true}), true
+				}
+			}
+		}
+		if from = next; err == nil {
+			err = in.addLinks(all[from:])
+		}
+	}
+	slices.SortFunc(all, func(a, b Message) int { return causal.Compare(a.Stamp(), b.Stamp()) })
+	return &History{
+		Text: t.Text, From: window.Time(t.from), To: window.Time(t.to), Derived: in.Derived, Absent: in.Absent,
+		Events: append([]Message{}, all...),
+	}, err
+}
+
+// Around returns a Hunt's Reach within this window.
+func (in *Inspector) Around(t int64) func(earlier, later int) (Stretch, error) {
+	epochs := in.Epochs()
+	// The nearest is the last in which most processes had begun by then.
+	nearest := 0
+	for i, e := range epochs {
+		begun := 0
+		for _, s := range e.Segments {
+			if s.From <= t {
+				begun++
+			}
+		}
+		if 2*begun > len(e.Segments) {
+			nearest = i
+		}
+	}
+	return func(earlier, later int) (Stretch, error) {
+		if len(epochs) == 0 {
+			return Stretch{In: in}, nil
+		}
+		first, last := epochs[max(nearest-earlier, 0)].Number, epochs[min(nearest+later, len(epochs)-1)].Number
+		return Stretch{In: in, Holds: func(s *window.Segment) bool { return first <= s.Epoch && s.Epoch <= last }}, nil
+	}
+}

@@ -1,0 +1,85 @@
+package inspect
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+func ids(messages []Message) (all []string) {
+	for _, m := range messages {
+		all = append(all, m.ID.String())
+	}
+	return all
+}
+
+func TestAHistoryHasItsReplies(t *testing.T) {
+	in, _ := relay(t)
+	h, err := in.History(t.Context(), Search{Text: "grpc-b"})
+	if err != nil || len(h.Events) != 4 {
+		t.Fatalf("got %+v, %v", h, err)
+	}
+	request, reply := h.Events[1], h.Events[3]
+	if request.Linking || !reply.Linking || !is(h.Events[0].RepliedAt, reply) || reply.Body == nil || !strings.Contains(*reply.Body, "SERVING") {
+		t.Errorf("the request is %+v, and the reply %+v", request, reply)
+	}
+	if h.From.UnixMicro() != in.From || h.To.UnixMicro() != in.To {
+		t.Errorf("it claims to have searched %v to %v", h.From, h.To)
+	}
+}
+
+func TestATraceWidensUntilItIsSure(t *testing.T) {
+	in, line := relay(t)
+	q := Search{Text: line[len(line)-16:]}
+	want := found(t, in, q.Text)
+	for _, around := range []int64{in.From, in.To} {
+		h, err := Trace(t.Context(), q, Hunt{Reach: in.Around(around), Around: around, Within: time.Hour, Gap: 50 * time.Millisecond})
+		if err != nil || !slices.Equal(ids(h.Events), ids(want)) {
+			t.Errorf("from %d: got %+v, %v; want %q", around, h, err, ids(want))
+		}
+	}
+
+	// Whatever stretch it stops at, it has all that is in it.
+	q.Text = "small"
+	want = found(t, in, q.Text)
+	middle := (in.From + in.To) / 2
+	h, err := Trace(t.Context(), q, Hunt{Around: middle, Within: time.Hour, Gap: time.Hour, Reach: func(earlier, later int) (Stretch, error) {
+		if earlier+later > 1 {
+			return Stretch{}, errors.New("there is a hole")
+		}
+		return in.Around(middle)(earlier, later)
+	}})
+	if err != nil || len(h.Unfinished) != 2 || h.To.Sub(h.From).Microseconds() >= in.To-in.From {
+		t.Fatalf("got %+v, %v", h, err)
+	}
+	within := 0
+	for _, m := range want {
+		if !m.Time.Before(h.From) && !m.Time.After(h.To) {
+			if within++; !slices.Contains(ids(h.Events), m.ID.String()) {
+				t.Errorf("it searched %v to %v, and lacks %v at %v", h.From, h.To, m.ID, m.Time)
+			}
+		}
+	}
+	if within == 0 {
+		t.Error("nothing is in the stretch")
+	}
+}
+
+func TestRoundsChangeNoAnswer(t *testing.T) {
+	in, _ := relay(t)
+	ask := func() (all []string) {
+		err := in.Events(t.Context(), Query{Kinds: []Kind{Output}}, func(e Event) error { all = append(all, e.ID.String()+*e.Text); return nil })
+		if err != nil {
+			t.Fatal(err)
+		}
+		return append(all, ids(found(t, in, "small"))...)
+	}
+	want := ask()
+	defer func(usual uint64) { roundEvents = usual }(roundEvents)
+	roundEvents = 1
+	if got := ask(); !slices.Equal(got, want) {
+		t.Errorf("an epoch at a time gives %d answers, and all at once %d", len(got), len(want))
+	}
+}
