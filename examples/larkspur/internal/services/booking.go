@@ -74,12 +74,12 @@ func (b *booking) Book(ctx context.Context, r *freight.BookRequest) (*freight.Bo
 	if reply.Sailing, err = b.reserve(ctx, r); err != nil {
 		return nil, err
 	}
+	b.node.Log.Info("booked", "shipment", id, "order", r.Order, "sailing", reply.Sailing, "cents", reply.Cents)
 	entry := &freight.Entry{Shipment: id, Order: r.Order, DecidedBy: b.node.Name, Cents: reply.Cents, Paperwork: paper.Write(id)}
 	node.Later(b.node, "entry for "+id, func(ctx context.Context) (*freight.Receipt, error) {
 		return b.ledger.Owner(id).Post(ctx, entry)
 	})
 	reply.Confirmed = true
-	b.node.Log.Info("booked", "shipment", id, "order", r.Order, "sailing", reply.Sailing, "cents", reply.Cents)
 	return reply, nil
 }
 
