@@ -135,7 +135,8 @@ func newChecker(w *window.Window) *checker {
 		c.held[e.Number] = true
 	}
 	for _, p := range w.Processes {
-		sc := newScan(w, slices.DeleteFunc(slices.Clone(p.Segments), func(s *window.Segment) bool { return !c.held[s.Epoch] }))
+		sc := &scan{window: w, process: p, ends: newEnds()}
+		sc.segments = slices.DeleteFunc(slices.Clone(p.Segments), func(s *window.Segment) bool { return !c.held[s.Epoch] })
 		for _, s := range sc.segments {
 			c.from, c.to, c.events = min(c.from, s.From), max(c.to, s.To), c.events+s.Last-s.First+1
 		}
@@ -144,7 +145,7 @@ func newChecker(w *window.Window) *checker {
 		}
 	}
 	// Ids are random, so in this order few workers wait for the same host's chunk to be unpacked.
-	slices.SortFunc(c.scans, func(a, b *scan) int { return cmp.Compare(a.segments[0].Process.ID, b.segments[0].Process.ID) })
+	slices.SortFunc(c.scans, func(a, b *scan) int { return cmp.Compare(a.process.ID, b.process.ID) })
 	return c
 }
 

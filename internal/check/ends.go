@@ -9,7 +9,6 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/shim/abi"
-	"reprise.dev/reprise/internal/window"
 )
 
 // longestWait is how long one end of an RPC message waits for the other, in µs.
@@ -49,7 +48,6 @@ type write struct {
 // A read is a tagged one.
 type read struct {
 	moment
-	segment            *window.Segment
 	peer               format.ProcessID
 	sent, offset, size uint64
 	kept, delivery     bool
@@ -67,8 +65,7 @@ type send struct {
 type delivery struct {
 	moment
 	message
-	segment *window.Segment
-	peer    format.ProcessID
+	peer format.ProcessID
 }
 
 func newEnds() ends {
@@ -90,7 +87,7 @@ func (e *ends) turn(now int64) {
 	e.before, e.now = e.now, outgoing{writes: e.before.writes[:0], sends: e.before.sends[:0], places: e.before.places}
 }
 
-func (e *ends) add(s *window.Segment, r *abi.Record) {
+func (e *ends) add(r *abi.Record) {
 	if len(e.early) > 0 && (r.Conn != 0 || r.Op == syscall.SYS_CLOSE) {
 		for _, send := range e.early[r.FD] {
 			if send.Conn = r.Conn; send.Conn != 0 {
@@ -104,7 +101,7 @@ func (e *ends) add(s *window.Segment, r *abi.Record) {
 		e.now.writes = append(e.now.writes, writeOf(r))
 	case r.Kind == abi.Read && r.Flags&abi.Tagged != 0:
 		e.reads = append(e.reads, read{
-			moment: momentOf(r), segment: s, peer: format.ProcessID(r.Peer), sent: r.Sent, offset: r.Offset, size: uint64(r.Result),
+			moment: momentOf(r), peer: format.ProcessID(r.Peer), sent: r.Sent, offset: r.Offset, size: uint64(r.Result),
 			kept: r.Flags&abi.Kept != 0, delivery: format.IsDelivery(r),
 		})
 	case r.Kind == abi.Send && r.Conn != 0:
@@ -112,7 +109,7 @@ func (e *ends) add(s *window.Segment, r *abi.Record) {
 	case r.Kind == abi.Send && r.Flags&abi.Reply == 0 && len(e.early[r.FD]) < maxEarly:
 		e.early[r.FD] = append(e.early[r.FD], *r)
 	case r.Kind == abi.Deliver && r.Conn != 0:
-		e.deliveries = append(e.deliveries, delivery{moment: momentOf(r), message: messageOf(r), segment: s, peer: format.ProcessID(r.Peer)})
+		e.deliveries = append(e.deliveries, delivery{moment: momentOf(r), message: messageOf(r), peer: format.ProcessID(r.Peer)})
 	}
 }
 

@@ -15,7 +15,7 @@ type matcher struct {
 func (c *checker) match(sc *scan, now int64) error {
 	m := matcher{checker: c, counts: &sc.counts, reread: map[*window.Segment][]write{}}
 	for i := range sc.reads {
-		if err := m.read(&sc.reads[i]); err != nil {
+		if err := m.read(sc.process.Segment(sc.reads[i].seq), &sc.reads[i]); err != nil {
 			return err
 		}
 	}
@@ -27,7 +27,7 @@ func (c *checker) match(sc *scan, now int64) error {
 			continue
 		}
 		if send, found := sender.claim(d.message); found {
-			if err := m.pair(d.segment, d.moment, send, c.window.Process(d.peer), true); err != nil {
+			if err := m.pair(sc.process.Segment(d.seq), d.moment, send, sender.process, true); err != nil {
 				return err
 			}
 		} else if d.time > now-longestWait {
@@ -38,7 +38,7 @@ func (c *checker) match(sc *scan, now int64) error {
 	return nil
 }
 
-func (m *matcher) read(r *read) error {
+func (m *matcher) read(s *window.Segment, r *read) error {
 	sender := m.window.Process(r.peer)
 	var from *window.Segment
 	if sender != nil {
@@ -48,23 +48,23 @@ func (m *matcher) read(r *read) error {
 	case r.kept && (from == nil || m.window.InPart() && !m.held[from.Epoch]):
 		return nil
 	case sender == nil:
-		return wrong(r.segment, r.seq, "it has no payload, and its sender, process %v, is not in the window", r.peer)
+		return wrong(s, r.seq, "it has no payload, and its sender, process %v, is not in the window", r.peer)
 	case from == nil:
-		return wrong(r.segment, r.seq, "it has no payload, and its write, %v, is not in the window", sender.Event(r.sent))
-	case from.Epoch != r.segment.Epoch && !r.kept:
-		return wrong(r.segment, r.seq, "it has no payload, though it is in epoch %d and its write, %v, in epoch %d",
-			r.segment.Epoch, sender.Event(r.sent), from.Epoch)
+		return wrong(s, r.seq, "it has no payload, and its write, %v, is not in the window", sender.Event(r.sent))
+	case from.Epoch != s.Epoch && !r.kept:
+		return wrong(s, r.seq, "it has no payload, though it is in epoch %d and its write, %v, in epoch %d",
+			s.Epoch, sender.Event(r.sent), from.Epoch)
 	}
 	w, found, err := m.write(from, r.sent)
 	switch {
 	case err != nil:
 		return err
 	case !found:
-		return wrong(r.segment, r.seq, "it is a read of %v, which is not a write", sender.Event(r.sent))
+		return wrong(s, r.seq, "it is a read of %v, which is not a write", sender.Event(r.sent))
 	case r.offset > w.size || r.size > w.size-r.offset:
-		return wrong(r.segment, r.seq, "it reads %d bytes from offset %d of %v, which wrote only %d", r.size, r.offset, sender.Event(r.sent), w.size)
+		return wrong(s, r.seq, "it reads %d bytes from offset %d of %v, which wrote only %d", r.size, r.offset, sender.Event(r.sent), w.size)
 	}
-	return m.pair(r.segment, r.moment, w.moment, sender, r.delivery)
+	return m.pair(s, r.moment, w.moment, sender, r.delivery)
 }
 
 // write finds a write among those that are remembered, or else in the log.

@@ -15,6 +15,7 @@ import (
 // ends of its latest messages.
 type scan struct {
 	window   *window.Window
+	process  *window.Process
 	segments []*window.Segment // the first is being read
 	cursor   *window.Cursor    // nil before a segment's first record; else its Record is the next
 	position format.Position
@@ -23,10 +24,6 @@ type scan struct {
 
 	counts Counts
 	ends
-}
-
-func newScan(w *window.Window, segments []*window.Segment) *scan {
-	return &scan{window: w, segments: segments, ends: newEnds()}
 }
 
 // due returns when the next event is, as far as is known.
@@ -87,7 +84,7 @@ func (sc *scan) take(s *window.Segment, r *abi.Record) error {
 		return wrong(s, r.Seq, "it lacks its payload of %d bytes, which no replay can regenerate", r.Result)
 	}
 	sc.counts.Events++
-	sc.add(s, r)
+	sc.add(r)
 	if sc.part.Add(r); r.Seq == sc.parts[0].Last {
 		// Searches go by what the table says, and decode little else.
 		got, told := sc.part, sc.parts[0]
