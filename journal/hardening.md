@@ -51,7 +51,7 @@ is wrong, its agent puts it in a hole on finding a stamp 15 s ahead. If a whole 
 ## The last write of a killed process
 
 Recording after the write would lose what others saw, which is worse. A second mark, "made", would cost every write and only narrow the gap. So nothing
-more is recorded, and the doubt is worked out from the window: a write is *unconfirmed* if the next event is an exit that the agent added, and no reader has it.
+more is recorded, and the doubt is worked out from the window: a write is *unconfirmed* if no reader has it, and the next event is an exit that the agent added, or is beyond the window.
 The line stays in `NAME.out`, since it may well have been printed, and is quoted beside it.
 
 Testing that found a process killed between its start and its first checkpoint. It had done nothing, and yet it was a hole that broke its window.
