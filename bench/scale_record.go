@@ -108,6 +108,7 @@ func (b *scaleRecord) live(ctx context.Context, f *figures) error {
 	var parts errgroup.Group
 	var seen traffic
 	var injected, restarts int
+	var stored [2]float64
 	region := slices.Index(strings.Split(b.customers, ","), b.machine) + 1
 	during := func(from time.Time, part func() error) {
 		parts.Go(func() error {
@@ -130,6 +131,8 @@ func (b *scaleRecord) live(ctx context.Context, f *figures) error {
 			return err
 		})
 		during(b.from, func() error { return b.watchSeal(ctx) })
+		during(b.from, func() error { return b.stored(ctx, &stored[0]) })
+		during(b.to(), func() error { return b.stored(ctx, &stored[1]) })
 	}
 	if len(services) > 0 {
 		during(b.from, func() (err error) {
@@ -145,10 +148,13 @@ func (b *scaleRecord) live(ctx context.Context, f *figures) error {
 		f.add("unanswered requests", float64(seen.Errors))
 		f.add("double bookings", float64(len(seen.DoubleBookings)))
 		f.addLatency("", seen.Latency)
-		b.account.NearMisses = seen.NearMisses[:min(100, len(seen.NearMisses))]
+		for some := range slices.Chunk(seen.NearMisses, len(seen.NearMisses)/100+1) {
+			b.account.NearMisses = append(b.account.NearMisses, some[0])
+		}
 	}
 	if region == 1 {
 		f.add("injected faults", float64(injected))
+		f.add("stored during the window, one copy, MB", (stored[1]-stored[0])/1e6)
 	}
 	if len(services) > 0 {
 		f.add("services killed or redeployed", float64(restarts))
@@ -225,12 +231,32 @@ func (b *scaleRecord) watchSeal(ctx context.Context) error {
 	return nil
 }
 
+// stored adds up the bytes that the fullest recorder of each cluster holds.
+func (b *scaleRecord) stored(ctx context.Context, total *float64) error {
+	var status struct {
+		Clusters []struct {
+			Recorders []struct {
+				Bytes float64 `json:"stored_bytes"`
+			}
+		}
+	}
+	_, err := b.ask(ctx, &status, "status", "--config", b.config())
+	for _, c := range status.Clusters {
+		var most float64
+		for _, r := range c.Recorders {
+			most = max(most, r.Bytes)
+		}
+		*total += most
+	}
+	return err
+}
+
 // An account is what one machine saw of a recording, or of its part of the replay.
 type account struct {
 	Figures    []*figure
 	Lines      tally             `json:",omitempty"`
 	Lags       [][2]float64      `json:",omitempty"` // seconds into the window, and the seal's lag then
-	NearMisses []json.RawMessage `json:",omitempty"`
+	NearMisses []json.RawMessage `json:",omitempty"` // a few from all over the window, to ask about
 }
 
 func (a *account) save(dir, name string) error {

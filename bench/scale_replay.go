@@ -51,10 +51,9 @@ func scaleReplayBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figu
 		}
 		f.add("pulled, MB", pulled.Bytes/1e6)
 		f.add("messages", float64(t.Deliveries))
-		f.add("tags, MB", t.TagBytes/1e6)
 		f.add("log, MB", t.LogBytes/1e6)
 		f.add("payloads, MB", t.PayloadBytes/1e6)
-		f.add("checkpoints, MB", t.CheckpointBytes/1e6)
+		f.add("checkpoints, with the closing ones and the bases of both, MB", t.CheckpointBytes/1e6)
 
 		a := account{Figures: f.all, Lines: tally{}}
 		outputs, err := filepath.Glob(filepath.Join(logs, "*.out"))
