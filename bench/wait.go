@@ -23,6 +23,7 @@ type waitBench struct {
 	runs     int
 	pairs    int
 	epoch    time.Duration
+	linkMbit float64
 	services []node
 	seen     traffic
 	from, to time.Time
@@ -39,6 +40,7 @@ type waitRow struct {
 var waitRows = []waitRow{
 	{"cold", true, (*waitBench).timeCold},
 	{"pull", true, (*waitBench).timePull},
+	{"link", true, (*waitBench).timeThinPull},
 	{"check", false, (*waitBench).timeCheck},
 	{"why", false, (*waitBench).timeWhy},
 }
@@ -53,6 +55,7 @@ func waitBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures) er
 	flags.DurationVar(&b.epoch, "checkpoint-every", time.Minute, "the length of an epoch")
 	flags.IntVar(&b.runs, "runs", 3, "how many times to ask each question")
 	flags.IntVar(&b.pairs, "pairs", 30, "how many pairs of events to ask why about")
+	flags.Float64Var(&b.linkMbit, "link", 100, "the speed of a thin link to pull over, in Mbit/s")
 	return func(ctx context.Context, r *rig, f *figures) (err error) {
 		b.figures = f
 		b.fleet, err = r.newFleet(ctx, r.recorded[0], *processes, "-checkpoint-every", b.epoch.String(), fmt.Sprint("-simulate=", *simulate))
@@ -190,25 +193,6 @@ func (b *waitBench) toldAll(shipment string, events []said) error {
 	slices.Sort(live)
 	if slices.Sort(told); len(live) == 0 || !slices.Equal(live, told) {
 		return fmt.Errorf("of %s, the history has %q, and the services printed %q", shipment, told, live)
-	}
-	return nil
-}
-
-// timePull fetches the whole window afresh each time. What it fetched is checked by the next rows.
-func (b *waitBench) timePull(ctx context.Context) error {
-	for range b.runs {
-		if err := os.RemoveAll(b.window); err != nil {
-			return err
-		}
-		res, size, err := b.pull(ctx, b.from, b.to, time.Minute, b.window)
-		if err != nil {
-			return err
-		}
-		b.figures.add("window, MB", size/1e6)
-		b.figures.add("pull, s", res.wall.Seconds())
-		b.figures.add("pull, MB/s", size/1e6/res.wall.Seconds())
-		b.figures.add("pull, CPU s", res.cpu.Seconds())
-		b.figures.add("pull, peak MB", res.memory/1e6)
 	}
 	return nil
 }
