@@ -14,12 +14,15 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"reprise.dev/reprise/internal/window"
 )
 
 // A waitBench records a window, and times what an engineer then asks of it.
 type waitBench struct {
 	*fleet
 	figures  *figures
+	only     string
 	runs     int
 	pairs    int
 	epoch    time.Duration
@@ -52,12 +55,21 @@ func waitBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures) er
 	share := flags.Float64("load", 1, "the `share` of 75 messages a second to send for each process")
 	simulate := flags.Bool("simulate", true, "give the fleet long links and skewed clocks")
 	only := flags.String("rows", "", "time only these `rows`, such as cold,why")
+	flags.StringVar(&b.window, "window", "", "record nothing, and time the rows that need no recorders on the window in this `folder`")
 	flags.DurationVar(&b.epoch, "checkpoint-every", time.Minute, "the length of an epoch")
 	flags.IntVar(&b.runs, "runs", 3, "how many times to ask each question")
 	flags.IntVar(&b.pairs, "pairs", 30, "how many pairs of events to ask why about")
 	flags.Float64Var(&b.linkMbit, "link", 100, "the speed of a thin link to pull over, in Mbit/s")
 	return func(ctx context.Context, r *rig, f *figures) (err error) {
-		b.figures = f
+		b.figures, b.only = f, *only
+		if b.window != "" {
+			w, err := window.Open(b.window)
+			if err != nil {
+				return err
+			}
+			b.fleet, b.from, b.to = &fleet{rig: r, home: r.dir, processes: len(w.Processes)}, window.Time(w.From), window.Time(w.To)
+			return b.timeRows(ctx, false)
+		}
 		b.fleet, err = r.newFleet(ctx, r.recorded[0], *processes, "-checkpoint-every", b.epoch.String(), fmt.Sprint("-simulate=", *simulate))
 		if err != nil {
 			return err
@@ -66,25 +78,30 @@ func waitBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures) er
 		if err := b.record(ctx, time.Duration(*epochs)*b.epoch, *share); err != nil {
 			return err
 		}
-		for _, live := range []bool{true, false} {
-			for _, row := range waitRows {
-				if row.live != live || *only != "" && !slices.Contains(strings.Split(*only, ","), row.name) {
-					continue
-				}
-				log.Print("timing ", row.name)
-				if err := row.time(&b, ctx); err != nil {
-					return fmt.Errorf("%s: %w", row.name, err)
-				}
-			}
-			if _, err := os.Stat(b.window); err != nil {
-				if _, _, err := b.pull(ctx, b.from, b.to, time.Minute, b.window); err != nil {
-					return err
-				}
-			}
-			b.down()
+		if err := b.timeRows(ctx, true); err != nil {
+			return err
 		}
-		return nil
+		if _, err := os.Stat(b.window); err != nil {
+			if _, _, err := b.pull(ctx, b.from, b.to, time.Minute, b.window); err != nil {
+				return err
+			}
+		}
+		b.down()
+		return b.timeRows(ctx, false)
 	}
+}
+
+func (b *waitBench) timeRows(ctx context.Context, live bool) error {
+	for _, row := range waitRows {
+		if row.live != live || b.only != "" && !slices.Contains(strings.Split(b.only, ","), row.name) {
+			continue
+		}
+		log.Print("timing ", row.name)
+		if err := row.time(b, ctx); err != nil {
+			return fmt.Errorf("%s: %w", row.name, err)
+		}
+	}
+	return nil
 }
 
 func (b *waitBench) record(ctx context.Context, length time.Duration, share float64) (err error) {
