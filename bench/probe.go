@@ -66,7 +66,7 @@ func readPid(path string) (int, error) {
 // lastPause is how long a recorded process's latest checkpoint stopped it, in ms.
 func lastPause(pid int) (float64, error) {
 	vitals, err := vitalsOf(pid)
-	return float64(vitals.Stalls[abi.ByCheckpoint].Last) / 1e6, err
+	return float64(max(vitals.Stalls[abi.ByCheckpoint].Last, vitals.Stalls[abi.ByCopier].Last)) / 1e6, err
 }
 
 func vitalsOf(pid int) (abi.Vitals, error) {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -91,6 +92,25 @@ func checkpointer(n node) (writer node) {
 		}
 	}
 	return writer
+}
+
+// forker is the witness of n's cluster that forks.
+func (f *fleet) forker(n node) node {
+	return f.alive(forking[slices.IndexFunc(forking, func(name string) bool { return name[:2] == n.Name[:2] })])
+}
+
+// awaitDraft returns once a witness is copying a checkpoint ahead, and reports whether it ever was.
+func awaitDraft(n node) bool {
+	for end := time.Now().Add(2 * epoch); time.Now().Before(end); time.Sleep(500 * time.Microsecond) {
+		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*", n.Pid))
+		for _, thread := range threads {
+			// The copier closes the service's descriptors, so its own file takes the first.
+			if file, _ := os.Readlink(thread + "/fd/0"); strings.HasSuffix(file, ".part") {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // awaitWrite returns the moment that a node has written to a file, which is before it has synced.

@@ -25,6 +25,8 @@ var (
 	// A witness is named for its host. The stock builds are outside the recording.
 	recorded = []string{"us-1a", "us-1b", "us-2a", "eu-1a", "eu-1b", "ap-1a"}
 	stock    = []string{"us-1s", "us-1t", "us-2s"}
+	// These take their checkpoints by forking, and so have writers to strike. The others copy ahead.
+	forking = []string{"us-1b", "eu-1b", "ap-1a"}
 )
 
 func hostOf(witness string) string { return witness[:len(witness)-1] }
@@ -68,7 +70,11 @@ func up(t *testing.T, witnesses []string, settings object) *fleet {
 		if record {
 			program = recordedWitness
 		}
-		processes = append(processes, object{"name": name, "host": hostOf(name), "command": []string{program, name, f.ip(name)}, "record": record})
+		env := object{}
+		if slices.Contains(forking, name) {
+			env["REPRISE_FORK"] = "1"
+		}
+		processes = append(processes, object{"name": name, "host": hostOf(name), "command": []string{program, name, f.ip(name)}, "record": record, "env": env})
 	}
 	topology := object{
 		"checkpoint_every": epoch.String(), "hosts": hostList, "processes": processes,

@@ -71,11 +71,17 @@ func TestLostImageKeepsOutputInOrder(t *testing.T) {
 	f := up(t, recorded, nil)
 	c, w := f.load(recorded), f.watch()
 	victim := f.node("ap-1a")
+	struck := false
 	for range 3 {
 		time.Sleep(epoch)
 		f.note("pause service, then kill checkpoint", victim.Name)
 		pause(2*epoch, victim)
-		signal(syscall.SIGKILL, checkpointer(victim))
+		writer := checkpointer(victim)
+		signal(syscall.SIGKILL, writer)
+		struck = struck || writer.Running
+	}
+	if !struck {
+		t.Error("no checkpoint's writer was ever found")
 	}
 	spans := f.awaitWhole()
 	if whole, o := f.pull(spans[0]); o.code != 0 {

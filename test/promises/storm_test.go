@@ -91,10 +91,17 @@ func (s storm) serviceFaults() deck {
 		"stop service":  func(_ *rand.Rand, n node, _ time.Duration) { signal(syscall.SIGTERM, n) },
 		"pause service": func(_ *rand.Rand, n node, d time.Duration) { pause(d, n) },
 		"kill service mid-checkpoint": func(_ *rand.Rand, n node, _ time.Duration) {
-			signal(syscall.SIGKILL, checkpointer(n), n)
+			if slices.Contains(forking, n.Name) {
+				signal(syscall.SIGKILL, checkpointer(n), n)
+				return
+			}
+			found := awaitDraft(n)
+			if signal(syscall.SIGKILL, n); found {
+				s.count("copiers killed", 1)
+			}
 		},
-		"kill checkpoint":  func(_ *rand.Rand, n node, _ time.Duration) { signal(syscall.SIGKILL, checkpointer(n)) },
-		"pause checkpoint": func(_ *rand.Rand, n node, d time.Duration) { pause(d, checkpointer(n)) },
+		"kill checkpoint":  func(_ *rand.Rand, n node, _ time.Duration) { signal(syscall.SIGKILL, checkpointer(s.forker(n))) },
+		"pause checkpoint": func(_ *rand.Rand, n node, d time.Duration) { pause(d, checkpointer(s.forker(n))) },
 	}
 }
 

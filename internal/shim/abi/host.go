@@ -31,8 +31,11 @@ const (
 	EnvKeep = "REPRISE_KEEP_PAYLOADS"
 )
 
-// EnvPause may allow a service's checkpoints to stop it for that many ms, in place of MaxStall.
-const EnvPause = "REPRISE_PAUSE_MS"
+// These say how a service's checkpoints are taken.
+const (
+	EnvPause = "REPRISE_PAUSE_MS" // for how many ms one may stop it, in place of MaxStall
+	EnvFork  = "REPRISE_FORK"     // if not empty, it forks as though userfaultfd were forbidden
+)
 
 // Magic numbers begin each file: seven letters, then the Version.
 const (

@@ -98,7 +98,13 @@ func (d *driver) catch(call *port.Call, idleUntil int64) bool {
 	stop := stop{began: d.clock.nanos(), idleUntil: idleUntil}
 	descriptors, seq, ok := d.prepareCheckpoint()
 	draft, part := d.imageName(abi.Draft, ".part"), d.imageName(seq, ".part")
-	if ok = ok && d.catchWritten(&stop) && draft.Rename(d.folder, &part); ok {
+	switch {
+	case !ok || !d.catchWritten(&stop):
+		ok = false
+	case !draft.Rename(d.folder, &part):
+		ok = false
+		d.abandonCopier() // someone has removed its work
+	default:
 		c.image = d.image(abi.MirrorMagic, seq)
 		d.commitCheckpoint(call, seq, descriptors)
 	}

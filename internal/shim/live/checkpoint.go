@@ -45,10 +45,9 @@ const (
 	writerPoll = 2000 // µs between looks at the writer
 )
 
-// open is given the value of abi.EnvPause.
-func (k *checkpoints) open(pause []byte) {
-	k.tracked = k.tracker.Open()
-	if k.allowed = min(kernel.Decimal(pause), 3600e3) * 1e6; k.allowed == 0 {
+func (k *checkpoints) open(setup *port.Setup) {
+	k.tracked = setup.Fork == 0 && k.tracker.Open()
+	if k.allowed = min(kernel.Decimal(kernel.CString(setup.Pause)), 3600e3) * 1e6; k.allowed == 0 {
 		k.allowed = abi.MaxStall
 	}
 }

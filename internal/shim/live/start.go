@@ -22,7 +22,7 @@ func (d *driver) open(setup *port.Setup) int64 {
 	case !d.log.create(d.folder, setup):
 		why = "no ring can be made there"
 	default:
-		d.checkpoints.open(kernel.CString(setup.Pause))
+		d.checkpoints.open(setup)
 		d.clock.read()
 		return 0
 	}

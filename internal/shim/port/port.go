@@ -58,13 +58,13 @@ const (
 
 // A Setup is what the live driver must know of the runtime above it. All are addresses.
 type Setup struct {
-	Host, Name, Service, Pause uintptr // C strings
-	Keep                       uintptr // a C string, or 0 if only the payloads that a replay needs are kept
-	Memory                     uintptr // an abi.Memory
-	Remaps                     uintptr // a count of the calls that have mapped, unmapped or emptied any of it
-	Clock                      uintptr // the vDSO's clock_gettime, or 0
-	TLS                        uintptr
-	FaultHandler               uintptr
+	Host, Name, Service, Pause, Fork uintptr // C strings
+	Keep                             uintptr // a C string, or 0 if only the payloads that a replay needs are kept
+	Memory                           uintptr // an abi.Memory
+	Remaps                           uintptr // a count of the calls that have mapped, unmapped or emptied any of it
+	Clock                            uintptr // the vDSO's clock_gettime, or 0
+	TLS                              uintptr
+	FaultHandler                     uintptr
 }
 
 // Control is the first page of the drivers' memory, shared with the gate's assembly.

@@ -47,6 +47,7 @@ func repriseOpen() {
 	setup := port.Setup{
 		Host: repriseEnv(shim.EnvHost), Name: repriseEnv(shim.EnvProcess), Service: repriseEnv(shim.EnvService),
 		Pause:        repriseEnv(shim.EnvPause),
+		Fork:         repriseEnv(shim.EnvFork),
 		Remaps:       uintptr(unsafe.Pointer(&repriseRemaps)),
 		Keep:         repriseEnv(shim.EnvKeep),
 		Memory:       uintptr(unsafe.Pointer(&repriseMemory)),
