@@ -28,10 +28,19 @@ func allEvents(t *testing.T, in *inspect.Inspector, q inspect.Query) (events []i
 }
 
 // randomWindow is random traffic over several epochs and many chunks, with wall clocks far apart.
-func randomWindow(t *testing.T, rng *rand.Rand) (*inspect.Inspector, *causaltest.Vectors) {
-	b, vectors := windowtest.New(t), causaltest.NewVectors()
+// So many events in a hundred are with the outside, which only the second vectors know.
+func randomWindow(t *testing.T, rng *rand.Rand, outside int) (in *inspect.Inspector, tagged, truth *causaltest.Vectors) {
+	b, tagged, truth := windowtest.New(t), causaltest.NewVectors(), causaltest.NewVectors()
+	var world causal.ID
 	note := func(p *windowtest.Process, r abi.Record, hears ...causal.ID) {
-		vectors.Add(causal.ID{Process: uint64(p.ID), Seq: r.Seq}, hears...)
+		id := causal.ID{Process: uint64(p.ID), Seq: r.Seq}
+		if tagged.Add(id, hears...); r.Kind == abi.Signal {
+			hears = append(hears, world)
+		}
+		if truth.Add(id, hears...); r.Kind == abi.Write && r.Flags == 0 {
+			world.Seq++
+			truth.Add(world, id)
+		}
 	}
 	var processes []*windowtest.Process
 	for i := range 2 + rng.IntN(10) {
@@ -48,6 +57,8 @@ func randomWindow(t *testing.T, rng *rand.Rand) (*inspect.Inspector, *causaltest
 			b.Flush()
 		case dice < 2:
 			note(p, p.Checkpoint(int64(1+step/500)))
+		case dice < 2+outside:
+			note(p, p.Add(abi.Record{Kind: []abi.Kind{abi.Write, abi.Signal}[rng.IntN(2)]}))
 		case dice < 35:
 			m := p.Write(to, "x")
 			note(p, m.Write)
@@ -60,14 +71,14 @@ func randomWindow(t *testing.T, rng *rand.Rand) (*inspect.Inspector, *causaltest
 			note(p, p.Add(abi.Record{Kind: abi.Timer, Time: b.Now})) // ties are broken by process
 		}
 	}
-	return inspect.New(b.Window()), vectors
+	return inspect.New(b.Window()), tagged, truth
 }
 
 func TestOrderAndWhyAgreeWithVectorClocks(t *testing.T) {
 	seen := map[causal.Relation]int{}
 	for seed := range uint64(10) {
 		rng := rand.New(rand.NewPCG(seed, 0))
-		in, vectors := randomWindow(t, rng)
+		in, vectors, _ := randomWindow(t, rng, 0)
 		events := allEvents(t, in, inspect.Query{})
 		for range 200 {
 			i := rng.IntN(len(events))
@@ -96,6 +107,32 @@ func TestOrderAndWhyAgreeWithVectorClocks(t *testing.T) {
 		}
 	}
 	if min(seen[causal.Before], seen[causal.After], seen[causal.Concurrent]) < 200 {
+		t.Errorf("the sample is lopsided: %v", seen)
+	}
+}
+
+// The tables spare nearly all decoding, and must hide no way through the outside, nor invent one.
+func TestUnknownIsJustWhatTheOutsideCouldHaveJoined(t *testing.T) {
+	seen := map[causal.Relation]int{}
+	for seed := range uint64(10) {
+		rng := rand.New(rand.NewPCG(seed, 1))
+		in, tagged, truth := randomWindow(t, rng, 18)
+		events := allEvents(t, in, inspect.Query{})
+		for range 200 {
+			i := rng.IntN(len(events))
+			a, b := events[i], events[min(i+rng.IntN(200), len(events)-1)]
+			want := tagged.Relate(a.Stamp().ID, b.Stamp().ID)
+			if want != truth.Relate(a.Stamp().ID, b.Stamp().ID) {
+				want = causal.Unknown
+			}
+			x, err := in.Why(a, b, 0)
+			if err != nil || x.Relation != want || want == causal.Unknown && (x.Left == nil || x.Returned == nil) {
+				t.Fatalf("seed %d: %v to %v is %+v, %v; want %s", seed, a.ID, b.ID, x, err, want)
+			}
+			seen[want]++
+		}
+	}
+	if min(seen[causal.Unknown], seen[causal.Concurrent]) < 100 {
 		t.Errorf("the sample is lopsided: %v", seen)
 	}
 }

@@ -42,6 +42,9 @@ func (m *Manifest) cut(chunk func(format.Hash) ([]byte, error)) error {
 
 // cutSegment shortens s to its events at or before To, which may be none.
 func (m *Manifest) cutSegment(s *Segment, logs *cache) error {
+	if s.To <= m.To && !slices.ContainsFunc(s.Logs, func(p Part) bool { return p.rough }) {
+		return nil
+	}
 	var kept []Part
 	for i, part := range s.Logs {
 		if m.unsettled(s, i) {

@@ -3,6 +3,7 @@ package window
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"reprise.dev/reprise/internal/format"
 )
@@ -30,11 +31,17 @@ type Span struct {
 func Plan(summaries []*format.Summary, span Span) *Manifest {
 	m := &Manifest{Version: format.Version, From: span.From, To: span.To, Absent: span.Absent}
 	all := histories(summaries)
+	planners := make([]planner, len(all))
+	var planning sync.WaitGroup
+	for i, h := range all {
+		planners[i] = planner{history: h, span: span, manifest: new(Manifest), process: &Process{Process: h.Process}}
+		planning.Go(planners[i].plan)
+	}
+	planning.Wait()
 	var continued []continuation
-	for _, h := range all {
-		p := planner{history: h, span: span, manifest: m, process: &Process{Process: h.Process}}
-		p.plan()
-		continued = append(continued, p.continued...)
+	for _, p := range planners {
+		continued, m.Holes = append(continued, p.continued...), append(m.Holes, p.manifest.Holes...)
+		m.TagBytes, m.TaggedWrites = m.TagBytes+p.manifest.TagBytes, m.TaggedWrites+p.manifest.TaggedWrites
 		if len(p.process.Segments) > 0 {
 			m.Processes = append(m.Processes, p.process)
 		}
@@ -104,7 +111,7 @@ func histories(summaries []*format.Summary) []*history {
 type planner struct {
 	*history
 	span     Span
-	manifest *Manifest
+	manifest *Manifest // for this process's holes and counts
 	process  *Process
 
 	continued []continuation

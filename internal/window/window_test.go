@@ -217,6 +217,34 @@ func TestRewriteChangesOneByte(t *testing.T) {
 	}
 }
 
+// FuzzTables reads a window whose list of segments, and one of whose tables, is anything at all.
+func FuzzTables(f *testing.F) {
+	w := chat(f).Window()
+	list, table := window.StoredTables(f, w)
+	f.Add(list, table)
+	f.Fuzz(func(_ *testing.T, list, table []byte) { window.ParseTables(w, list, table) })
+}
+
+// FuzzIndex reads a window whose index is anything at all, with its hash put right, and mends it.
+func FuzzIndex(f *testing.F) {
+	honest := chat(f).Window().Dir()
+	index, err := os.ReadFile(filepath.Join(honest, "index"))
+	ok(f, err)
+	f.Add(index[:len(index)-len(format.Hash{})])
+	f.Fuzz(func(t *testing.T, index []byte) {
+		dir, sum := t.TempDir(), format.Sum(index)
+		ok(t, os.CopyFS(dir, os.DirFS(honest)))
+		ok(t, os.WriteFile(filepath.Join(dir, "index"), append(bytes.Clone(index), sum[:]...), 0o600))
+		if w, err := window.Open(dir); err == nil {
+			_ = w.Verify(t.Context())
+			_, _ = readAll(w)
+			ok(t, w.Close())
+		}
+		_, err := window.Create(dir)
+		ok(t, err)
+	})
+}
+
 // FuzzManifest reads a window whose manifest is anything at all, with its hash put right.
 func FuzzManifest(f *testing.F) {
 	w := chat(f).Window()
