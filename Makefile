@@ -32,7 +32,7 @@ test: build lint ## everything, the end-to-end tests included
 	go test -timeout 40m -count 1 -parallel $$(($$(nproc) / 2 + 2)) ./test/conformance -go go1.27.3 -grpc v1.81.1
 	go test -timeout 60m -count 1 -parallel $(FLEETS) -tags "$(ROOT)" ./test/fleet
 	go -C test/promises test -timeout 60m -count 1 -parallel $(FLEETS) .
-	$(MAKE) demo
+	$(MAKE) demo ARGS=-page=false
 
 lint: bin/golangci-lint ## gofmt, go vet, staticcheck and more: see .golangci.yml
 	@set -e; for module in $(MODULES); do \

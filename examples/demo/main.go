@@ -19,11 +19,12 @@ import (
 func main() {
 	bin := flag.String("bin", "bin", "the `folder` that holds reprise and Larkspur's programs")
 	keep := flag.String("keep", "", "work in this new `folder`, and keep it, so that the windows can be explored")
+	page := flag.Bool("page", attended(), "end by serving the page, until Enter is pressed; the default is whether this is a terminal")
 	flag.Parse()
 
 	// A closed terminal or pipe must not leave a fleet running, any more than Ctrl-C may.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
-	err := run(ctx, *bin, *keep)
+	err := run(ctx, *bin, *keep, *page)
 	if err != nil && ctx.Err() != nil {
 		err = errors.New("interrupted")
 	}
@@ -34,7 +35,7 @@ func main() {
 	}
 }
 
-func run(ctx context.Context, bin, keep string) (err error) {
+func run(ctx context.Context, bin, keep string, page bool) (err error) {
 	began := time.Now()
 	t := &terminal{dir: keep}
 	if t.bin, err = filepath.Abs(bin); err != nil {
@@ -50,7 +51,12 @@ func run(ctx context.Context, bin, keep string) (err error) {
 	}
 
 	s := &story{terminal: t}
-	err = s.tell(ctx)
+	if err = s.tell(ctx); err == nil {
+		fmt.Printf("\nThat took %.0f s.\n", time.Since(began).Seconds())
+		if page {
+			err = s.offerPage(ctx)
+		}
+	}
 	if s.running {
 		err = errors.Join(err, s.stopFleet(context.WithoutCancel(ctx)))
 	}
@@ -60,11 +66,11 @@ func run(ctx context.Context, bin, keep string) (err error) {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("\nThat took %.0f s, and nothing is left running.\n", time.Since(began).Seconds())
+	fmt.Println("\nNothing is left running.")
 	if keep == "" {
-		fmt.Println("To keep the windows and explore them yourself: make demo ARGS='-keep /tmp/larkspur'")
+		fmt.Println("To keep the windows, and explore them with `reprise ui`: make demo ARGS='-keep /tmp/larkspur'")
 	} else {
-		fmt.Printf("Now try: %s step %s %s\n", filepath.Join(bin, "reprise"), filepath.Join(keep, original), s.lateNotice.ID)
+		fmt.Printf("To see the incident in a browser: %s ui %s --find %s\n", filepath.Join(bin, "reprise"), filepath.Join(keep, original), s.shipment)
 	}
 	return nil
 }

@@ -53,14 +53,19 @@ func echo(command ...string) {
 	fmt.Println()
 }
 
-// run runs a command without showing it.
-func (t *terminal) run(ctx context.Context, command ...string) (stdout []byte, err error) {
+func (t *terminal) command(ctx context.Context, command ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, filepath.Join(t.bin, command[0]), command[1:]...)
 	cmd.Dir, cmd.Env = t.dir, append(os.Environ(), "REPRISE_CONFIG="+fleet+"/config.yaml")
 	// Ctrl-C reaches a command only through its context, so that a second one cannot cut the cleaning short.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(os.Interrupt) }, 30*time.Second
+	return cmd
+}
+
+// run runs a command without showing it.
+func (t *terminal) run(ctx context.Context, command ...string) (stdout []byte, err error) {
 	var stderr bytes.Buffer
+	cmd := t.command(ctx, command...)
 	cmd.Stderr = &stderr
 	if stdout, err = cmd.Output(); err != nil {
 		return nil, fmt.Errorf("%s: %w\n%s", strings.Join(command, " "), err, stderr.Bytes())

@@ -1,18 +1,20 @@
 package causal
 
-import (
-	"iter"
-	"slices"
-)
+import "iter"
 
-// Past returns, for each process, the number of its last event that leads to e. The steps are
-// those from some time through e's, and the answer is exact for events from that time on.
-func Past(steps iter.Seq[Step], e ID) map[uint64]uint64 {
-	last := map[uint64]uint64{e.Process: e.Seq}
-	for _, s := range slices.Backward(slices.Collect(steps)) {
-		if seq, ok := last[s.Process]; ok && s.Seq <= seq && s.Kind == Hear {
-			last[s.From.Process] = max(last[s.From.Process], s.From.Seq)
-		}
+// Precedes reports whether recorded messages lead from a to b.
+func (h History) Precedes(a, b Stamp) bool {
+	path, _ := h.search(a, a.Time, b.ID)
+	return path != nil
+}
+
+// Past returns, for each process, the number of its last event that leads to e. It is exact for
+// events stamped since a time.
+func (h History) Past(e ID, since int64) map[uint64]uint64 {
+	_, spans := h.search(Stamp{}, since, e) // no process is numbered 0, so the search runs its course
+	last := map[uint64]uint64{}
+	for _, s := range spans {
+		last[s.Process] = s.Last
 	}
 	return last
 }

@@ -12,7 +12,7 @@ func racesCommand(a *app) *cobra.Command {
 	var most int
 	cmd := &cobra.Command{
 		Use:   "races WINDOW TEXT",
-		Short: "List the deliveries that raced among those that hold some text, and the delay that would flip each pair",
+		Short: "List the deliveries that raced in the history of some text, and the delay that would flip each pair",
 		Long: `Two deliveries to one process raced if they came by different connections, and nothing that
 followed from the first led to the sending of the second. So they could have come the other way round.
 
@@ -20,16 +20,16 @@ Most races are harmless. Those between unlike requests are listed first, and a r
 		Args: cobra.ExactArgs(2),
 		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
 			a.label(in.Manifest)
-			found, err := in.Find(cmd.Context(), inspect.Search{Text: args[0], Progress: a.replayProgress()})
+			h, err := in.History(cmd.Context(), inspect.Search{Text: args[0], Progress: a.replayProgress()})
 			if err != nil {
 				return err
 			}
-			races, err := in.Races(cmd.Context(), found)
+			races, err := in.Races(h.Events)
 			if err != nil {
 				return err
 			}
 			if len(races) == 0 {
-				fmt.Fprintf(a.stderr, "No deliveries raced among the %d events that hold %q.\n", len(found), args[0])
+				fmt.Fprintf(a.stderr, "No deliveries raced among the %d events in the history of %q.\n", len(h.Events), args[0])
 			}
 			for i, r := range races {
 				switch {

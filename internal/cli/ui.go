@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -44,7 +46,10 @@ With a config, the page also shows the fleet's recording, and can pull windows f
 			} else {
 				_, err = fmt.Fprintf(a.stdout, "Open %s\nPress Ctrl-C when you are done.\n", server.URL(view))
 			}
-			return errors.Join(err, server.Serve(cmd.Context()))
+			// A terminal that closes must not leave pulled windows behind.
+			ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGHUP)
+			defer stop()
+			return errors.Join(err, server.Serve(ctx))
 		},
 	}
 	cmd.Flags().IntVar(&o.Port, "port", 0, "listen on this `port` of 127.0.0.1 (default: any that is free)")

@@ -1,8 +1,8 @@
 package inspect
 
 import (
+	"cmp"
 	"context"
-	"iter"
 	"time"
 
 	"reprise.dev/reprise/internal/causal"
@@ -32,27 +32,19 @@ func (in *Inspector) Cones(ctx context.Context, e Event, from, to int64) (*Cones
 		}
 		return named
 	}
-	var err error
-	return &Cones{
-		From: window.Time(from), To: window.Time(to),
-		Past:   byLife(causal.Past(in.hearings(ctx, from, e.Record.Time, &err), e.Stamp().ID)),
-		Future: byLife(causal.Future(in.hearings(ctx, e.Record.Time, to, &err), e.Stamp().ID)),
-	}, err
-}
-
-// hearings yields the reads of recorded writes between two times. It sets *failed if it cannot.
-func (in *Inspector) hearings(ctx context.Context, from, to int64, failed *error) iter.Seq[causal.Step] {
-	return func(yield func(causal.Step) bool) {
-		scan := Scan{Window: in.Window, Processes: in.Processes, Keep: func(_ *window.Segment, r *abi.Record) bool {
-			return r.Kind == abi.Read && r.Flags&abi.Tagged != 0
-		}}
-		for s, r := range scan.Records(from, to) {
-			if scan.Err = ctx.Err(); !yield(causal.Step{Stamp: stamp(s, r), Kind: causal.Hear, From: causal.ID{Process: r.Peer, Seq: r.Sent}}) {
-				break
+	l := &logs{in: in}
+	past := causal.History{Logs: l}.Past(e.Stamp().ID, from)
+	scan := Scan{
+		Window: in.Window, Processes: in.Processes,
+		Keep: func(_ *window.Segment, r *abi.Record) bool { return r.Kind == abi.Read && r.Flags&abi.Tagged != 0 },
+		Skip: func(p *window.Part) bool { return len(p.Heard) == 0 },
+	}
+	future := causal.Future(func(yield func(causal.Step) bool) {
+		for s, r := range scan.Records(e.Record.Time, to) {
+			if ctx.Err() != nil || !yield(causal.Step{Stamp: stamp(s, r), Kind: causal.Hear, From: causal.ID{Process: r.Peer, Seq: r.Sent}}) {
+				return
 			}
 		}
-		if scan.Err != nil {
-			*failed = scan.Err
-		}
-	}
+	}, e.Stamp().ID)
+	return &Cones{From: window.Time(from), To: window.Time(to), Past: byLife(past), Future: byLife(future)}, cmp.Or(l.failure(), scan.Err, ctx.Err())
 }

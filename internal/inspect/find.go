@@ -21,6 +21,8 @@ type Search struct {
 	Decoded bool
 	// Only, if set, chooses the events to look in.
 	Only func(*abi.Record) bool
+	// Most, if not 0, ends a search with ErrCrowded once one replay has found more than so many.
+	Most int
 	// Remember keeps beside the window what makes a Stepper quick in the epochs that were searched.
 	Remember bool
 	Progress func(done, total uint64)

@@ -18,7 +18,7 @@ func (in *Inspector) listen(ctx context.Context, q Search, segments map[*window.
 		return nil, nil
 	}
 	f := &finder{
-		in: in, text: []byte(q.Text), decoded: q.Decoded || strings.Trim(q.Text, "0123456789") == "", replies: replies,
+		in: in, text: []byte(q.Text), decoded: q.Decoded || strings.Trim(q.Text, "0123456789") == "", replies: replies, most: q.Most,
 		only: func(r *abi.Record) bool {
 			return q.From <= r.Time && r.Time <= until(q.To) && (q.Only == nil || q.Only(r))
 		},
@@ -43,6 +43,7 @@ type finder struct {
 	text    []byte
 	decoded bool
 	replies bool
+	most    int
 
 	recent sync.Map // for each segment under way, its *recent
 	mu     sync.Mutex
@@ -174,7 +175,9 @@ func (f *finder) hear(recent *recent, u *utterance, more []byte) error {
 		recent.found[u.record.Seq] = u
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		f.found = append(f.found, u)
+		if f.found = append(f.found, u); f.most > 0 && len(f.found) > f.most {
+			return ErrCrowded
+		}
 	}
 	return nil
 }

@@ -2,12 +2,10 @@ package inspect
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"time"
 
 	"reprise.dev/reprise/internal/causal"
-	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -25,8 +23,8 @@ type Race struct {
 // Races returns the races among the deliveries of a history, which is in the stored order. Each
 // delivery is tried against the nearest request and the nearest reply before it. Those that most
 // often matter come first: unlike requests, then like ones, then replies; and the earliest of each.
-func (in *Inspector) Races(ctx context.Context, history []Message) ([]Race, error) {
-	races := []Race{}
+func (in *Inspector) Races(history []Message) ([]Race, error) {
+	races, l := []Race{}, &logs{in: in}
 	earlier := map[*window.Process][]*Message{}
 	for i := range history {
 		second := &history[i]
@@ -34,7 +32,7 @@ func (in *Inspector) Races(ctx context.Context, history []Message) ([]Race, erro
 			continue
 		}
 		for _, first := range rivals(earlier[second.Segment.Process], second) {
-			caused, err := in.causes(ctx, first, second, history[:i])
+			caused, err := l.causes(first, second, history[:i])
 			if err != nil {
 				return nil, err
 			}
@@ -60,36 +58,17 @@ func rivals(earlier []*Message, m *Message) (found []*Message) {
 }
 
 // causes reports whether the first delivery led to the sending of the second.
-func (in *Inspector) causes(ctx context.Context, first, second *Message, before []Message) (bool, error) {
+func (l *logs) causes(first, second *Message, before []Message) (bool, error) {
 	if second.SentAt == nil { // then a word to the outside between the two is taken to be its cause
 		return slices.ContainsFunc(before, func(m Message) bool {
 			return m.Kind == Send && m.Peer == Outside && m.ID.Life == first.ID.Life && m.ID.Seq > first.ID.Seq
 		}), nil
 	}
-	sent, err := in.Event(*second.SentAt)
+	sent, err := l.in.Event(*second.SentAt)
 	if err != nil || sent.Record.Time < first.Record.Time {
 		return false, err
 	}
-	if reaches(before, first.ID, sent.ID) { // which is usual, and takes no reading of the whole fleet's logs
-		return true, nil
-	}
-	_, caused := causal.Chain(in.hearings(ctx, first.Record.Time, sent.Record.Time, &err), first.Stamp().ID, sent.Stamp().ID)
-	return caused, err
-}
-
-// reaches reports whether some of the messages lead from one event to another.
-func reaches(messages []Message, from, to format.EventID) bool {
-	reached := map[string]uint64{from.Life: from.Seq}
-	holds := func(e format.EventID) bool {
-		first, ok := reached[e.Life]
-		return ok && first <= e.Seq
-	}
-	for i := range messages {
-		if m := &messages[i]; m.SentAt != nil && holds(*m.SentAt) && !holds(m.ID) {
-			reached[m.ID.Life] = m.ID.Seq
-		}
-	}
-	return holds(to)
+	return causal.History{Logs: l}.Precedes(first.Stamp(), sent.Stamp()), l.failure()
 }
 
 func (r *Race) rank() int {

@@ -12,8 +12,8 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-// ErrCrowded is returned for a slice that holds more events than were asked for.
-var ErrCrowded = errors.New("there are too many events to list; choose less time or fewer processes")
+// ErrCrowded is returned when there are more events than were asked for.
+var ErrCrowded = errors.New("there are too many events to show")
 
 // Slice returns the events of the usual kinds that some processes had between two times, in the
 // stored order. A send and its delivery are linked if both are in it. It replays nothing, so there
@@ -39,7 +39,7 @@ func (in *Inspector) Slice(ctx context.Context, processes []*window.Process, fro
 	return slice, cmp.Or(scan.Err, ctx.Err())
 }
 
-// isMark reports whether an event is one that befalls a process, and is worth seeing from afar.
+// isMark reports whether an event is one that befalls a process.
 func isMark(r *abi.Record) bool {
 	return r.Kind == abi.Fault || r.Kind == abi.Exit || r.Kind == abi.Start || r.Kind == abi.Signal
 }

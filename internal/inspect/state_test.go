@@ -30,6 +30,13 @@ func found(t *testing.T, in *Inspector, text string) []Message {
 	return messages
 }
 
+func TestASearchGivesUpOnWhatIsTooCommon(t *testing.T) {
+	in, _ := relay(t)
+	if _, err := in.History(t.Context(), Search{Text: "small", Most: 3}); !errors.Is(err, ErrCrowded) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func story(messages []Message) (lines []string) {
 	for _, m := range messages {
 		lines = append(lines, fmt.Sprint(m.Process, " ", m.Kind))

@@ -48,8 +48,8 @@ func (a *asking) stacks(ctx context.Context) ([]core.Goroutine, error) {
 	return inside(ctx, a, (*core.Core).Goroutines)
 }
 
-func (a *asking) locals(ctx context.Context) ([]core.Value, error) {
-	return inside(ctx, a, func(c *core.Core) ([]core.Value, error) { return c.Locals(a.Goroutine, a.Frame) })
+func (a *asking) locals(ctx context.Context) ([]core.Variable, error) {
+	return inside(ctx, a, func(c *core.Core) ([]core.Variable, error) { return c.Locals(a.Goroutine, a.Frame) })
 }
 
 func (a *asking) print(ctx context.Context) (core.Value, error) {

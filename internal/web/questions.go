@@ -20,12 +20,15 @@ const (
 	mostEvents = 5000
 	// coneReach bounds how far from an event its past and future are followed.
 	coneReach = 5 * time.Second
+	// A search from a time goes no further than the first of these, and ends when the text has been absent for the second.
+	huntWithin, huntGap = 10 * time.Minute, 10 * time.Second
 )
 
 // A question is about one window. Each sort uses the fields that it needs. Times are in µs.
 type question struct {
 	ref
 	Text      string         `json:"q"`
+	Near      int64          `json:"near,string"`
 	Event     format.EventID `json:"event"`
 	Other     format.EventID `json:"other"`
 	From      int64          `json:"from"`
@@ -119,7 +122,7 @@ func (a *asking) outline(context.Context) (outline, error) {
 }
 
 func (a *asking) tile(ctx context.Context) (*inspect.Tile, error) {
-	return a.in.Tile(ctx, a.From, a.Step)
+	return a.in.Tile(ctx, a.From, a.Step, inspect.TileBudget)
 }
 
 func (a *asking) slice(ctx context.Context) ([]inspect.Message, error) {
@@ -128,24 +131,27 @@ func (a *asking) slice(ctx context.Context) ([]inspect.Message, error) {
 }
 
 type history struct {
-	Events []inspect.Message `json:"events"`
-	Races  []inspect.Race    `json:"races"`
+	*inspect.History
+	Races []inspect.Race `json:"races"`
 }
 
+// history searches the whole window, or if it is told roughly when, outwards from there.
 func (a *asking) history(ctx context.Context) (history, error) {
-	return once(ctx, a.jobs, a.meter, a.in.key("history", a.Text), func(ctx context.Context, m *meter) (h history, err error) {
-		found, err := a.in.Find(ctx, inspect.Search{Text: a.Text, Progress: m.of("Replaying, to read every message")})
+	return once(ctx, a.jobs, a.meter, a.in.key("history", a.Text, fmt.Sprint(a.Near)), func(ctx context.Context, m *meter) (h history, err error) {
+		q := inspect.Search{Text: a.Text, Most: mostEvents, Remember: true, Progress: m.of("Replaying, to read every message")}
+		if a.Near == 0 {
+			h.History, err = a.in.History(ctx, q)
+		} else {
+			h.History, err = inspect.Trace(ctx, q, inspect.Hunt{Reach: a.in.Around(a.Near), Around: a.Near, Within: huntWithin, Gap: huntGap})
+		}
 		if err != nil {
 			return h, err
 		}
-		if len(found) > mostEvents {
-			return h, fmt.Errorf("%d events hold %q: %w", len(found), a.Text, inspect.ErrCrowded)
-		}
 		m.of("Looking for races")
-		if h.Races, err = a.in.Races(ctx, found); err != nil {
+		if h.Races, err = a.in.Races(h.Events); err != nil {
 			return h, err
 		}
-		h.Events, err = a.in.WithMarks(found)
+		h.Events, err = a.in.WithMarks(h.Events)
 		return h, err
 	})
 }

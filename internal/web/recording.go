@@ -3,6 +3,7 @@ package web
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"reprise.dev/reprise/internal/audit"
 	"reprise.dev/reprise/internal/catalog"
 	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/fault"
 	"reprise.dev/reprise/internal/inject"
 	"reprise.dev/reprise/internal/roster"
 	"reprise.dev/reprise/internal/seal"
@@ -114,13 +116,15 @@ func (s *Server) recording(ctx context.Context, m *meter, q struct{ Seconds int6
 	}
 	r := &recording{Now: status.Now, Spans: describeAll(spans)}
 	for _, c := range status.Clusters {
-		shown := cluster{Name: c.Manifest.Cluster, Hosts: len(c.Manifest.Stored), Spans: []span{}}
+		shown := cluster{Name: c.Manifest.Cluster, Hosts: len(c.Manifest.Stored)}
 		if c.Failure != nil {
 			shown.Failure = c.Failure.Error()
 		}
+		var own []seal.Span
 		for _, s := range spans {
-			shown.Spans = append(shown.Spans, describe(blame(s, c.Manifest)))
+			own = append(own, blame(s, c.Manifest))
 		}
+		shown.Spans = describeAll(seal.Join(own))
 		r.Clusters = append(r.Clusters, shown)
 	}
 	if r.Faults, err = f.injections(ctx, last); err != nil {
@@ -155,12 +159,13 @@ func (f *fleet) injections(ctx context.Context, last time.Duration) ([]injection
 	defer cancel()
 	all := []injection{}
 	entries, err := f.catalog.Audit(ctx, last)
+	orders, other := f.faults.List(ctx)
 	for _, e := range entries {
-		if e.Action != audit.Pull {
-			all = append(all, injection{From: e.Time, What: strings.TrimSpace(e.Who + ": " + string(e.Action) + " " + e.Detail)})
+		inForce := slices.ContainsFunc(orders, func(o fault.Order) bool { return e.Detail == fmt.Sprintf("%x: %v", o.ID, o.Fault) })
+		if e.Action != audit.Pull && !inForce {
+			all = append(all, injection{From: e.Time, What: strings.TrimSpace(fmt.Sprintf("%s by %s %s", e.Action, e.Who, e.Detail))})
 		}
 	}
-	orders, other := f.faults.List(ctx)
 	for _, o := range orders {
 		all = append(all, injection{From: o.Applied + o.After.Microseconds(), To: o.Expires(), What: "in force: " + o.String()})
 	}

@@ -3,7 +3,7 @@
 import {ask, takeToken} from './ask.js';
 import {fill, h, onKeys} from './dom.js';
 import {load} from './panels/notice.js';
-import {address, adjust, current, windowOf} from './route.js';
+import {address, adjust, current, searchOf, windowOf} from './route.js';
 import {compareView} from './views/compare.js';
 import {historyView} from './views/history.js';
 import {recordingView} from './views/recording.js';
@@ -17,7 +17,7 @@ let shown = {};
 function route() {
   const fresh = current().token;
   takeToken();
-  const r = current(), key = JSON.stringify([r.view, r.w, r.delay, r.q]);
+  const r = current(), key = JSON.stringify([r.view, r.w, r.delay, r.q, r.near]);
   if (key === shown.key && !fresh) return shown.update?.(r);
 
   shown.controller?.abort();
@@ -41,8 +41,8 @@ function showTrail(r, shelf) {
   const steps = [
     shelf.live && ['Live recording', {view: 'recording'}],
     r.w && [r.w, {w: r.w}],
-    r.q && [r.q, {w: r.w, q: r.q}],
-    r.delay.length > 0 && ['What if', {view: 'compare', ...windowOf(r), q: r.q}],
+    r.q && [r.q, {w: r.w, ...searchOf(r)}],
+    r.delay.length > 0 && ['What if', {view: 'compare', ...windowOf(r), ...searchOf(r)}],
     r.delay.length > 0 && r.view !== 'compare' && ['The rerun alone', r],
   ].filter(Boolean);
   fill($('#trail'), steps.map(([name, to]) => h('a', {href: address(to)}, name)));
@@ -53,7 +53,9 @@ function showTrail(r, shelf) {
 $('#search').onsubmit = e => {
   e.preventDefault();
   search.blur();
-  location.hash = address({...windowOf(current()), q: search.value.trim()});
+  // Whoever has zoomed in on a window knows roughly when, which in a long one saves most of the replay.
+  const r = current(), [from, to] = (r.t ?? '').split('-').map(Number);
+  location.hash = address({...windowOf(r), q: search.value.trim(), near: r.q ? r.near : Math.round((from + to) / 2)});
 };
 search.onkeydown = e => { if (e.key === 'Escape') search.blur(); };
 

@@ -2,15 +2,16 @@
 //
 //   view     "recording" or "compare"; otherwise the history of q, or with no q the whole window
 //   w, delay the window, and the reruns of it that lead to the one in sight
-//   q        the text that was searched for
+//   q, near  the text that was searched for, and the time to search outwards from, if not all
 //   e, b     the chosen event, and a second one to relate it to
 //   inside   set while looking inside the process; print is an expression to show there
 //   clock    "wall" for the hosts' own clocks
 //   t        the stretch of time in sight, in µs, as from-to
 //   open     the services whose processes each have a lane
+//   hide     the processes whose events are left out of a history
 //   last     how many seconds of the recording are shown
 
-const lists = ['delay', 'open'];
+const lists = ['delay', 'open', 'hide'];
 
 export function current() {
   const params = new URLSearchParams(location.hash.slice(1));
@@ -36,11 +37,17 @@ export function adjust(changes) {
   dispatchEvent(new Event('hashchange'));
 }
 
+export const nothingChosen = {e: null, b: null, inside: null, print: null};
+
+export const toggled = (list, item) => list.includes(item) ? list.filter(other => other !== item) : [...list, item];
+
 // windowOf names the window of a route, as every question does.
 export const windowOf = ({w, delay}) => ({w, delay});
 
+export const searchOf = ({q, near}) => ({q, near});
+
 // rerunAddress is where to see what comes of making a message late.
 export function rerunAddress(id, by) {
-  const {w, delay, q} = current();
-  return address({view: 'compare', w, delay: [...delay, `${id}=${by}`], q});
+  const {w, delay, q, near} = current();
+  return address({view: 'compare', w, delay: [...delay, `${id}=${by}`], q, near});
 }

@@ -10,13 +10,14 @@ const glide = matchMedia('(prefers-reduced-motion)').matches ? 1 : 400; // ms, f
 // only the rows in sight, so the size of the fleet does not matter to it.
 //
 // Its scene has rows, events and clock; and, where there are any: chosen, second, cones, chain,
-// races, race (the one in focus), parting, and underlay, a function that paints beneath the events.
-// It fires "choose" for an event or the background, "fold" for a service, and "scroll".
+// race, leads, hidden, parting, delayed, and underlay, a function that paints beneath the events.
+// A click fires "fold" on a service, "name" on a process's name, and otherwise "choose".
 export class Diagram extends EventTarget {
   scene = {rows: [], events: [], clock: 't'};
   gutter = 168;
   axis = axis;
   top = 0;
+  byId = new Map();
   #pending = false;
 
   constructor(viewport, signal, {least = laneHeight.least} = {}) {
@@ -90,7 +91,7 @@ export class Diagram extends EventTarget {
 
     const left = this.gliding ? Math.max(0, 1 - (performance.now() - this.gliding.since) / glide) ** 3 : 0;
     for (const e of this.scene.events) {
-      e.row = this.rowOf.get(e.process);
+      e.row = this.scene.hidden?.includes(e.process) ? undefined : this.rowOf.get(e.process);
       [e.x, e.y] = [this.x(e[this.scene.clock]), e.row && this.y(e.row)];
       if (left) e.x += ((this.gliding.from.get(e) ?? e.x) - e.x) * left;
     }
@@ -130,8 +131,10 @@ export class Diagram extends EventTarget {
     canvas.onpointerup = e => {
       const {event, row} = this.#under(e), clicked = held?.moved < 4;
       held = null;
-      if (clicked && !event && row?.key) this.dispatchEvent(new CustomEvent('fold', {detail: row.key}));
-      else if (clicked) this.dispatchEvent(new CustomEvent('choose', {detail: {event, second: e.shiftKey}}));
+      const fire = (name, detail) => clicked && this.dispatchEvent(new CustomEvent(name, {detail}));
+      if (!event && row?.key) fire('fold', row.key);
+      else if (e.offsetX < this.gutter && row?.kind === 'process') fire('name', row.label);
+      else fire('choose', {event, second: e.shiftKey});
     };
     canvas.onpointercancel = () => { held = null; };
     canvas.onpointerleave = () => { this.tip.hidden = true; };
@@ -146,7 +149,7 @@ export class Diagram extends EventTarget {
 
   #hover(pointer) {
     const {event: e, row} = this.#under(pointer);
-    this.canvas.style.cursor = e || row?.key ? 'pointer' : '';
+    this.canvas.style.cursor = e || row?.key || this.scene.hidden && pointer.offsetX < this.gutter ? 'pointer' : '';
     if (this.tip.hidden = !e) return;
     fill(this.tip, h('b', e.title), ' ', direction(e), h('.soft', `${e.kind} · ${e.process} · ${timeOfDay(e[this.scene.clock])}`));
     const [x, y] = [Math.min(e.x + 12, this.width - this.tip.offsetWidth - 8), e.y > this.height - 70 ? e.y - 62 : e.y + 14];

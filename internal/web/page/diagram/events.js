@@ -1,20 +1,23 @@
 // Paints a diagram's events: arrows for messages, a mark for each event, and as many labels as fit.
 
 import {length} from '../words.js';
-import {box, hueOf, stroke, write} from './pen.js';
+import {paintLabels} from './labels.js';
+import {box, hueOf, stroke} from './pen.js';
 
-const faint = 0.16;
+const isMessage = e => e.kind === 'send' || e.kind === 'deliver';
+const isMinor = (e, {leads}) => leads && !leads.has(e.process);
 
 export function paintEvents(d) {
   const events = d.scene.events.filter(e => e.row), labels = [];
   for (const e of events) [e.label, e.side] = [null, sideOf(e, d.scene)];
   paintCones(d, events);
   paintParting(d);
-  paintRaces(d, labels);
+  paintRace(d, labels);
   const arrows = events.flatMap(e => arrowOf(d, e) ?? []);
   for (const arrow of arrows.sort((a, b) => a.weight - b.weight)) paintArrow(d, arrow, labels);
-  for (const e of events) if (e.x > d.gutter - 10 && e.x < d.width + 10) paintMark(d, e, labels);
-  paintLabels(d, labels);
+  const inSight = events.filter(e => e.x > d.gutter - 10 && e.x < d.width + 10 && e.y > 0 && e.y < d.height);
+  for (const e of inSight.sort((a, b) => isMessage(b) - isMessage(a))) paintMark(d, e, labels);
+  paintLabels(d, labels, inSight);
 }
 
 // sideOf says how an event stands to the chosen one: "past", "future", "apart", or nothing.
@@ -41,15 +44,15 @@ function paintParting({pen, colours, scene, ...d}) {
   stroke(pen, colours.rerun, 1.5, x, 0, x, d.height, [5, 4]);
 }
 
-function paintRaces(d, labels) {
-  for (const race of d.scene.chosen ? [] : d.scene.races ?? []) {
-    const [a, b] = [race.first, race.second].map(e => d.byId.get(e.id)), focus = race === d.scene.race;
-    box(d.pen, d.colours.race, focus ? 0.3 : 0.12, Math.min(a.x, b.x) - 9, a.y - 9, Math.abs(b.x - a.x) + 18, 18, 9);
-    if (focus) {
-      labels.push({rank: 0, text: `raced, ${length(race.gap_ns / 1000)} apart`, x: (a.x + b.x) / 2, y: a.y, colour: d.colours.race, solid: true, rise: 21, below: true});
-    }
-  }
+function paintRace(d, labels) {
+  const {race, chosen} = d.scene, [a, b] = [race?.first, race?.second].map(e => d.byId.get(e?.id));
+  if (chosen || !a?.row) return;
+  box(d.pen, d.colours.race, 0.22, Math.min(a.x, b.x) - 9, a.y - 9, Math.abs(b.x - a.x) + 18, 18, 9);
+  labels.push({rank: 0, text: `raced, ${length(race.gap_ns / 1000)} apart`, spots: [{x: (a.x + b.x) / 2, y: a.y + 21}, ...around(a)], colour: d.colours.race, solid: true});
 }
+
+// around lists the places for the label of a mark, the best first. Each is where its middle, or one side, would be.
+const around = ({x, y}) => [{x, y: y - 18}, {x, y: y + 18}, {x: x - 4, y: y - 18, side: 1}, {x: x + 20, y, side: 1}, {x: x - 4, y: y + 18, side: 1}];
 
 // arrowOf returns the message that ends at a delivery, or that leaves the record at a send.
 function arrowOf(d, e) {
@@ -59,12 +62,12 @@ function arrowOf(d, e) {
   else if (outside && e.kind === 'send') [from, to] = [e, {...e, x: e.x + stub * 0.7, y: e.y - stub}];
   if (!from?.row || Math.max(from.x, to.x) < d.gutter || Math.min(from.x, to.x) > d.width) return null;
 
-  const arrow = {from, to, event: e, outside, colour: outside ? colours.soft : hueOf(colours, from.row), weight: e.reply ? 1 : 1.4, alpha: e.reply ? 0.55 : 0.9};
+  const arrow = {from, to, event: e, outside, colour: outside ? colours.soft : hueOf(colours, from.row), weight: e.reply ? 1.1 : 1.5, alpha: e.reply ? 0.7 : 1};
   const side = to.side === 'past' || !to.side ? from.side && 'past' : from.side === 'future' || !from.side ? 'future' : 'apart';
   if (scene.chosen && (from.id === scene.chosen.id || to.id === scene.chosen.id) && !scene.chain) {
     Object.assign(arrow, {colour: colours.ink, weight: 2.2, alpha: 1, bold: true});
   } else if (side === 'apart' || scene.chain && from.side === 'apart') {
-    Object.assign(arrow, {colour: colours.soft, weight: 0.9, alpha: faint * 1.5, muted: true});
+    Object.assign(arrow, {colour: colours.soft, weight: 0.9, alpha: 0.25, muted: true});
   } else if (side) {
     Object.assign(arrow, {colour: colours[side]}, scene.chain && {weight: 2.4, alpha: 1, bold: true});
   } else if (scene.clock === 'wall' && to.wall < from.wall) {
@@ -73,6 +76,8 @@ function arrowOf(d, e) {
     Object.assign(arrow, {colour: colours.race, weight: 2.6, alpha: 1, bold: true});
   } else if (scene.delayed === e.id) {
     Object.assign(arrow, {colour: colours.rerun, weight: 2.6, alpha: 1, bold: true});
+  } else if (isMinor(from, scene) || isMinor(to, scene)) {
+    Object.assign(arrow, {weight: 0.9, alpha: 0.33, muted: true});
   }
   return arrow;
 }
@@ -92,18 +97,18 @@ function paintArrow({pen}, {from, to, event, outside, colour, weight, alpha, bol
   pen.lineTo(reach - head, -head * 0.42);
   pen.fill();
   pen.restore();
-  if (outside && !event.reply && !muted) {
-    labels.push({rank: 4, text: event.title, x: to === event ? from.x : to.x, y: Math.min(from.y, to.y), colour, rise: 7, event});
-  } else if (!muted && (bold || !event.reply && event.method)) {
-    labels.push({rank: bold ? 1 : 6, text: event.title, x: (from.x + to.x) / 2, y: (from.y + to.y) / 2, colour, rise: 0, event, repeats: !bold});
-  }
+  if (muted || !bold && (event.reply || !event.method)) return;
+  const along = share => ({x: from.x + (to.x - from.x) * share, y: from.y + (to.y - from.y) * share}), middle = along(0.5);
+  const beside = [{x: middle.x - 5, y: middle.y, side: -1}, {x: middle.x + 5, y: middle.y, side: 1}];
+  const spots = outside ? [{...along(to === event ? 0 : 1), side: to === event ? -1 : 1}, ...beside] : reach < 70 ? beside : [0.5, 0.35, 0.65, 0.2, 0.8].map(along);
+  labels.push({rank: bold ? 1 : 6, text: event.title, spots, colour, event, repeats: !bold && !outside});
 }
 
 function paintMark(d, e, labels) {
   const {pen, colours, scene} = d, {x, y} = e, chosen = e.id === scene.chosen?.id || e.id === scene.second?.id;
-  const message = e.kind === 'send' || e.kind === 'deliver';
-  const colour = colours[e.alarm] ?? colours[e.side] ?? (message && e.side !== 'apart' ? hueOf(colours, e.row) : colours.soft);
-  Object.assign(pen, {globalAlpha: e.side === 'apart' && !chosen ? 0.4 : 1, fillStyle: colour, strokeStyle: colour, lineWidth: 1.5});
+  const message = isMessage(e);
+  const colour = colours[e.alarm] ?? colours[e.side] ?? (message && e.side !== 'apart' ? hueOf(colours, e.row) : e.kind === 'output' && !e.side ? colours.ink : colours.soft);
+  Object.assign(pen, {globalAlpha: !chosen && (e.side ? e.side === 'apart' : isMinor(e, scene)) ? 0.4 : 1, fillStyle: colour, strokeStyle: colour, lineWidth: 1.5});
   pen.beginPath();
   (shapes[e.kind] ?? shapes.other)(pen, x, y, e.alarm ? 6 : 4.5);
   pen.globalAlpha = 1;
@@ -115,7 +120,8 @@ function paintMark(d, e, labels) {
   }
   if (!message && (e.alarm || e.text || chosen)) {
     const rank = chosen ? 0 : e.alarm === 'error' ? 2 : e.alarm ? 3 : 5;
-    labels.push({rank, text: e.title, x, y, colour: colours[e.alarm] ?? colours.ink, solid: e.alarm === 'error', tinted: true, rise: 18, event: e, dim: e.side === 'apart'});
+    const spots = around(e).slice(e.process === scene.race?.first.process ? 2 : 0); // clear of the race's arrows
+    labels.push({rank, text: e.title, spots, colour: colours[e.alarm] ?? colours.ink, solid: e.alarm === 'error', tinted: true, event: e, dim: e.side === 'apart'});
   }
 }
 
@@ -140,28 +146,3 @@ const shapes = {
   },
   other(pen, x, y, r) { pen.fillRect(x - 1, y - r, 2, 2 * r); },
 };
-
-// mostLabels bounds the work in a crowded diagram, where few would fit anyway.
-const mostLabels = 300;
-
-// paintLabels places the most important first, each above its point or else below, or not at all.
-function paintLabels({pen, colours, ...d}, labels) {
-  const placed = [];
-  for (const l of labels.filter(l => l.x > d.gutter && l.x < d.width).sort((a, b) => a.rank - b.rank).slice(0, mostLabels)) {
-    const font = pen.font = `${l.solid || l.rank < 2 ? 650 : 520} 11px ${colours.sans}`, width = pen.measureText(l.text).width + 12;
-    const x = Math.max(d.gutter + 4, Math.min(l.x - width / 2, d.width - width - 8));
-    const clashes = y => y < d.axis + 8 || y > d.height - 8 || placed.some(p => {
-      const room = l.repeats && p.text === l.text ? 70 : 0; // one name serves the arrows around it
-      return Math.abs(p.y - y) < 18 + room && p.x < x + width + 2 + room && x < p.x + p.width + 2 + room;
-    });
-    const y = (l.below ? [l.y + l.rise, l.y - l.rise] : [l.y - l.rise, l.y + l.rise]).find(y => !clashes(y));
-    if (y === undefined) continue;
-    placed.push({x, y, width, text: l.text});
-    if (l.event) l.event.label = placed.at(-1);
-    box(pen, colours.paper, l.tinted ? 1 : 0.88, x, y - 8.5, width, 17, 5);
-    if (l.solid || l.tinted) box(pen, l.colour, l.solid && !l.dim ? 1 : 0.12, x, y - 8.5, width, 17, 5);
-    pen.globalAlpha = l.dim ? 0.55 : 1;
-    write(pen, font, l.solid && !l.dim ? colours.paper : l.colour, l.text, x + 6, y + 0.5);
-    pen.globalAlpha = 1;
-  }
-}

@@ -24,12 +24,14 @@ export function paintFrame(d) {
       box(pen, hue, 0.07, 0, y - row.height / 2, d.gutter, row.height);
       box(pen, hue, 1, 16, y - 4, 8, 8, 2);
       write(pen, font(700, 11), hue, clipped(row.label.toUpperCase(), 16), 30, y + 0.5);
-    } else if (row.kind === 'service') {
-      write(pen, font(400, 11), colours.soft, row.shut ? '▸' : '▾', 17, y);
-      write(pen, font(600, 12.5), colours.ink, clipped(row.label, 14), 30, y);
+    } else if (row.size) {
+      if (row.key) write(pen, font(400, 11), colours.soft, row.shut ? '▸' : '▾', 17, y);
+      write(pen, font(600, 12.5), row.key ? colours.ink : hue, clipped(row.label, 14), 30, y);
       write(pen, font(400, 11), colours.soft, `× ${row.size}`, d.gutter - 10, y, 'right');
     } else {
-      write(pen, font(chosen ? 700 : 450, 12.5), colours.ink, clipped(row.label, 18), row.nested ? 40 : 30, y);
+      const minor = d.scene.leads && !d.scene.leads.has(row.label), [x, label] = [row.nested ? 40 : 30, clipped(row.label, 18)];
+      write(pen, font(chosen ? 700 : minor ? 400 : 500, 12.5), minor && !chosen ? colours.soft : colours.ink, label, x, y);
+      if (d.scene.hidden?.includes(row.label)) stroke(pen, colours.ink, 1, x, y, x + pen.measureText(label).width, y);
     }
   }
 

@@ -1,7 +1,7 @@
 // lanes groups processes by cluster and service, keeping their order, and returns a diagram's rows.
 // Every life of one name shares a lane. A service has one lane for all its processes if folded says so.
 //
-// A row has a kind (cluster, service or process), a label, its cluster's hue, and as members the
+// A row has a kind (cluster, total, service or process), a label, its cluster's hue, and as members the
 // places in the list of the processes that are drawn on it.
 export function lanes(processes, folded = () => undefined) {
   const rows = [], all = processes.map((p, index) => ({...p, index}));
@@ -21,8 +21,25 @@ export function lanes(processes, folded = () => undefined) {
   return rows;
 }
 
+// withTotals puts first a lane that sums up each cluster, since a large fleet's do not fit on a screen.
+// No event is drawn on these, so they have no names.
+export function withTotals(rows) {
+  const totals = [...Map.groupBy(rows, row => row.hue).values()].map(([cluster, ...own]) => {
+    const size = own.reduce((n, row) => n + row.names.length, 0);
+    return {...cluster, kind: 'total', size, members: own.flatMap(row => row.members)};
+  });
+  return [{kind: 'cluster', label: 'the whole fleet', members: [], names: []}, ...totals, ...rows];
+}
+
 // lanesOf returns the rows for some events, with processes in the order that the story reaches them.
 export function lanesOf(events, outline) {
   const byName = new Map(outline.processes.map(p => [p.name, p]));
   return lanes([...new Set(events.map(e => e.process))].map(name => byName.get(name) ?? {name}));
+}
+
+// leadsOf names the processes that print, or that face the outside. A history is mostly about them,
+// so messages to and from the others are drawn lighter.
+export function leadsOf(events) {
+  const leads = new Set(events.filter(e => e.alarm || e.kind === 'output' || e.peer === 'outside').map(e => e.process));
+  return leads.size > 1 ? leads : undefined;
 }

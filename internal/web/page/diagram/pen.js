@@ -1,6 +1,6 @@
 // Small strokes that the painters share.
 
-export const hueOf = (colours, row) => colours.hues[row.hue % colours.hues.length];
+export const hueOf = (colours, row) => colours.hues[row.hue % colours.hues.length] ?? colours.soft;
 
 export function box(pen, colour, alpha, x, y, width, height, radius = 0) {
   Object.assign(pen, {fillStyle: colour, globalAlpha: alpha});

@@ -64,14 +64,14 @@ export class Tiles {
   count(d, rows) {
     let total = 0;
     const wanted = this.wanted(d);
-    for (const row of rows) this.#eachBucket(d, wanted, row, (from, to, n, step) => { total += n * (to - from) / step; });
+    for (const row of rows.filter(row => row.names.length)) this.#eachBucket(d, wanted, row, (from, to, n, step) => { total += n * (to - from) / step; });
     return total;
   }
 
-  // paint draws each row's messages as bars, whose height goes by the root of their rate.
-  paint(d) {
+  // paint draws the wanted rows' messages as bars, whose height goes by the root of their rate.
+  paint(d, wants) {
     const {pen} = d, wanted = this.wanted(d), peaks = {};
-    const rows = d.rowsInSight().filter(row => row.members.length).map(row => {
+    const rows = d.rowsInSight().filter(row => row.members.length && wants(row)).map(row => {
       const bars = [];
       this.#eachBucket(d, wanted, row, (from, to, n, step) => {
         bars.push([d.x(from), d.x(to), n / step]);

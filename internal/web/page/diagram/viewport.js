@@ -11,7 +11,7 @@ export function elastic(times) {
   const ts = [...new Set(times)].sort((a, b) => a - b);
   if (ts.length < 2) return linear((ts[0] ?? 0) - 1000, (ts[0] ?? 0) + 1000);
   const us = [0];
-  for (let i = 1; i < ts.length; i++) us.push(us[i - 1] + 20 + Math.sqrt(Math.min(ts[i] - ts[i - 1], 1e6)));
+  for (let i = 1; i < ts.length; i++) us.push(us[i - 1] + 60 + Math.sqrt(Math.min(ts[i] - ts[i - 1], 1e6)));
   const margin = 0.045, total = us.at(-1), beyond = (ts.at(-1) - ts[0]) * margin;
   const places = [0, ...us.map(u => margin + (1 - 2 * margin) * u / total), 1], knots = [ts[0] - beyond, ...ts, ts.at(-1) + beyond];
   return {place: t => interpolate(knots, places, t), time: u => interpolate(places, knots, u)};

@@ -1,5 +1,5 @@
 import {h} from '../dom.js';
-import {address} from '../route.js';
+import {address, searchOf, windowOf} from '../route.js';
 import {count} from '../words.js';
 
 // banners say, above every view of it, that a window is not the whole of what happened.
@@ -10,7 +10,7 @@ export function banners(outline, r) {
     outline.derived && h('.banner.rerun', h('b', 'A rerun, not what happened.'), h('span', outline.derived),
       !outline.reruns ? h('span.aside', 'What it assumed was printed when it was made.')
         : r.view === 'compare' ? h('span.aside', told)
-          : h('a.aside', {href: address({view: 'compare', w: r.w, delay: r.delay, q: r.q})}, `${told}: compare the two runs`)),
+          : h('a.aside', {href: address({view: 'compare', ...windowOf(r), ...searchOf(r)})}, `${told}: compare the two runs`)),
     outline.absent && h('.banner.partial', h('b', 'A partial window.'), h('span', `It lacks whatever ran on ${outline.absent.join(', ')}.`)),
   ];
 }

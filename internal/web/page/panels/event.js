@@ -2,7 +2,7 @@
 
 import {ask} from '../ask.js';
 import {fill, h, marked} from '../dom.js';
-import {here, rerunAddress, windowOf} from '../route.js';
+import {here, nothingChosen, rerunAddress, windowOf} from '../route.js';
 import {direction, indented, length, timeOfDay, toEvent} from '../words.js';
 import {line} from './findings.js';
 import {insidePanel} from './inside.js';
@@ -18,19 +18,21 @@ export function eventPanel(e, r, signal, {step, races = []}) {
       h('.actions', h(`span.chip.${e.alarm ?? ''}`, e.kind), h('span.soft.grow', e.process),
         h('button.quiet.round', {title: 'Step back (←)', onclick: () => step(-1)}, '←'),
         h('button.quiet.round', {title: 'Step on (→)', onclick: () => step(1)}, '→'),
-        close({e: null, b: null})),
+        close(nothingChosen)),
       h('h2', e.title, ' ', h('span.soft', direction(e))),
       h('dl.facts',
         h('dt', 'Event'), h('dd.mono', e.id),
         e.method && [h('dt', 'Method'), h('dd.mono', e.method)],
+        e.traceparent && [h('dt', 'Trace'), h('dd.mono', e.traceparent)],
         h('dt', 'Time'), h('dd', h('span.mono', timeOfDay(e.t)),
           Math.abs(skew) >= 1000 && h('span.soft', ` · its clock was ${length(Math.abs(skew))} ${skew > 0 ? 'fast' : 'slow'}`))),
+      e.unconfirmed && h('p.complaint', 'Its process was killed just then, so this may never have been written.'),
       h('.actions', Object.entries(links).map(([link, name]) => e[link] && button(name, here({e: e[link]}), 'small')))),
     h('nav.tabs', tab('What it said', null), tab('Inside the process', 1)),
     r.inside ? insidePanel(e, r, signal) : [
       h('section', bodyOf(e, r, signal)),
       message && (e.kind === 'deliver' || e.delivered_at) && delayForm(e, races),
-      h('section', h('p.soft', h('kbd', 'Shift'), ' click another event to see whether one led to the other.')),
+      h('section', h('p.soft', h('kbd', 'Shift'), ' click another event to see whether one could have caused the other.')),
     ],
   ];
 }
@@ -58,17 +60,18 @@ function delayForm(e, races) {
 
 // whyPanel says how two events stand to each other.
 export function whyPanel(a, b, {relation, chain, left, returned}) {
+  const ordered = (x, y) => [`“${x.title}” happened before “${y.title}”`, 'By these messages, the one could have caused the other.'];
   const [title, text] = {
     same: ['They are the same event', 'Choose another.'],
-    before: ['The first led to the second', 'This is the road that the cause took.'],
-    after: ['The second led to the first', 'This is the road that the cause took.'],
+    before: ordered(a, b),
+    after: ordered(b, a),
     concurrent: ['Concurrent', 'No chain of messages leads from either to the other. Neither could have known of the other.'],
     unknown: ['No recorded message joins them', 'They may be concurrent. But a cause may have passed through something that is not recorded, such as a client or a file, so it is unknown.'],
   }[relation];
   const link = (e, tone) => line({...e, title: `${e.title} ${direction(e)}`}, tone, here({e: e.id, b: null}));
   const known = e => [a, b].find(chosen => chosen.id === e.id) ?? toEvent(e);
   return [
-    h('section.chosen', h('.actions', h('span.chip', relation), h('span.grow'), close({b: null})), h('h2', title), h('p.soft', text)),
+    h('section.chosen', h('.actions', h('span.chip', 'two events'), h('span.grow'), close({b: null})), h('h2', title), h('p.soft', text)),
     h('section.chain', chain.length ? chain.map(e => link(known(e), 'past')) : [link(a), link(b)]),
     (left || returned) && h('section', h('h3', 'One way out, and back in'), [left, returned].map(e => e && link(toEvent(e)))),
   ];

@@ -3,7 +3,7 @@ import {here, rerunAddress} from '../route.js';
 import {count, direction, length, timeOfDay} from '../words.js';
 import {button} from './notice.js';
 
-export const leadingRaces = 2;
+const leadingRaces = 2;
 const leadingAlarms = 4;
 
 // findings is what stands out in a history: what went wrong, and the races that might be why.
@@ -34,8 +34,7 @@ export function some(elements, few) {
 
 function raceCard(race, first, focus) {
   const entry = (e, when) => h('a', {href: here({e: e.id, t: null})}, h('b', e.title), h('span', direction(e)), h('time', when));
-  const point = () => focus(race);
-  return h('.race', {onpointerenter: point, onfocusin: point},
+  return h('.race', {onpointerenter: () => focus(race), dataset: {at: race.first.process}},
     h('h4', 'At ', race.first.process),
     entry(race.first, 'first'), entry(race.second, '+' + length(race.gap_ns / 1000)),
     race.unsure && h('p.soft', 'The second was sent from outside the record, so the first may have caused it.'),

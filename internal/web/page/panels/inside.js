@@ -6,14 +6,19 @@ import {go, windowOf} from '../route.js';
 import {count} from '../words.js';
 import {failed, load} from './notice.js';
 
-// isOwn guesses whether a frame is the service's code. The rest is in Go's tree or the module cache.
-const isOwn = f => !/@v\d/.test(f.file) && /^(main\.|[^/]*\.[^/]*\/)/.test(f.function);
+// isOwn guesses whether a frame is the service's code. The rest is Go's, a library's, or generated.
+const isOwn = f => !/@v\d|\/reprise_|\.pb\.go$|^<auto/.test(f.file) && /^(main\.|[^/]*\.[^/]*\/)/.test(f.function);
 const shortName = f => f.function.slice(f.function.lastIndexOf('/') + 1);
 const place = f => `${f.file.slice(f.file.lastIndexOf('/') + 1)}:${f.line}`;
 
+function variable(v, open) {
+  const words = [{title: `${v.type}\n${v.value}`}, h('b', v.name), ' ', h(v.parts ? 'span.soft' : 'span', v.value)];
+  return v.parts ? h('details.variable', {open}, h('summary', ...words), v.parts.map(part => variable(part, false))) : h('.variable.leaf', ...words);
+}
+
 export function insidePanel(e, r, signal) {
   const at = {...windowOf(r), event: e.id}, stacks = h('section'), value = h('');
-  const expression = h('input.mono.grow', {value: r.print ?? '', placeholder: 'A Go expression, such as len(s.queue)', ariaLabel: 'A Go expression', spellcheck: false});
+  const expression = h('input.mono.grow', {value: r.print ?? '', placeholder: 'Any Go expression', ariaLabel: 'A Go expression', spellcheck: false});
   const onsubmit = submit => {
     submit.preventDefault();
     go({print: expression.value.trim()});
@@ -24,7 +29,7 @@ export function insidePanel(e, r, signal) {
   if (r.print) {
     load(value, signal, async options => {
       const v = await ask('print', {...at, q: r.print}, options);
-      fill(value, h('pre.body.value', v.value), h('p.soft', v.type, v.function && `, in ${shortName(v)}`));
+      fill(value, h('pre.body.value', v.value), h('p.soft', v.type, v.function && `, in ${shortName(v)}, goroutine ${v.goroutine}`));
     }, briefly);
   }
   load(stacks, signal, async options => {
@@ -43,11 +48,11 @@ export function insidePanel(e, r, signal) {
   }
 
   function frame(g, f, index, open) {
-    const variables = h('dl.variables');
+    const variables = h('.variables');
     const element = h(`details.frame.${isOwn(f) ? 'own' : ''}`, {open}, h('summary', {title: `${f.file}:${f.line}`}, h('span', shortName(f)), h('span.soft', place(f))), variables);
     element.addEventListener('toggle', () => load(variables, signal, async options => {
       const values = await ask('locals', {...at, goroutine: g.id, frame: index}, options);
-      fill(variables, values.length ? values.map(v => [h('dt', {title: v.type}, v.expression), h('dd', {title: v.value}, v.value)]) : h('dd.soft', 'The compiler kept no variable here.'));
+      fill(variables, values.length ? values.map(v => variable(v, v.parts?.length <= 4)) : h('.soft', 'The compiler kept no variable here.'));
     }, briefly), {once: true});
     return element;
   }

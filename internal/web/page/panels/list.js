@@ -3,10 +3,10 @@ import {h} from '../dom.js';
 import {direction, timeOfDay} from '../words.js';
 
 // eventRow is an event on one line.
-export function eventRow(e, properties) {
+function eventRow(e, properties) {
   const rest = e.text ? e.text.slice(e.text.indexOf(e.title) + e.title.length).replace(/^"/, '') : direction(e);
   return h(`a.event.${e.kind}.${e.alarm ?? ''}.${e.reply ? 'reply' : ''}`, {...properties, dataset: {id: e.id}},
-    h('time', timeOfDay(e.t)), h('span.process', e.process), h('span.kind', e.kind), h('span.gist', h('b', e.title), ' ', rest));
+    h('time', timeOfDay(e.t)), h('span.process', e.process), h('span.kind', e.kind), h('span.gist', h('b', e.title), ' ', rest, e.unconfirmed && ' (unconfirmed)'));
 }
 
 // eventList is a diagram's events as text, for reading in order and for those who cannot see a canvas.
@@ -16,6 +16,7 @@ export function eventList(events, choose) {
     element: h('.events', rows),
     update(scene) {
       events.forEach((e, i) => {
+        rows[i].hidden = Boolean(scene.hidden?.includes(e.process));
         rows[i].dataset.side = e.id === scene.chosen?.id || e.id === scene.second?.id ? 'chosen' : sideOf(e, scene) ?? '';
         if (e.id === scene.chosen?.id) rows[i].scrollIntoView({block: 'nearest'});
       });

@@ -49,7 +49,7 @@ export function failed(error) {
     case 'broken':
       return notice('bad', 'This window has a hole', said, 'Pull a span that ends before the hole, or begins after it.', whole);
     case 'crowded':
-      return notice('empty', 'That is too common to draw', said, 'Search for something that belongs to one request, such as an order’s or a trace’s id.', whole);
+      return notice('empty', 'That is too common to draw', 'Thousands of messages hold it.', 'Search for something that belongs to one request, such as an order’s or a trace’s id.', whole);
     default:
       return notice('bad', 'That did not work', said, h('.actions', again, whole));
   }

@@ -2,13 +2,13 @@
 
 import {ask} from '../ask.js';
 import {Diagram} from '../diagram/diagram.js';
-import {lanesOf} from '../diagram/lanes.js';
+import {lanesOf, leadsOf} from '../diagram/lanes.js';
 import {Viewport, elastic} from '../diagram/viewport.js';
 import {h} from '../dom.js';
 import {banners} from '../panels/banner.js';
 import {line, some} from '../panels/findings.js';
 import {button, command, notice} from '../panels/notice.js';
-import {address, windowOf} from '../route.js';
+import {address, searchOf, windowOf} from '../route.js';
 import {count, direction, micros, timeOfDay, toEvent} from '../words.js';
 import {fetchHistory} from './history.js';
 import {zoomer} from './stage.js';
@@ -18,8 +18,8 @@ const mostChanges = 300;
 export async function compareView(r, options) {
   const {signal} = options, windows = [{w: r.w, delay: r.delay.slice(0, -1)}, windowOf(r)];
   const outline = await ask('outline', windows[1], options), before = await ask('outline', windows[0], options);
-  const diff = await ask('diff', windows[1], options), [delayed, by] = r.delay.at(-1).split('=');
-  const back = button('Back to what happened', address({...windows[0], q: r.q, e: delayed}));
+  const diff = await ask('diff', windows[1], options), [delayed, duration] = r.delay.at(-1).split('='), by = duration.replace(/(?<=\d)(?=\D*s$)/, ' ');
+  const back = button('Back to what happened', address({...windows[0], ...searchOf(r), e: delayed}));
   if (!diff.first_difference) {
     return {update() {}, element: [banners(outline, r), notice('empty', 'Nothing differs', 'The two runs are the same, event for event. Try a longer delay, or another message.', back)]};
   }
@@ -28,7 +28,7 @@ export async function compareView(r, options) {
   const said = side => [...diff.output[side], ...diff.replies[side], ...diff.replies.changed.map(answer => answer[side === 'gone' ? 'was' : 'is'])].map(toEvent);
   const only = [said('gone'), said('new')], parting = diff.spread[0], runs = [];
   for (const [i, window] of windows.entries()) {
-    runs.push(r.q ? (await fetchHistory(window, r.q, options)).events : only[i].slice(0, mostChanges).sort((a, b) => a.t - b.t));
+    runs.push(r.q ? (await fetchHistory({...window, ...searchOf(r)}, options)).events : only[i].slice(0, mostChanges).sort((a, b) => a.t - b.t));
   }
   const partsAt = Math.min(...[parting.was, parting.is].filter(Boolean).map(e => micros(e.time)));
   const all = runs.flat(), viewport = new Viewport(elastic([partsAt, ...all.map(e => e.t)])), zoom = zoomer(viewport, signal);
@@ -36,10 +36,10 @@ export async function compareView(r, options) {
   // Event numbers shift in a rerun, but the late message still names the same send.
   const late = runs[0].find(e => e.id === delayed);
   const lateIds = [delayed, late && runs[1].find(e => late.sent_at ? e.sent_at === late.sent_at : e.kind === 'deliver' && e.process === late.process && e.body === late.body)?.id];
-  const addressOf = (i, e) => address({...windows[i], q: r.q, e: e?.id});
+  const addressOf = (i, e) => address({...windows[i], ...searchOf(r), e: e?.id});
   const panes = runs.map((events, i) => {
     const diagram = new Diagram(viewport, signal, {least: 16});
-    diagram.set({events, rows: lanesOf(all, outline), parting: partsAt, delayed: lateIds[i]});
+    diagram.set({events, leads: leadsOf(all), rows: lanesOf(all, outline), parting: partsAt, delayed: lateIds[i]});
     diagram.addEventListener('choose', ({detail: {event}}) => { if (event) location.hash = addressOf(i, event); });
     const title = i ? `The rerun, with ${late?.title ?? 'the message'} ${by} later` : before.derived ? 'The rerun before' : 'What happened';
     return h(`.run.${i || before.derived ? 'rerun' : 'real'}`, h('.toolbar', h('h1', title), h('span.grow'), button('Open', addressOf(i), 'small')), diagram.element);
@@ -47,7 +47,7 @@ export async function compareView(r, options) {
 
   const about = events => events.filter(e => !r.q || e.body?.includes(r.q)).sort((a, b) => Boolean(b.alarm) - Boolean(a.alarm) || b.t - a.t);
   const [gone, added] = only.map(about), others = only.flat().length - gone.length - added.length;
-  const changes = (events, i) => events.length ? some(events.slice(0, mostChanges).map(e => line(e, `${e.alarm ?? ''}.${i ? 'new' : 'gone'}`, addressOf(i, e))), 6) : h('p.soft', 'Nothing.');
+  const changes = (events, i) => events.length ? some(events.slice(0, mostChanges).map(e => line(e, `${e.alarm ?? ''}.${i && !e.alarm ? 'new' : ''}`, addressOf(i, e))), 6) : h('p.soft', 'Nothing.');
   return {
     update: zoom.update,
     element: [banners(outline, r), h('.bench',
@@ -60,7 +60,7 @@ export async function compareView(r, options) {
           `The change spread to ${count(diff.spread.length, 'process', 'processes')}, and was followed until ${timeOfDay(outline.to, 0)}.`)),
         h('section', h('h3', before.derived ? 'Only in the rerun before' : 'Only in what happened'), changes(gone, 0)),
         h('section', h('h3', 'Only in the rerun'), changes(added, 1),
-          others > 0 && h('p.soft', `${count(others, 'other difference')} do not mention it. `, h('a', {href: address({...r, q: null, t: null})}, 'See them all.'))),
+          others > 0 && h('p.soft', `${count(others, 'other difference')} do not mention it. `, h('a', {href: address({...r, q: null, near: null, t: null})}, 'See them all.'))),
         doubts(outline.reruns),
         h('section', h('h3', 'On the command line'), command(`reprise rerun ${before.dir} --delay ${r.delay.at(-1)} -o what-if`))))],
   };
@@ -68,7 +68,7 @@ export async function compareView(r, options) {
 
 // verdict names an error that one run printed and the other did not. It claims no more than that.
 function verdict(gone, added, rerun) {
-  const errors = events => events.filter(e => e.alarm === 'error'), left = errors(rerun);
+  const errors = events => events.filter(e => e.alarm === 'error'), left = errors([...rerun, ...added]);
   const cured = errors(gone).find(e => !left.some(other => other.title === e.title));
   if (cured) return h('h2', h('span.good', `No “${cured.title}”`), ' in the rerun');
   if (left.length) return h('h2', h('span.bad', `“${left[0].title}”`), errors(added).length && !errors(gone).length ? ' appears in the rerun' : ' is still there');

@@ -2,31 +2,36 @@
 
 import {ask} from '../ask.js';
 import {Diagram} from '../diagram/diagram.js';
-import {lanesOf} from '../diagram/lanes.js';
+import {lanesOf, leadsOf} from '../diagram/lanes.js';
 import {Viewport, elastic} from '../diagram/viewport.js';
 import {fill, h} from '../dom.js';
 import {banners} from '../panels/banner.js';
-import {findings, leadingRaces} from '../panels/findings.js';
+import {findings} from '../panels/findings.js';
 import {eventList} from '../panels/list.js';
 import {button, notice} from '../panels/notice.js';
-import {address, windowOf} from '../route.js';
-import {count, length, timeOfDay, toEvent} from '../words.js';
+import {address, adjust, current, searchOf, toggled, windowOf} from '../route.js';
+import {count, length, micros, timeOfDay, toEvent} from '../words.js';
 import {choose, chooser, clockOf, clockSwitch, legend, withChosen, zoomer} from './stage.js';
 
-export async function fetchHistory(window, q, options) {
-  const {events, races} = await ask('history', {...window, q}, options);
-  return {events: (events ?? []).map(toEvent), races: races.map(race => ({...race, first: toEvent(race.first), second: toEvent(race.second)}))};
+export async function fetchHistory(question, options) {
+  const {from, to, events, races} = await ask('history', question, options);
+  return {
+    from: micros(from), to: micros(to), events: events.map(toEvent),
+    races: races.map(race => ({...race, first: toEvent(race.first), second: toEvent(race.second)})),
+  };
 }
 
 export async function historyView(r, options) {
   const {signal} = options, outline = await ask('outline', windowOf(r), options);
-  const {events, races} = await fetchHistory(windowOf(r), r.q, options);
-  const whole = address(windowOf(r));
+  const {from, to, events, races} = await fetchHistory({...windowOf(r), ...searchOf(r)}, options);
+  const searched = `${timeOfDay(from, 0)} to ${timeOfDay(to, 0)} UTC`;
+  const above = [banners(outline, r), (from > outline.from || to < outline.to) && h('.banner.past',
+    h('b', 'Part of the window was searched:'), searched, h('a.aside', {href: address({...windowOf(r), q: r.q})}, 'Search all of it'))];
   if (!events.length) {
-    return {update() {}, element: [banners(outline, r), notice('empty', `Nothing in this window holds “${r.q}”`,
-      `Every message and every line of output was read, from ${timeOfDay(outline.from, 0)} to ${timeOfDay(outline.to, 0)} UTC.`,
+    return {update() {}, element: [above, notice('empty', `Nothing holds “${r.q}”`,
+      `Every message and every line of output was read, from ${searched}.`,
       'The search is exact, and capitals count. Try a shorter part of the id, or pull a window that begins earlier.',
-      button('See the whole window', whole))]};
+      button('See the whole window', address(windowOf(r))))]};
   }
 
   const viewport = new Viewport(), diagram = new Diagram(viewport, signal), list = eventList(events, choose);
@@ -40,19 +45,20 @@ export async function historyView(r, options) {
     list.update(scene);
     fill(keys, legend(scene, ['request', 'request'], ['reply', 'reply'], ['output', 'output']));
   }
-  const resting = () => findings(events, races, race => diagram.set({race, races: [...new Set([...races.slice(0, leadingRaces), race])]}));
+  const resting = () => findings(events, races, race => diagram.set({race}));
   const chooseBy = chooser({diagram, side, signal, story: events, races, resting, show});
-  diagram.set({races: races.slice(0, leadingRaces), race: races[0]});
+  diagram.set({race: races[0], leads: leadsOf(events)});
+  diagram.addEventListener('name', ({detail: name}) => adjust({hide: toggled(current().hide, name)}));
 
   const around = Math.max(events.at(-1).t - events[0].t, 1e4);
   const wider = address({...windowOf(r), t: `${events[0].t - around}-${events.at(-1).t + around}`});
   let clock;
   return {
-    element: [banners(outline, r), h('.bench',
+    element: [above, h('.bench',
       h('.stage',
         h('.toolbar', h('h1', r.q), summary, clocks.element, zoom.element, button('Whole window', wider, 'small')),
         diagram.element,
-        h('.caption', keys, h('span.soft', 'Quiet stretches are drawn shorter.')),
+        h('.caption', keys, h('span.soft', 'Quiet stretches are drawn shorter. Click a name to hide its events.')),
         list.element),
       side)],
     update(r) {
@@ -64,6 +70,7 @@ export async function historyView(r, options) {
         fill(summary, clock === 'wall' ? `By these clocks, ${backwards} of ${count(messages.length, 'message')} arrived before they left.`
           : `${count(events.length, 'event')} in ${count(processes, 'process', 'processes')}, over ${length(events.at(-1).t - events[0].t)}`);
       }
+      show({hidden: r.hide});
       for (const update of [zoom.update, clocks.update, chooseBy]) update(r);
     },
   };

@@ -13,13 +13,13 @@ const usualPull = 60e6; // µs
 
 const meanings = {
   sealed: 'Complete. It replays exactly.',
-  open: 'Still arriving. The last few seconds always are.',
+  open: 'Its evidence is still arriving.',
   partial: 'Complete, but for hosts that were fenced.',
   broken: 'Events were lost. It cannot be pulled.',
 };
 
 const timed = span => ({...span, from: micros(span.from), to: micros(span.to)});
-const stretch = ({from, to}) => `${timeOfDay(from, 0)} to ${timeOfDay(to, 0)}`;
+const stretch = ({from, to}) => `${length(to - from)} from ${timeOfDay(from, 0)}`;
 const pick = ({from, to}) => adjust({t: `${Math.round(from)}-${Math.round(to)}`});
 const lastOf = span => ({from: Math.max(span.from, span.to - usualPull), to: span.to});
 
@@ -46,14 +46,14 @@ export async function recordingView(r, {signal}, shelf) {
     const {now, spans, clusters, faults, doubt} = recording, sealed = spans.findLast(s => s.state === 'sealed');
     viewport = new Viewport(linear(Math.min(spans[0]?.from ?? now, now - 1e7), now));
     fill(headline, sealed ? `Sealed until ${length(Math.max(now - sealed.to, 0))} ago` : 'Nothing is sealed yet');
-    const track = (name, note, marks, kind = '') => [h(`.name.${kind}`, h('b', name), h('span.soft', note)), h(`.track.${kind}`, marks)];
-    const bar = span => h(`.span.${span.state}`, {style: across(span), title: [`${span.state}, ${stretch(span)}`, ...span.reasons ?? []].join('\n')}, span.state);
+    const track = (name, note, marks, kind = '') => [h(`.name.${kind}`, h('b', name), h('span.soft', note)), h(`.track.${kind}`, {onpointerdown: drag}, marks)];
+    const bar = span => h(`.span.${span.state}`, {style: across(span), title: [`${span.state}, ${stretch(span)}`, ...span.reasons ?? []].join('\n')}, h('span', span.state));
     fill(chart,
       h(''), h('.ticks', viewport.ticks(7).map(({t}) => h('time', {style: {left: percent(t)}}, timeOfDay(t, 0)))),
       track('The whole fleet', 'what can be pulled', spans.map(bar), 'fleet'),
       clusters.map(c => track(c.name, c.failure ? 'cannot be reached' : count(c.hosts, 'host'), c.spans.map(timed).map(bar), c.failure && 'unreachable')),
-      track('Faults', doubt ? 'some may be missing' : 'injected on purpose', faults.map(f => h('.span.fault', {style: across({from: f.from, to: f.to ?? f.from}), title: f.what})), 'faults'),
-      h('.picker', {onpointerdown: drag}, selection));
+      track('Faults', doubt ? 'some may be missing' : 'injected on purpose', faults.map(f => h('.span.fault', {style: across({from: f.from, to: f.to ?? f.from}), title: f.what}, h('span', f.what))), 'faults'),
+      h('.picker', selection));
     const unsealed = spans.filter((s, i) => s.state !== 'sealed' && (i < spans.length - 1 || s.state !== 'open' || s.to - s.from > 15e6));
     fill(troubles, h('h3', 'What is not sealed, and why'),
       clusters.filter(c => c.failure).map(c => h('.trouble', h('span.chip.broken', c.name), h('', c.failure))),
@@ -73,17 +73,17 @@ export async function recordingView(r, {signal}, shelf) {
 
   // A drag picks a stretch of time, and a click picks the minute around it.
   function drag(down) {
-    const picker = down.currentTarget, {left, width} = picker.getBoundingClientRect();
+    const track = down.currentTarget, {left, width} = track.getBoundingClientRect();
     const timeAt = e => viewport.timeAt(Math.max(0, Math.min((e.clientX - left) / width, 1))), start = timeAt(down);
-    picker.setPointerCapture(down.pointerId);
+    track.setPointerCapture(down.pointerId);
     dragging = true;
-    picker.onpointermove = e => {
+    track.onpointermove = e => {
       picked = {from: Math.min(start, timeAt(e)), to: Math.max(start, timeAt(e))};
       showPicked();
     };
-    picker.onlostpointercapture = e => {
+    track.onlostpointercapture = e => {
       const span = recording.spans.find(s => s.from <= start && start <= s.to);
-      [picker.onpointermove, dragging] = [null, false];
+      [track.onpointermove, dragging] = [null, false];
       if (Math.abs(e.clientX - down.clientX) > 3) pick(picked);
       else if (span) pick({from: Math.max(span.from, start - usualPull / 2), to: Math.min(span.to, start + usualPull / 2)});
     };
@@ -99,7 +99,7 @@ export async function recordingView(r, {signal}, shelf) {
     const sealed = recording?.spans.findLast(s => s.state === 'sealed'), span = picked ?? (sealed && lastOf(sealed));
     fill(side,
       h('section.welcome', h('h2', picked ? `Pull ${length(span.to - span.from)}` : 'When did it go wrong?'),
-        h('p.soft', picked ? `${stretch(span)} UTC, of the whole fleet.` : 'Drag across the recording to choose that time, and pull it here as a window that you can search and replay.'),
+        h('p.soft', picked ? `The whole fleet, from ${timeOfDay(span.from, 0)} to ${timeOfDay(span.to, 0)} UTC.` : 'Drag across the recording to choose that time, and pull it here as a window that you can search and replay.'),
         span && h('button.primary', {onclick: () => pull(span)}, picked ? 'Pull this window' : `Pull the last ${length(span.to - span.from)}`),
         picked && command(`reprise pull --from ${rfc3339(span.from)} --to ${rfc3339(span.to)} -o incident`)),
       shelf.windows.length > 0 && h('section', h('h3', 'Windows here'), shelf.windows.map(w => h('a.line', {href: address({w})}, h('b', w)))),
@@ -134,6 +134,6 @@ function refusal({span, nearest}, pullWithout) {
     span.state === 'partial' && h('button.primary', {onclick: () => pullWithout(span.absent)}, `Pull without ${count(span.absent.length, 'host')}`),
     ...nearest.map(timed).map(s => {
       const near = s.to <= micros(span.to) ? lastOf(s) : {from: s.from, to: Math.min(s.to, s.from + usualPull)};
-      return button(`Choose ${stretch(near)}, which is sealed`, address({...current(), t: `${near.from}-${near.to}`}));
+      return button(`Choose the sealed ${stretch(near)}`, address({...current(), t: `${near.from}-${near.to}`}));
     }));
 }

@@ -4,7 +4,7 @@ import {ask} from '../ask.js';
 import {debounced, fill, h, latest, onKeys} from '../dom.js';
 import {eventPanel, whyPanel} from '../panels/event.js';
 import {load} from '../panels/notice.js';
-import {adjust, current, go, windowOf} from '../route.js';
+import {adjust, current, go, nothingChosen, windowOf} from '../route.js';
 import {toEvent} from '../words.js';
 
 export const clockOf = r => r.clock === 'wall' ? 'wall' : 't';
@@ -51,7 +51,7 @@ export function legend({chosen, chain, clock}, ...usual) {
   return [clock === 'wall' && key('backwards', 'arrives before it left'), usual.map(([kind, text]) => key(kind, text))];
 }
 
-export const choose = ({event, second}) => go(second && event && current().e ? {b: event.id} : {e: event?.id, b: null});
+export const choose = ({event, second}) => go(second && event && current().e ? {b: event.id} : event ? {e: event.id, b: null} : nothingChosen);
 
 // chooser keeps a diagram and a side panel in step with the chosen events. It returns a function to
 // call when the address changes.
@@ -73,7 +73,7 @@ export function chooser({diagram, side, signal, story = [], races, resting, show
   onKeys(signal, {
     arrowleft: key => step(-1, key.shiftKey), arrowright: key => step(1, key.shiftKey), ',': () => step(-1), '.': () => step(1),
     arrowup: () => follow('sent_at'), arrowdown: () => follow('delivered_at'),
-    i: () => adjust({inside: current().inside ? null : 1}), escape: () => go(current().b ? {b: null} : {e: null}),
+    i: () => adjust({inside: current().inside ? null : 1}), escape: () => go(current().b ? {b: null} : nothingChosen),
   });
   diagram.addEventListener('choose', ({detail}) => choose(detail));
 

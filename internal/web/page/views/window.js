@@ -2,7 +2,7 @@
 
 import {ask} from '../ask.js';
 import {Diagram} from '../diagram/diagram.js';
-import {lanes} from '../diagram/lanes.js';
+import {lanes, withTotals} from '../diagram/lanes.js';
 import {box, write} from '../diagram/pen.js';
 import {Tiles} from '../diagram/tiles.js';
 import {Viewport, linear} from '../diagram/viewport.js';
@@ -10,12 +10,12 @@ import {debounced, fill, h, latest} from '../dom.js';
 import {banners} from '../panels/banner.js';
 import {line, some} from '../panels/findings.js';
 import {failed} from '../panels/notice.js';
-import {adjust, current, here, windowOf} from '../route.js';
+import {adjust, current, here, toggled, windowOf} from '../route.js';
 import {count, day, length, micros, timeOfDay, toEvent} from '../words.js';
 import {chooser, clockOf, clockSwitch, legend, withChosen, zoomer} from './stage.js';
 
 const fewProcesses = 30; // up to this many, no service starts folded
-const fewMessages = 700; // up to this many in sight, each is drawn
+const fewMessages = 400; // up to this many in sight, each is drawn
 
 export async function windowView(r, options) {
   const {signal} = options, outline = await ask('outline', windowOf(r), options), {processes} = outline;
@@ -29,8 +29,13 @@ export async function windowView(r, options) {
   function show(changes) {
     const scene = {...diagram.scene, ...changes};
     diagram.set({...changes, events: withChosen(events, scene)});
-    fill(keys, single ? legend(scene, ['request', 'request'], ['reply', 'reply'], ['output', 'output']) : legend({}, ['bars', 'messages'], ['fault', 'fault'], ['crash', 'crash']));
+    fill(keys, single ? legend(scene, ['request', 'request'], ['reply', 'reply'], ['output', 'output']) : legend({}, ['bars', 'messages delivered'], ['fault', 'fault'], ['crash', 'crash']));
     clocks.element.hidden = !single;
+  }
+
+  function sliceOf(rows, margin, options) {
+    const question = {...windowOf(r), processes: rows.flatMap(row => row.names), from: Math.floor(viewport.from - margin), to: Math.ceil(viewport.to + margin)};
+    return ask('slice', question, options).catch(error => { if (error.kind !== 'crowded') throw error; });
   }
 
   // look fetches what the viewport now needs.
@@ -39,15 +44,13 @@ export async function windowView(r, options) {
     const options = {signal: fresh()}, wanted = tiles.wanted(diagram);
     fill(hint, 'Reading the logs…');
     try {
-      const marks = (await Promise.all(wanted.map(tile => tiles.fetch(tile, options).finally(() => diagram.repaint())))).flatMap(tile => tile.marks);
+      const held = await Promise.all(wanted.map(tile => tiles.fetch(tile, options).finally(() => diagram.repaint())));
       const rows = [diagram.scene.rows, diagram.rowsInSight()].find(rows => tiles.count(diagram, rows) <= fewMessages);
-      const margin = (viewport.to - viewport.from) / 2;
-      const slice = rows && await ask('slice', {
-        ...windowOf(r), processes: rows.flatMap(row => row.names), from: Math.floor(viewport.from - margin), to: Math.ceil(viewport.to + margin),
-      }, options).catch(error => { if (error.kind !== 'crowded') throw error; });
-      [events, single] = [slice?.map(toEvent) ?? marks, Boolean(slice)];
+      // An arrow needs both of its ends, and one may be an ocean away.
+      const slice = rows && (await sliceOf(rows, Math.max(viewport.to - viewport.from, 3e5) / 2, options) ?? await sliceOf(rows, 0, options));
+      [events, single] = [slice?.map(toEvent) ?? held.flatMap(tile => tile.marks), Boolean(slice)];
       show({clock: single ? clockOf(current()) : 't'});
-      fill(hint, single ? 'Click an event to see what it said.' : 'Zoom in to see single messages.');
+      fill(hint, single ? 'Click an event to see what it said.' : [held.some(tile => tile.rough) && 'Bars are good to a second or two. ', 'Zoom in to see single messages.']);
     } catch (error) {
       if (!options.signal.aborted) fill(side, failed(error));
     }
@@ -55,13 +58,10 @@ export async function windowView(r, options) {
   const lookSoon = debounced(80, signal, look);
   viewport.addEventListener('change', lookSoon);
   diagram.addEventListener('scroll', lookSoon);
-  diagram.addEventListener('fold', ({detail: key}) => {
-    const {open} = current();
-    adjust({open: open.includes(key) ? open.filter(other => other !== key) : [...open, key]});
-  });
+  diagram.addEventListener('fold', ({detail: key}) => adjust({open: toggled(current().open, key)}));
 
   diagram.set({underlay(d) {
-    if (!single) tiles.paint(d);
+    tiles.paint(d, row => !single || row.kind === 'total');
     paintCoverage(d, outline, holes, state);
   }});
   const listTrouble = marks => fill(trouble, h('h3', 'Holes, faults and crashes'),
@@ -86,7 +86,7 @@ export async function windowView(r, options) {
     update(r) {
       if (opened !== String(r.open)) {
         opened = String(r.open);
-        diagram.set({rows: lanes(processes, key => processes.length > fewProcesses ? !r.open.includes(key) : undefined)});
+        diagram.set({rows: processes.length > fewProcesses ? withTotals(lanes(processes, key => !r.open.includes(key))) : lanes(processes)});
         lookSoon();
       }
       show({clock: single ? clockOf(r) : 't'});
@@ -96,7 +96,7 @@ export async function windowView(r, options) {
 }
 
 // paintCoverage shows on each cluster's row what is run-up and what is the window itself, and then
-// the holes. A hole is never narrower than a finger, and runs the height of the diagram.
+// the trouble. A hole is never thin, and runs the height of the diagram.
 function paintCoverage(d, outline, holes, state) {
   const {pen, colours} = d, start = Math.max(d.x(outline.from), d.gutter), font = `600 10.5px ${colours.sans}`;
   const colour = colours[state] ?? colours.error;
@@ -105,6 +105,9 @@ function paintCoverage(d, outline, holes, state) {
     if (start > d.gutter + 60) write(pen, font, colours.soft, 'run-up', d.gutter + 10, y + 0.5);
     box(pen, colour, 0.16, start, y - 8, d.width - start + 8, 16, 4);
     write(pen, font, colour, state, start + 8, y + 0.5);
+  }
+  for (const total of d.rowsInSight().filter(row => row.kind === 'total')) {
+    for (const e of d.scene.events) if (e.alarm && e.row?.hue === total.hue) box(pen, colours[e.alarm], 1, e.x - 1.5, d.y(total) - 12, 3, 24);
   }
   for (const hole of holes) {
     const x = d.x(hole.from), width = Math.max(d.x(hole.to) - x, 6), y = d.y(d.rowOf.get(hole.process) ?? d.scene.rows[0]);
@@ -118,7 +121,7 @@ function welcome() {
   return h('section.welcome',
     h('h2', 'What were you paged about?'),
     h('ol',
-      h('li', h('b', 'Search for its id.'), ' Every message and log line is read, under TLS too.'),
+      h('li', h('b', 'Search for its id.'), ' Every message and log line is read, under TLS too. In a long window, zoom in on the time first.'),
       h('li', h('b', 'Click an event'), ' for what it said, what led to it, and the process’s variables.'),
       h('li', h('b', 'Delay a message,'), ' and see whether the trouble goes away.')),
     h('button.primary', {onclick: () => document.querySelector('#search input').focus()}, 'Search this window'));
