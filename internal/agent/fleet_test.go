@@ -12,6 +12,7 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/hostdir"
+	"reprise.dev/reprise/internal/hostdir/hostdirtest"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
@@ -39,10 +40,16 @@ func TestNewsCrossesClusters(t *testing.T) {
 	}
 
 	const public, loopback = "tcp-00000000000000000000ffffc0000207-80", "tcp-00000000000000000000ffff7f000001-80"
-	for _, name := range []string{loopback, public} {
+	const neighbours = "tcp-00000000000000000000ffffc0000207-81" // a process of another host on this machine has it
+	own := uint64(hostdirtest.Start(t, here.hostDir, "web").ID)
+	for _, name := range []string{neighbours, loopback, public} {
+		l := abi.Listener{Companion: 61007, Process: own}
+		if name == neighbours {
+			l.Process++
+		}
 		file := must(os.Create(filepath.Join(here.hostDir, "listeners", name)))
 		defer file.Close()
-		check(t, binary.Write(file, binary.LittleEndian, abi.Listener{Companion: 61007}))
+		check(t, binary.Write(file, binary.LittleEndian, l))
 		check(t, syscall.Flock(int(file.Fd()), syscall.LOCK_EX))
 	}
 	eventually(t, "a listener on another machine", func() error {
@@ -52,8 +59,10 @@ func TestNewsCrossesClusters(t *testing.T) {
 		}
 		return err
 	})
-	if _, err := os.Stat(filepath.Join(there.hostDir, "listeners", loopback)); err == nil {
-		t.Error("a loopback listener was spread to another machine")
+	for _, name := range []string{neighbours, loopback} {
+		if _, err := os.Stat(filepath.Join(there.hostDir, "listeners", name)); err == nil {
+			t.Errorf("%s was spread to another machine", name)
+		}
 	}
 
 	check(t, config.Links{{From: "us", To: "eu", Delay: 40 * time.Millisecond}}.Save(links))

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/hostdir"
 	"reprise.dev/reprise/internal/recorder/api"
 	"reprise.dev/reprise/internal/recorder/board"
@@ -61,6 +62,7 @@ type directory struct {
 
 	// What the last whole turn went by, and when that was.
 	local   listeners
+	foreign listeners // all that it put in the folder, which need not be read again
 	notices map[string][]byte
 	turned  time.Time
 }
@@ -83,23 +85,32 @@ func (d *directory) turn(ctx context.Context) error {
 	}
 	local, err := d.dir.Listeners(func(name string) bool {
 		ip, _, ok := parseListener(name)
-		return ok && (!ip.IsValid() || slices.Contains(machine, ip))
+		_, foreign := d.foreign[name]
+		return ok && !ip.IsLoopback() && (!foreign || time.Since(d.turned) >= listenersRecheck)
 	})
 	if err != nil {
 		return err
 	}
 	notices := d.board.Read(board.Listeners)
+	rings, _, err := d.dir.List()
+	if err != nil {
+		return err
+	}
+	// Hosts that share a machine share this folder, and each speaks only for its own.
+	maps.DeleteFunc(local, func(_ string, l abi.Listener) bool {
+		return l.Remote != 0 || !slices.Contains(rings, format.ProcessID(l.Process))
+	})
 	if time.Since(d.turned) < listenersRecheck && maps.Equal(local, d.local) && maps.EqualFunc(notices, d.notices, bytes.Equal) {
 		return nil
 	}
-	if err := d.wholeTurn(ctx, machine, notices); err != nil {
+	if err := d.wholeTurn(ctx, machine, local, notices); err != nil {
 		return err
 	}
 	d.local, d.notices, d.turned = local, notices, time.Now()
 	return nil
 }
 
-func (d *directory) wholeTurn(ctx context.Context, machine []netip.Addr, notices map[string][]byte) error {
+func (d *directory) wholeTurn(ctx context.Context, machine []netip.Addr, local listeners, notices map[string][]byte) error {
 	// On a stand-in nearly all are on loopback addresses, and are not even opened.
 	present, err := d.dir.Listeners(func(name string) bool {
 		ip, _, ok := parseListener(name)
@@ -121,10 +132,8 @@ func (d *directory) wholeTurn(ctx context.Context, machine []netip.Addr, notices
 		ip, _, ok := parseListener(name)
 		return !ok || !ip.IsValid() || ip.IsLoopback() || slices.Contains(machine, ip)
 	})
-	for name, l := range present {
-		if l.Remote != 0 {
-			continue
-		}
+	for name, l := range local {
+		l.Process, l.Pid = 0, 0 // no other machine needs them, and a restart is then no news
 		for _, dialled := range dialledAs(name, l, machine) {
 			d.ours[dialled], d.seen[dialled] = l, time.Now()
 			if dialled != name {
@@ -136,6 +145,7 @@ func (d *directory) wholeTurn(ctx context.Context, machine []netip.Addr, notices
 	maps.DeleteFunc(d.ours, func(name string, _ abi.Listener) bool { return d.seen[name].IsZero() })
 
 	var errs []error
+	d.foreign = wanted
 	for name, l := range wanted {
 		if l.Remote = 1; present[name] != l {
 			errs = append(errs, d.dir.PutListener(name, l))
