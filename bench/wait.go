@@ -25,6 +25,7 @@ type waitBench struct {
 	only     string
 	runs     int
 	pairs    int
+	looks    int
 	epoch    time.Duration
 	linkMbit float64
 	services []node
@@ -46,6 +47,7 @@ var waitRows = []waitRow{
 	{"link", true, (*waitBench).timeThinPull},
 	{"check", false, (*waitBench).timeCheck},
 	{"why", false, (*waitBench).timeWhy},
+	{"state", false, (*waitBench).timeState},
 }
 
 func waitBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures) error {
@@ -59,6 +61,7 @@ func waitBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures) er
 	flags.DurationVar(&b.epoch, "checkpoint-every", time.Minute, "the length of an epoch")
 	flags.IntVar(&b.runs, "runs", 3, "how many times to ask each question")
 	flags.IntVar(&b.pairs, "pairs", 30, "how many pairs of events to ask why about")
+	flags.IntVar(&b.looks, "looks", 30, "how many events to ask for the state at")
 	flags.Float64Var(&b.linkMbit, "link", 100, "the speed of a thin link to pull over, in Mbit/s")
 	return func(ctx context.Context, r *rig, f *figures) (err error) {
 		b.figures, b.only = f, *only
