@@ -81,7 +81,9 @@ func (b *checkpointBench) round(ctx context.Context, f *figures, heap int) error
 	f.add("stops for them", float64(stalls[abi.ByCheckpoint].Count))
 	f.add("times that one was put off", float64(latest.Delays))
 	f.add("stall under load, median, ms", median(stops))
-	f.add("stall in all its life, max, ms", float64(max(stalls[abi.ByCheckpoint].Longest, stalls[abi.ByCopier].Longest))/1e6).AtMost = 2
+	f.add("stall under load, max, ms", slices.Max(stops)).AtMost = 2
+	f.add("stall in all its life, max, ms", float64(stalls[abi.ByCheckpoint].Longest)/1e6).AtMost = 2
+	f.add("starting a copier, max, ms", float64(stalls[abi.ByCopier].Longest)/1e6).AtMost = 2
 	f.add("run-up, max, s", slices.Max(runUps))
 	f.add("image being copied, max, MB", float64(latest.Image)/1e6)
 	f.add("CPU, us/RPC", microsEach(cpu[0], seen.Requests))

@@ -55,6 +55,7 @@ const (
 	SysSigaltstack       = 131
 	SysFstatfs           = 138
 	SysSchedSetscheduler = 144
+	SysSchedGetscheduler = 145
 	SysPrctl             = 157
 	SysArchPrctl         = 158
 	SysFutex             = 202

@@ -16,7 +16,9 @@ func (d *driver) startCopier() {
 	began := d.clock.nanos()
 	c.state, c.abandoned, c.remaps, c.count, c.net = copying, 0, d.remaps(), 0, 0
 	k.misses, k.resume = 0, 0
+	stood := standBack()
 	k.copying = c.thread.Start(copyAhead)
+	stepForward(stood)
 	d.stalled(abi.ByCopier, began)
 }
 
@@ -33,10 +35,10 @@ func (d *driver) tendCopier(call *port.Call, idleUntil int64) {
 		switch {
 		case c.abandoned != 0:
 			c.order(copying)
-		case k.resume == 0 && d.catch(call, idleUntil):
-			c.order(caught)
 		case k.resume == 0:
-			d.missed()
+			if !d.catch(call, idleUntil) {
+				d.missed()
+			}
 		case d.clock.mono >= k.resume:
 			k.resume = 0
 			c.order(copying)
@@ -107,6 +109,7 @@ func (d *driver) catch(call *port.Call, idleUntil int64) bool {
 	default:
 		c.image = d.image(abi.MirrorMagic, seq)
 		d.commitCheckpoint(call, seq, descriptors)
+		c.order(caught)
 	}
 	d.stalled(abi.ByCheckpoint, stop.began)
 	return ok

@@ -68,7 +68,6 @@ func copyAhead() {
 	kernel.SetSignalMask(^uint64(0))
 	faults, pagemap := d.checkpoints.tracker.Descriptors()
 	closeAllBut(d.folder, d.poller.bell, faults, pagemap)
-	standBack()
 
 	name := d.imageName(abi.Draft, ".part")
 	c.mirror = name.Open(d.folder, kernel.OWriteOnly|kernel.OCreate|kernel.OTruncate)

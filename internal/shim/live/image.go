@@ -24,10 +24,12 @@ func (d *driver) forkCheckpoint(c *port.Call, size int64) {
 	// recorded and never written would be a hole. The child has no exit signal, so the service's
 	// own SIGCHLD and wait never see it.
 	if fd >= 0 {
+		stood := standBack()
 		pid := kernel.Call3(kernel.SysClone, 0, 0, 0)
 		if pid == 0 {
 			d.writeImage(fd, seq)
 		}
+		stepForward(stood)
 		kernel.Close(fd)
 		k.writer, k.askedAt = max(pid, 0), d.clock.mono
 	}
@@ -40,7 +42,6 @@ func (d *driver) forkCheckpoint(c *port.Call, size int64) {
 func (d *driver) writeImage(fd int64, seq uint64) {
 	// Our copies of the service's sockets and locks would outlast its own.
 	closeAllBut(fd, d.folder)
-	standBack()
 	// A signal to the service's process group should not cost its last checkpoint.
 	kernel.Call3(kernel.SysSetpgid, 0, 0, 0)
 
@@ -69,11 +70,22 @@ func closeAllBut(kept ...int64) {
 	}
 }
 
-// standBack keeps the calling thread from ever taking a core from another by waking.
-func standBack() {
+// standBack makes this a thread that never takes a core from another by waking, unless its operator
+// has chosen it a policy. A helper that is started meanwhile stays so, and cannot run first on our core.
+func standBack() (stood bool) {
 	const batch = 3
+	return kernel.Call3(kernel.SysSchedGetscheduler, 0, 0, 0) == 0 && setPolicy(batch)
+}
+
+func stepForward(stood bool) {
+	if stood {
+		setPolicy(0)
+	}
+}
+
+func setPolicy(policy uintptr) bool {
 	var priority int32
-	kernel.Call3(kernel.SysSchedSetscheduler, 0, batch, kernel.Addr(&priority))
+	return kernel.Call3(kernel.SysSchedSetscheduler, 0, policy, kernel.Addr(&priority)) == 0
 }
 
 func (d *driver) writeMemory(fd int64, seq uint64) bool {
