@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/shim/abi"
 )
 
 const (
@@ -59,17 +60,22 @@ var (
 
 // OpenImage opens the image of a checkpoint whose record has been read, as the stream that abi.Image describes.
 func (d *Dir) OpenImage(c Checkpoint) (io.ReadCloser, error) {
-	// The writer names the image before it lets go of the lock, so the part is looked at first.
-	if part, err := openPlain(d.imageFile(c, partSuffix), os.O_RDONLY); err == nil {
-		defer part.Close()
-		if locked(part) {
-			return nil, ErrImagePending
+	// A writer names the image before it lets go of its lock, so the locks are looked at first.
+	// A draft may be that of a later checkpoint, which only delays the news of a loss.
+	writing := false
+	for _, seq := range []uint64{c.Seq, abi.Draft} {
+		part, err := openPlain(d.imageFile(Checkpoint{Process: c.Process, Seq: seq}, partSuffix), os.O_RDONLY)
+		if err == nil {
+			writing = writing || locked(part)
+			_ = part.Close() // nothing was written
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
 		}
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
 	}
 	f, err := openPlain(d.imageFile(c, imageSuffix), os.O_RDONLY)
-	if errors.Is(err, fs.ErrNotExist) {
+	if missing := errors.Is(err, fs.ErrNotExist); missing && writing {
+		return nil, ErrImagePending
+	} else if missing {
 		return nil, ErrImageLost
 	} else if err != nil {
 		return nil, err

@@ -9,10 +9,12 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/hostdir"
+	"reprise.dev/reprise/internal/hostdir/hostdirtest"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
@@ -71,4 +73,21 @@ func FuzzMirror(f *testing.F) {
 	f.Fuzz(func(t *testing.T, a, b, c, d uint64) {
 		_, _ = throughMirror(t, abi.Memory{{Start: a, End: b}, {Start: c, End: d}}, mirrored)
 	})
+}
+
+func TestAnImageIsPendingWhileADraftIsLocked(t *testing.T) {
+	d := open(t, t.TempDir())
+	p := hostdirtest.Start(t, d.Path(), "a")
+	draft, err := os.Create(filepath.Join(d.Path(), "processes", fmt.Sprintf("%v.%d.part", p.ID, uint64(abi.Draft))))
+	ok(t, err)
+	ok(t, syscall.Flock(int(draft.Fd()), syscall.LOCK_EX))
+	whole, err := d.OpenImage(hostdir.Checkpoint{Process: p.ID, Seq: p.Checkpoint().Seq})
+	ok(t, err)
+	ok(t, whole.Close())
+	for _, want := range []error{hostdir.ErrImagePending, hostdir.ErrImageLost} {
+		if _, err := d.OpenImage(hostdir.Checkpoint{Process: p.ID, Seq: 99}); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+		_ = draft.Close() // the second time, it is closed already
+	}
 }

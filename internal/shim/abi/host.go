@@ -17,7 +17,7 @@ package abi
 //
 // Liveness is told by flock. A process locks its ring before the file gets its name, and
 // holds the lock until it dies. The writer of an image locks the part file before the
-// Checkpoint record exists; so a part that is not locked, with no image, is a lost checkpoint.
+// Checkpoint record exists; so no image, with neither its part nor a draft locked, is a lost checkpoint.
 // That writer also copies the binary, if the folder lacks it, before it names the image.
 // Files whose names begin with a dot are still being made.
 
@@ -51,7 +51,7 @@ const (
 // and each page at the place that Memory.Mirrored gives. A mirror is sparse, and its holes are zeros.
 const (
 	MirrorStride = 1 << 40   // from one extent to the next
-	Draft        = 1<<64 - 1 // a mirror's SEQ until its checkpoint is taken
+	Draft        = 1<<64 - 1 // a mirror's SEQ until it is complete, since it is begun before its checkpoint
 )
 
 // Mirrored is where in a mirror an address of one of the extents is.

@@ -8,12 +8,12 @@ import (
 
 // This file is the process's side of a checkpoint that a copier prepares.
 
-func (d *driver) startCopier() {
+// startCopier is told when the process began to see to this checkpoint, in ns.
+func (d *driver) startCopier(began int64) {
 	k, c := &d.checkpoints, theCopier()
 	if c.thread.Running() {
 		return // the last one is on its way out, and the next try will do
 	}
-	began := d.clock.nanos()
 	c.state, c.abandoned, c.remaps, c.count, c.net = copying, 0, d.remaps(), 0, 0
 	k.misses, k.resume = 0, 0
 	stood := standBack()
@@ -99,14 +99,7 @@ func (d *driver) catch(call *port.Call, idleUntil int64) bool {
 	}
 	stop := stop{began: d.clock.nanos(), idleUntil: idleUntil}
 	descriptors, seq, ok := d.prepareCheckpoint()
-	draft, part := d.imageName(abi.Draft, ".part"), d.imageName(seq, ".part")
-	switch {
-	case !ok || !d.catchWritten(&stop):
-		ok = false
-	case !draft.Rename(d.folder, &part):
-		ok = false
-		d.abandonCopier() // someone has removed its work
-	default:
+	if ok = ok && d.catchWritten(&stop); ok {
 		c.image = d.image(abi.MirrorMagic, seq)
 		d.commitCheckpoint(call, seq, descriptors)
 		c.order(caught)

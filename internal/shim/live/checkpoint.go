@@ -73,19 +73,19 @@ func (d *driver) keepCheckpoints(c *port.Call, idleUntil int64) {
 	if k.unshared > 0 || d.log.lost && d.log.free() < d.log.size/2 {
 		return
 	}
-	switch size := d.resident(); {
+	switch began, size := d.clock.nanos(), d.resident(); {
 	case !k.taken:
-		d.forkCheckpoint(c, size) // the first cannot wait, and the process has hardly begun
+		d.forkCheckpoint(c, size, began) // the first cannot wait, and the process has hardly begun
 	case d.backlogged(size):
 		d.putOff(abi.Backlogged)
 	case size > large && !d.hasRoomFor(size):
 		d.putOff(abi.Cramped)
 	case (k.restless || d.log.lost || !k.safe) && d.forkable(size):
-		d.forkCheckpoint(c, size)
+		d.forkCheckpoint(c, size, began)
 	case k.tracked:
-		d.startCopier()
+		d.startCopier(began)
 	case d.forkable(size):
-		d.forkCheckpoint(c, size)
+		d.forkCheckpoint(c, size, began)
 	default:
 		d.putOff(abi.Untracked)
 	}

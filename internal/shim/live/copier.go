@@ -74,7 +74,6 @@ func copyAhead() {
 	kernel.Call3(kernel.SysFlock, uintptr(c.mirror), kernel.LockExclusive, 0)
 	end := uint64(failed)
 	if c.mirror >= 0 && d.copyBinary() && c.follow(d) {
-		name = d.imageName(c.image.Seq, ".part")
 		if whole := d.imageName(c.image.Seq, ".image"); c.finish() && name.Rename(d.folder, &whole) {
 			end = done
 		}

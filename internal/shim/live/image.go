@@ -7,8 +7,8 @@ import (
 )
 
 // forkCheckpoint takes a checkpoint at once, and leaves its image to a child.
-func (d *driver) forkCheckpoint(c *port.Call, size int64) {
-	k, began := &d.checkpoints, d.clock.nanos()
+func (d *driver) forkCheckpoint(c *port.Call, size, began int64) {
+	k := &d.checkpoints
 	descriptors, seq, ok := d.prepareCheckpoint()
 	if !ok {
 		return
