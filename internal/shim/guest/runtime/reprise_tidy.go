@@ -24,7 +24,8 @@ func init() {
 func repriseTidier() {
 	for {
 		repriseUntidy.await()
-		if !repriseAlone || gcController.heapMarked > repriseMaxTidy || gcController.gcPercent.Load() < 0 {
+		// A collection that is asked for while the runtime is starting would never begin.
+		if !repriseAlone || !memstats.enablegc || gcController.heapMarked > repriseMaxTidy || gcController.gcPercent.Load() < 0 {
 			continue
 		}
 		// A pool keeps its buffers through one collection, and they are full of old messages.
