@@ -152,33 +152,40 @@ func (b *waitBench) timeCold(ctx context.Context) error {
 		}
 		blur := b.epoch / 4
 		around, dir := s.First.Sent.Add(rand.N(2*blur)-blur), filepath.Join(b.home, "cold")
-		events, took, err := b.history(ctx, s.Shipment, around, dir)
-		if err != nil {
-			return err
+		for _, how := range [][]string{nil, {"--quick"}} {
+			events, res, err := b.history(ctx, s.Shipment, around, dir, how...)
+			if errors.Is(err, errors.ErrUnsupported) {
+				continue
+			} else if err != nil {
+				return err
+			}
+			if err := errors.Join(b.toldAll(s.Shipment, events), os.RemoveAll(dir)); err != nil {
+				return err
+			}
+			name := strings.Join(append([]string{"cold history"}, how...), " ")
+			b.figures.add(name+", s", res.wall.Seconds()).AtMost = 120
+			b.figures.add(name+", CPU s", res.cpu.Seconds())
 		}
-		if err := errors.Join(b.toldAll(s.Shipment, events), os.RemoveAll(dir)); err != nil {
-			return err
-		}
-		b.figures.add("cold history, s", took.Seconds()).AtMost = 120
-		b.figures.add("events in it", float64(len(events)))
 	}
 	return nil
 }
 
-func (b *waitBench) history(ctx context.Context, text string, around time.Time, dir string) ([]said, time.Duration, error) {
+func (b *waitBench) history(ctx context.Context, text string, around time.Time, dir string, how ...string) ([]said, result, error) {
 	var history struct{ Events []said }
-	res, err := b.ask(ctx, &history, "history", text, "--around", around.Format(time.RFC3339Nano), "-o", dir, "--config", b.config())
+	res, err := b.ask(ctx, &history, append([]string{"history", text, "--around", around.Format(time.RFC3339Nano), "-o", dir, "--config", b.config()}, how...)...)
 	if err == nil || !strings.Contains(err.Error(), "unknown command") {
-		return history.Events, res.wall, err
+		return history.Events, res, err
+	} else if how != nil {
+		return nil, res, errors.ErrUnsupported
 	}
 	// A version without that command pulls what is sure to hold it, and searches all of that.
 	reach := b.epoch/4 + 2*stragglers
 	pull, _, err := b.pull(ctx, around.Add(-reach), slices.MinFunc([]time.Time{around.Add(reach), time.Now()}, time.Time.Compare), time.Minute, dir)
 	if err != nil {
-		return nil, 0, err
+		return nil, pull, err
 	}
 	events, find, err := askList[said](ctx, b.rig, "find", dir, text)
-	return events, pull.wall + find.wall, err
+	return events, result{wall: pull.wall + find.wall, cpu: pull.cpu + find.cpu}, err
 }
 
 // askList runs a command of Reprise's that prints a list.

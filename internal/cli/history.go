@@ -49,7 +49,7 @@ It says just what stretch it searched. It cannot know that TEXT does not appear 
 					p := &puller{app: a, catalog: c, request: r}
 					defer p.close()
 					hunt.Reach = func(earlier, later int) (inspect.Stretch, error) {
-						return p.pull(cmd.Context(), c.Epochs(hunt.Around, earlier, later))
+						return p.pull(cmd.Context(), hunt.Around, earlier, later)
 					}
 					return a.printHistory(inspect.Trace(cmd.Context(), q, hunt))
 				})(cmd, args)
@@ -66,7 +66,8 @@ It says just what stretch it searched. It cannot know that TEXT does not appear 
 	flags := cmd.Flags()
 	flags.TimeVar(&around, "around", time.Time{}, []string{time.RFC3339Nano}, "roughly when it happened")
 	flags.DurationVar(&hunt.Within, "within", 10*time.Minute, "how far from that to look, at most")
-	flags.DurationVar(&hunt.Gap, "gap", 10*time.Second, "how long TEXT must be absent, at each end, for the search to stop")
+	flags.DurationVar(&hunt.Gap, "gap", 5*time.Second, "how long TEXT must be absent, at each end, for the search to stop")
+	flags.BoolVar(&hunt.Quick, "quick", false, "stop then, and not at the epoch's end: its memory is not compared, and a first \"reprise state\" is slow")
 	flags.BoolVar(&q.Decoded, "decoded", false, "also search protobuf as it is shown, with field names and enums (slower)")
 	flags.StringSliceVar(&r.AcceptAbsent, "accept-absent", nil, "a fenced `host` that the window may lack; repeat for each")
 	flags.StringVarP(&r.Dir, "output", "o", "", "the `folder` to pull into")
@@ -82,10 +83,12 @@ type puller struct {
 	now     int64
 }
 
-func (p *puller) pull(ctx context.Context, span func(now int64) (from, to int64)) (inspect.Stretch, error) {
-	p.request.Span = func(now int64) (int64, int64) {
+func (p *puller) pull(ctx context.Context, around int64, earlier, later int) (inspect.Stretch, error) {
+	var last int64
+	p.request.Span = func(now int64) (from, to int64) {
 		p.now = cmp.Or(p.now, now) // or a search for what is not there would chase the present
-		return span(p.now)
+		from, to, last = p.catalog.Epochs(min(around, p.now), earlier, later)
+		return from, min(to, p.now)
 	}
 	if _, _, err := p.app.pull(ctx, p.catalog, p.request); err != nil {
 		return inspect.Stretch{}, err
@@ -96,7 +99,7 @@ func (p *puller) pull(ctx context.Context, span func(now int64) (from, to int64)
 	}
 	p.close()
 	p.window = w
-	return inspect.Stretch{In: inspect.New(w), Holds: func(s *window.Segment) bool { return s.To >= w.From }}, nil
+	return inspect.Stretch{In: inspect.New(w), Holds: func(s *window.Segment) bool { return s.To >= w.From && s.Epoch <= last }}, nil
 }
 
 func (p *puller) close() {
@@ -121,6 +124,9 @@ func (a *app) printHistory(h *inspect.History, err error) error {
 	}
 	fmt.Fprintf(out, "%d events hold %q, and %d more link them.\nAll from %s to %s was replayed exactly, and searched.\n",
 		holding, h.Text, len(h.Events)-holding, showTime(h.From.UnixMicro()), showTime(h.To.UnixMicro()))
+	if h.Stopped {
+		fmt.Fprintln(out, "The replay was stopped there, so the last epoch's writes were verified, and its memory was not.")
+	}
 	for _, why := range h.Unfinished {
 		fmt.Fprintln(out, "There may be more", why)
 	}

@@ -45,7 +45,6 @@ give the files to "reprise merge". A machine needs only what "reprise pull --par
 				}
 			}
 			a.label(w.Manifest)
-			debug.SetGCPercent(25) // the heap is mostly decoded logs, which cost little to mark
 			options.Progress = a.replayProgress()
 			verdict, err := judge(cmd.Context(), w, options, verdictFile)
 			if err != nil {
@@ -113,8 +112,9 @@ part is missing, is given twice, or is of another window.`,
 	}
 }
 
-// replayProgress says now and then how far a replay has got.
+// replayProgress readies a command for a replay, and returns what says now and then how far it has got.
 func (a *app) replayProgress() func(done, total uint64) {
+	debug.SetGCPercent(25) // the processes need the memory, and the heap is mostly decoded logs, which cost little to mark
 	say := a.progress()
 	return func(done, total uint64) { say("replaying: %d%% of %d events", 100*done/max(total, 1), total) }
 }

@@ -56,7 +56,7 @@ func (in *Inspector) FindEach(ctx context.Context, q Search, each func([]Message
 	listed := map[causal.ID]bool{} // a long body may be found again in a later round
 	for _, r := range in.rounds(choose, q.Progress) {
 		q.Progress = r.progress
-		found, err := in.listen(ctx, q, r.segments, false)
+		found, err := in.newFinder(q, r.segments).listen(ctx)
 		if err != nil {
 			return err
 		}

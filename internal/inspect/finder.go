@@ -3,32 +3,40 @@ package inspect
 import (
 	"bytes"
 	"context"
+	"math"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
 
-// listen replays some segments, and returns what holds q's text, in no order. It can also keep
-// the first reply to each request that does.
-func (in *Inspector) listen(ctx context.Context, q Search, segments map[*window.Segment]bool, replies bool) ([]*utterance, error) {
-	if len(segments) == 0 {
+// newFinder returns a finder for some segments.
+func (in *Inspector) newFinder(q Search, segments map[*window.Segment]bool) *finder {
+	f := &finder{
+		in: in, q: q, text: []byte(q.Text), decoded: q.Decoded || strings.Trim(q.Text, "0123456789") == "",
+		recent: map[*window.Segment]*recent{},
+	}
+	for s := range segments {
+		f.recent[s] = &recent{found: map[uint64]*utterance{}, asked: map[call]bool{}}
+		f.recent[s].heard.Store(s.From - 1)
+	}
+	return f
+}
+
+// listen replays the segments, and returns what holds the text, in no order.
+func (f *finder) listen(ctx context.Context) ([]*utterance, error) {
+	if len(f.recent) == 0 {
 		return nil, nil
 	}
-	f := &finder{
-		in: in, text: []byte(q.Text), decoded: q.Decoded || strings.Trim(q.Text, "0123456789") == "", replies: replies, most: q.Most,
-		only: func(r *abi.Record) bool {
-			return q.From <= r.Time && r.Time <= until(q.To) && (q.Only == nil || q.Only(r))
-		},
-	}
-	_, err := replay.Run(ctx, in.Window, replay.Options{
-		Only:     func(s *window.Segment) bool { return segments[s] },
+	_, err := replay.Run(ctx, f.in.Window, replay.Options{
+		Only:     func(s *window.Segment) bool { return f.recent[s] != nil },
 		Observe:  f.observe,
 		Parts:    f.part,
-		Progress: q.Progress,
-		Remember: q.Remember,
+		Progress: f.q.Progress,
+		Remember: f.q.Remember,
 	})
 	for _, u := range f.found {
 		u.linking = u.linking && !bytes.Contains(u.said, f.text)
@@ -36,18 +44,30 @@ func (in *Inspector) listen(ctx context.Context, q Search, segments map[*window.
 	return f.found, err
 }
 
+// reached returns a time through which every segment has been heard, and that of the latest event
+// that is known to hold the text, or 0.
+func (f *finder) reached() (through, latest int64) {
+	through = math.MaxInt64
+	for _, r := range f.recent {
+		through = min(through, r.heard.Load())
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return through, f.latest
+}
+
 // A finder watches a replay for text.
 type finder struct {
 	in      *Inspector
-	only    func(*abi.Record) bool
+	q       Search
 	text    []byte
 	decoded bool
-	replies bool
-	most    int
+	replies bool // keep the first reply to each request that is found
+	recent  map[*window.Segment]*recent
 
-	recent sync.Map // for each segment under way, its *recent
 	mu     sync.Mutex
 	found  []*utterance
+	latest int64
 }
 
 // An utterance is an event that speaks, and as much as has been heard of what it said.
@@ -63,6 +83,7 @@ type utterance struct {
 // recent is a segment's latest utterances. The body of an RPC message may come in parts, long
 // after its start and with no mark at its end, and the text may lie across two of them.
 type recent struct {
+	heard atomic.Int64 // a time through which all of it has been
 	ring  [64]*utterance
 	next  int
 	found map[uint64]*utterance // these stay, to be heard out
@@ -83,14 +104,6 @@ const traceIDLength = 32
 // maxBody bounds what is kept of a body. All of it is searched.
 const maxBody = 4 << 20
 
-func (f *finder) recentOf(s *window.Segment) *recent {
-	r, ok := f.recent.Load(s)
-	if !ok {
-		r, _ = f.recent.LoadOrStore(s, &recent{found: map[uint64]*utterance{}, asked: map[call]bool{}})
-	}
-	return r.(*recent)
-}
-
 func (r *recent) add(s *window.Segment, record *abi.Record) *utterance {
 	r.next = (r.next + 1) % len(r.ring)
 	if u := r.ring[r.next]; u == nil || u.found {
@@ -102,18 +115,23 @@ func (r *recent) add(s *window.Segment, record *abi.Record) *utterance {
 }
 
 func (f *finder) observe(s *window.Segment, r *abi.Record, said []byte) (err error) {
+	const often = 32 // a process that says nothing must be seen to get on
+	if !speaks(r) && r.Seq%often != 0 && r.Seq != s.Last {
+		return nil
+	}
+	recent := f.recent[s]
 	if speaks(r) {
-		recent := f.recentOf(s)
 		err = f.hear(recent, recent.add(s, r), said)
 	}
-	if r.Seq == s.Last {
-		f.recent.Delete(s)
+	if recent.heard.Store(r.Time - 1); r.Seq == s.Last {
+		recent.heard.Store(math.MaxInt64)
+		clear(recent.ring[:])
 	}
 	return err
 }
 
 func (f *finder) part(s *window.Segment, event uint64, part []byte) error {
-	recent := f.recentOf(s)
+	recent := f.recent[s]
 	if event&abi.TraceOf != 0 { // it comes straight after its message
 		if u := recent.ring[recent.next]; u != nil && u.record.Seq == event&^abi.TraceOf {
 			u.trace = string(part)
@@ -152,7 +170,7 @@ func (f *finder) hear(recent *recent, u *utterance, more []byte) error {
 	if u.said = append(u.said, more...); u.found {
 		return nil
 	}
-	if !f.only(&u.record) {
+	if r := &u.record; r.Time < f.q.From || r.Time > until(f.q.To) || f.q.Only != nil && !f.q.Only(r) {
 		return nil
 	}
 	u.found = bytes.Contains(u.said[from:], f.text) || len(f.text) == traceIDLength && strings.Contains(u.trace, string(f.text))
@@ -175,7 +193,10 @@ func (f *finder) hear(recent *recent, u *utterance, more []byte) error {
 		recent.found[u.record.Seq] = u
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		if f.found = append(f.found, u); f.most > 0 && len(f.found) > f.most {
+		if !u.linking {
+			f.latest = max(f.latest, u.record.Time)
+		}
+		if f.found = append(f.found, u); f.q.Most > 0 && len(f.found) > f.q.Most {
 			return ErrCrowded
 		}
 	}

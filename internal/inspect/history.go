@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ type History struct {
 	// some around them.
 	From time.Time `json:"from"`
 	To   time.Time `json:"to"`
+	// Stopped says that the replay was ended at To, so that the memory of its last epoch was not compared.
+	Stopped bool `json:"stopped,omitempty"`
 	// Unfinished says, for each end that the text comes close to, why the search went no further.
 	Unfinished []string  `json:"unfinished,omitempty"`
 	Derived    string    `json:"derived,omitempty"`
@@ -28,7 +31,7 @@ type History struct {
 // History searches all that q chooses.
 func (in *Inspector) History(ctx context.Context, q Search) (*History, error) {
 	t := trail{Search: q}
-	if err := t.extend(ctx, Stretch{In: in}); err != nil {
+	if err := t.extend(ctx, Stretch{In: in}, 0); err != nil {
 		return nil, err
 	}
 	return t.history()
@@ -50,6 +53,10 @@ type Hunt struct {
 	Within time.Duration
 	// Gap is how long the text must have been absent at each end for the history to be over.
 	Gap time.Duration
+	// Quick stops the replay as soon as that is so, and not at the end of the epoch. Every question and
+	// every write up to there has been verified, but no memory is compared and nothing is remembered.
+	// An epoch that is wanted only to see that the text has stopped is always replayed so.
+	Quick bool
 	// Searched, if set, is told of each widening.
 	Searched func(from, to int64, found int)
 }
@@ -69,7 +76,11 @@ func Trace(ctx context.Context, q Search, h Hunt) (*History, error) {
 		case err != nil:
 			epochs[side], ended[side] = epochs[side]-1, err.Error()
 		default:
-			if err := t.extend(ctx, stretch); err != nil {
+			var enough time.Duration
+			if h.Quick || side == later && len(t.found) > 0 {
+				enough = max(h.Gap, 1)
+			}
+			if err := t.extend(ctx, stretch, enough); err != nil {
 				return nil, err
 			}
 			if side >= 0 && len(t.searched) == before {
@@ -114,10 +125,12 @@ type trail struct {
 	searched map[causal.ID]bool // segments, by their last events
 	found    []*utterance
 	from, to int64
+	stopped  int64 // if not 0, a replay was stopped, and had reached this time
 }
 
-// extend searches the segments of a stretch that have not been.
-func (t *trail) extend(ctx context.Context, stretch Stretch) error {
+// extend searches the segments of a stretch that have not been. If enough is not 0, it stops once
+// the text has been absent for that long.
+func (t *trail) extend(ctx context.Context, stretch Stretch, enough time.Duration) error {
 	in := stretch.In
 	choose, err := in.chooser(t.Processes, t.From, t.To)
 	if err != nil {
@@ -126,7 +139,7 @@ func (t *trail) extend(ctx context.Context, stretch Stretch) error {
 	if t.searched == nil {
 		t.searched = map[causal.ID]bool{}
 	}
-	t.in, t.from, t.to = in, max(in.From, t.From), min(in.To, until(t.To))
+	t.in, t.from, t.to = in, max(in.From, t.From), min(in.To, until(t.To), until(t.stopped))
 	fresh, began := map[*window.Segment]bool{}, false
 	for _, e := range in.Epochs() {
 		for _, s := range e.Segments {
@@ -142,21 +155,50 @@ func (t *trail) extend(ctx context.Context, stretch Stretch) error {
 			}
 		}
 	}
-	found, err := in.listen(ctx, t.Search, fresh, true)
+	f := in.newFinder(t.Search, fresh)
+	f.replies = true
+	_, f.latest = t.span()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	if enough > 0 && t.stopped == 0 {
+		go f.stopAfter(ctx, enough, t.to, stop)
+	}
+	found, err := f.listen(ctx)
+	if s, ok := errors.AsType[stopped](context.Cause(ctx)); ok && (errors.Is(err, context.Canceled) || errors.Is(err, s)) {
+		t.stopped, t.to, err = int64(s), int64(s), nil
+		found = slices.DeleteFunc(found, func(u *utterance) bool { return u.record.Time > t.to })
+	}
 	t.found = append(t.found, found...)
 	return err
 }
 
-// quiet returns how long the text is absent at the start of what was searched, and at its end.
-func (t *trail) quiet() (quiet [2]int64) {
-	first, last := int64(0), int64(0)
-	for _, u := range t.found {
-		if !u.linking {
-			if last = max(last, u.record.Time); first == 0 || u.record.Time < first {
-				first = u.record.Time
-			}
+// stopped is why a replay that had reached a time was ended.
+type stopped int64
+
+func (stopped) Error() string { return "the replay had gone far enough" }
+
+// stopAfter stops the replay once the text has been absent for a while, if that is before the end.
+func (f *finder) stopAfter(ctx context.Context, gap time.Duration, end int64, stop context.CancelCauseFunc) {
+	for poll := time.Tick(10 * time.Millisecond); ctx.Err() == nil; <-poll {
+		if through, latest := f.reached(); latest != 0 && through >= latest+gap.Microseconds() && through < end {
+			stop(stopped(through))
 		}
 	}
+}
+
+// span returns the times of the first event that holds the text and of the last, or zeros.
+func (t *trail) span() (first, last int64) {
+	for _, u := range t.found {
+		if !u.linking {
+			first, last = min(until(first), u.record.Time), max(last, u.record.Time)
+		}
+	}
+	return first, last
+}
+
+// quiet returns how long the text is absent at the start of what was searched, and at its end.
+func (t *trail) quiet() (quiet [2]int64) {
+	first, last := t.span()
 	if first == 0 {
 		return [2]int64{-1, -1}
 	}
@@ -201,7 +243,7 @@ func (t *trail) history() (*History, error) {
 	}
 	slices.SortFunc(all, func(a, b Message) int { return causal.Compare(a.Stamp(), b.Stamp()) })
 	return &History{
-		Text: t.Text, From: window.Time(t.from), To: window.Time(t.to), Derived: in.Derived, Absent: in.Absent,
+		Text: t.Text, From: window.Time(t.from), To: window.Time(t.to), Stopped: t.stopped != 0, Derived: in.Derived, Absent: in.Absent,
 		Events: append([]Message{}, all...),
 	}, err
 }
