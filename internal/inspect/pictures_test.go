@@ -26,7 +26,7 @@ func whole(t *testing.T, in *inspect.Inspector) []inspect.Message {
 func TestConesAgreeWithVectorClocks(t *testing.T) {
 	for seed := range uint64(10) {
 		rng := rand.New(rand.NewPCG(seed, 1))
-		in, vectors := randomWindow(t, rng)
+		in, vectors, _ := randomWindow(t, rng, 0)
 		events := allEvents(t, in, inspect.Query{})
 		for range 20 {
 			e := events[rng.IntN(len(events))]
@@ -57,7 +57,7 @@ func TestRacesAgreeWithVectorClocks(t *testing.T) {
 	raced, caused := 0, 0
 	for seed := range uint64(10) {
 		rng := rand.New(rand.NewPCG(seed, 2))
-		in, vectors := randomWindow(t, rng)
+		in, vectors, _ := randomWindow(t, rng, 0)
 		history := slices.DeleteFunc(whole(t, in), func(inspect.Message) bool { return rng.IntN(5) > 0 })
 		races, err := in.Races(history)
 		if err != nil {
@@ -114,7 +114,7 @@ func TestRacesOfUnlikeRequestsComeFirst(t *testing.T) {
 }
 
 func TestTilesCountEveryDeliveryOnce(t *testing.T) {
-	in, _ := randomWindow(t, rand.New(rand.NewPCG(3, 3)))
+	in, _, _ := randomWindow(t, rand.New(rand.NewPCG(3, 3)), 0)
 	const step = 16
 	want, got, rough := map[string]uint32{}, map[string]uint32{}, map[string]uint32{}
 	for _, m := range whole(t, in) {
