@@ -48,7 +48,7 @@ func fleetBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures) e
 	flags.Float64Var(&b.share, "load", 1, "the `share` of 75 messages a second to send for each process")
 	flags.DurationVar(&b.epoch, "checkpoint-every", 30*time.Second, "the length of an epoch")
 	flags.IntVar(&b.epochs, "epochs", 1, "how many whole epochs are measured; checkpoints share most of their bytes, so sizes need several")
-	flags.BoolVar(&b.compare, "stock", true, "run stock fleets too, on all cores and on one thread a process")
+	flags.BoolVar(&b.compare, "stock", true, "run stock and OpenTelemetry fleets too, on all cores and on one thread a process")
 	for name, usage := range map[string]string{
 		"hosts":         "how many hosts",
 		"large-heaps":   "how many processes have a large heap",
@@ -82,12 +82,18 @@ func fleetBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures) e
 // run measures the stock fleets, and then a recorded one. A recorded process keeps to one thread,
 // which itself saves CPU when it has little to do, so the second stock fleet does too.
 func (b *fleetBench) run(ctx context.Context, f *figures, processes int) (err error) {
-	var stock, oneThread float64
+	var stock, oneThread, traced, tracedOneThread float64
 	if b.compare {
-		if stock, err = b.stockFleet(ctx, f, processes, "stock"); err != nil {
+		if stock, err = b.plainFleet(ctx, f, processes, build{name: "stock", binary: b.stock}); err != nil {
 			return err
 		}
-		if oneThread, err = b.stockFleet(ctx, f, processes, "stock on one thread", "GOMAXPROCS=1"); err != nil {
+		if oneThread, err = b.plainFleet(ctx, f, processes, build{name: "stock on one thread", binary: b.stock, env: []string{"GOMAXPROCS=1"}}); err != nil {
+			return err
+		}
+		if traced, err = b.tracedFleet(ctx, f, processes, "OpenTelemetry"); err != nil {
+			return err
+		}
+		if tracedOneThread, err = b.tracedFleet(ctx, f, processes, "OpenTelemetry on one thread", "GOMAXPROCS=1"); err != nil {
 			return err
 		}
 	}
@@ -95,13 +101,22 @@ func (b *fleetBench) run(ctx context.Context, f *figures, processes int) (err er
 	if err == nil && b.compare {
 		f.add(fmt.Sprintf("%d: all CPU / stock", processes), recorded/stock).AtMost = 1.10
 		f.add(fmt.Sprintf("%d: all CPU / stock on one thread", processes), recorded/oneThread)
+		f.add(fmt.Sprintf("%d: all CPU / OpenTelemetry", processes), recorded/traced).AtMost = 1
+		f.add(fmt.Sprintf("%d: all CPU / OpenTelemetry on one thread", processes), recorded/tracedOneThread)
 	}
 	return err
 }
 
-// stockFleet runs stock Go with no agents or recorders, and returns its CPU for each request in µs.
-func (b *fleetBench) stockFleet(ctx context.Context, f *figures, processes int, name string, env ...string) (float64, error) {
-	fl, err := b.newFleet(ctx, b.stock, processes, b.options...)
+// A build is one way to run the services without recording them.
+type build struct {
+	name, binary string
+	env          []string
+	helpers      []int // other processes whose CPU counts
+}
+
+// plainFleet runs stock Go with no agents or recorders, and returns its CPU for each request in µs.
+func (b *fleetBench) plainFleet(ctx context.Context, f *figures, processes int, as build) (float64, error) {
+	fl, err := b.newFleet(ctx, as.binary, processes, b.options...)
 	if err != nil {
 		return 0, err
 	}
@@ -110,10 +125,10 @@ func (b *fleetBench) stockFleet(ctx context.Context, f *figures, processes int, 
 	if err != nil {
 		return 0, err
 	}
-	var pids []int
+	pids := as.helpers
 	for _, p := range t.Processes {
 		cmd := command(ctx, p.Command[0], p.Command[1:]...)
-		cmd.Env = append(os.Environ(), env...)
+		cmd.Env = append(os.Environ(), as.env...)
 		if err := cmd.Start(); err != nil {
 			return 0, err
 		}
@@ -127,7 +142,7 @@ func (b *fleetBench) stockFleet(ctx context.Context, f *figures, processes int, 
 	if err != nil {
 		return 0, err
 	}
-	prefix := fmt.Sprintf("%d: %s: ", processes, name)
+	prefix := fmt.Sprintf("%d: %s: ", processes, as.name)
 	f.add(prefix+"CPU, us/request", cpu[0])
 	f.add(prefix+"unanswered requests", float64(seen.Errors))
 	if !b.simulate {

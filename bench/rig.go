@@ -25,7 +25,7 @@ type rig struct {
 	keep bool
 
 	reprise, loader, generator string
-	stock                      string
+	stock, traced              string
 	recorded                   [2]string // two versions, to deploy in turn
 }
 
@@ -39,7 +39,7 @@ func newRig(keep bool) (*rig, error) {
 	return &rig{
 		dir: dir, keep: keep,
 		reprise: in("reprise"), loader: in("larkspur-load"), generator: in("larkspur-topology"),
-		stock: in("larkspur"), recorded: [2]string{in("larkspur-v1"), in("larkspur-v2")},
+		stock: in("larkspur"), traced: in("larkspur-otel"), recorded: [2]string{in("larkspur-v1"), in("larkspur-v2")},
 	}, nil
 }
 
@@ -50,6 +50,7 @@ func (r *rig) build(ctx context.Context) error {
 	for _, step := range [][]string{
 		{".", "go", "build", "-o", r.reprise, "./cmd/reprise"},
 		{larkspurSource, "go", "build", "-o", r.dir, "./cmd/..."},
+		{larkspurSource + "/otel", "go", "build", "-o", r.traced, "."},
 		{larkspurSource, r.reprise, "build", "-o", r.recorded[0], "./cmd/larkspur"},
 		{larkspurSource, r.reprise, "build", "-o", r.recorded[1], "-ldflags", "-X main.version=v2", "./cmd/larkspur"},
 	} {
