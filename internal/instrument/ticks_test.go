@@ -2,6 +2,7 @@ package instrument
 
 import (
 	"bytes"
+	"context"
 	"os/exec"
 	"path/filepath"
 	"strconv"
@@ -51,5 +52,25 @@ func main() {
 	}
 	if longest, err := strconv.Atoi(out.String()); err != nil || longest > 2 {
 		t.Errorf("after its first turn, the hog's longest was %q hashes; want at most 2", &out)
+	}
+}
+
+func TestLanes(t *testing.T) {
+	t.Parallel()
+	for _, toolchain := range toolchains {
+		dir := t.TempDir()
+		program := filepath.Join(dir, "lanes")
+		if out, err := goWithShim(t, "testdata/programs", []string{"GOTOOLCHAIN=" + toolchain}, "build", "-o="+program, "./lanes"); err != nil {
+			t.Fatalf("%v\n%s", err, out)
+		}
+		ctx, stop := context.WithTimeout(t.Context(), 3*time.Minute) // a goroutine that starves hangs it
+		defer stop()
+		var out bytes.Buffer
+		cmd := exec.CommandContext(ctx, program)
+		cmd.Stdout, cmd.Stderr = &out, &out
+		result, err := record.Run(cmd, record.Options{Window: filepath.Join(dir, "window"), CheckpointEvery: time.Hour})
+		if err != nil || result.ExitCode != 0 || out.Len() > 0 {
+			t.Errorf("%s: exit code %d, %v:\n%s", toolchain, result.ExitCode, err, &out)
+		}
 	}
 }

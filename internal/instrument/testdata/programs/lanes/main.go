@@ -1,0 +1,76 @@
+// Lanes checks, by counting and not by timing, how a recorded process shares its one thread.
+// It prints whatever is wrong.
+package main
+
+import (
+	"fmt"
+	"runtime"
+	"sync/atomic"
+	"time"
+)
+
+func main() {
+	heapKeepsToItsGoal()
+	hogsWaitButDoNotStarve()
+}
+
+type node struct {
+	next *node
+	_    [7]int
+}
+
+var garbage *[32]*node
+
+// The thread is never idle, and no goroutine lives long enough to be thought greedy.
+func heapKeepsToItsGoal() {
+	const live = 32 << 20
+	var list *node
+	for range live / 64 {
+		list = &node{next: list}
+	}
+	done := make(chan bool)
+	for range 20 * live / (16 << 10) {
+		go func() {
+			for range 64 {
+				garbage = new([32]*node)
+			}
+			done <- true
+		}()
+		<-done
+	}
+	var m runtime.MemStats
+	if runtime.ReadMemStats(&m); m.HeapSys > 3*live {
+		fmt.Println("a live heap of", live, "grew to", m.HeapSys)
+	}
+	runtime.KeepAlive(list)
+}
+
+func hogsWaitButDoNotStarve() {
+	const hogs, rounds = 4, 200
+	var spins atomic.Int64
+	for range hogs {
+		go func() {
+			for {
+				spins.Add(1)
+			}
+		}()
+	}
+	time.Sleep(200 * time.Millisecond)
+
+	// gRPC's writer yields like this before every reply.
+	overtaken := 0
+	for range rounds {
+		time.Sleep(time.Microsecond)
+		before := spins.Load()
+		if runtime.Gosched(); spins.Load() != before {
+			overtaken++
+		}
+	}
+	if overtaken > rounds/2 {
+		fmt.Println("hogs ran ahead of a goroutine that yielded once,", overtaken, "times in", rounds)
+	}
+
+	for before, done := spins.Load(), make(chan bool); spins.Load() == before; <-done {
+		go func() { done <- true }()
+	}
+}
