@@ -231,7 +231,6 @@ func (d *driver) stalled(cause abi.StallCause, began int64) {
 }
 
 // overran counts as a stall what began at a monotonic time in µs, if it was long beside a slice.
-// It goes by the clock, so it includes any wait for a core.
 func (d *driver) overran(cause abi.StallCause, began int64) {
 	if d.clock.mono-began > 2*port.Slice && d.begun && !d.outgrown && !d.forked {
 		d.stalled(cause, began*1000)

@@ -13,10 +13,11 @@ type clock struct {
 	wall int64 // less mono
 	step int64 // what faults add to wall
 
-	sliceBegan int64 // but for the stalls since then that have been counted
-	wallReadAt int64
-	firstMono  int64 // these two give the time-stamp counter's rate
-	firstTicks uint64
+	sliceBegan     int64 // but for the stalls since then that have been counted
+	cpu, cpuReadAt int64 // the thread's CPU time, at most a millisecond before the slice began
+	wallReadAt     int64
+	firstMono      int64 // these two give the time-stamp counter's rate
+	firstTicks     uint64
 }
 
 // nanos is the monotonic clock, in ns.
@@ -47,9 +48,23 @@ func (c *clock) readWall() {
 // fleet is the fleet's time.
 func (c *clock) fleet() int64 { return c.mono + host().ClockOffset }
 
+func cpuTime(of uintptr) int64 { return kernel.Now(0, of) / 1000 }
+
+// ran is how long the slice has lasted. A long one is held to the CPU time that it can have used,
+// since a process that was paused, or waited for a core, would have stalled without the shim too.
+func (c *clock) ran() int64 {
+	lasted := c.mono - c.sliceBegan
+	if lasted <= 2*port.Slice {
+		return lasted
+	}
+	return min(lasted, max(cpuTime(kernel.ClockThread)-c.cpu, 0))
+}
+
 // startSlice lets the process run for one slice before Due preempts it.
 func (c *clock) startSlice() {
-	c.sliceBegan = c.mono
+	if c.sliceBegan = c.mono; c.mono-c.cpuReadAt >= 1000 {
+		c.cpu, c.cpuReadAt = cpuTime(kernel.ClockThread), c.mono
+	}
 	now := kernel.Ticks()
 	if c.firstTicks == 0 || now < c.firstTicks {
 		c.firstMono, c.firstTicks = c.mono, now

@@ -120,7 +120,7 @@ func (d *driver) ask(x *exchange) {
 	case abi.OpTimer:
 		r.Kind = abi.Timer
 	case abi.OpWait, abi.OpPreempt:
-		d.overran(abi.BySlice, d.clock.sliceBegan)
+		d.overran(abi.BySlice, d.clock.mono-d.clock.ran())
 		d.wait(x)
 		d.weigh(x)
 	case abi.OpWatch:

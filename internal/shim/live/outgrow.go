@@ -30,7 +30,7 @@ func (d *driver) weigh(x *exchange) {
 		if g.Spread {
 			clock = kernel.ClockProcess
 		}
-		g.Judge(kernel.Now(0, clock)/1000, patience)
+		g.Judge(cpuTime(clock), patience)
 	}
 	if !g.Spread || x.record.Kind != abi.Poll {
 		return

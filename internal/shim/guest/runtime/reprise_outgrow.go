@@ -189,7 +189,9 @@ func repriseAskInTurn(c *port.Call) {
 		gate.Ask(c)
 		repriseWall = c.Wall * 1000
 		unlock(&reprisePortLock)
-		getg().m.signalPending.Store(0) // see repriseInPort
+		if mp := getg().m; mp.signalPending.Swap(0) != 0 {
+			mp.preemptGen.Add(1) // the signal may have been ignored, so have it sent again
+		}
 	})
 }
 
