@@ -83,10 +83,10 @@ func (d *directory) turn(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	recheck := time.Since(d.turned) >= listenersRecheck
 	local, err := d.dir.Listeners(func(name string) bool {
-		ip, _, ok := parseListener(name)
 		_, foreign := d.foreign[name]
-		return ok && !ip.IsLoopback() && (!foreign || time.Since(d.turned) >= listenersRecheck)
+		return (!foreign || recheck) && reachable(name)
 	})
 	if err != nil {
 		return err
@@ -100,7 +100,7 @@ func (d *directory) turn(ctx context.Context) error {
 	maps.DeleteFunc(local, func(_ string, l abi.Listener) bool {
 		return l.Remote != 0 || !slices.Contains(rings, format.ProcessID(l.Process))
 	})
-	if time.Since(d.turned) < listenersRecheck && maps.Equal(local, d.local) && maps.EqualFunc(notices, d.notices, bytes.Equal) {
+	if !recheck && maps.Equal(local, d.local) && maps.EqualFunc(notices, d.notices, bytes.Equal) {
 		return nil
 	}
 	if err := d.wholeTurn(ctx, machine, local, notices); err != nil {
@@ -111,11 +111,7 @@ func (d *directory) turn(ctx context.Context) error {
 }
 
 func (d *directory) wholeTurn(ctx context.Context, machine []netip.Addr, local listeners, notices map[string][]byte) error {
-	// On a stand-in nearly all are on loopback addresses, and are not even opened.
-	present, err := d.dir.Listeners(func(name string) bool {
-		ip, _, ok := parseListener(name)
-		return ok && !ip.IsLoopback()
-	})
+	present, err := d.dir.Listeners(reachable)
 	if err != nil {
 		return err
 	}
@@ -175,6 +171,13 @@ func (d *directory) post(ctx context.Context) error {
 	}
 	d.posted, d.due = maps.Clone(d.ours), time.Now().Add(listenersLinger)
 	return nil
+}
+
+// reachable reports whether a name is that of a listener which other machines could dial. On a
+// stand-in nearly all are on loopback addresses, and so are not even opened.
+func reachable(name string) bool {
+	ip, _, ok := parseListener(name)
+	return ok && !ip.IsLoopback()
 }
 
 // parseListener takes apart the name of a TCP listener. For "any", the address is not valid.

@@ -91,6 +91,9 @@ type Dir struct {
 	host *abi.Host // in page
 
 	monotonic func() int64
+
+	listed   []os.DirEntry // the listeners folder
+	listedAt time.Time     // its time of change then
 }
 
 // Open makes the host folder at path, or takes it over as an earlier agent left it.

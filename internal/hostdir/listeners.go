@@ -4,14 +4,15 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"time"
 
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
 // Listeners returns the entries of the listeners folder that count, by their files' names: those
-// that an agent wrote, and those whose process is alive. It opens only those wanted.
+// that an agent wrote, and those whose process is alive. It opens only those wanted. It is for one goroutine.
 func (d *Dir) Listeners(wanted func(name string) bool) (map[string]abi.Listener, error) {
-	entries, err := os.ReadDir(d.file(listenersFolder))
+	entries, err := d.listListeners()
 	listeners := map[string]abi.Listener{}
 	for _, e := range entries {
 		if !wanted(e.Name()) {
@@ -22,6 +23,23 @@ func (d *Dir) Listeners(wanted func(name string) bool) (map[string]abi.Listener,
 		}
 	}
 	return listeners, err
+}
+
+// listListeners reads the folder only if its names may have changed. It has one for every listener
+// of the fleet.
+func (d *Dir) listListeners() ([]os.DirEntry, error) {
+	info, err := os.Stat(d.file(listenersFolder))
+	if err != nil {
+		return nil, err
+	}
+	if !info.ModTime().Equal(d.listedAt) {
+		d.listedAt = time.Time{}
+		settled := time.Since(info.ModTime()) > time.Second // or else a later change could bear the same time
+		if d.listed, err = os.ReadDir(d.file(listenersFolder)); err == nil && settled {
+			d.listedAt = info.ModTime()
+		}
+	}
+	return d.listed, err
 }
 
 func (d *Dir) listener(name string) (l abi.Listener, counts bool) {

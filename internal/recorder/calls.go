@@ -12,6 +12,7 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/recorder/api"
+	"reprise.dev/reprise/internal/recorder/board"
 	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/recorder/disk"
 	"reprise.dev/reprise/internal/recorder/pack"
@@ -162,13 +163,22 @@ func (r *recorder) Post(ctx context.Context, request *api.PostRequest) (*api.Pos
 			}
 		}
 	}
-	r.board.Post(request.Notices...)
+	r.post(request.Notices...)
 	return &api.PostResponse{}, nil
 }
 
+func (r *recorder) post(notices ...*api.Notice) {
+	r.board.Post(notices...)
+	r.forHosts.Post(slices.DeleteFunc(slices.Clone(notices), func(n *api.Notice) bool { return strings.HasPrefix(n.Key, board.Receipts) })...)
+}
+
 func (r *recorder) Watch(ctx context.Context, request *api.WatchRequest) (*api.WatchResponse, error) {
-	changed := r.board.Changed()
-	if news := r.board.News(request); len(news.Notices) > 0 || request.Board == 0 {
+	b := r.board
+	if callerOf(ctx).Role == config.RoleAgent {
+		b = r.forHosts
+	}
+	changed := b.Changed()
+	if news := b.News(request); len(news.Notices) > 0 || request.Board == 0 {
 		return news, nil
 	}
 	select {
@@ -176,7 +186,7 @@ func (r *recorder) Watch(ctx context.Context, request *api.WatchRequest) (*api.W
 	case <-time.After(longPoll):
 	case <-ctx.Done():
 	}
-	return r.board.News(request), nil
+	return b.News(request), nil
 }
 
 func (r *recorder) Report(ctx context.Context, request *api.ReportRequest) (*api.ReportResponse, error) {

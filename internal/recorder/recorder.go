@@ -58,13 +58,14 @@ type Options struct {
 
 type recorder struct {
 	Options
-	fleet   *client.Fleet
-	cluster *client.Cluster
-	peers   []*client.Recorder // the others of this cluster
-	disk    *disk.Disk
-	memory  *memory
-	clock   *fleettime.Clock
-	board   *board.Board
+	fleet    *client.Fleet
+	cluster  *client.Cluster
+	peers    []*client.Recorder // the others of this cluster
+	disk     *disk.Disk
+	memory   *memory
+	clock    *fleettime.Clock
+	board    *board.Board
+	forHosts *board.Board // the same, but for the receipts that each host would otherwise hear from every other
 
 	member  *etcd.Member // nil with the operator's etcd
 	kv      func() (clientv3.KV, error)
@@ -153,7 +154,7 @@ func (r *recorder) run(ctx context.Context, others []*client.Recorder) error {
 		}
 	}
 	for _, other := range others {
-		tasks.Go(func() { other.WatchBoard(ctx, r.board.Post) })
+		tasks.Go(func() { other.WatchBoard(ctx, r.post) })
 	}
 	select {
 	case err := <-served:
@@ -184,7 +185,7 @@ func (r *recorder) meet(fleet *client.Fleet) (others []*client.Recorder) {
 		}
 	}
 	r.clock = fleettime.New(clock)
-	r.board = board.New(r.clock.Now)
+	r.board, r.forHosts = board.New(r.clock.Now), board.New(r.clock.Now)
 	return others
 }
 

@@ -87,7 +87,7 @@ func (r *recorder) keepRoster(ctx context.Context) {
 			return ro
 		})
 		if fenced := strings.Join(changed.Fenced(), "\n"); err == nil && fenced != string(r.board.Read(board.Fenced)[r.cluster.Name]) {
-			r.board.Post(&api.Notice{Key: board.Fenced + r.cluster.Name, Value: []byte(fenced), Posted: changed.Height(), Expires: math.MaxInt64})
+			r.post(&api.Notice{Key: board.Fenced + r.cluster.Name, Value: []byte(fenced), Posted: changed.Height(), Expires: math.MaxInt64})
 		}
 		outcome := changed.Encode()
 		for _, change := range group {
