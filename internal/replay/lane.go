@@ -57,6 +57,7 @@ type lane struct {
 type step struct {
 	abi.Record
 	bytes   []byte // a Read's payload, or what a Write's readers were given ahead of time
+	writer  *lane  // of a Read whose payload is to be regenerated
 	readers int32  // of a Write, who have yet to be given it
 	show    bool
 }
@@ -77,6 +78,9 @@ func (l *lane) decode(w *worker) error {
 		}
 		l.steps = append(l.steps, step{Record: l.records.Record})
 		s := &l.steps[len(l.steps)-1]
+		if needsWrite(&s.Record) {
+			s.writer = l.troupe.bySegment[writer(l.troupe.window, &s.Record)]
+		}
 		for ; len(l.wanted) > 0 && l.wanted[0] == s.Seq; l.wanted = l.wanted[1:] {
 			s.readers++
 		}
@@ -147,14 +151,13 @@ func (l *lane) prepare(w *worker) (writer *lane, err error) {
 
 // fill finds a read's payload, or else returns the lane that has yet to write it.
 func (l *lane) fill(s *step, w *worker) (*lane, error) {
-	if !needsWrite(&s.Record) {
+	if s.writer == nil {
 		s.bytes, _, _ = abi.NextPiece(s.Data) // the process judges whether the data fits
 		return nil, nil
 	}
-	sender := l.troupe.bySegment[writer(l.troupe.window, &s.Record)]
-	it, made := sender.outbox.take(s.Sent, w)
+	it, made := s.writer.outbox.take(s.Sent, w)
 	if !made {
-		return sender, nil
+		return s.writer, nil
 	}
 	if size := uint64(len(it.bytes)); s.Offset > size || uint64(s.Result) > size-s.Offset {
 		return nil, missingSend(l.segment, &s.Record, fmt.Sprintf("which wrote only %d", size))

@@ -82,6 +82,7 @@ func Judge(ctx context.Context, w *window.Window, o Options) (*Verdict, error) {
 		o.Observe = remembering(keeper, o.Observe)
 	}
 
+	w.CacheLogs(logMemory)
 	epochs := s.epochs()
 	breadth, err := s.breadth(epochs)
 	if err != nil {

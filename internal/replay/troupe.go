@@ -196,7 +196,7 @@ func (t *troupe) advance(l *lane, w *worker) error {
 			if err := l.play(w, confirm); err != nil {
 				return err
 			}
-			if played = true; confirm {
+			if played = true; l.arrived() || l.Events >= l.reported+stride {
 				t.report(l)
 			}
 			if l.arrived() {

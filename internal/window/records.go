@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/list"
 	"sync"
+	"weak"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -17,7 +18,8 @@ type Cursor struct {
 
 	logs    *cache
 	segment *Segment
-	parts   []Part // the first is the one being read
+	parts   []Part      // the first is the one being read
+	log     *format.Log // which this keeps in the cache
 	reader  *format.LogReader
 	next    uint64
 	err     error
@@ -47,7 +49,7 @@ func (w *Window) Read(s *Segment, parts []Part, seq uint64) *Cursor {
 // is ever passed over: one that is missing is an error.
 func (c *Cursor) Next() bool {
 	for len(c.parts) > 0 && c.next > c.parts[0].Last {
-		c.parts, c.reader = c.parts[1:], nil
+		c.parts, c.log, c.reader = c.parts[1:], nil, nil
 	}
 	if len(c.parts) == 0 || c.err != nil {
 		c.err = cmp.Or(c.err, c.lacking)
@@ -60,7 +62,7 @@ func (c *Cursor) Next() bool {
 			c.err = err
 			return false
 		}
-		c.reader = log.Records(c.segment.Process.ID)
+		c.log, c.reader = log, log.Records(c.segment.Process.ID)
 	}
 	// A chunk may begin with events of the segment before, or with some that were sent twice.
 	for c.reader.Next(&c.Record) && c.Record.Seq <= c.next {
@@ -91,12 +93,14 @@ func (w *Window) CacheLogs(bytes int) {
 	w.logs.limit = bytes
 }
 
-// A cache keeps the logs that were used last. Those who want a log that is being loaded wait for it.
+// A cache keeps the logs that were used last, and finds any other that a cursor still holds. Those
+// who want a log that is being loaded wait for it.
 type cache struct {
 	chunk func(format.Hash) ([]byte, error)
 
 	mu      sync.Mutex
 	entries map[format.Hash]*entry
+	evicted map[format.Hash]weak.Pointer[format.Log]
 	recent  list.List // of format.Hash: the entries that are loaded, newest first
 	size    int
 	limit   int // if not cacheBytes
@@ -125,9 +129,15 @@ func (c *cache) get(h format.Hash) (*format.Log, error) {
 	e := c.entries[h]
 	if e == nil {
 		if c.entries == nil {
-			c.entries = map[format.Hash]*entry{}
+			c.entries, c.evicted = map[format.Hash]*entry{}, map[format.Hash]weak.Pointer[format.Log]{}
 		}
-		e = &entry{load: sync.OnceValues(func() (*format.Log, error) { return c.load(h) })}
+		held := c.evicted[h].Value()
+		e = &entry{load: sync.OnceValues(func() (*format.Log, error) {
+			if held != nil {
+				return held, nil
+			}
+			return c.load(h)
+		})}
 		c.entries[h] = e
 	}
 	c.mu.Unlock()
@@ -146,7 +156,8 @@ func (c *cache) get(h format.Hash) (*format.Log, error) {
 		e.place, e.size = c.recent.PushFront(h), log.Size()
 		for c.size += e.size; c.size > cmp.Or(c.limit, cacheBytes); {
 			oldest := c.recent.Remove(c.recent.Back()).(format.Hash)
-			c.size -= c.entries[oldest].size
+			old, _ := c.entries[oldest].load() // it is loaded
+			c.size, c.evicted[oldest] = c.size-c.entries[oldest].size, weak.Make(old)
 			delete(c.entries, oldest)
 		}
 	}
