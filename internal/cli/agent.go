@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,7 +27,7 @@ Start services once the agent is ready, with REPRISE_HOST set to the host folder
 either may be stopped or killed without the other. On SIGTERM the agent ships what it has.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			beModest()
+			beModest(cmd.Context())
 			return n.run(a, "host", o.Host, func(log *slog.Logger, ready func()) error {
 				o.Dir, o.WallSkew, o.Log, o.Ready = n.dir, n.wallSkew, log, ready
 				atOnce := func(*config.Config) time.Duration { return 0 }
@@ -49,7 +50,7 @@ either may be stopped or killed without the other. On SIGTERM the agent ships wh
 }
 
 // beModest suits the runtime to a guest on the services' host, unless the operator has chosen.
-func beModest() {
+func beModest(ctx context.Context) {
 	// One core is for logs and one for images. More would be spent in looking for work.
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2))
@@ -57,5 +58,24 @@ func beModest() {
 	// An agent's heap is nearly all buffers with no pointers in them, so collecting often is cheap.
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(50)
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		go limitMemory(ctx)
+	}
+}
+
+// limitMemory has the runtime give back at once what a burst of checkpoints took. A fixed limit
+// would keep the collector running on a host with many processes, so it rises with the live heap.
+func limitMemory(ctx context.Context) {
+	const least, runtimes = 96 << 20, 16 << 20
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for tick := time.Tick(time.Second); ; {
+		metrics.Read(live)
+		debug.SetMemoryLimit(max(least, int64(live[0].Value.Uint64())*5/4+runtimes))
+		select {
+		case <-tick:
+		case <-ctx.Done():
+			return
+		}
 	}
 }

@@ -35,6 +35,9 @@ const (
 	packSummaries = 64
 )
 
+// batchBytes ends a batch. An agent holds several copies of each that a slow recorder has yet to take.
+const batchBytes = api.BatchBytes / 4
+
 // An Entry is an item that waits to be shipped.
 type Entry struct {
 	ID api.ID
@@ -189,7 +192,7 @@ func (s *Spool) Next(ctx context.Context, lane Lane, n int) (batch []*Entry, err
 	err = s.await(ctx, func() bool {
 		var size int64
 		for _, e := range s.queues[lane] {
-			if size >= api.BatchBytes || len(batch) == n {
+			if size >= batchBytes || len(batch) == n {
 				break
 			}
 			batch, size = append(batch, e), size+e.place.Size

@@ -55,6 +55,24 @@ type Recorder struct {
 	api.RecorderClient
 	slow     atomic.Bool // it outlasted our patience and has not answered since, so nobody waits for it
 	inFlight atomic.Int64
+	calls    chan struct{} // if not nil, it bounds the calls that ask has under way
+}
+
+// agentCalls is how many calls an agent leaves unanswered by one recorder before it goes on without
+// that one. Each holds a buffer from a pool, which may be as large as a batch however small the call.
+const agentCalls = 10
+
+// admit makes a call, unless too many are under way.
+func admit[T any](ctx context.Context, r *Recorder, call func(context.Context, *Recorder) (T, error)) (none T, _ error) {
+	if r.calls != nil {
+		select {
+		case r.calls <- struct{}{}:
+			defer func() { <-r.calls }()
+		default:
+			return none, errBehind
+		}
+	}
+	return call(ctx, r)
 }
 
 // Dial prepares to call the fleet in any role but an agent's, from one of its clusters.
@@ -85,7 +103,11 @@ func dialAs(cfg *config.Config, role config.Role, tlsConfig *tls.Config, from st
 	dial := func(listed []config.Recorder) (recorders []*Recorder) {
 		for _, r := range listed {
 			transport := connecthttp.NewTransport(caller, "https://"+r.AddressFrom(from), Options()...)
-			recorders = append(recorders, &Recorder{Name: r.Name, RecorderClient: api.NewRecorderClient(connect.NewClient(transport))})
+			recorder := &Recorder{Name: r.Name, RecorderClient: api.NewRecorderClient(connect.NewClient(transport))}
+			if role == config.RoleAgent {
+				recorder.calls = make(chan struct{}, agentCalls)
+			}
+			recorders = append(recorders, recorder)
 		}
 		return recorders
 	}
@@ -152,7 +174,7 @@ func ask[T any](ctx context.Context, c *Cluster, call func(context.Context, *Rec
 		go func() {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), CallTimeout)
 			defer cancel()
-			value, err := call(ctx, r)
+			value, err := admit(ctx, r, call)
 			if err != nil {
 				err = fmt.Errorf("recorder %s: %w", r.Name, err)
 			} else {
