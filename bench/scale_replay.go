@@ -69,6 +69,7 @@ func scaleReplayBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figu
 func scaleReportBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures) error {
 	var s spread
 	s.declare(flags)
+	plot := flags.String("plot", "", "draw the seal's lag in this SVG `file`")
 	return func(_ context.Context, _ *rig, f *figures) error {
 		var each figures
 		live, replayed := tally{}, tally{}
@@ -87,12 +88,15 @@ func scaleReportBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figu
 			for _, lag := range a.Lags {
 				each.add("seal lag, s", lag[1])
 			}
+			if *plot != "" && a.Lags != nil {
+				err = plotLags(*plot, a.Lags, s.length)
+			}
 			if strings.HasPrefix(e.Name(), "record-") {
 				live.merge(a.Lines)
 			} else {
 				replayed.merge(a.Lines)
 			}
-			return nil
+			return err
 		})
 		if err != nil {
 			return err
@@ -105,6 +109,10 @@ func scaleReportBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figu
 			f.add(fmt.Sprintf("%s: least, median, most and sum of %d", one.Name, len(one.Runs)), slices.Min(one.Runs))
 			last := f.all[len(f.all)-1]
 			last.Runs, last.Median = append(last.Runs, one.Median, slices.Max(one.Runs), sum), one.Median
+		}
+		if len(replayed) == 0 {
+			log.Print("no part has been replayed, so nothing is checked")
+			return nil
 		}
 		lines, differences := live.compare(replayed, s.from, s.to())
 		f.add("lines printed live, and held against the replay", float64(lines))
