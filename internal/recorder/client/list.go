@@ -38,49 +38,54 @@ func (c *Cluster) List(ctx context.Context, topic string, from, to int64) (Listi
 // turn, sends its entries, and the others only say which they have; if turn is negative, all only
 // say. An entry that is known already may come with nothing but its ID and Time, and none has Disks.
 func (c *Cluster) Skim(ctx context.Context, topic string, from, to int64, turn int, known func(ID) bool) ([]Entry, error) {
-	var sender *Recorder
-	if quick := slices.DeleteFunc(slices.Clone(c.Recorders), func(r *Recorder) bool { return r.slow.Load() }); turn >= 0 && len(quick) > 0 {
-		sender = quick[turn%len(quick)]
+	whole := func(ctx context.Context, r *Recorder) (*api.ListResponse, error) {
+		return r.listAll(ctx, topic, from, to, false)
 	}
-	// The sender is not one of gather's askees, who are slow if they are a second behind the rest.
-	sent := make(chan []*api.Label, 1)
+	sent := make(chan *api.ListResponse, 1)
 	go func() {
-		var whole *api.ListResponse
-		if sender != nil {
-			ctx, cancel := context.WithTimeout(ctx, CallTimeout)
-			defer cancel()
-			whole, _ = sender.listAll(ctx, topic, from, to, false) // whatever it fails to send is asked of all
+		var answer *api.ListResponse
+		if turn >= 0 {
+			answer, _ = first(ctx, c, turn, whole) // whatever it fails to bring is asked for again
 		}
-		sent <- whole.GetLabels()
+		sent <- answer
 	}()
-	answers, err := gather(ctx, c, func(ctx context.Context, r *Recorder) (*api.ListResponse, error) {
+	briefs, err := gather(ctx, c, func(ctx context.Context, r *Recorder) (*api.ListResponse, error) {
 		return r.listAll(ctx, topic, from, to, true)
 	})
 	if err != nil {
 		return nil, err
 	}
+
 	var entries []Entry
 	have := map[ID]bool{}
-	if slices.ContainsFunc(answers, func(a reply[*api.ListResponse]) bool { return a.from == sender }) {
-		for _, l := range <-sent {
-			if c.keys.trusts(l) {
+	take := func(answer *api.ListResponse) {
+		for _, l := range answer.GetLabels() {
+			if c.keys.trusts(l) && !have[ID(l.Id)] {
 				entries, have[ID(l.Id)] = append(entries, entryOf(l)), true
 			}
 		}
 	}
-	for _, a := range answers {
-		for _, l := range a.value.Labels {
+	take(<-sent)
+	for _, brief := range briefs {
+		lacking := false
+		for _, l := range brief.value.Labels {
 			switch {
 			case len(l.Id) != len(ID{}) || have[ID(l.Id)]:
 			case known(ID(l.Id)):
 				entries, have[ID(l.Id)] = append(entries, Entry{ID: ID(l.Id), Time: l.Time}), true
 			default:
-				listing, err := c.List(ctx, topic, from, to)
-				return listing.Entries, err
+				lacking = true
 			}
 		}
+		if lacking {
+			ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+			if answer, err := whole(ctx, brief.from); err == nil { // failing that, whatever was saved has another holder
+				take(answer)
+			}
+			cancel()
+		}
 	}
-	return entries, nil
+	return entries, ctx.Err()
 }
 
 // Last returns the last n of a topic's entries at or before a time.
