@@ -1,7 +1,7 @@
 # Every folder with Go code of its own module; test programs and pinned tools are not among them.
 MODULES := $(patsubst %/go.mod,%,$(shell find . -name go.mod -not -path '*/testdata/*' -not -path './tools/*' | sort))
 
-# One test makes network namespaces, and runs only for root.
+# Two tests make network namespaces, and run only for root.
 ROOT := $(if $(filter 0,$(shell id -u)),root)
 
 export CGO_ENABLED := 0
@@ -28,7 +28,7 @@ test: build lint ## everything, the end-to-end tests included
 		go -C $$module test -timeout 30m $$packages; \
 	done
 	go test -timeout 40m ./test/simulation
-	go test -timeout 40m -count 1 -parallel $$(($$(nproc) / 2 + 2)) ./test/conformance
+	go test -timeout 40m -count 1 -parallel $$(($$(nproc) / 2 + 2)) -tags "$(ROOT)" ./test/conformance
 	go test -timeout 40m -count 1 -parallel $$(($$(nproc) / 2 + 2)) ./test/conformance -go go1.27.3 -grpc v1.81.1
 	go test -timeout 60m -count 1 -parallel $(FLEETS) -tags "$(ROOT)" ./test/fleet
 	go -C test/promises test -timeout 60m -count 1 -parallel $(FLEETS) .

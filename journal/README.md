@@ -23,6 +23,7 @@ For what was built, see [the architecture](../ARCHITECTURE.md). A test fails if 
 - [store.md](store.md): recorders whose disks may be lost, rolled back or damaged.
 - [changing-recorders.md](changing-recorders.md): adding and retiring them under load.
 - [archive.md](archive.md): a copy that outlives its cluster.
+- [operations.md](operations.md): who tells the operator, and what a container changes.
 - [rights.md](rights.md): who may write, read and inject; the audit log; signed cuts.
 - [cut.md](cut.md): how a window is known to be whole.
 

@@ -26,6 +26,7 @@ import (
 	"reprise.dev/reprise/internal/fleettime"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/hostdir"
+	"reprise.dev/reprise/internal/metrics"
 	"reprise.dev/reprise/internal/recorder/board"
 	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/recorder/pack"
@@ -42,6 +43,7 @@ type Options struct {
 	Dir           string // for the spool
 	HostDir       string
 	Log           *slog.Logger
+	Metrics       *metrics.Page
 	// Ready, if not nil, is called once the host's services can be recorded.
 	Ready func()
 
@@ -92,6 +94,7 @@ func Run(ctx context.Context, o Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, a.spool.Close()) }()
+	defer o.Metrics.Show(a.figures)()
 
 	clock := fleettime.Config{WallSkew: o.WallSkew, File: filepath.Join(o.Dir, "clock"), Monotonic: o.Monotonic}
 	for _, r := range a.cluster.Recorders {
@@ -135,7 +138,7 @@ func (a *agent) openSpool() error {
 	if err != nil {
 		return err
 	}
-	a.spool, a.sink = s, &sink{spool: s, cluster: a.cluster, hashKey: hashKey}
+	a.spool, a.sink = s, &sink{spool: s, cluster: a.cluster, hashKey: hashKey, seen: tally{holes: map[string]int64{}}}
 	if latest == nil {
 		return nil
 	}

@@ -20,6 +20,7 @@ type sink struct {
 
 	mu     sync.Mutex
 	latest *format.Summary
+	seen   tally
 }
 
 // Put names a chunk by a keyed hash of its plain bytes. So equal chunks are stored once in a
@@ -44,6 +45,7 @@ func (s *sink) Commit(ctx context.Context, summary *format.Summary) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.latest = summary
+	s.seen.add(summary)
 	return nil
 }
 

@@ -29,7 +29,7 @@ either may be stopped or killed without the other. On SIGTERM the agent ships wh
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			beModest(cmd.Context())
 			return n.run(a, "host", o.Host, func(log *slog.Logger, ready func()) error {
-				o.Dir, o.WallSkew, o.Log, o.Ready = n.dir, n.wallSkew, log, ready
+				o.Dir, o.WallSkew, o.Log, o.Ready, o.Metrics = n.dir, n.wallSkew, log, ready, n.page
 				atOnce := func(*config.Config) time.Duration { return 0 }
 				return a.followConfig(cmd.Context(), log, atOnce, func(ctx context.Context, cfg *config.Config) error {
 					o.Config = cfg

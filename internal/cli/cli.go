@@ -55,6 +55,8 @@ var commands = []func(*app) *cobra.Command{
 	exportCommand,
 	agentCommand,
 	recorderCommand,
+	monitorCommand,
+	doctorCommand,
 	settleCommand,
 	upCommand,
 	psCommand,

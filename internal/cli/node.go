@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"reprise.dev/reprise/internal/metrics"
 )
 
 // A node holds the flags that the long-running commands share.
@@ -14,30 +16,47 @@ type node struct {
 	dir      string
 	wallSkew time.Duration
 	level    slog.Level
+	metrics  string
+	page     *metrics.Page // while it runs, if it has one
 }
 
 func (n *node) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&n.dir, "data-dir", "", "`folder` for its data; a file named 'ready' appears there once it is")
 	cmd.Flags().DurationVar(&n.wallSkew, "wall-skew", 0, "pretend that the wall clock is wrong by this much (for the stand-in)")
-	cmd.Flags().TextVar(&n.level, "log-level", slog.LevelInfo, "the least `level` that is logged: debug, info, warn or error")
+	n.addLogFlags(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("data-dir"))
 }
 
-// run gives body a log, which is JSON under --json, and a way to say that it is ready.
-func (n *node) run(a *app, kind, name string, body func(log *slog.Logger, ready func()) error) error {
-	var handler slog.Handler = slog.NewTextHandler(a.stderr, &slog.HandlerOptions{Level: n.level})
-	if a.json {
-		handler = slog.NewJSONHandler(a.stderr, &slog.HandlerOptions{Level: n.level})
-	}
-	log := slog.New(handler).With(kind, name)
+func (n *node) addLogFlags(cmd *cobra.Command) {
+	cmd.Flags().TextVar(&n.level, "log-level", slog.LevelInfo, "the least `level` that is logged: debug, info, warn or error")
+	cmd.Flags().StringVar(&n.metrics, "metrics", "", "serve /metrics, /healthz and /readyz at this `address`")
+}
 
-	readyFile := filepath.Join(n.dir, "ready")
+// log is JSON under --json.
+func (n *node) log(a *app) *slog.Logger {
+	if a.json {
+		return slog.New(slog.NewJSONHandler(a.stderr, &slog.HandlerOptions{Level: n.level}))
+	}
+	return slog.New(slog.NewTextHandler(a.stderr, &slog.HandlerOptions{Level: n.level}))
+}
+
+// run gives body a log, and a way to say that it is ready. The file that says so holds the
+// address of its metrics.
+func (n *node) run(a *app, kind, name string, body func(log *slog.Logger, ready func()) error) (err error) {
+	log, readyFile := n.log(a).With(kind, name), filepath.Join(n.dir, "ready")
 	if err := os.RemoveAll(readyFile); err != nil {
 		return err
 	}
 	defer os.Remove(readyFile)
+	if n.metrics != "" {
+		if n.page, err = metrics.Listen(n.metrics); err != nil {
+			return err
+		}
+		defer n.page.Close()
+	}
 	return body(log, func() {
-		if err := os.WriteFile(readyFile, nil, 0o644); err != nil {
+		n.page.Ready()
+		if err := os.WriteFile(readyFile, []byte(n.page.Address()), 0o644); err != nil {
 			log.Error("cannot say that it is ready", "error", err)
 		}
 	})

@@ -184,6 +184,9 @@ func configure(h *abi.Host, c Config) {
 	atomic.StoreUint64(&h.RingSize, c.RingSize)
 	atomic.StoreUint64(&h.FirstPort, c.FirstPort)
 	atomic.StoreUint64(&h.LastPort, c.LastPort)
+	var network unix.Stat_t
+	_ = unix.Stat(abi.NetworkFile, &network) // or else it is unknown
+	atomic.StoreUint64(&h.Network, network.Ino)
 	for i, name := range c.Clusters {
 		h.Clusters[i] = abi.NameOf(name)
 	}

@@ -9,6 +9,7 @@ package instrument
 import (
 	"bytes"
 	"context"
+	"debug/buildinfo"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,6 +20,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"reprise.dev/reprise/internal/shim/abi"
 )
 
 // releases are the releases of Go that the edits are known to fit.
@@ -139,4 +142,10 @@ func writeFile(name string, data []byte) error {
 		return err
 	}
 	return os.WriteFile(name, data, 0o666)
+}
+
+// IsStock reports whether an executable is a Go program that was built without the shim.
+func IsStock(program []byte) bool {
+	_, err := buildinfo.Read(bytes.NewReader(program))
+	return err == nil && !bytes.Contains(program, []byte(abi.EnvHost))
 }

@@ -29,6 +29,7 @@ import (
 	"reprise.dev/reprise/internal/audit"
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/fleettime"
+	"reprise.dev/reprise/internal/metrics"
 	"reprise.dev/reprise/internal/recorder/api"
 	"reprise.dev/reprise/internal/recorder/board"
 	"reprise.dev/reprise/internal/recorder/client"
@@ -44,6 +45,7 @@ type Options struct {
 	RunDir   string // a folder in memory that outlasts the recorder, if there is one; see memory
 	WallSkew time.Duration
 	Log      *slog.Logger
+	Metrics  *metrics.Page
 	// Serve is called once the recorder is ready: it knows the time, and can change the roster.
 	// It is given the recorder's cluster and its place there, and must return when ctx ends.
 	Serve func(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int)
@@ -129,6 +131,7 @@ func Run(ctx context.Context, o Options) (err error) {
 		}
 	}
 	o.Log.Info("listening", "address", self.Address, "disk", r.disk.ID(), "stored_bytes", r.disk.Bytes())
+	defer o.Metrics.Show(r.figures)()
 	return r.run(ctx, others)
 }
 

@@ -189,7 +189,7 @@ func (d Dir) layOut(p *plan, t *topology.Topology, o Options) *config.Config {
 				n := d.node(name, Recorder, cl.Name, name)
 				p.Jobs = append(p.Jobs, job{Node: n, Command: []string{
 					o.Program, "recorder", "--config", d.Config(), "--name", name, "--data-dir", n.DataDir,
-					"--run-dir", filepath.Join(p.HostsIn, "_recorders"), "--wall-skew=" + cl.ClockOffset.String(),
+					"--run-dir", filepath.Join(p.HostsIn, "_recorders"), "--wall-skew=" + cl.ClockOffset.String(), anyPort,
 				}})
 			}
 		}
@@ -205,7 +205,7 @@ func (d Dir) layOut(p *plan, t *topology.Topology, o Options) *config.Config {
 			p.Jobs = append(p.Jobs, job{Node: n, Command: []string{
 				o.Program, "agent", "--config", d.Config(), "--host", h.Name, "--cluster", h.Cluster,
 				"--data-dir", n.DataDir, "--host-dir", n.HostDir,
-				"--wall-skew=" + h.ClockOffset.String(), "--links", d.path(linksFile),
+				"--wall-skew=" + h.ClockOffset.String(), "--links", d.path(linksFile), anyPort,
 			}})
 		}
 	}
@@ -216,6 +216,9 @@ func (d Dir) layOut(p *plan, t *topology.Topology, o Options) *config.Config {
 	}
 	return c
 }
+
+// anyPort has a node serve its metrics, and say where in its ready file.
+const anyPort = "--metrics=127.0.0.1:0"
 
 func (d Dir) serviceJob(p topology.Process, agent Node) job {
 	j := job{Node: d.node(p.Name, Service, agent.Cluster, p.Host), Command: p.Command}

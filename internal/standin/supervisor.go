@@ -1,9 +1,7 @@
 package standin
 
 import (
-	"bytes"
 	"context"
-	"debug/buildinfo"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,7 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise.dev/reprise/internal/config"
-	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/instrument"
 )
 
 const (
@@ -175,8 +173,7 @@ func (s *supervisor) startKind(ctx context.Context, kind Kind) error {
 // Anything else may yet start one that has.
 func isStock(pid int) bool {
 	program, _ := os.ReadFile(fmt.Sprintf("/proc/%d/exe", pid)) // nothing is no Go program
-	_, err := buildinfo.Read(bytes.NewReader(program))
-	return err == nil && !bytes.Contains(program, []byte(abi.EnvHost))
+	return instrument.IsStock(program)
 }
 
 // dropReady returns the children that are not yet ready. Agents and recorders say that they are

@@ -19,13 +19,13 @@ const internal = "reprise.dev/reprise/internal/"
 // A part is a folder of internal/, with everything below it that is not a part itself.
 // It may import only the parts of earlier layers.
 var layers = [][]string{
-	{"shim/abi", "yamlfile", "causal", "fleettime"},
+	{"shim/abi", "yamlfile", "causal", "fleettime", "metrics"},
 	{"shim", "format", "fault", "config", "roster"},
 	{"instrument", "hostdir", "recorder/api", "window"},
 	{"collect", "recorder/client", "roster/etcd", "seal", "check"},
 	{"recorder/board", "retention", "archive", "audit"},
 	{"record", "recorder", "catalog", "replay"},
-	{"agent", "inject", "rerun"},
+	{"agent", "inject", "monitor", "doctor", "rerun"},
 	{"inspect", "standin"},
 	{"export", "diff"},
 	{"web"},
@@ -34,7 +34,7 @@ var layers = [][]string{
 
 // A window replays with every node stopped, so the two sides know nothing of each other.
 var (
-	recording = []string{"hostdir", "collect", "record", "agent", "recorder", "catalog", "archive", "inject", "standin"}
+	recording = []string{"hostdir", "collect", "record", "agent", "recorder", "catalog", "archive", "inject", "monitor", "doctor", "standin"}
 	replaying = []string{"check", "replay", "rerun", "inspect", "export", "diff"}
 )
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 
 	"filippo.io/age"
 	"lukechampine.com/blake3"
@@ -42,7 +43,9 @@ func loadKeys(files config.Keys, role config.Role, n *notary) (*keyring, error) 
 		return k, err
 	}
 	identity, err := files.Identity()
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) { // it may still ask how the fleet is
+		return k, nil
+	} else if err != nil {
 		return nil, err
 	}
 	k.identity, k.recipient = identity, identity.Recipient()
@@ -110,7 +113,7 @@ func (c *Cluster) Unwrap(id ID, stored *api.Item) (Item, error) {
 		return it, nil
 	}
 	if k.identity == nil {
-		return Item{}, errors.New("only a client holds the key that decrypts a body")
+		return Item{}, errors.New("reading what was recorded takes the key data.identity, which is not in the folder of keys")
 	}
 	r, err := age.Decrypt(bytes.NewReader(stored.Body), k.identity)
 	if err != nil {

@@ -98,7 +98,14 @@ type Host struct {
 	// up recording and takes all cores; 0 for never. Below 0 it is a drill: whatever the load,
 	// processes take all cores and give them back, by turns of that length.
 	OutgrowAfter int64
+
+	// Network is the inode of the agent's NetworkFile, or 0 if unknown. Listeners speak of that network
+	// namespace, so to a process in another, such as a pod's, every peer is outside.
+	Network uint64
 }
+
+// NetworkFile stands for the network namespace of whoever looks at it.
+const NetworkFile = "/proc/self/ns/net"
 
 // A Link is a simulated long link, applied as tagged bytes are received.
 type Link struct {

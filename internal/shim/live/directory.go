@@ -125,9 +125,21 @@ func (s *socket) resolve(to *address) address {
 	return a
 }
 
+// usesDirectory reports whether the process may take tagged traffic, and believe what others announce.
+// Were it in another network namespace, it would take a neighbour's 127.0.0.1 for its own.
+func (d *driver) usesDirectory() bool {
+	if !d.begun || d.ownPoller {
+		return false
+	}
+	var path kernel.Text
+	var network kernel.Stat
+	path.Add(abi.NetworkFile)
+	return kernel.Call3(kernel.SysStat, path.C(), kernel.Addr(&network), 0) != 0 || host().Network == 0 || network.Inode == host().Network
+}
+
 // lookUp finds the recorded process that receives what s sends to an address. When in doubt there is none.
 func (d *driver) lookUp(s *socket, to *address) (entry abi.Listener, ok bool) {
-	if !d.begun || d.ownPoller {
+	if !d.usesDirectory() {
 		return entry, false
 	}
 	a := s.resolve(to)
@@ -161,7 +173,7 @@ func (d *driver) readEntry(name *kernel.Text) (entry abi.Listener, ok bool) {
 // claim takes the file that speaks for s's address, and returns what its last owner wrote.
 func (d *driver) claim(s *socket, a *address) (last abi.Listener, ok bool) {
 	// With SO_REUSEPORT the address is shared, perhaps with programs that are not recorded.
-	if !d.begun || d.ownPoller || s.entry != 0 || kernel.Option(int64(s.fd), kernel.SolSocket, kernel.SoReusePort) > 0 {
+	if !d.usesDirectory() || s.entry != 0 || kernel.Option(int64(s.fd), kernel.SolSocket, kernel.SoReusePort) > 0 {
 		return last, false
 	}
 	s.entryName = entryName(s.kind, a, a.internet() && a.wildcard())

@@ -1,0 +1,42 @@
+# An agent on every node. Its keys are in /etc/reprise/keys on the node, because each host has a
+# certificate of its own, and a Secret would show every node all of them.
+apiVersion: apps/v1
+kind: DaemonSet
+metadata: {name: reprise-agent, namespace: reprise}
+spec:
+  selector: {matchLabels: {app: reprise-agent}}
+  template:
+    metadata: {labels: {app: reprise-agent}}
+    spec:
+      hostNetwork: true # it tells other hosts at which addresses this one's services listen
+      dnsPolicy: ClusterFirstWithHostNet
+      automountServiceAccountToken: false
+      securityContext: {runAsGroup: 7400} # recorded pods join this group, to write to the host folder
+      containers:
+        - name: agent
+          image: reprise
+          args:
+            - agent
+            - --json
+            - --config=/etc/reprise/config/config.yaml
+            - --host=$(NODE)
+            - --cluster=us
+            - --data-dir=/data
+            - --host-dir=/host
+            - --metrics=:7401
+          env:
+            - {name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+          ports: [{name: metrics, containerPort: 7401}]
+          livenessProbe: {httpGet: {path: /healthz, port: metrics}, failureThreshold: 6}
+          readinessProbe: {httpGet: {path: /readyz, port: metrics}}
+          resources: {requests: {cpu: 500m, memory: 256Mi}}
+          volumeMounts:
+            - {name: config, mountPath: /etc/reprise/config, readOnly: true}
+            - {name: keys, mountPath: /etc/reprise/keys, readOnly: true}
+            - {name: data, mountPath: /data}
+            - {name: host, mountPath: /host}
+      volumes:
+        - {name: config, configMap: {name: reprise}}
+        - {name: keys, hostPath: {path: /etc/reprise/keys, type: Directory}}
+        - {name: data, hostPath: {path: /var/lib/reprise-agent, type: DirectoryOrCreate}}
+        - {name: host, hostPath: {path: /dev/shm/reprise, type: DirectoryOrCreate}}

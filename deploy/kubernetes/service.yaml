@@ -1,0 +1,22 @@
+# What to add to a service of your own, once it is built by `reprise build`.
+apiVersion: apps/v1
+kind: Deployment
+metadata: {name: booking}
+spec:
+  selector: {matchLabels: {app: booking}}
+  template:
+    metadata: {labels: {app: booking}}
+    spec:
+      hostNetwork: true # on a pod network it is still recorded, but every peer counts as outside
+      dnsPolicy: ClusterFirstWithHostNet
+      securityContext: {supplementalGroups: [7400]}
+      containers:
+        - name: booking
+          image: booking
+          env:
+            - {name: REPRISE_HOST, value: /reprise}
+            - {name: REPRISE_SERVICE, value: booking}
+            - {name: REPRISE_PROCESS, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+          volumeMounts: [{name: reprise, mountPath: /reprise}]
+      volumes:
+        - {name: reprise, hostPath: {path: /dev/shm/reprise, type: DirectoryOrCreate}}

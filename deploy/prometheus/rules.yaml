@@ -1,0 +1,56 @@
+# Each alert has a row in docs/runbook.md. Scrape every agent, recorder and monitor as the job "reprise".
+groups:
+  - name: reprise
+    rules:
+      - alert: RepriseSealIsLate
+        expr: max(reprise_seal_lag_seconds) > 60
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Nothing new can be replayed. `reprise status` says who holds the seal back."}
+      - alert: RepriseHasHoles
+        expr: max by (cause) (reprise_recent_holes) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "The last 20 minutes have a hole: {{ $labels.cause }}"}
+      - alert: RepriseHostIsFenced
+        expr: max by (host) (reprise_host_fenced == 1 and reprise_host_lag_seconds < 3600)
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.host }} fell silent, so windows are partial."}
+      - alert: RepriseLacksACopy
+        expr: max by (cluster) (reprise_copies) < max by (cluster) (reprise_copies_wanted)
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "A recorder in {{ $labels.cluster }} is down or behind. One more, and sealing stops."}
+      - alert: RepriseRecorderIsFull
+        expr: reprise_recorder_writable == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} can store nothing more."}
+      - alert: RepriseDiskIsDamaged
+        expr: increase(reprise_recorder_damaged_items_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has read back bytes that it did not write."}
+      - alert: RepriseSpoolIsFilling
+        expr: reprise_agent_unshipped_bytes > reprise_agent_spool_limit_bytes / 2
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} cannot ship, and will make holes once its spool is full."}
+      - alert: RepriseCheckpointIsPutOff
+        expr: reprise_process_checkpoint_put_off == 1
+        for: 3m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.process }} cannot be checkpointed in time, and windows will soon be refused."}
+      - alert: RepriseStallsAService
+        expr: sum by (process) (rate(reprise_process_long_stalls_total[5m])) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.process }} is held for over 2 ms more than once a second."}
+      - alert: RepriseArchiveIsLate
+        expr: max by (cluster) (reprise_archive_lag_seconds) > 600
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "What {{ $labels.cluster }} records is not reaching the archive."}
+      - alert: RepriseIsUnwatched
+        expr: absent(reprise_monitor_age_seconds < 120)
+        for: 3m
+        labels: {severity: page}
+        annotations: {summary: "No monitor can read the fleet, so the other alerts mean nothing."}

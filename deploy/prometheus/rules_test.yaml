@@ -1,0 +1,118 @@
+# promtool test rules rules_test.yaml. Each alert must be quiet at ten minutes, and firing at thirty.
+rule_files: [rules.yaml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'reprise_seal_lag_seconds', values: 3x10 63+60x20}
+    alert_rule_test:
+      - {alertname: RepriseSealIsLate, eval_time: 10m}
+      - alertname: RepriseSealIsLate
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Nothing new can be replayed. `reprise status` says who holds the seal back."}
+  - interval: 1m
+    input_series:
+      - {series: 'reprise_recent_holes{cause="a full ring"}', values: _x11 1x20}
+    alert_rule_test:
+      - {alertname: RepriseHasHoles, eval_time: 10m}
+      - alertname: RepriseHasHoles
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: ticket, cause: a full ring}
+            exp_annotations: {summary: "The last 20 minutes have a hole: a full ring"}
+  - interval: 1m
+    input_series:
+      - {series: 'reprise_host_fenced{host="a"}', values: 0x10 1x20}
+      - {series: 'reprise_host_lag_seconds{host="a"}', values: 1x10 120+60x20}
+      - {series: 'reprise_host_fenced{host="gone"}', values: 1x30}
+      - {series: 'reprise_host_lag_seconds{host="gone"}', values: 9000x30}
+    alert_rule_test:
+      - {alertname: RepriseHostIsFenced, eval_time: 10m}
+      - alertname: RepriseHostIsFenced
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: ticket, host: a}
+            exp_annotations: {summary: "a fell silent, so windows are partial."}
+  - interval: 1m
+    input_series:
+      - {series: 'reprise_copies{cluster="us"}', values: 3 2x7 3x1 2x20}
+      - {series: 'reprise_copies_wanted{cluster="us"}', values: 3x30}
+    alert_rule_test:
+      - {alertname: RepriseLacksACopy, eval_time: 10m}
+      - alertname: RepriseLacksACopy
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: ticket, cluster: us}
+            exp_annotations: {summary: "A recorder in us is down or behind. One more, and sealing stops."}
+  - interval: 1m
+    input_series:
+      - {series: 'reprise_recorder_writable{instance="a"}', values: 1x10 0x20}
+    alert_rule_test:
+      - {alertname: RepriseRecorderIsFull, eval_time: 10m}
+      - alertname: RepriseRecorderIsFull
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a}
+            exp_annotations: {summary: "a can store nothing more."}
+  - interval: 1m
+    input_series:
+      - {series: 'reprise_recorder_damaged_items_total{instance="a"}', values: 0x10 1x20}
+    alert_rule_test:
+      - {alertname: RepriseDiskIsDamaged, eval_time: 10m}
+      - alertname: RepriseDiskIsDamaged
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: "a has read back bytes that it did not write."}
+  - interval: 1m
+    input_series:
+      - {series: 'reprise_agent_unshipped_bytes{instance="a"}', values: 40x10 60x20}
+      - {series: 'reprise_agent_spool_limit_bytes{instance="a"}', values: 100x30}
+    alert_rule_test:
+      - {alertname: RepriseSpoolIsFilling, eval_time: 10m}
+      - alertname: RepriseSpoolIsFilling
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a}
+            exp_annotations: {summary: "a cannot ship, and will make holes once its spool is full."}
+  - interval: 1m
+    input_series:
+      - {series: 'reprise_process_checkpoint_put_off{process="a"}', values: 0x7 1 0x1 1x20}
+    alert_rule_test:
+      - {alertname: RepriseCheckpointIsPutOff, eval_time: 10m}
+      - alertname: RepriseCheckpointIsPutOff
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: ticket, process: a}
+            exp_annotations: {summary: "a cannot be checkpointed in time, and windows will soon be refused."}
+  - interval: 1m
+    input_series:
+      - {series: 'reprise_process_long_stalls_total{process="a"}', values: 0+30x10 900+600x20}
+    alert_rule_test:
+      - {alertname: RepriseStallsAService, eval_time: 10m}
+      - alertname: RepriseStallsAService
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: ticket, process: a}
+            exp_annotations: {summary: "a is held for over 2 ms more than once a second."}
+  - interval: 1m
+    input_series:
+      - {series: 'reprise_archive_lag_seconds{cluster="us"}', values: 5x10 700x20}
+    alert_rule_test:
+      - {alertname: RepriseArchiveIsLate, eval_time: 10m}
+      - alertname: RepriseArchiveIsLate
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: ticket, cluster: us}
+            exp_annotations: {summary: "What us records is not reaching the archive."}
+  - interval: 1m
+    input_series:
+      - {series: 'reprise_monitor_age_seconds', values: 5x10 65+60x20}
+    alert_rule_test:
+      - {alertname: RepriseIsUnwatched, eval_time: 10m}
+      - alertname: RepriseIsUnwatched
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "No monitor can read the fleet, so the other alerts mean nothing."}

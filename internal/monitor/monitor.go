@@ -1,0 +1,114 @@
+// Package monitor keeps asking what `reprise status` and `reprise windows` ask, and shows the answers
+// as metrics. No one node knows whether the fleet is sealed, so those figures come from here.
+package monitor
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"reprise.dev/reprise/internal/catalog"
+	"reprise.dev/reprise/internal/metrics"
+	"reprise.dev/reprise/internal/seal"
+)
+
+// recent is how far back spans are counted: the length of a usual window.
+const recent = 20 * time.Minute
+
+// A look is one round of answers.
+type look struct {
+	at     time.Time
+	status *catalog.Status
+	spans  []seal.Span
+}
+
+// Run looks at intervals until ctx ends.
+func Run(ctx context.Context, c *catalog.Catalog, every time.Duration, page *metrics.Page, log *slog.Logger) {
+	var latest atomic.Pointer[look]
+	began := time.Now()
+	defer page.Show(func(sheet *metrics.Sheet) {
+		at := began
+		if l := latest.Load(); l != nil {
+			at = l.at
+			l.figures(sheet)
+		}
+		sheet.Gauge("monitor_age_seconds", "How old these figures are.", time.Since(at).Seconds())
+	})()
+	page.Ready() // it is most needed when no cluster can be read
+	for tick, failing := time.Tick(every), false; ; {
+		var l look
+		var err error
+		if l.status, err = c.Status(ctx); err == nil {
+			l.spans, err = c.Spans(ctx, recent)
+		}
+		if l.at = time.Now(); err == nil {
+			latest.Store(&l)
+		} else if !failing && ctx.Err() == nil {
+			log.Warn("cannot read the fleet; still trying", "error", err)
+		}
+		failing = err != nil
+		select {
+		case <-tick:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func seconds(microseconds int64) float64 { return float64(microseconds) / 1e6 }
+
+func (l *look) figures(sheet *metrics.Sheet) {
+	now, sealed := l.status.Now, l.status.SealedThrough
+	if sealed == 0 && len(l.spans) > 0 {
+		sealed = l.spans[0].From
+	}
+	sheet.Gauge("seal_lag_seconds", "How far the latest sealed instant was behind the present.", seconds(now-sealed))
+	awaited := map[seal.Wait]bool{}
+	for _, w := range l.status.Unsealed.Waits {
+		awaited[seal.Wait{Cluster: w.Cluster, Host: w.Host}] = true
+	}
+	for w := range awaited {
+		sheet.Flag("seal_waiting_for", "Who holds the seal back.", true, "cluster", w.Cluster, "host", w.Host)
+	}
+
+	lengths, causes := map[seal.State]int64{}, map[string]float64{}
+	for _, s := range l.spans {
+		lengths[s.State] += s.To - s.From
+		for _, h := range s.Holes {
+			if !h.KnockOn {
+				causes[h.Cause]++
+			}
+		}
+	}
+	for _, state := range []seal.State{seal.Sealed, seal.Open, seal.Partial, seal.Broken} {
+		sheet.Gauge("recent_seconds", "How much of the last 20 minutes is in each state.", seconds(lengths[state]), "state", state.String())
+	}
+	for cause, n := range causes {
+		sheet.Gauge("recent_holes", "Holes in the last 20 minutes, by cause.", n, "cause", cause)
+	}
+	for _, c := range l.status.Clusters {
+		clusterFigures(sheet, now, c)
+	}
+}
+
+func clusterFigures(sheet *metrics.Sheet, now int64, c catalog.ClusterStatus) {
+	cluster, copies := c.Manifest.Cluster, 0.0
+	for _, r := range c.Recorders {
+		if r.GetCurrent() {
+			copies++
+		}
+	}
+	sheet.Gauge("copies", "Recorders that answer, and lack nothing.", copies, "cluster", cluster)
+	sheet.Gauge("copies_wanted", "Recorders in the config.", float64(len(c.Recorders)), "cluster", cluster)
+	if c.Copied != nil {
+		sheet.Gauge("archive_lag_seconds", "How far the archive is behind the present.", seconds(now-c.Copied.Through), "cluster", cluster)
+	}
+	for _, m := range c.Manifest.Roster.Members {
+		if latest, _ := c.Manifest.Roster.Latest(m.Host); latest == m {
+			labels := []string{"cluster", cluster, "host", m.Host}
+			sheet.Gauge("host_lag_seconds", "How far a host's stored promise is behind the present.", seconds(now-c.Manifest.Heard(m)), labels...)
+			sheet.Flag("host_fenced", "It was silent for too long, and is off the roster.", m.Until != 0, labels...)
+		}
+	}
+}
