@@ -108,7 +108,7 @@ func paced(ctx context.Context, g *errgroup.Group, batches [][]format.Hash, do f
 			select {
 			case took := <-done:
 				if running--; took < quickCall {
-					limit = min(limit+1, mostBatches)
+					limit = min(limit+int(min(quickCall/max(took, 1), 3)), mostBatches)
 				} else if took > slowCall {
 					limit = max(limit-1, 1)
 				}

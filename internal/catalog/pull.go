@@ -41,7 +41,8 @@ type Request struct {
 // another, so it needs next to no run-up, and holds the checkpoints against which its own are verified.
 func (c *Catalog) Epochs(t int64, earlier, later int) (from, to, last int64) {
 	length := c.settings.CheckpointEvery.Microseconds()
-	taken := c.settings.Stagger().Microseconds() * 5 / 4
+	const late = 250 * time.Millisecond
+	taken := (c.settings.Stagger()*3/2 + late).Microseconds()
 	nearest := (t - taken) / length
 	last = nearest + int64(later)
 	return (nearest-int64(earlier))*length + taken, (last+1)*length + taken, last

@@ -64,8 +64,9 @@ func (c *Counts) add(d Counts) {
 }
 
 const (
-	// sliceEvents is about how many events are read before their messages are matched.
-	sliceEvents = 12 << 20
+	// A slice is read before its messages are matched. It has about so many events at most, and so
+	// many stored bytes, which take several times as much once they are unpacked.
+	sliceEvents, sliceBytes = 6 << 20, 32 << 20
 	// shortestSlice is longer than nearly every message is on its way, in µs.
 	shortestSlice = 1e6
 	// cacheBytes holds the chunks of a slice, which is all that is read twice.
@@ -84,7 +85,8 @@ func Window(ctx context.Context, w *window.Window, progress func(done, events ui
 	}
 	w.CacheLogs(cacheBytes)
 	c := newChecker(w)
-	slice := max(shortestSlice, int64(min(float64(c.to-c.from)*sliceEvents/float64(c.events+1), time.Hour.Seconds()*1e6)))
+	n := max(1, c.events/sliceEvents, uint64(sizes.Log+sizes.Payload)/sliceBytes)
+	slice := max(shortestSlice, (c.to-c.from)/int64(n))
 	counts, err := c.run(ctx, slice, progress)
 	if err != nil {
 		return nil, err

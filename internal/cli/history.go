@@ -99,7 +99,14 @@ func (p *puller) pull(ctx context.Context, around int64, earlier, later int) (in
 	}
 	p.close()
 	p.window = w
-	return inspect.Stretch{In: inspect.New(w), Holds: func(s *window.Segment) bool { return s.To >= w.From && s.Epoch <= last }}, nil
+	// The window has the start of the next epoch, and all of the one before if any process was late.
+	first := int64(0)
+	for _, e := range w.Epochs() {
+		if e.Number <= last-int64(earlier+later) { // or less, where a lost image has joined two
+			first = e.Number
+		}
+	}
+	return inspect.Stretch{In: inspect.New(w), Holds: func(s *window.Segment) bool { return first <= s.Epoch && s.Epoch <= last }}, nil
 }
 
 func (p *puller) close() {

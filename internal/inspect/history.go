@@ -85,8 +85,7 @@ func Trace(ctx context.Context, q Search, h Hunt) (*History, error) {
 			}
 			if side >= 0 && len(t.searched) == before {
 				ended[side] = "the recording has no more"
-			}
-			if h.Searched != nil {
+			} else if h.Searched != nil {
 				h.Searched(t.from, t.to, len(t.found))
 			}
 		}
