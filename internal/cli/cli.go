@@ -18,6 +18,8 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
+const version = "0.1.0"
+
 // The exit codes that scripts rely on.
 const (
 	exitDone     = 0
@@ -141,6 +143,7 @@ func (a *app) root() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "reprise",
 		Short:         "Record a fleet of Go services, and replay any sealed window exactly",
+		Version:       version,
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

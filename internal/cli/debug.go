@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/inspect"
 	"reprise.dev/reprise/internal/inspect/debug"
 )
@@ -26,20 +25,7 @@ long you take, and is checked against the recording as it goes. Its output appea
 Delve only goes forward. To go back, find the event with 'reprise step', and debug from there.
 With --listen, an editor attaches instead, over DAP; so can 'dlv connect'. See docs/debugging.md.`,
 		Args: cobra.ExactArgs(2),
-		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
-			id, err := format.ParseEventID(args[0])
-			if err != nil {
-				return err
-			}
-			stepper, err := in.NewStepper()
-			if err != nil {
-				return err
-			}
-			defer stepper.Close()
-			state, err := stepper.Go(cmd.Context(), id)
-			if err != nil {
-				return err
-			}
+		RunE: atEvent(func(cmd *cobra.Command, in *inspect.Inspector, stepper *inspect.Stepper, state *inspect.State) error {
 			target, err := stepper.Target(func(text []byte) { _, _ = a.stderr.Write(text) })
 			if err != nil {
 				return err

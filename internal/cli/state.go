@@ -29,25 +29,14 @@ has only the digest.
 --print takes a Go expression, as Delve does: main.orders["a"].Total, or len(s.queue). Local variables
 are taken from the innermost frame that has them, in the running goroutine if possible.`,
 		Args: cobra.ExactArgs(2),
-		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
-			id, err := format.ParseEventID(args[0])
-			if err != nil {
-				return err
-			}
-			stepper, err := in.NewStepper()
-			if err != nil {
-				return err
-			}
-			defer stepper.Close()
+		RunE: atEvent(func(cmd *cobra.Command, in *inspect.Inspector, stepper *inspect.Stepper, state *inspect.State) error {
 			var report struct {
 				*inspect.State
 				Goroutines  []core.Goroutine `json:"goroutines"`
 				*core.Value                  // the first of Values
 				Values      []core.Value     `json:"values,omitempty"`
 			}
-			if report.State, err = stepper.Go(cmd.Context(), id); err != nil {
-				return err
-			}
+			report.State = state
 			process, err := stepper.Core()
 			if err == nil {
 				report.Goroutines, err = process.Goroutines()
@@ -81,6 +70,26 @@ are taken from the innermost frame that has them, in the running goroutine if po
 	cmd.Flags().StringArrayVar(&expressions, "print", nil, "show the value of this Go `expression`; may be repeated")
 	cmd.Flags().Int64Var(&goroutine, "goroutine", 0, "take the expression's local variables from the goroutine with this `id`")
 	return cmd
+}
+
+// atEvent runs a command on a process that is stopped at the event that follows the window's name.
+func atEvent(run func(*cobra.Command, *inspect.Inspector, *inspect.Stepper, *inspect.State) error) func(*cobra.Command, []string) error {
+	return withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
+		id, err := format.ParseEventID(args[0])
+		if err != nil {
+			return err
+		}
+		stepper, err := in.NewStepper()
+		if err != nil {
+			return err
+		}
+		defer stepper.Close()
+		state, err := stepper.Go(cmd.Context(), id)
+		if err != nil {
+			return err
+		}
+		return run(cmd, in, stepper, state)
+	})
 }
 
 func (a *app) printState(s *inspect.State) {
