@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/replay"
@@ -15,97 +16,97 @@ import (
 )
 
 // An actor plays one life for the world: it reads the recorded log, drives the real process,
-// and writes the new log.
+// and writes the new log. Answers are queued, and the process catches up only when the world
+// needs a question or some bytes of it.
 type actor struct {
 	ctx   context.Context
 	from  *window.Window
 	stage *replay.Stage
-	core  *core
 	life  *past.Life
 	log   *log
 
 	unread []*window.Segment
 	cursor *window.Cursor
-	ahead  []abi.Record
+	ahead  []abi.Record // decoded, and from next on still to happen
+	next   int
 
-	puppet   *puppet.Puppet
-	question *world.Question // nil while answers are queued
+	puppet         *puppet.Puppet
+	worker, placed *worker // who has its turn, and whose core the process is on
+	question       world.Question
+	asking         bool       // the question is what the process now asks
+	refused        bool       // an answer did not fit
+	misfit         abi.Record // its Seq, and what the process asked instead
+	owed           []owed
+	scratch        []byte
 }
 
+// owed is a write that the process has yet to show.
+type owed struct {
+	seq    uint64
+	size   int64
+	digest uint32
+	to     *[]byte
+}
+
+const (
+	// foresight is how many events are decoded at a time. A decoder that is used at every turn is cold at every turn.
+	foresight = 64
+	// maxQueued bounds the answers that wait for a process.
+	maxQueued = 32 << 10
+)
+
 func (a *actor) Peek(n int) (*abi.Record, error) {
-	for len(a.ahead) <= n {
+	if a.next+n < len(a.ahead) {
+		return &a.ahead[a.next+n], nil
+	}
+	a.ahead, a.next = slices.Delete(a.ahead, 0, a.next), 0
+	for len(a.ahead) < n+foresight {
 		switch {
 		case a.cursor != nil && a.cursor.Next():
 			a.ahead = append(a.ahead, a.cursor.Record)
 		case a.cursor != nil && a.cursor.Err() != nil:
 			return nil, a.cursor.Err()
-		case len(a.unread) == 0:
-			return nil, nil
-		default:
+		case len(a.unread) > 0:
 			a.cursor, a.unread = a.from.Records(a.unread[0]), a.unread[1:]
+		case n < len(a.ahead):
+			return &a.ahead[n], nil
+		default:
+			return nil, nil
 		}
 	}
 	return &a.ahead[n], nil
 }
 
-func (a *actor) Advance() { a.ahead = a.ahead[:copy(a.ahead, a.ahead[1:])] }
-
 func (a *actor) Epoch() int64 { return a.log.epoch() }
 
 func (a *actor) ReadAt(b []byte, address int64) (int, error) { return a.puppet.ReadAt(b, address) }
 
-func (a *actor) Question() (*world.Question, error) {
-	if a.question != nil {
-		return a.question, nil
+func (a *actor) Follow(payload []byte, checks uint64, written *[]byte) error {
+	r := &a.ahead[a.next]
+	a.next++
+	if err := a.log.follow(r); err != nil {
+		return err
 	}
-	var q abi.Record
-	var err error
-	if a.puppet == nil {
-		if a.puppet, q, err = a.stage.Restore(a.ctx, a.life.Segments[0]); err == nil {
-			a.core.admit(a.puppet.Pid())
-		}
-	} else {
-		q, err = a.puppet.Ask(a.ctx, nil)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("rerunning %s: %w", a.life.Process.Name, err)
-	}
-	if q.Flags&abi.Mismatch != 0 {
-		return nil, &replay.Divergence{
-			Event: a.life.Process.Event(q.Seq), Process: a.life.Process.Name, ProcessID: a.life.Process.ID,
-			Recorded: "the answer that the rerun gave", Replayed: fmt.Sprintf("question %d on descriptor %d, which it does not fit", q.Op, q.FD),
-		}
-	}
-	q.Data = bytes.Clone(q.Data)
-	a.question = &world.Question{Record: q}
-	a.question.Args, a.question.Inputs = puppet.Arguments(&q)
-	return a.question, nil
+	return a.answer(r, payload, checks, written)
 }
 
 func (a *actor) Happen(r *abi.Record, payload []byte, checks uint64) error {
-	if s := a.life.Process.Segment(r.Seq); s != nil && s.First == r.Seq && (r.Kind == abi.Start || r.Kind == abi.Checkpoint) {
-		// The process is in step, so its memory is the recorded image.
-		contents, err := a.from.Contents(s)
-		if err == nil {
-			err = a.log.begin(s.Epoch, s.Checkpoint, contents.Image)
-		}
-		if err != nil {
-			return err
-		}
-	}
+	a.cursor, a.ahead, a.unread = nil, nil, nil
 	if err := a.log.append(r); err != nil {
 		return err
 	}
-	if r.Kind == abi.Exit {
+	return a.answer(r, payload, checks, nil)
+}
+
+// answer queues an event for the process, if it is an answer.
+func (a *actor) answer(r *abi.Record, payload []byte, checks uint64, written *[]byte) error {
+	switch r.Kind {
+	case abi.Exit:
 		return a.finish()
-	}
-	if r.Kind == abi.Start || r.Kind == abi.Checkpoint || r.Kind == abi.Hole {
+	case abi.Start, abi.Checkpoint, abi.Hole:
 		return nil
 	}
-
-	// Answers are queued, and the process catches up when the world next needs a question.
-	const batch = 1 << 20
-	if a.puppet == nil || a.puppet.Queued() > batch {
+	if a.puppet == nil || a.puppet.Queued() > maxQueued {
 		if _, err := a.Question(); err != nil {
 			return err
 		}
@@ -113,13 +114,106 @@ func (a *actor) Happen(r *abi.Record, payload []byte, checks uint64) error {
 	answer := *r
 	if answer.Checks = checks; r.Kind == abi.Read {
 		_, rest, _ := abi.NextPiece(r.Data)
-		answer.Data = make([]byte, abi.PieceOverhead+len(payload), abi.PieceOverhead+len(payload)+len(rest))
-		abi.PutPiece(answer.Data, payload)
-		answer.Data = append(answer.Data, rest...)
+		a.scratch = slices.Grow(a.scratch[:0], abi.PieceOverhead+len(payload))[:abi.PieceOverhead+len(payload)]
+		abi.PutPiece(a.scratch, payload)
+		answer.Data = append(a.scratch, rest...)
+	}
+	if written != nil {
+		answer.Flags |= abi.Show
+		a.owed = append(a.owed, owed{r.Seq, r.Result, r.Digest, written})
 	}
 	a.puppet.Queue(&answer)
-	a.question = nil
+	a.asking = false
 	return nil
+}
+
+func (a *actor) Rest() error {
+	if len(a.owed) == 0 {
+		return nil
+	}
+	err := a.exchange(func() bool { return len(a.owed) == 0 || a.refused })
+	if err == nil && a.refused {
+		return a.diverged(&a.misfit)
+	}
+	return err
+}
+
+func (a *actor) Question() (*world.Question, error) {
+	_, err := a.Offer(nil, 0)
+	return &a.question, err
+}
+
+func (a *actor) Offer(events []abi.Record, checks uint64) (taken int, err error) {
+	if a.asking {
+		return 0, nil
+	} else if a.puppet == nil {
+		return 0, a.restore()
+	}
+	for _, r := range events {
+		r.Checks = checks
+		a.puppet.Queue(&r)
+	}
+	a.puppet.Queue(&abi.Record{Op: abi.OpAsk})
+	if err := a.exchange(func() bool { return a.asking }); err != nil {
+		return 0, err
+	}
+	if taken = len(events); a.refused {
+		if taken = slices.IndexFunc(events, func(r abi.Record) bool { return r.Seq == a.misfit.Seq }); taken < 0 {
+			return 0, a.diverged(&a.misfit)
+		}
+		a.refused = false
+	}
+	for i := range taken {
+		if err := a.log.append(&events[i]); err != nil {
+			return 0, err
+		}
+	}
+	return taken, nil
+}
+
+func (a *actor) restore() error {
+	p, q, err := a.stage.Restore(a.ctx, a.life.Segments[0])
+	if err != nil {
+		return fmt.Errorf("rerunning %s: %w", a.life.Process.Name, err)
+	}
+	a.puppet = p
+	return a.hear(&q)
+}
+
+func (a *actor) exchange(done func() bool) error {
+	if a.placed != a.worker {
+		a.placed = a.worker
+		place(a.puppet.Pid(), a.worker.core)
+	}
+	if err := a.puppet.Exchange(a.ctx, done, a.hear); err != nil {
+		return fmt.Errorf("rerunning %s: %w", a.life.Process.Name, err)
+	}
+	return nil
+}
+
+// hear takes one record from the process.
+func (a *actor) hear(r *abi.Record) error {
+	switch {
+	case r.Flags&abi.Mismatch != 0:
+		a.refused, a.misfit = true, *r
+	case r.Kind == 0:
+		a.question.Record, a.asking = *r, true
+		a.question.Data = bytes.Clone(r.Data)
+		a.question.Args, a.question.Inputs = puppet.Arguments(&a.question.Record)
+	case len(a.owed) > 0 && a.owed[0].seq == r.Seq && a.owed[0].size == int64(len(r.Data)) && a.owed[0].digest == puppet.Checksum(r.Data):
+		*a.owed[0].to = bytes.Clone(r.Data)
+		a.owed = slices.Delete(a.owed, 0, 1)
+	default:
+		return a.diverged(r)
+	}
+	return nil
+}
+
+func (a *actor) diverged(q *abi.Record) error {
+	return &replay.Divergence{
+		Event: a.life.Process.Event(q.Seq), Process: a.life.Process.Name, ProcessID: a.life.Process.ID,
+		Recorded: "the answer that the rerun gave", Replayed: fmt.Sprintf("question %d on descriptor %d, which it does not fit", q.Op, q.FD),
+	}
 }
 
 func (a *actor) Checkpoint(r *abi.Record) error {

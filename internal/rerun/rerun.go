@@ -5,11 +5,15 @@ package rerun
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"iter"
+	"maps"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/replay"
@@ -90,36 +94,33 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 		return nil, err
 	}
 
-	core := takeCore()
-	defer core.leave()
 	var cast []world.Actor
 	var actors []*actor
 	start := until
 	for _, life := range lives {
 		a := &actor{
-			ctx: ctx, from: w, stage: stage, core: core, life: life, unread: life.Segments,
-			log: &log{ctx: ctx, writer: writer, process: life.Process.ID},
+			ctx: ctx, from: w, stage: stage, life: life, unread: life.Segments,
+			log: &log{ctx: ctx, from: w, writer: writer, process: life.Process},
 		}
 		defer a.close()
 		cast, actors, start = append(cast, a), append(actors, a), min(start, life.Segments[0].From)
 	}
 	simulation := world.New(lives, cast, change.Delays)
 	simulation.Inject(change.Faults, w.Processes)
-	outcome, err := simulation.Run(ctx, until, func(now int64) {
+	crew := hire(actors)
+	outcome, err := simulation.Run(ctx, change.At, until, crew.play, func(now int64) {
 		if o.Progress != nil {
 			o.Progress(now-start, until-start)
 		}
 	})
-	if err != nil {
+	if crew.dismiss(); err != nil {
 		return nil, err
 	}
 	if early := outcome.Departures; len(early) > 0 && early[0].Time.UnixMicro() < change.At {
 		return nil, fmt.Errorf("the simulation cannot reproduce %v, which is before the change (%s); this is a bug in Reprise", early[0].Event, early[0].Why)
 	}
-	for _, a := range actors {
-		if err := cmp.Or(a.finish(), a.log.flush()); err != nil {
-			return nil, err
-		}
+	if err := inParallel(slices.Values(actors), func(a *actor) error { return cmp.Or(a.finish(), a.log.flush()) }); err != nil {
+		return nil, err
 	}
 
 	m, err := derive(w, actors, until)
@@ -174,17 +175,26 @@ func derive(w *window.Window, actors []*actor, until int64) (_ *window.Manifest,
 
 // copyChunks gives the new window its own copy of what it shares with the old.
 func copyChunks(ctx context.Context, w *window.Window, m *window.Manifest, writer *window.Writer) error {
-	for h := range m.Chunks() {
+	return inParallel(maps.Keys(m.Chunks()), func(h format.Hash) error {
 		if !w.Has(h) {
-			continue
+			return nil
 		}
 		chunk, err := w.Chunk(h)
 		if err == nil {
 			_, err = writer.Put(ctx, chunk)
 		}
-		if err = errors.Join(err, ctx.Err()); err != nil {
-			return err
+		return cmp.Or(err, ctx.Err())
+	})
+}
+
+func inParallel[T any](all iter.Seq[T], do func(T) error) error {
+	g, failed := errgroup.WithContext(context.Background())
+	g.SetLimit(runtime.GOMAXPROCS(0))
+	for each := range all {
+		if failed.Err() != nil {
+			break
 		}
+		g.Go(func() error { return do(each) })
 	}
-	return nil
+	return g.Wait()
 }

@@ -19,6 +19,7 @@ import (
 // files. Nothing reaches a real disk, and no other process sees it.
 type disk struct {
 	files   map[string]*file
+	lives   int
 	changed *process // the first life that changed it after leaving its log
 }
 

@@ -26,17 +26,21 @@ func (p *process) follow(recorded *abi.Record) error {
 	}
 
 	var q *Question
-	if needsQuestion(&r) {
+	if p.needsQuestion(&r) {
 		var err error
 		if q, err = p.actor.Question(); err != nil {
 			return err
 		}
 	}
 	p.last.Time = r.Time
+	posted := len(p.posted)
 	payload := p.apply(&r, q)
+	var written *[]byte
+	if r.Kind == abi.Write && len(p.posted) > posted {
+		written = &p.posted[posted].frame.bytes
+	}
 
-	p.actor.Advance()
-	next, err := p.nextAnswer(0)
+	next, err := p.nextAnswer(1)
 	if err != nil {
 		return err
 	}
@@ -46,13 +50,18 @@ func (p *process) follow(recorded *abi.Record) error {
 	} else if next.Op == abi.OpPreempt {
 		checks = next.Checks
 	}
-	return p.happen(&r, payload, checks)
+	p.pass(&r)
+	return p.actor.Follow(payload, checks, written)
 }
 
 // needsQuestion reports whether the model needs more of an event than its record holds.
 // Asking makes the process catch up, so the commonest events are spared.
-func needsQuestion(r *abi.Record) bool {
-	return r.Kind == abi.Write || (r.Kind == abi.Read || r.Kind == abi.Syscall) && r.Op != unix.SYS_READ && r.Op < abi.OpClock
+func (p *process) needsQuestion(r *abi.Record) bool {
+	if r.Kind == abi.Write {
+		_, isSocket := p.descriptors[r.FD].(*socket)
+		return !isSocket
+	}
+	return (r.Kind == abi.Read || r.Kind == abi.Syscall) && r.Op != unix.SYS_READ && r.Op < abi.OpClock
 }
 
 // delay is the change itself: a fault in place of a delivery.
@@ -80,7 +89,7 @@ func (p *process) objection(r *abi.Record) string {
 	switch {
 	case !ok:
 	case r.Kind == abi.Read:
-		if !s.outside() && s.expected(r) == nil {
+		if s.lacks(r) {
 			return "a message that it had read did not come"
 		}
 	case past.IsRead(r.Op):
@@ -147,10 +156,11 @@ func (s *socket) follow(r *abi.Record, q *Question) []byte {
 	s.broken = s.broken || r.Result == failure(unix.ECONNRESET) || r.Result == failure(unix.EPIPE)
 	switch {
 	case r.Kind == abi.Write && r.Flags&abi.Tagged != 0 && !s.outside():
-		s.sendRecorded(r, q.Input(0)[:min(r.Result, int64(len(q.Input(0))))])
+		s.sendRecorded(r)
 	case r.Kind == abi.Write:
-		if x := p.Asks[r.Seq]; x != nil && s.talk != nil {
-			s.talk.with.asked(x)
+		if x := p.Asks[r.Seq]; x != nil && s.talk != nil && s.talk.with != nil {
+			server := s.talk.with
+			p.errand(r.Time, func() { server.asked(x) })
 		}
 	case s.outside() && r.Kind == abi.Read:
 		s.talk.heard()

@@ -49,6 +49,36 @@ func (p *process) deadline(q *Question) int64 {
 	return never
 }
 
+// readClocks answers the readings of the clock that the process is about to make. They are half of
+// all events, and depend on nothing, so a few are sent unasked behind every answer.
+func (p *process) readClocks() error {
+	if !p.running || p.judge != nil {
+		return nil
+	}
+	p.running = false
+	limit := p.world.until + 1
+	if len(p.fates) > 0 {
+		limit = min(limit, p.fates[0].Time)
+	}
+	clocks := p.clocks[:0]
+	for now := p.last.Time + p.Pace; now < limit && len(clocks) < cap(clocks); now += p.Pace {
+		r := p.blank(now)
+		r.Kind, r.Op, r.Seq = abi.Clock, abi.OpClock, p.seq+uint64(len(clocks))
+		clocks = append(clocks, r)
+	}
+	n, err := p.actor.Offer(clocks, sliceChecks)
+	if n > 0 {
+		p.pass(&clocks[n-1])
+		p.running = false
+	}
+	return err
+}
+
+// blank is the next event of a process that has left its log, with nothing but its place and times.
+func (p *process) blank(now int64) abi.Record {
+	return abi.Record{Seq: p.seq, Time: now, Mono: max(now+p.offset, p.last.Mono), Wall: p.last.Wall}
+}
+
 // invent makes the next event of a process that has left its log.
 func (p *process) invent(now int64) error {
 	q, err := p.actor.Question()
@@ -56,7 +86,7 @@ func (p *process) invent(now int64) error {
 		return err
 	}
 	p.last.Time = now
-	r := abi.Record{Seq: p.seq, Time: now, Mono: max(now+p.offset, p.last.Mono), Wall: p.last.Wall}
+	r := p.blank(now)
 
 	if len(p.fates) > 0 && p.fates[0].Time <= now && (p.fates[0].Kind != abi.Signal || waits(q)) {
 		fate := p.fates[0]
@@ -110,6 +140,7 @@ func (p *process) answer(q *Question, r *abi.Record) []byte {
 	case abi.OpTimer:
 		r.Kind = abi.Timer
 	case abi.OpWait, abi.OpPreempt:
+		p.lookedAt = r.Time
 		r.Kind, r.Data, r.Checks = abi.Poll, p.wakeups(r.Time), preemptedAfter(q)
 	case abi.OpExit:
 		r.Kind, r.Result = abi.Exit, int64(q.Args[0])

@@ -357,6 +357,6 @@ func (s *socket) sendDatagram(q *Question, r *abi.Record) {
 	if to, _ := s.find(address, abi.Datagrams); to != nil {
 		f := s.frame(r, q.Input(0), r.Time+s.latencyTo(to, r.Time))
 		f.sender, r.Flags, r.Peer = s.addressAt(to), r.Flags|abi.Tagged, uint64(to.owner.Process.ID)
-		to.receive(f)
+		s.owner.post(to, f)
 	}
 }

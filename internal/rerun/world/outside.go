@@ -66,9 +66,6 @@ func (w *World) meetOutsiders() {
 
 // asked notes that an exchange begins.
 func (o *outsider) asked(x *past.Exchange) {
-	if o == nil {
-		return
-	}
 	o.disturbed = o.disturbed || o.next == len(o.exchanges) || o.exchanges[o.next] != x
 	for o.used[x] = true; o.next < len(o.exchanges) && o.used[o.exchanges[o.next]]; {
 		o.next++
@@ -77,10 +74,14 @@ func (o *outsider) asked(x *past.Exchange) {
 
 // heard notes that the process reads something that the outside said.
 func (t *talk) heard() {
-	switch p := t.socket.owner; {
-	case t.with != nil && t.with.disturbed:
-		p.assume(t.with.address, "it answered as in the recording, though it had been asked something else, or in another order")
-	case t.differs:
+	p := t.socket.owner
+	if seq := p.seq; t.with != nil {
+		p.errand(p.last.Time, func() {
+			if t.with.disturbed {
+				p.doubt(seq, t.with.address, "it answered as in the recording, though it had been asked something else, or in another order")
+			}
+		})
+	} else if t.differs {
 		p.assume("clients of "+past.Address(t.socket.local), "they went on as in the recording, though they had been answered differently")
 	}
 }
@@ -141,20 +142,23 @@ func (t *talk) flow(now int64) {
 }
 
 // say takes a write to the outside.
-func (t *talk) say(b []byte, now int64) {
-	same := func(ask *abi.Record) bool {
-		return ask.Result == int64(len(b)) && ask.Digest == crc32.Checksum(b, castagnoli)
-	}
+func (t *talk) say(b []byte, write *abi.Record) {
+	size, sum, seq, now := len(b), crc32.Checksum(b, castagnoli), write.Seq, write.Time
+	same := func(ask *abi.Record) bool { return ask.Result == int64(size) && ask.Digest == sum }
 	if t.said++; t.with == nil {
 		t.reply(same, now)
-		return
+	} else {
+		t.socket.owner.errand(now, func() { t.ask(same, size, seq, now) })
 	}
+}
 
+// ask takes a write to a server.
+func (t *talk) ask(same func(*abi.Record) bool, size int, seq uint64, now int64) {
 	x := t.current
 	if x == nil {
-		if x = t.choose(same, len(b), now); x == nil {
+		if x = t.choose(same, size, now); x == nil {
 			t.with.disturbed = true
-			t.socket.owner.cannotAnswer(t.with.address, "it was asked something that the recording has no answer to, and stayed silent")
+			t.socket.owner.doubt(seq, t.with.address, "it was asked something that the recording has no answer to, and stayed silent").unanswered = true
 			return
 		}
 		t.with.asked(x)

@@ -1,7 +1,6 @@
 package world
 
 import (
-	"container/heap"
 	"fmt"
 	"maps"
 	"slices"
@@ -21,18 +20,25 @@ type process struct {
 	index int
 
 	due   int64 // when it next does something
-	place int   // in the agenda
 	asked bool  // it is waiting for input, so new input brings due forward
 
 	seq  uint64     // of its next event
 	last abi.Record // its last one
 	dead bool
 
+	departure Departure
+	doubts    []*Doubt
+	doubted   map[doubtKey]*Doubt
+	turnEnd
+
 	left       bool
+	lookedAt   int64 // after leaving: when it last looked for input
+	running    bool  // it has had an answer, and its next question is not yet known
 	leftAt     uint64
 	news       int64 // while in step: when the first input that its log lacks arrives
 	offset     int64 // after leaving: its monotonic clock, less the fleet's
 	fates      []abi.Record
+	clocks     [5]abi.Record // room for readClocks
 	jobs       []job
 	collecting []int64 // jobs that are done, and whose goroutines have yet to run
 	toldAt     int64   // its monotonic clock at the last answer
@@ -41,6 +47,7 @@ type process struct {
 	sockets     []*socket // among the descriptors, in a fixed order
 	opened      map[uint64]*past.Opening
 	disk        *disk
+	follower    bool // an earlier life had the disk
 	faults
 }
 
@@ -55,17 +62,24 @@ const (
 	// taken to last one slice, as it about does live.
 	sliceChecks = 2048
 	sliceTime   = 300
+
+	// Its checkpoints are put off to a multiple of this time. A wave waits for its slowest turn, so
+	// many images had better be written in one wave than one in each of many.
+	checkpointTick = 200_000
 )
 
 func newProcess(w *World, index int, life *past.Life, actor Actor) *process {
 	p := &process{
 		Life: life, world: w, actor: actor, index: index, due: never, news: never, seq: life.Segments[0].First,
-		descriptors: map[int32]descriptor{}, opened: map[uint64]*past.Opening{},
+		descriptors: map[int32]descriptor{}, opened: map[uint64]*past.Opening{}, doubted: map[doubtKey]*Doubt{},
 	}
 	if w.disks[life.Process.Name] == nil {
 		w.disks[life.Process.Name] = &disk{files: map[string]*file{}}
 	}
 	p.disk = w.disks[life.Process.Name]
+	p.disk.lives++
+	p.follower = p.disk.lives > 1
+	w.agenda[index].due = life.Segments[0].From
 	return p
 }
 
@@ -75,6 +89,9 @@ func (p *process) plan() error {
 	switch {
 	case p.dead:
 	case p.left:
+		if err := p.readClocks(); err != nil {
+			return err
+		}
 		q, err := p.actor.Question()
 		if err != nil {
 			return err
@@ -88,12 +105,12 @@ func (p *process) plan() error {
 		if err != nil {
 			return err
 		}
+		if next != nil {
+			due = next.Time
+		}
 		answer, err := p.nextAnswer(0)
 		if err != nil {
 			return err
-		}
-		if next != nil {
-			due = next.Time
 		}
 		// A process that is yet to start, or about to be killed, hears nothing.
 		if asked = p.last.Kind > abi.Start && (answer == nil && !p.Ends || answer != nil && answer.Op == abi.OpWait); asked {
@@ -101,18 +118,17 @@ func (p *process) plan() error {
 		}
 	}
 	p.due, p.asked = due, asked
-	heap.Fix(&p.world.agenda, p.place)
 	return nil
 }
 
 // notify tells the process of input that arrives at a time. Recorded input is what its log expects.
 func (p *process) notify(at int64, recorded bool) {
-	if !p.left && recorded {
+	slot := &p.world.agenda[p.index]
+	if slot.held = false; !p.left && recorded {
 		return
 	}
-	if p.news = min(p.news, at); p.asked && at < p.due {
-		p.due = max(at, p.last.Time)
-		heap.Fix(&p.world.agenda, p.place)
+	if p.news = min(p.news, at); p.asked && at < slot.due {
+		slot.due = max(at, p.last.Time)
 	}
 }
 
@@ -152,13 +168,17 @@ func (p *process) step() error {
 // leave ends the process's reliance on its log, and sets the model to where the log had come.
 func (p *process) leave(now int64, why string) {
 	p.left, p.leftAt, p.offset = true, p.seq, p.last.Mono-p.last.Time
-	p.world.outcome.Departures = append(p.world.outcome.Departures,
-		Departure{p.Process.Name, p.Process.Event(p.seq), window.Time(now), why})
+	p.departure = Departure{p.Process.Name, p.Process.Event(p.seq), window.Time(now), why}
 
 	if p.LastFault >= p.seq {
 		p.assume("injected faults", "those that fired later in the recording were taken not to")
 	}
-	for _, r := range p.Fates {
+	for i, r := range p.Fates {
+		if r.Kind == abi.Checkpoint {
+			if r.Time += checkpointTick - r.Time%checkpointTick; i+1 < len(p.Fates) {
+				r.Time = min(r.Time, p.Fates[i+1].Time)
+			}
+		}
 		if r.Seq >= p.seq {
 			p.fates = append(p.fates, r)
 		}
@@ -176,25 +196,27 @@ func (p *process) leave(now int64, why string) {
 	for _, s := range p.sockets {
 		s.resume(p.seq)
 	}
-	p.world.network.withdraw(p, now)
+	p.errand(now, func() { p.world.network.withdraw(p, now) })
 	// The wait that it is in began before now, but nothing may come of it any earlier.
 	p.last.Time = max(p.last.Time, now-p.Pace)
 }
 
 func (p *process) happen(r *abi.Record, payload []byte, checks uint64) error {
-	p.seq, p.last, p.dead = r.Seq+1, *r, r.Kind == abi.Exit
+	p.pass(r)
+	return p.actor.Happen(r, payload, checks)
+}
+
+// pass moves the process past an event.
+func (p *process) pass(r *abi.Record) {
+	p.seq, p.last, p.dead, p.running = r.Seq+1, *r, r.Kind == abi.Exit, true
 	if isAnswer(r) || p.toldAt == 0 {
 		p.toldAt = r.Mono
-	}
-	if err := p.actor.Happen(r, payload, checks); err != nil {
-		return err
 	}
 	if p.dead {
 		for _, fd := range slices.Sorted(maps.Keys(p.descriptors)) {
 			p.close(fd)
 		}
 	}
-	return nil
 }
 
 // killedAsRecorded reports whether the process is killed in the recording, and so here too.

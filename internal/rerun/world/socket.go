@@ -230,10 +230,10 @@ func (s *socket) write(q *Question, r *abi.Record) {
 		s.sendDatagram(q, r)
 	case s.peer != nil:
 		s.wrote = r.Seq
-		s.peer.receive(s.frame(r, b, r.Time+s.latencyTo(s.peer, r.Time)))
+		s.owner.post(s.peer, s.frame(r, b, r.Time+s.latencyTo(s.peer, r.Time)))
 	case s.talk != nil:
 		s.paused = false
-		s.talk.say(b, r.Time)
+		s.talk.say(b, r)
 	}
 }
 
@@ -245,8 +245,8 @@ func (s *socket) frame(write *abi.Record, b []byte, at int64) *frame {
 	return f
 }
 
-// sendRecorded carries a write that was made in step, with the latency that it had.
-func (s *socket) sendRecorded(r *abi.Record, b []byte) {
+// sendRecorded carries a write that was made in step, with the latency that it had. Its bytes follow.
+func (s *socket) sendRecorded(r *abi.Record) {
 	w := s.owner.Writes[r.Seq]
 	to, at := s.owner.world.network.sockets[w.To], w.ReadAt
 	if s.wrote = r.Seq; to == nil {
@@ -255,17 +255,17 @@ func (s *socket) sendRecorded(r *abi.Record, b []byte) {
 		}
 		at = r.Time + s.latencyTo(to, r.Time)
 	}
-	f := s.frame(r, b, at)
+	f := s.frame(r, nil, at)
 	f.recorded = true
 	if s.kind == abi.Datagrams {
 		f.sender = s.addressAt(to)
 	} else if heard := to.recorded.Heard; r.Seq <= heard {
 		// The reader's checkpoint is later than ours, and it had read this, or some, by then.
-		if f.read = int(to.recorded.Offset); r.Seq < heard || f.read >= len(b) {
+		if f.read = int(to.recorded.Offset); r.Seq < heard || f.read >= int(r.Result) {
 			return
 		}
 	}
-	to.receive(f)
+	s.owner.post(to, f)
 }
 
 func (s *socket) shutdown(closed bool) {
@@ -278,7 +278,7 @@ func (s *socket) shutdown(closed bool) {
 		if theirs := s.peer.recorded; f.recorded && theirs != nil && theirs.EndedAt != 0 {
 			f.at = max(theirs.EndedAt, p.last.Time)
 		}
-		s.peer.receive(f)
+		p.post(s.peer, f)
 	}
 	s.shut = true
 }

@@ -1,6 +1,6 @@
 // Package world is the kernel and the network of a rerun: a discrete-event simulation in the
 // fleet's time, with no clock, no goroutines and no I/O of its own. The same past and the same
-// change always give the same run.
+// change always give the same run, however many processes take their turns at once.
 //
 // Every byte between recorded processes crosses the simulated network, from the first event
 // on. A process is IN STEP while that network gives it what its log says that it got; the log
@@ -15,8 +15,6 @@ package world
 
 import (
 	"cmp"
-	"container/heap"
-	"context"
 	"math"
 	"slices"
 	"time"
@@ -31,13 +29,18 @@ import (
 type Actor interface {
 	// Peek returns the recorded event that is n ahead, or nil if the log ends before it.
 	Peek(n int) (*abi.Record, error)
-	// Advance moves past the next recorded event.
-	Advance()
+	// Follow makes that event happen again. The payload is that of a Read. If the event answers a
+	// question, the process runs on, and is preempted after so many checks unless that is 0.
+	// The bytes of a Write are put in written, unless that is nil, by the time that Rest returns.
+	Follow(payload []byte, checks uint64, written *[]byte) error
+	// Rest ends a turn.
+	Rest() error
 	// Question is what the process is asking. It stays valid until the next event.
 	Question() (*Question, error)
-	// Happen makes r the process's next event. The payload is that of a Read. If r answers a
-	// question, the process runs on, and is preempted after so many checks unless that is 0.
+	// Happen is Follow for an event that the log does not hold.
 	Happen(r *abi.Record, payload []byte, checks uint64) error
+	// Offer makes events happen for as long as they answer what the process asks, and counts those.
+	Offer(events []abi.Record, checks uint64) (int, error)
 	// Checkpoint is Happen for a checkpoint of a process that has left its log.
 	Checkpoint(r *abi.Record) error
 	// Epoch is that of the segment which the process is in.
@@ -73,6 +76,9 @@ type Outcome struct {
 	Departures []Departure `json:"departures"` // in the order that they happened
 	Assumed    []*Doubt    `json:"assumed"`
 	Unanswered []*Doubt    `json:"unanswered"`
+	Writes     int64       `json:"writes"`    // that crossed the network after their writers had left their logs
+	Overtaken  int64       `json:"overtaken"` // of those, how many were seen late, by less than two leads
+	Waves      int64       `json:"waves"`
 }
 
 // A Departure is a process leaving its log.
@@ -90,6 +96,9 @@ type Doubt struct {
 	Why     string         `json:"why"`
 	First   format.EventID `json:"first"`
 	Count   int            `json:"count"`
+
+	time       int64
+	unanswered bool
 }
 
 type doubtKey struct{ process, peer, why string }
@@ -97,14 +106,13 @@ type doubtKey struct{ process, peer, why string }
 // A World is one rerun.
 type World struct {
 	processes []*process
-	agenda    agenda
-	delays    []Delay
-	parties   map[uint64]*judge.Party // by process; 0 is the outside
-	network   network
-	outside   map[string]*outsider
-	disks     map[string]*disk // by the name of the process, so that its lives share one
-	outcome   Outcome
-	doubts    map[doubtKey]*Doubt
+	schedule
+	delays  []Delay
+	parties map[uint64]*judge.Party // by process; 0 is the outside
+	network network
+	outside map[string]*outsider
+	disks   map[string]*disk // by the name of the process, so that its lives share one
+	outcome Outcome
 }
 
 const never = math.MaxInt64
@@ -112,9 +120,10 @@ const never = math.MaxInt64
 // New returns a world in which each life is played by the actor at the same index.
 func New(lives []*past.Life, actors []Actor, delays []Delay) *World {
 	w := &World{
-		delays: delays, outside: map[string]*outsider{}, disks: map[string]*disk{}, doubts: map[doubtKey]*Doubt{},
+		delays: delays, outside: map[string]*outsider{}, disks: map[string]*disk{},
 		outcome: Outcome{Departures: []Departure{}, Assumed: []*Doubt{}, Unanswered: []*Doubt{}},
 	}
+	w.agenda = make([]slot, len(lives))
 	for i, life := range lives {
 		w.processes = append(w.processes, newProcess(w, i, life, actors[i]))
 	}
@@ -123,67 +132,44 @@ func New(lives []*past.Life, actors []Actor, delays []Delay) *World {
 	return w
 }
 
-// Run simulates every event up to a time. It tells progress the time now and then.
-func (w *World) Run(ctx context.Context, until int64, progress func(now int64)) (*Outcome, error) {
+// conclude gathers what each process has to tell.
+func (w *World) conclude() *Outcome {
+	o := &w.outcome
+	var doubts []*Doubt
 	for _, p := range w.processes {
-		heap.Push(&w.agenda, p)
+		if p.mourn(); p.left {
+			o.Departures = append(o.Departures, p.departure)
+		}
+		doubts = append(doubts, p.doubts...)
 	}
-	for _, p := range w.processes {
-		if err := p.plan(); err != nil {
-			return nil, err
+	slices.SortStableFunc(o.Departures, func(a, b Departure) int { return a.Time.Compare(b.Time) })
+	slices.SortStableFunc(doubts, func(a, b *Doubt) int { return cmp.Compare(a.time, b.time) })
+	firsts := map[doubtKey]*Doubt{} // the lives of one name share theirs
+	for _, d := range doubts {
+		key := doubtKey{d.Process, d.Peer, d.Why}
+		if first := firsts[key]; first != nil {
+			first.Count += d.Count
+		} else if firsts[key] = d; d.unanswered {
+			o.Unanswered = append(o.Unanswered, d)
+		} else {
+			o.Assumed = append(o.Assumed, d)
 		}
 	}
-	for steps := 0; len(w.agenda) > 0 && w.agenda[0].due <= until; steps++ {
-		p := w.agenda[0]
-		if steps%4096 == 0 {
-			if progress(p.due); ctx.Err() != nil {
-				return nil, ctx.Err()
-			}
-		}
-		if err := cmp.Or(p.step(), p.plan()); err != nil {
-			return nil, err
-		}
-	}
-	for _, p := range w.processes {
-		p.mourn()
-	}
-	return &w.outcome, nil
+	return o
 }
 
-func (p *process) assume(peer, why string) { p.doubt(&p.world.outcome.Assumed, peer, why) }
+func (p *process) assume(peer, why string) { p.doubt(p.seq, peer, why) }
 
-func (p *process) cannotAnswer(peer, why string) { p.doubt(&p.world.outcome.Unanswered, peer, why) }
+func (p *process) cannotAnswer(peer, why string) { p.doubt(p.seq, peer, why).unanswered = true }
 
-func (p *process) doubt(list *[]*Doubt, peer, why string) {
-	key := doubtKey{p.Process.Name, peer, why}
-	d := p.world.doubts[key]
+// doubt notes that an event's answer is assumed.
+func (p *process) doubt(seq uint64, peer, why string) *Doubt {
+	key := doubtKey{peer: peer, why: why}
+	d := p.doubted[key]
 	if d == nil {
-		d = &Doubt{Process: key.process, Peer: peer, Why: why, First: p.Process.Event(p.seq)}
-		p.world.doubts[key], *list = d, append(*list, d)
+		d = &Doubt{Process: p.Process.Name, Peer: peer, Why: why, First: p.Process.Event(seq), time: p.last.Time}
+		p.doubted[key], p.doubts = d, append(p.doubts, d)
 	}
 	d.Count++
-}
-
-// An agenda is the processes, by when each next does something. Ties go by their order in the window.
-type agenda []*process
-
-func (a agenda) Len() int { return len(a) }
-func (a agenda) Less(i, j int) bool {
-	return cmp.Or(cmp.Compare(a[i].due, a[j].due), cmp.Compare(a[i].index, a[j].index)) < 0
-}
-
-func (a agenda) Swap(i, j int) {
-	a[i], a[j] = a[j], a[i]
-	a[i].place, a[j].place = i, j
-}
-
-func (a *agenda) Push(x any) {
-	p := x.(*process)
-	p.place, *a = len(*a), append(*a, p)
-}
-
-func (a *agenda) Pop() any {
-	p := (*a)[len(*a)-1]
-	*a = slices.Delete(*a, len(*a)-1, len(*a))
-	return p
+	return d
 }
