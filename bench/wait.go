@@ -48,6 +48,7 @@ var waitRows = []waitRow{
 	{"check", false, (*waitBench).timeCheck},
 	{"why", false, (*waitBench).timeWhy},
 	{"state", false, (*waitBench).timeState},
+	{"rerun", false, (*waitBench).timeRerun},
 }
 
 func waitBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures) error {

@@ -32,9 +32,7 @@ The new window is marked as derived, and every command works on it.`,
 			if sameFolder(in.Dir(), dir) {
 				return &exit{code: exitUsage, err: errors.New("the new window must not replace the one that it is made from")}
 			}
-			if err := in.Verify(cmd.Context()); err != nil {
-				return err
-			}
+			in.CacheLogs(256 << 20) // all its logs are read at one pace
 			change, err := delaying(in, delays)
 			if err == nil && faults != "" {
 				err = addFaults(&change, in, faults)

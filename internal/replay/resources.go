@@ -36,16 +36,26 @@ func footprint(w *window.Window, s *window.Segment) uint64 {
 
 // afford returns the memory that some goals need to run together, or refuses them.
 func (s *session) afford(goals []goal) (need uint64, err error) {
+	segments := make([]*window.Segment, len(goals))
+	for i, g := range goals {
+		segments[i] = g.segment
+	}
+	return Afford(s.window, segments, 0, s.limit)
+}
+
+// Afford returns the memory that some segments need to run together, with so much more for each
+// process, or refuses them if that is beyond a limit.
+func Afford(w *window.Window, segments []*window.Segment, extra, free uint64) (need uint64, err error) {
 	largest := map[*window.Process]uint64{} // a process's segments run one after another
-	for _, g := range goals {
-		largest[g.segment.Process] = max(largest[g.segment.Process], footprint(s.window, g.segment))
+	for _, s := range segments {
+		largest[s.Process] = max(largest[s.Process], footprint(w, s))
 	}
 	for _, size := range largest {
-		need += size
+		need += size + extra
 	}
-	if need > s.limit {
+	if need > free {
 		return 0, fmt.Errorf("%d processes must replay together and need about %d MiB, but only %d MiB are free; use a machine with more memory",
-			len(largest), need>>20, s.limit>>20)
+			len(largest), need>>20, free>>20)
 	}
 	var limit unix.Rlimit
 	if files := uint64(len(largest) + 64 + 4*runtime.GOMAXPROCS(0)); unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) == nil && files > limit.Cur {

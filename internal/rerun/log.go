@@ -61,7 +61,7 @@ func (l *log) append(r *abi.Record) error {
 	if err := l.adopt(); err != nil {
 		return err
 	}
-	const chunkSize = 1 << 20
+	const chunkSize = 256 << 10 // thousands are being written at once
 	l.extend(r)
 	if l.encode(r); l.chunk.Size() < chunkSize {
 		return nil

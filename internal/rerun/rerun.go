@@ -17,6 +17,7 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/replay"
+	"reprise.dev/reprise/internal/replay/sandbox"
 	"reprise.dev/reprise/internal/rerun/past"
 	"reprise.dev/reprise/internal/rerun/world"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -66,6 +67,9 @@ type Report struct {
 	*world.Outcome
 }
 
+// lifeMemory is what a process costs a rerun beyond what it costs a replay: its past, and its new log.
+const lifeMemory = 1 << 20
+
 // Run reruns w with a change, and writes the derived window in dir.
 func Run(ctx context.Context, w *window.Window, change Change, dir string, o Options) (*Report, error) {
 	if err := w.Whole(); err != nil {
@@ -80,8 +84,15 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 	if o.For > 0 {
 		until = min(until, change.At+o.For.Microseconds())
 	}
-	lives, err := past.Study(w, change.At, until)
-	if err != nil {
+	lives := past.Lives(w, change.At, until)
+	var segments []*window.Segment
+	for _, life := range lives {
+		segments = append(segments, life.Segments...)
+	}
+	if _, err := replay.Afford(w, segments, lifeMemory, sandbox.FreeMemory()); err != nil {
+		return nil, err
+	}
+	if err := past.Study(w, lives, change.At, until); err != nil {
 		return nil, err
 	}
 	stage, err := replay.NewStage(w)

@@ -13,35 +13,16 @@ import (
 )
 
 // join finds the two ends of each connection. What is left with one end is the outside's.
-func join(lives []*Life) {
-	byProcess := map[uint64][]*Life{}
+func (c *course) join(lives []*Life) {
 	var all []*Opening
 	for _, l := range lives {
-		byProcess[uint64(l.Process.ID)] = append(byProcess[uint64(l.Process.ID)], l)
 		all = append(all, l.Openings...)
 	}
-	writeOf := func(read *abi.Record) *Write {
-		for _, l := range byProcess[read.Peer] {
-			if w := l.Writes[read.Sent]; w != nil && read.Flags&abi.Tagged != 0 {
-				return w
-			}
-		}
-		return nil
-	}
-	// resent reports whether a read's write is after its sender's life begins, even if beyond what was studied.
-	resent := func(read *abi.Record) bool {
-		lives := byProcess[read.Peer]
-		return writeOf(read) != nil || len(lives) > 0 && read.Flags&abi.Tagged != 0 && read.Sent > lives[len(lives)-1].Segments[0].First
-	}
-
 	for _, o := range all {
-		for _, s := range o.steps {
-			if w := writeOf(&s.Record); !s.write && w != nil && w.To == nil {
-				w.To, w.ReadAt = o, s.Time
-				o.latencies = append(o.latencies, sample{w.Time, s.Time - w.Time})
-				pair(o, w.From)
-			}
+		for _, r := range o.receipts {
+			c.match(o, r)
 		}
+		o.receipts = nil
 		slices.SortStableFunc(o.latencies, func(a, b sample) int { return cmp.Compare(a.sent, b.sent) })
 	}
 	joinQuiet(all)
@@ -52,7 +33,7 @@ func join(lives []*Life) {
 		} else {
 			for _, s := range o.steps {
 				// A simulated peer ends a stream by closing it, and nothing else does.
-				if !s.write && !resent(&s.Record) && (s.Result > 0 || o.Type != abi.Stream) {
+				if !s.write && (s.Result > 0 || o.Type != abi.Stream) {
 					o.Arrivals = append(o.Arrivals, s.Input)
 				}
 			}
@@ -61,7 +42,23 @@ func join(lives []*Life) {
 	}
 }
 
-// joinQuiet pairs the connections that carried nothing: by their number, or, since a server
+// match tells a write where and when it was first read.
+func (c *course) match(o *Opening, r receipt) {
+	senders := c.lives[r.sender]
+	for _, l := range senders {
+		if w := l.Writes[r.write]; w != nil {
+			if w.To == nil {
+				w.To, w.ReadAt = o, r.time
+				o.latencies = append(o.latencies, sample{w.Time, r.time - w.Time})
+				pair(o, w.From)
+			}
+			return
+		}
+	}
+	senders[0].Writes[r.write] = &Write{To: o, ReadAt: r.time}
+}
+
+// joinQuiet pairs the connections that carried nothing near the change: by their number, or, since a server
 // learns that from the first bytes, by the client's address.
 func joinQuiet(all []*Opening) {
 	byConn, byAddress := map[uint64]*Opening{}, map[string]*Opening{}

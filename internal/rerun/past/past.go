@@ -72,7 +72,9 @@ type Opening struct {
 	Listings   []abi.Record // the answers to getdents
 	Stat       []byte
 
-	steps       []step
+	steps       []step // all but the receipts
+	receipts    []receipt
+	settled     bool // it is sure to have a Peer, which its Conn will find
 	latencies   []sample
 	position    int64
 	descriptors int
@@ -84,10 +86,10 @@ type Input struct {
 	Payload, Pieces []byte
 }
 
-// A Write is one to a recorded peer.
+// A Write is one to a recorded peer. Those on a stream that are far from the change are not listed.
 type Write struct {
 	Time   int64
-	From   *Opening
+	From   *Opening // nil, with no Time, if only its reading was near the change
 	To     *Opening // that read it, if any did
 	ReadAt int64
 }
@@ -110,6 +112,12 @@ type Job struct {
 type step struct {
 	write bool
 	Input
+}
+
+// A receipt is a read of a write that a rerun makes again.
+type receipt struct {
+	sender, write uint64
+	time          int64
 }
 
 type sample struct{ sent, latency int64 }

@@ -14,9 +14,9 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-// Study returns the lives that a rerun from one time to another must run. They begin with the
+// Lives returns those that a rerun from one time to another must run. They begin with the
 // epoch in which the earliest of them then is, since those segments need nothing older.
-func Study(w *window.Window, from, until int64) ([]*Life, error) {
+func Lives(w *window.Window, from, until int64) []*Life {
 	first := firstEpoch(w, from)
 	var lives []*Life
 	for _, p := range w.Processes {
@@ -35,17 +35,48 @@ func Study(w *window.Window, from, until int64) ([]*Life, error) {
 			life.Segments = append(life.Segments, s)
 		}
 	}
+	return lives
+}
 
+// margin is how long before the change and after the rerun's end the traffic between recorded
+// processes is studied, in µs. Beyond it, all that matters is who is connected to whom.
+const margin = 2_000_000
+
+// Study fills in those lives.
+func Study(w *window.Window, lives []*Life, from, until int64) error {
+	c := &course{from: from - margin, until: until + margin, lives: map[uint64][]*Life{}}
+	for _, l := range lives {
+		c.lives[uint64(l.Process.ID)] = append(c.lives[uint64(l.Process.ID)], l)
+	}
 	var g errgroup.Group
 	g.SetLimit(runtime.GOMAXPROCS(0))
-	for _, life := range lives {
-		g.Go(func() error { return life.study(w) })
+	// A host's processes share their chunks, which are so unpacked once.
+	byHost := func(a, b *Life) int { return cmp.Compare(a.Process.Host, b.Process.Host) }
+	for _, life := range slices.SortedStableFunc(slices.Values(lives), byHost) {
+		g.Go(func() error { return life.study(w, c) })
 	}
 	if err := g.Wait(); err != nil {
-		return nil, err
+		return err
 	}
-	join(lives)
-	return lives, nil
+	c.join(lives)
+	return nil
+}
+
+// A course is what all the students share.
+type course struct {
+	from, until int64
+	lives       map[uint64][]*Life // by process
+}
+
+// resent reports whether a rerun makes the write that a read names, or would if it went on.
+func (c *course) resent(read *abi.Record) bool {
+	lives := c.lives[read.Peer]
+	for i, l := range lives {
+		if read.Sent > l.Segments[0].First && (i == len(lives)-1 || read.Sent <= l.Segments[len(l.Segments)-1].Last) {
+			return read.Flags&abi.Tagged != 0
+		}
+	}
+	return false
 }
 
 // firstEpoch is the latest epoch that leaves out only segments which are over by a time, and
@@ -76,6 +107,7 @@ func exits(w *window.Window, s *window.Segment) bool {
 // A student follows one life's descriptors and jobs through its log.
 type student struct {
 	*Life
+	*course
 	open     map[int32]*Opening
 	closedAt map[int32]uint64
 	pending  map[int64]abi.Record
@@ -83,10 +115,10 @@ type student struct {
 	busy     struct{ time, events int64 }
 }
 
-func (l *Life) study(w *window.Window) error {
+func (l *Life) study(w *window.Window, c *course) error {
 	l.Writes, l.Asks = map[uint64]*Write{}, map[uint64]*Exchange{}
 	l.answers, l.durations = map[question][]abi.Record{}, map[abi.Op][]int64{}
-	st := student{Life: l, open: map[int32]*Opening{}, closedAt: map[int32]uint64{}, pending: map[int64]abi.Record{}}
+	st := student{Life: l, course: c, open: map[int32]*Opening{}, closedAt: map[int32]uint64{}, pending: map[int64]abi.Record{}}
 	for _, s := range l.Segments {
 		c := w.Records(s)
 		for c.Next() {
@@ -219,7 +251,11 @@ func (in *Input) Sender() []byte {
 func (st *student) syscall(r *abi.Record) {
 	switch ok := r.Result >= 0; {
 	case IsRead(r.Op):
-		st.opening(r).read(r)
+		if o := st.opening(r); r.Kind == abi.Read && st.resent(r) {
+			st.receive(o, r)
+		} else {
+			o.read(r)
+		}
 	case IsWrite(r.Op):
 		st.write(st.opening(r), r)
 	case r.Op == unix.SYS_SOCKET && ok:
@@ -278,6 +314,20 @@ func (o *Opening) tag(r *abi.Record) {
 	o.Conn, o.Refused = cmp.Or(r.Conn, o.Conn), false
 }
 
+// receive notes a read of what another simulated process writes.
+func (st *student) receive(o *Opening, r *abi.Record) {
+	o.tag(r)
+	switch {
+	case !o.settled || r.Time >= st.from && r.Time <= st.until:
+	case r.Time > st.until && o.receipts[len(o.receipts)-1].time <= st.until:
+		// This one may have been long on its way, and holds up those behind it.
+	default:
+		return
+	}
+	o.receipts = append(o.receipts, receipt{r.Peer, r.Sent, r.Time})
+	o.settled = o.Type == abi.Stream && o.Conn != 0 && len(st.lives[r.Peer]) == 1 && len(st.lives[uint64(st.Process.ID)]) == 1
+}
+
 func (o *Opening) read(r *abi.Record) {
 	in := inputOf(r)
 	switch {
@@ -306,10 +356,12 @@ func (st *student) write(o *Opening, r *abi.Record) {
 	switch {
 	case r.Kind != abi.Write && r.Result <= 0:
 	case r.Kind == abi.Write:
-		if o.tag(r); r.Flags&abi.Tagged != 0 {
+		if o.tag(r); r.Flags&abi.Tagged != 0 && (!o.settled || r.Time >= st.from && r.Time <= st.until) {
 			st.Writes[r.Seq] = &Write{Time: r.Time, From: o}
 		}
-		o.steps = append(o.steps, step{write: true, Input: Input{Record: *r}})
+		if !o.settled {
+			o.steps = append(o.steps, step{write: true, Input: Input{Record: *r}})
+		}
 	case r.Op == unix.SYS_WRITE || r.Op == unix.SYS_WRITEV:
 		o.position += r.Result
 		fallthrough

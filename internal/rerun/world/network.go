@@ -55,7 +55,7 @@ func (w *World) buildNetwork() {
 			}
 		}
 		for _, write := range p.Writes {
-			if write.To != nil {
+			if write.To != nil && write.From != nil {
 				for _, r := range routes(p.Life, write.To.Life) {
 					n.latencies[r] = append(n.latencies[r], write.ReadAt-write.Time)
 				}
