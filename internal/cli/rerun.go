@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -32,7 +33,6 @@ The new window is marked as derived, and every command works on it.`,
 			if sameFolder(in.Dir(), dir) {
 				return &exit{code: exitUsage, err: errors.New("the new window must not replace the one that it is made from")}
 			}
-			in.CacheLogs(256 << 20) // all its logs are read at one pace
 			change, err := delaying(in, delays)
 			if err == nil && faults != "" {
 				err = addFaults(&change, in, faults)
@@ -41,6 +41,7 @@ The new window is marked as derived, and every command works on it.`,
 				return err
 			}
 			a.label(in.Manifest)
+			debug.SetGCPercent(50) // the processes need the memory
 			say := a.progress()
 			options.Progress = func(done, total int64) { say("rerunning: %d%% of %v", 100*done/max(total, 1), showLength(total)) }
 			report, err := rerun.Run(cmd.Context(), in.Window, change, dir, options)

@@ -50,13 +50,39 @@ func changes(was, is []inspect.Message) Changes {
 	c.Gone = slices.DeleteFunc(gone, func(m inspect.Message) bool {
 		i, ok := replies[request{m.Record.Conn, m.Record.Stream}]
 		if ok = ok && m.Reply; ok {
-			c.Changed, paired[added[i].ID] = append(c.Changed, answer(m, added[i])), true
+			c.Changed, paired[added[i].ID] = append(c.Changed, Answer{Was: m, Is: added[i]}), true
 		}
 		return ok
 	})
 	c.New = slices.DeleteFunc(added, func(m inspect.Message) bool { return paired[m.ID] })
+	inParallel(len(c.Changed), func(i int) { c.Changed[i] = answer(c.Changed[i].Was, c.Changed[i].Is) })
 	slices.SortStableFunc(c.Changed, func(a, b Answer) int { return cmp.Compare(a.alike, b.alike) })
 	return c
+}
+
+// link gives the messages that are listed their links. Most that were said are only counted.
+func (c *Changes) link(a, b *inspect.Inspector) error {
+	for side, in := range []*inspect.Inspector{a, b} {
+		var listed []*inspect.Message
+		for list, i := [2][]inspect.Message{c.Gone, c.New}[side], 0; i < len(list); i++ {
+			listed = append(listed, &list[i])
+		}
+		for i := range c.Changed {
+			listed = append(listed, [2]*inspect.Message{&c.Changed[i].Was, &c.Changed[i].Is}[side])
+		}
+		events := make([]inspect.Event, len(listed))
+		for i, m := range listed {
+			events[i] = m.Event
+		}
+		links, err := in.Link(events)
+		if err != nil {
+			return err
+		}
+		for i, m := range listed {
+			m.Links = links[i]
+		}
+	}
+	return nil
 }
 
 func timeless(m *inspect.Message) string { return sortLines(times.ReplaceAllString(*m.Body, "")) }
@@ -72,14 +98,19 @@ func answer(was, is inspect.Message) Answer {
 
 // cancel removes from each list, earliest first, the messages that the other has too.
 func cancel(was, is []inspect.Message, key func(*inspect.Message) string) (gone, added []inspect.Message) {
-	without := func(list, other []inspect.Message) []inspect.Message {
+	keysOf := func(list []inspect.Message) []string {
+		keys := make([]string, len(list))
+		inParallel(len(list), func(i int) { keys[i] = key(&list[i]) })
+		return keys
+	}
+	without := func(list []inspect.Message, keys, others []string) []inspect.Message {
 		count := map[string]int{}
-		for i := range other {
-			count[key(&other[i])]++
+		for _, k := range others {
+			count[k]++
 		}
 		rest := []inspect.Message{}
-		for i := range list {
-			if k := key(&list[i]); count[k] > 0 {
+		for i, k := range keys {
+			if count[k] > 0 {
 				count[k]--
 			} else {
 				rest = append(rest, list[i])
@@ -87,7 +118,8 @@ func cancel(was, is []inspect.Message, key func(*inspect.Message) string) (gone,
 		}
 		return rest
 	}
-	return without(was, is), without(is, was)
+	a, b := keysOf(was), keysOf(is)
+	return without(was, a, b), without(is, b, a)
 }
 
 // sortLines hides the order of an HTTP message's headers, which is that of a map.

@@ -6,12 +6,16 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/rerun"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -38,7 +42,8 @@ type Parting struct {
 	stamp causal.Stamp
 }
 
-// Compare compares a window with another: usually, with a rerun of it. Both are replayed.
+// Compare compares a window with another: usually, with a rerun of it. Both are replayed, from the
+// change on if the rerun has left excerpts.
 func Compare(ctx context.Context, a, b *inspect.Inspector, progress func(done, total uint64)) (*Report, error) {
 	from, to := max(a.From, b.From), min(a.To, b.To)
 	related := slices.ContainsFunc(a.Processes, func(p *window.Process) bool { return b.Process(p.ID) != nil })
@@ -46,14 +51,15 @@ func Compare(ctx context.Context, a, b *inspect.Inspector, progress func(done, t
 		return nil, errors.New("the two windows have no process at any time in common: compare a window with a rerun of it")
 	}
 	r := &Report{From: window.Time(from), To: window.Time(to), Derived: [2]string{a.Derived, b.Derived}, Spread: []Parting{}}
-	for _, p := range slices.Concat(a.Processes, b.Processes) {
-		if first := a.Process(p.ID); first != nil && first != p {
-			continue
-		}
-		parting, err := part(p, a, b, from, to)
-		if err != nil {
-			return nil, err
-		}
+	processes := slices.Concat(a.Processes, slices.DeleteFunc(slices.Clone(b.Processes), func(p *window.Process) bool { return a.Process(p.ID) != nil }))
+	// A host's processes share their chunks, which are so unpacked once.
+	slices.SortStableFunc(processes, func(p, q *window.Process) int { return cmp.Compare(p.Host, q.Host) })
+	partings, errs := make([]*Parting, len(processes)), make([]error, len(processes))
+	inParallel(len(processes), func(i int) { partings[i], errs[i] = part(processes[i], a, b, from, to) })
+	if err := cmp.Or(errs...); err != nil {
+		return nil, err
+	}
+	for _, parting := range partings {
 		if parting != nil {
 			r.Spread = append(r.Spread, *parting)
 		}
@@ -67,8 +73,12 @@ func Compare(ctx context.Context, a, b *inspect.Inspector, progress func(done, t
 
 	var output, replies [2][]inspect.Message
 	for i, in := range []*inspect.Inspector{a, b} {
-		said, err := in.Find(ctx, inspect.Search{Progress: progress, Only: func(e *abi.Record) bool {
-			return r.Spread[0].stamp.Time <= e.Time && e.Time <= to && (e.Kind == abi.Output || toOutside(e))
+		said, err := hear(ctx, in, b.Window, inspect.Search{From: r.Spread[0].stamp.Time, To: to, Only: func(e *abi.Record) bool {
+			return e.Kind == abi.Output || toOutside(e)
+		}, Progress: func(done, total uint64) {
+			if progress != nil {
+				progress(uint64(i)*total+done, 2*total)
+			}
 		}})
 		if err != nil {
 			return nil, err
@@ -82,7 +92,33 @@ func Compare(ctx context.Context, a, b *inspect.Inspector, progress func(done, t
 		}
 	}
 	r.Output, r.Replies = changes(output[0], output[1]), changes(replies[0], replies[1])
-	return r, nil
+	return r, r.Replies.link(a, b)
+}
+
+// hear searches a window, by way of an excerpt if a rerun has left one that serves.
+func hear(ctx context.Context, in *inspect.Inspector, derived *window.Window, q inspect.Search) ([]inspect.Message, error) {
+	if excerpt := rerun.Excerpt(derived, in.Window); excerpt != nil {
+		defer excerpt.Close()
+		if excerpt.From <= q.From && q.To <= excerpt.To {
+			if said, err := in.FindIn(ctx, excerpt, q); err == nil || ctx.Err() != nil {
+				return said, err
+			}
+		}
+	}
+	return in.FindIn(ctx, in.Window, q)
+}
+
+func inParallel(n int, do func(i int)) {
+	var next atomic.Int64
+	var wg sync.WaitGroup
+	for range min(n, runtime.GOMAXPROCS(0)) {
+		wg.Go(func() {
+			for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+				do(i)
+			}
+		})
+	}
+	wg.Wait()
 }
 
 func toOutside(r *abi.Record) bool {
@@ -123,6 +159,9 @@ func part(p *window.Process, a, b *inspect.Inspector, from, to int64) (*Parting,
 			first, last = min(first, s.process.Segments[0].First), max(last, s.process.Segments[len(s.process.Segments)-1].Last)
 		}
 	}
+	if sides[0].process != nil && sides[1].process != nil {
+		first = max(first, shared(sides))
+	}
 	for seq := first; seq <= last; seq++ {
 		was, err := sides[0].at(seq, to)
 		is, other := sides[1].at(seq, to)
@@ -144,6 +183,23 @@ func part(p *window.Process, a, b *inspect.Inspector, from, to int64) (*Parting,
 		return parting, nil
 	}
 	return nil, nil
+}
+
+// shared returns the first event that the two logs do not name the very same chunk for.
+// Damage is left for whoever reads on from there.
+func shared(sides [2]side) (next uint64) {
+	was, is := sides[0].process.Segments, sides[1].process.Segments
+	for i := 0; i < min(len(was), len(is)) && was[i].First == is[i].First; i++ {
+		a, _ := sides[0].in.Contents(was[i])
+		b, _ := sides[1].in.Contents(is[i])
+		for j := 0; j < min(len(a.Logs), len(b.Logs)) && a.Logs[j].Chunk == b.Logs[j].Chunk && a.Logs[j].Last == b.Logs[j].Last; j++ {
+			next = a.Logs[j].Last + 1
+		}
+		if next <= max(was[i].Last, is[i].Last) {
+			break
+		}
+	}
+	return next
 }
 
 func same(a, b *abi.Record) bool {

@@ -86,7 +86,15 @@ func (u *utterance) stamp() causal.Stamp { return stamp(u.segment, &u.record) }
 
 // messages puts what was found in order, with its links. One that was found twice, as when it ran
 // on through several epochs, is listed once.
-func (in *Inspector) messages(found []*utterance) (messages []Message, err error) {
+func (in *Inspector) messages(found []*utterance) ([]Message, error) {
+	messages, err := in.unlinked(found)
+	if err != nil {
+		return nil, err
+	}
+	return messages, in.addLinks(messages)
+}
+
+func (in *Inspector) unlinked(found []*utterance) (messages []Message, err error) {
 	order := func(a, b *utterance) int { return causal.Compare(a.stamp(), b.stamp()) }
 	slices.SortFunc(found, func(a, b *utterance) int { return cmp.Or(order(a, b), bytes.Compare(b.said, a.said)) })
 	for _, u := range slices.CompactFunc(found, func(a, b *utterance) bool { return order(a, b) == 0 }) {
@@ -97,7 +105,7 @@ func (in *Inspector) messages(found []*utterance) (messages []Message, err error
 		m.Traceparent, m.Linking = u.trace, u.linking
 		messages = append(messages, m)
 	}
-	return messages, in.addLinks(messages)
+	return messages, nil
 }
 
 func (in *Inspector) addLinks(messages []Message) error {

@@ -29,6 +29,7 @@ type lane struct {
 	goal
 	*outcome
 	troupe    *troupe
+	stop      *Stop // if the goal is one
 	index     int
 	puppet    *puppet.Puppet
 	successor *lane   // the one for the process's next segment, if that waits for this
@@ -195,6 +196,7 @@ func (l *lane) queue(s *step, next *abi.Record, w *worker) {
 	if !isAnswer(&s.Record) {
 		return
 	}
+	l.ask(&s.Record)
 	r := answer(&s.Record, s.bytes, next, &w.scratch)
 	switch r.Kind {
 	case abi.Write, abi.Output:
@@ -234,6 +236,7 @@ func (l *lane) receive(r *abi.Record) error {
 	case l.owed == 0 || r.Flags&abi.Mismatch != 0 || (r.Kind != 0) != (s != nil && s.show):
 		return errOutOfTurn
 	}
+	l.stop.hear(r)
 	if l.owed--; s == nil {
 		return nil
 	}
@@ -253,6 +256,7 @@ func (l *lane) land(s *step, shown []byte) error {
 			return l.diverged(&s.Record, describeBytes(s.FD, shown))
 		}
 		if s.Kind == abi.Write {
+			l.stop.wrote(&s.Record, shown)
 			l.recorded.add(s.Seq, s.Result, s.Digest)
 			l.regenerated.add(s.Seq, int64(len(shown)), sum)
 			if s.bytes != nil && !bytes.Equal(s.bytes, shown) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/replay"
@@ -25,6 +26,7 @@ type actor struct {
 	life  *past.Life
 	log   *log
 
+	runUp  runUp
 	unread []*window.Segment
 	cursor *window.Cursor
 	ahead  []abi.Record // decoded, and from next on still to happen
@@ -32,7 +34,7 @@ type actor struct {
 
 	puppet         *puppet.Puppet
 	worker, placed *worker // who has its turn, and whose core the process is on
-	question       world.Question
+	question       *world.Question
 	asking         bool       // the question is what the process now asks
 	refused        bool       // an answer did not fit
 	misfit         abi.Record // its Seq, and what the process asked instead
@@ -87,11 +89,16 @@ func (a *actor) Follow(payload []byte, checks uint64, written *[]byte) error {
 	if err := a.log.follow(r); err != nil {
 		return err
 	}
-	return a.answer(r, payload, checks, written)
+	if r.Seq >= a.life.Resumes {
+		return a.answer(r, payload, checks, written)
+	} else if written != nil {
+		*written = a.runUp.writes[r.Seq]
+	}
+	return nil
 }
 
 func (a *actor) Happen(r *abi.Record, payload []byte, checks uint64) error {
-	a.cursor, a.ahead, a.unread = nil, nil, nil
+	a.cursor, a.ahead, a.unread, a.runUp = nil, nil, nil, runUp{}
 	if err := a.log.append(r); err != nil {
 		return err
 	}
@@ -113,10 +120,8 @@ func (a *actor) answer(r *abi.Record, payload []byte, checks uint64, written *[]
 	}
 	answer := *r
 	if answer.Checks = checks; r.Kind == abi.Read {
-		_, rest, _ := abi.NextPiece(r.Data)
-		a.scratch = slices.Grow(a.scratch[:0], abi.PieceOverhead+len(payload))[:abi.PieceOverhead+len(payload)]
-		abi.PutPiece(a.scratch, payload)
-		answer.Data = append(a.scratch, rest...)
+		a.scratch = withPayload(a.scratch, r.Data, payload)
+		answer.Data = a.scratch
 	}
 	if written != nil {
 		answer.Flags |= abi.Show
@@ -139,8 +144,17 @@ func (a *actor) Rest() error {
 }
 
 func (a *actor) Question() (*world.Question, error) {
+	if a.next < len(a.ahead) && a.ahead[a.next].Seq < a.life.Resumes {
+		return newQuestion(a.runUp.questions[a.ahead[a.next].Seq]), nil
+	}
 	_, err := a.Offer(nil, 0)
-	return &a.question, err
+	return a.question, err
+}
+
+func newQuestion(r abi.Record) *world.Question {
+	q := &world.Question{Record: r}
+	q.Args, q.Inputs = puppet.Arguments(&q.Record)
+	return q
 }
 
 func (a *actor) Offer(events []abi.Record, checks uint64) (taken int, err error) {
@@ -197,9 +211,9 @@ func (a *actor) hear(r *abi.Record) error {
 	case r.Flags&abi.Mismatch != 0:
 		a.refused, a.misfit = true, *r
 	case r.Kind == 0:
-		a.question.Record, a.asking = *r, true
-		a.question.Data = bytes.Clone(r.Data)
-		a.question.Args, a.question.Inputs = puppet.Arguments(&a.question.Record)
+		q := *r
+		q.Data = bytes.Clone(r.Data)
+		a.question, a.asking = newQuestion(q), true
 	case len(a.owed) > 0 && a.owed[0].seq == r.Seq && a.owed[0].size == int64(len(r.Data)) && a.owed[0].digest == puppet.Checksum(r.Data):
 		*a.owed[0].to = bytes.Clone(r.Data)
 		a.owed = slices.Delete(a.owed, 0, 1)
@@ -216,12 +230,32 @@ func (a *actor) diverged(q *abi.Record) error {
 	}
 }
 
-func (a *actor) Checkpoint(r *abi.Record) error {
-	var image bytes.Buffer
-	if err := a.puppet.WriteImage(&image, r.Seq); err != nil {
-		return err
+// withPayload puts in room the Data of a read, with another payload.
+func withPayload(room, data, payload []byte) []byte {
+	_, rest, _ := abi.NextPiece(data)
+	room = slices.Grow(room[:0], abi.PieceOverhead+len(payload))[:abi.PieceOverhead+len(payload)]
+	abi.PutPiece(room, payload)
+	return append(room, rest...)
+}
+
+var imageBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// image stores the process's memory as the checkpoint numbered seq.
+func (a *actor) image(ctx context.Context, seq uint64, to *window.Writer) ([]format.Hash, error) {
+	if _, err := a.Question(); err != nil {
+		return nil, err
 	}
-	pieces, err := format.CutImage(&image, func(chunk []byte) (format.Hash, error) { return a.log.writer.Put(a.ctx, chunk) })
+	image := imageBuffers.Get().(*bytes.Buffer)
+	defer imageBuffers.Put(image)
+	image.Reset()
+	if err := a.puppet.WriteImage(image, seq); err != nil {
+		return nil, err
+	}
+	return format.CutImage(image, func(chunk []byte) (format.Hash, error) { return to.Put(ctx, chunk) })
+}
+
+func (a *actor) Checkpoint(r *abi.Record) error {
+	pieces, err := a.image(a.ctx, r.Seq, a.log.writer)
 	if err == nil {
 		err = a.log.begin(max(r.Result, a.log.epoch()), r.Seq, pieces)
 	}

@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"os"
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -70,6 +72,9 @@ type Report struct {
 // lifeMemory is what a process costs a rerun beyond what it costs a replay: its past, and its new log.
 const lifeMemory = 1 << 20
 
+// logMemory bounds the decoded logs, which are read a host at a time, or all at one pace.
+const logMemory = 384 << 20
+
 // Run reruns w with a change, and writes the derived window in dir.
 func Run(ctx context.Context, w *window.Window, change Change, dir string, o Options) (*Report, error) {
 	if err := w.Whole(); err != nil {
@@ -84,6 +89,7 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 	if o.For > 0 {
 		until = min(until, change.At+o.For.Microseconds())
 	}
+	at := min(change.At, until+1)
 	lives := past.Lives(w, change.At, until)
 	var segments []*window.Segment
 	for _, life := range lives {
@@ -92,7 +98,8 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 	if _, err := replay.Afford(w, segments, lifeMemory, sandbox.FreeMemory()); err != nil {
 		return nil, err
 	}
-	if err := past.Study(w, lives, change.At, until); err != nil {
+	w.CacheLogs(logMemory)
+	if err := past.Study(w, lives, at, until); err != nil {
 		return nil, err
 	}
 	stage, err := replay.NewStage(w)
@@ -118,17 +125,34 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 	}
 	simulation := world.New(lives, cast, change.Delays)
 	simulation.Inject(change.Faults, w.Processes)
-	crew := hire(actors)
-	outcome, err := simulation.Run(ctx, change.At, until, crew.play, func(now int64) {
+	progress := func(now int64) {
 		if o.Progress != nil {
 			o.Progress(now-start, until-start)
 		}
+	}
+	var reporting sync.Mutex
+	err = replayRunUp(ctx, w, actors, func(done, total uint64) {
+		if reporting.TryLock() {
+			defer reporting.Unlock()
+			progress(start + int64(float64(max(at-start, 0))*float64(done)/float64(total)))
+		}
 	})
+	if err != nil {
+		return nil, err
+	}
+	fork := &fork{at: change.At, draft: writer.Scratch()}
+	defer os.RemoveAll(fork.draft)
+
+	crew := hire(actors)
+	err = simulation.RunUp(ctx, at, crew.play)
 	if crew.dismiss(); err != nil {
 		return nil, err
 	}
-	if early := outcome.Departures; len(early) > 0 && early[0].Time.UnixMicro() < change.At {
-		return nil, fmt.Errorf("the simulation cannot reproduce %v, which is before the change (%s); this is a bug in Reprise", early[0].Event, early[0].Why)
+	fork.take(ctx, actors, simulation.InFlight())
+	crew = hire(actors)
+	outcome, err := simulation.Run(ctx, until, crew.play, progress)
+	if crew.dismiss(); err != nil {
+		return nil, err
 	}
 	if err := inParallel(slices.Values(actors), func(a *actor) error { return cmp.Or(a.finish(), a.log.flush()) }); err != nil {
 		return nil, err
@@ -151,6 +175,7 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 	report := &Report{Derived: m.Derived, From: window.Time(m.From), To: window.Time(m.To), Outcome: outcome}
 	if len(outcome.Departures) > 0 {
 		report.FirstDifference = &outcome.Departures[0].Event
+		_ = fork.keep(ctx, w, dir) // diff does without
 	}
 	return report, nil
 }

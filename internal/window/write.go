@@ -56,6 +56,9 @@ func Create(dir string) (*Writer, error) {
 	return &Writer{dir: dir, packs: p}, err
 }
 
+// Scratch names a place for what is to go into the window's Cache.
+func (w *Writer) Scratch() string { return filepath.Join(w.dir, cacheFolder, "draft") }
+
 // Put stores a chunk and returns its hash.
 func (w *Writer) Put(_ context.Context, chunk []byte) (format.Hash, error) { return w.packs.Put(chunk) }
 

@@ -31,6 +31,9 @@ func (c *course) join(lives []*Life) {
 		if o.Outside() {
 			o.converse()
 		} else {
+			if o.Peer != nil && o.Conn != 0 {
+				o.Life.readers[o.Conn] = append(o.Life.readers[o.Conn], o.Peer)
+			}
 			for _, s := range o.steps {
 				// A simulated peer ends a stream by closing it, and nothing else does.
 				if !s.write && (s.Result > 0 || o.Type != abi.Stream) {

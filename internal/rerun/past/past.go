@@ -25,12 +25,15 @@ type Life struct {
 	Fates []abi.Record
 	// Ends is set if the log stops before the window does: by an exit, or at a gap.
 	Ends bool
+	// Resumes is its first event that is not before the change.
+	Resumes uint64
 	// LastFault is the last event that is an injected fault, or 0.
 	LastFault uint64
 
 	Pace      int64 // the usual time from one event to the next, in µs
 	HighestFD int32
 
+	readers   map[uint64][]*Opening // the other ends of its streams, by their Conn
 	answers   map[question][]abi.Record
 	durations map[abi.Op][]int64
 }
@@ -74,7 +77,8 @@ type Opening struct {
 
 	steps       []step // all but the receipts
 	receipts    []receipt
-	settled     bool // it is sure to have a Peer, which its Conn will find
+	drained     uint64 // the write that it last read before the change
+	settled     bool   // it is sure to have a Peer, which its Conn will find
 	latencies   []sample
 	position    int64
 	descriptors int
@@ -129,6 +133,18 @@ func (o *Opening) Latency(sent int64) (int64, bool) {
 		return 0, false
 	}
 	return nearest(o.latencies, sent, func(s sample) int64 { return s.sent }).latency, true
+}
+
+// Drained reports whether o is a stream that had read past a write of its peer's before the change.
+// Such a write need not be carried at all.
+func (o *Opening) Drained(write uint64) bool {
+	return o != nil && o.Type == abi.Stream && o.Peer != nil && write != 0 && write < o.drained
+}
+
+// MayBeInFlight reports whether a write of the run-up may not have been read by the change.
+func (l *Life) MayBeInFlight(write *abi.Record) bool {
+	readers := l.readers[write.Conn]
+	return write.Flags&abi.Tagged != 0 && (readers == nil || slices.ContainsFunc(readers, func(o *Opening) bool { return !o.Drained(write.Seq) }))
 }
 
 // IfOpenedBy returns o if the question with that digest opened it, and nil otherwise.

@@ -44,7 +44,7 @@ const margin = 2_000_000
 
 // Study fills in those lives.
 func Study(w *window.Window, lives []*Life, from, until int64) error {
-	c := &course{from: from - margin, until: until + margin, lives: map[uint64][]*Life{}}
+	c := &course{change: from, from: from - margin, until: until + margin, lives: map[uint64][]*Life{}}
 	for _, l := range lives {
 		c.lives[uint64(l.Process.ID)] = append(c.lives[uint64(l.Process.ID)], l)
 	}
@@ -64,7 +64,8 @@ func Study(w *window.Window, lives []*Life, from, until int64) error {
 
 // A course is what all the students share.
 type course struct {
-	from, until int64
+	change      int64
+	from, until int64              // with their margins
 	lives       map[uint64][]*Life // by process
 }
 
@@ -115,15 +116,18 @@ type student struct {
 	busy     struct{ time, events int64 }
 }
 
-func (l *Life) study(w *window.Window, c *course) error {
+func (l *Life) study(w *window.Window, course *course) error {
 	l.Writes, l.Asks = map[uint64]*Write{}, map[uint64]*Exchange{}
 	l.answers, l.durations = map[question][]abi.Record{}, map[abi.Op][]int64{}
-	st := student{Life: l, course: c, open: map[int32]*Opening{}, closedAt: map[int32]uint64{}, pending: map[int64]abi.Record{}}
+	l.readers = map[uint64][]*Opening{}
+	st := student{Life: l, course: course, open: map[int32]*Opening{}, closedAt: map[int32]uint64{}, pending: map[int64]abi.Record{}}
 	for _, s := range l.Segments {
 		c := w.Records(s)
 		for c.Next() {
 			st.read(&c.Record)
-			st.last = c.Record
+			if st.last = c.Record; c.Record.Time < st.change {
+				l.Resumes = c.Record.Seq + 1
+			}
 		}
 		if err := c.Err(); err != nil {
 			return err
@@ -147,11 +151,11 @@ func (st *student) read(r *abi.Record) {
 		if r.Seq == st.Segments[0].Checkpoint {
 			st.inherit(r)
 		}
-		st.Fates = append(st.Fates, *r)
+		st.Fates = append(st.Fates, own(r))
 	case abi.Fault:
 		st.LastFault = r.Seq
 	case abi.Signal:
-		st.Fates = append(st.Fates, *r)
+		st.Fates = append(st.Fates, own(r))
 	case abi.Exit:
 		// The agent notices a death some time after it. The last event is the better guess.
 		if st.Ends = true; r.Op != abi.OpExit {
@@ -178,7 +182,7 @@ func (st *student) read(r *abi.Record) {
 }
 
 func (st *student) inherit(checkpoint *abi.Record) {
-	for data := checkpoint.Data; ; {
+	for data := slices.Clone(checkpoint.Data); ; {
 		d, local, remote, rest, ok := abi.NextDescriptor(data)
 		if data = rest; !ok {
 			return
@@ -228,16 +232,24 @@ func IsWrite(op abi.Op) bool {
 	return slices.Contains([]abi.Op{unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_PWRITE64, unix.SYS_PWRITEV}, op)
 }
 
+// own copies a record. Its Data would otherwise keep a whole decoded chunk in memory.
+func own(r *abi.Record) abi.Record {
+	copied := *r
+	copied.Data = slices.Clone(r.Data)
+	return copied
+}
+
 func inputOf(r *abi.Record) Input {
-	payload, pieces, _ := abi.NextPiece(r.Data)
-	return Input{*r, payload, pieces}
+	in := Input{Record: own(r)}
+	in.Payload, in.Pieces, _ = abi.NextPiece(in.Data)
+	return in
 }
 
 // addressIn is the address that accept, getsockname or getpeername returned.
 func addressIn(pieces []byte) []byte {
 	address, rest, _ := abi.NextPiece(pieces)
 	if size, _, _ := abi.NextPiece(rest); len(size) == 4 {
-		return address[:min(len(address), int(binary.LittleEndian.Uint32(size)))]
+		return slices.Clone(address[:min(len(address), int(binary.LittleEndian.Uint32(size)))])
 	}
 	return nil
 }
@@ -251,9 +263,13 @@ func (in *Input) Sender() []byte {
 func (st *student) syscall(r *abi.Record) {
 	switch ok := r.Result >= 0; {
 	case IsRead(r.Op):
-		if o := st.opening(r); r.Kind == abi.Read && st.resent(r) {
+		switch o := st.opening(r); {
+		case r.Kind == abi.Read && st.resent(r):
 			st.receive(o, r)
-		} else {
+		case r.Kind != abi.Read || !o.serves(r) || r.Time >= st.change && r.Time <= st.until:
+			o.read(r)
+		case r.Time < st.change: // it will never be played again
+			r.Data = nil
 			o.read(r)
 		}
 	case IsWrite(r.Op):
@@ -292,18 +308,23 @@ func (st *student) syscall(r *abi.Record) {
 		st.opening(r).position = r.Result
 	case r.Op == unix.SYS_GETDENTS64:
 		o := st.opening(r)
-		o.Listings = append(o.Listings, *r)
+		o.Listings = append(o.Listings, own(r))
 	case r.Op == unix.SYS_FSTAT && ok:
 		if o := st.opening(r); o.Stat == nil {
-			o.Stat, _, _ = abi.NextPiece(r.Data)
+			o.Stat, _, _ = abi.NextPiece(own(r).Data)
 		}
 	case r.Op < abi.OpClock:
 		if r.Op == unix.SYS_OPENAT && ok {
 			st.add(int32(r.Result), abi.File, r).OpenDigest = r.Digest
 		}
 		q := question{r.Op, r.Digest}
-		st.answers[q] = append(st.answers[q], *r)
+		st.answers[q] = append(st.answers[q], own(r))
 	}
+}
+
+// serves reports whether r is traffic with an outside client. Clients never get ahead of their schedule.
+func (o *Opening) serves(r *abi.Record) bool {
+	return o.Type == abi.Stream && o.Traits&(abi.IsDialled|abi.IsTagged) == 0 && r.Flags&abi.Tagged == 0
 }
 
 // tag notes what a read or a write shows of its connection.
@@ -316,7 +337,9 @@ func (o *Opening) tag(r *abi.Record) {
 
 // receive notes a read of what another simulated process writes.
 func (st *student) receive(o *Opening, r *abi.Record) {
-	o.tag(r)
+	if o.tag(r); r.Time < st.change {
+		o.drained = r.Sent
+	}
 	switch {
 	case !o.settled || r.Time >= st.from && r.Time <= st.until:
 	case r.Time > st.until && o.receipts[len(o.receipts)-1].time <= st.until:
@@ -359,7 +382,7 @@ func (st *student) write(o *Opening, r *abi.Record) {
 		if o.tag(r); r.Flags&abi.Tagged != 0 && (!o.settled || r.Time >= st.from && r.Time <= st.until) {
 			st.Writes[r.Seq] = &Write{Time: r.Time, From: o}
 		}
-		if !o.settled {
+		if !o.settled && (r.Time <= st.until || !o.serves(r)) {
 			o.steps = append(o.steps, step{write: true, Input: Input{Record: *r}})
 		}
 	case r.Op == unix.SYS_WRITE || r.Op == unix.SYS_WRITEV:

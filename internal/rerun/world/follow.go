@@ -26,7 +26,7 @@ func (p *process) follow(recorded *abi.Record) error {
 	}
 
 	var q *Question
-	if p.needsQuestion(&r) {
+	if NeedsQuestion(&r) {
 		var err error
 		if q, err = p.actor.Question(); err != nil {
 			return err
@@ -54,13 +54,9 @@ func (p *process) follow(recorded *abi.Record) error {
 	return p.actor.Follow(payload, checks, written)
 }
 
-// needsQuestion reports whether the model needs more of an event than its record holds.
+// NeedsQuestion reports whether the model needs more of an event than its record holds.
 // Asking makes the process catch up, so the commonest events are spared.
-func (p *process) needsQuestion(r *abi.Record) bool {
-	if r.Kind == abi.Write {
-		_, isSocket := p.descriptors[r.FD].(*socket)
-		return !isSocket
-	}
+func NeedsQuestion(r *abi.Record) bool {
 	return (r.Kind == abi.Read || r.Kind == abi.Syscall) && r.Op != unix.SYS_READ && r.Op < abi.OpClock
 }
 

@@ -73,7 +73,9 @@ func (s *socket) expected(r *abi.Record) *frame {
 }
 
 // lacks reports whether a recorded read is of a write that has not come.
-func (s *socket) lacks(r *abi.Record) bool { return !s.outside() && s.expected(r) == nil }
+func (s *socket) lacks(r *abi.Record) bool {
+	return !s.outside() && !s.recorded.Drained(r.Sent) && s.expected(r) == nil
+}
 
 func (s *socket) endedAsRecorded() bool {
 	return s.peer.owner.dead && s.peer.owner.killedAsRecorded() || len(s.inbox) > 0 && s.inbox[0].end && s.inbox[0].recorded

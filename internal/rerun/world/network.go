@@ -121,6 +121,22 @@ func (n *network) connect(s *socket) {
 	}
 }
 
+// A WriteID names a write by its process and event.
+type WriteID struct{ Process, Seq uint64 }
+
+// InFlight returns the writes of the run-up that have not been read to their ends.
+func (w *World) InFlight() map[WriteID][]byte {
+	writes := map[WriteID][]byte{}
+	for _, s := range w.network.sockets {
+		for _, f := range s.inbox {
+			if f.process != 0 && f.event == 0 {
+				writes[WriteID{f.process, f.seq}] = f.bytes
+			}
+		}
+	}
+	return writes
+}
+
 // withdraw takes back the datagrams that a process went on to send without tags, as it does to
 // another machine. They looked like the outside's, but it will now send what it sends.
 func (n *network) withdraw(p *process, now int64) {

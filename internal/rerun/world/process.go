@@ -88,6 +88,8 @@ func (p *process) plan() error {
 	due, asked := int64(never), false
 	switch {
 	case p.dead:
+	case p.left && !p.world.changed:
+		return fmt.Errorf("the simulation cannot reproduce %v, which is before the change (%s); this is a bug in Reprise", p.departure.Event, p.departure.Why)
 	case p.left:
 		if err := p.readClocks(); err != nil {
 			return err

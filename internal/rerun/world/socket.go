@@ -247,12 +247,15 @@ func (s *socket) frame(write *abi.Record, b []byte, at int64) *frame {
 
 // sendRecorded carries a write that was made in step, with the latency that it had. Its bytes follow.
 func (s *socket) sendRecorded(r *abi.Record) {
+	if s.wrote = r.Seq; s.peer != nil && s.peer.recorded.Drained(r.Seq) {
+		return
+	}
 	var to *socket
 	var at int64
 	if w := s.owner.Writes[r.Seq]; w != nil {
 		to, at = s.owner.world.network.sockets[w.To], w.ReadAt
 	}
-	if s.wrote = r.Seq; to == nil {
+	if to == nil {
 		if to = s.peer; to == nil {
 			return // a datagram that was lost
 		}

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"container/heap"
 	"context"
-	"os"
 	"slices"
-	"strconv"
 
 	"golang.org/x/sys/unix"
 
@@ -22,7 +20,7 @@ import (
 // lead is how far the horizon is ahead of the floor, in µs. A process may run on for as long again,
 // until it next looks for input. So a write may be found to have arrived only after its reader has
 // looked, and is then seen at the next look: late by less than two leads.
-var lead = func() int64 { n, _ := strconv.Atoi(os.Getenv("LEAD")); return int64(cmp.Or(n, 250)) }()
+const lead = 500
 
 // stride is the lead before the change. Nothing can come then but what a log names, and a process
 // waits for that; this only bounds the writes that pile up.
@@ -32,7 +30,8 @@ const stride = 1_000_000
 type Crew func(processes []int, take func(process int))
 
 type schedule struct {
-	change, until  int64
+	changed        bool // the run-up is over
+	until          int64
 	floor, horizon int64
 	agenda         []slot // by process, and apart from them, since every wave reads it all
 	errands        errands
@@ -70,9 +69,22 @@ func (p *process) errand(time int64, do func()) {
 	p.turnEnd.errands = append(p.turnEnd.errands, errand{time, p.index, p.seq, do})
 }
 
-// Run simulates every event up to a time, given when the change begins. It tells progress the time now and then.
-func (w *World) Run(ctx context.Context, change, until int64, crew Crew, progress func(now int64)) (*Outcome, error) {
-	w.change, w.until = change, until
+// RunUp simulates every event before the change, and none of it.
+func (w *World) RunUp(ctx context.Context, change int64, crew Crew) error {
+	return w.run(ctx, change-1, stride, crew, func(int64) {})
+}
+
+// Run goes on from there, through a time. It tells progress the time now and then.
+func (w *World) Run(ctx context.Context, until int64, crew Crew, progress func(now int64)) (*Outcome, error) {
+	w.changed = true
+	if err := w.run(ctx, until, lead, crew, progress); err != nil {
+		return nil, err
+	}
+	return w.conclude(), nil
+}
+
+func (w *World) run(ctx context.Context, until, ahead int64, crew Crew, progress func(now int64)) error {
+	w.until = until
 	take := func(i int) {
 		p := w.processes[i]
 		p.err = cmp.Or(p.turn(), p.actor.Rest())
@@ -81,10 +93,10 @@ func (w *World) Run(ctx context.Context, change, until int64, crew Crew, progres
 	for ; w.raiseFloor() <= until; w.outcome.Waves++ {
 		if w.outcome.Waves%64 == 0 {
 			if progress(w.floor); ctx.Err() != nil {
-				return nil, ctx.Err()
+				return ctx.Err()
 			}
 		}
-		w.horizon, turns = min(max(w.floor+lead, min(w.floor+stride, change)), until+1), turns[:0]
+		w.horizon, turns = min(w.floor+ahead, until+1), turns[:0]
 		for i, s := range w.agenda {
 			if s.due < w.horizon && !s.held || s.due <= w.floor {
 				turns = append(turns, i)
@@ -92,10 +104,10 @@ func (w *World) Run(ctx context.Context, change, until int64, crew Crew, progres
 		}
 		crew(turns, take)
 		if err := w.endWave(turns); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return w.conclude(), nil
+	return nil
 }
 
 // raiseFloor finds the floor, and does the errands from before it.
@@ -216,7 +228,7 @@ func (p *process) needs() (need, error) {
 			return lacking, nil
 		}
 	case r.Kind != abi.Syscall:
-	case p.trusts(r) && r.Time >= p.world.change:
+	case p.trusts(r) && p.world.changed:
 		needs = punctual
 	case p.trusts(r), p.meddlesBy(r), r.Op == unix.SYS_SOCKET:
 		needs = meddling
