@@ -25,7 +25,8 @@ A gap longer than a round trip is seldom called a race in a busy fleet, since so
 - **Colouring each arrow by the order that it serves** would be the clearest picture, and was rejected. The log does not say which delivery
   a send answers, so the colours would be a guess that looks like a fact. Arrows have the colour of their sender's cluster.
 - Past and future are exact, by reads and writes, and so agree with `why`. The page says "happened before" and "could have caused".
-- A rerun's headline says only that an error was printed in one run and not in the other.
+- A rerun's headline says only that an error is in one run's history of the id, and not in the other's. The first version said "only the
+  timing changed" above a count of 9,529 differences for other shipments.
 - Some variables are missing, since the compiler no longer needed them. A local that one build showed at the warning was gone in the
   next, and a test that relied on it failed. An expression may then find another goroutine's variable of that name, so the page names the goroutine.
 
@@ -42,6 +43,22 @@ room by its square root. Order is kept, the ticks are still true times, and the 
 
 It is one canvas, with no library and no build step, so `go build` is still the whole build. Only the rows in sight are painted. A history is
 also a list in the document, for reading, and for those who cannot see a canvas.
+
+## The first screen of a large window
+
+The lanes and holes come from the manifest. The traffic comes in tiles of 128 buckets, which can be counted in two ways. These are three
+alternating runs on a quiet 32-core EPYC, from the start of the command, on a recorded window of 2,400 processes and 746,236 messages:
+
+| Tiles | First screen, s | Counts are in place to |
+|---|---|---|
+| Always from the logs | 1.35, 1.33, 1.42 | the bucket |
+| From the window's tables, if a tile has over 3 million events | 0.55, 0.66, 0.61 | a second or two from afar, and the bucket when zoomed in |
+
+The logs alone would meet the target of 2 s here, but this window is 40 s at a tenth of the load. Twenty minutes at full load has 300 times
+the messages, and that extrapolates to minutes. So both are kept, and `TileBudget` chooses; the first row is that constant made huge.
+Marks are exact either way, since the tables say which parts of a log hold a fault. A window of that full size has not been opened in the page.
+
+Panning dropped no frame in any of the six runs, with no GPU. The benchmark checks that the picture really moved.
 
 ## Keeping others out
 

@@ -37,8 +37,13 @@ export async function compareView(r, options) {
   const late = runs[0].find(e => e.id === delayed);
   const lateIds = [delayed, late && runs[1].find(e => late.sent_at ? e.sent_at === late.sent_at : e.kind === 'deliver' && e.process === late.process && e.body === late.body)?.id];
   const addressOf = (i, e) => address({...windows[i], ...searchOf(r), e: e?.id});
+  const diagrams = runs.map(() => new Diagram(viewport, signal, {least: 16}));
   const panes = runs.map((events, i) => {
-    const diagram = new Diagram(viewport, signal, {least: 16});
+    const [diagram, other] = [diagrams[i], diagrams[1 - i]];
+    diagram.addEventListener('scroll', () => {
+      other.top = Math.min(diagram.top, other.overflow ?? 0);
+      other.repaint();
+    });
     diagram.set({events, leads: leadsOf(all), rows: lanesOf(all, outline), parting: partsAt, delayed: lateIds[i]});
     diagram.addEventListener('choose', ({detail: {event}}) => { if (event) location.hash = addressOf(i, event); });
     const title = i ? `The rerun, with ${late?.title ?? 'the message'} ${by} later` : before.derived ? 'The rerun before' : 'What happened';
@@ -55,7 +60,8 @@ export async function compareView(r, options) {
         h('.runs', panes),
         h('.caption', h('.legend', h('span.key.parting', `the runs part at ${timeOfDay(partsAt, 3)}, in ${parting.process}`)), zoom.element)),
       h('aside',
-        h('section.verdict', verdict(gone, added, runs[1]), h('p.soft',
+        h('section.verdict', r.q ? verdict(gone, added, runs[1]) : h('h2', count(gone.length + added.length, 'difference'), ' in what was printed and answered'), h('p.soft',
+          r.q && `That is for ${r.q} alone. `,
           late && `${late.title} ${direction(late)} reached ${late.process} ${by} later. `,
           `The change spread to ${count(diff.spread.length, 'process', 'processes')}, and was followed until ${timeOfDay(outline.to, 0)}.`)),
         h('section', h('h3', before.derived ? 'Only in the rerun before' : 'Only in what happened'), changes(gone, 0)),
@@ -66,13 +72,13 @@ export async function compareView(r, options) {
   };
 }
 
-// verdict names an error that one run printed and the other did not. It claims no more than that.
+// verdict names an error in the history of one run that is not in the other's. It claims no more than that.
 function verdict(gone, added, rerun) {
   const errors = events => events.filter(e => e.alarm === 'error'), left = errors([...rerun, ...added]);
   const cured = errors(gone).find(e => !left.some(other => other.title === e.title));
   if (cured) return h('h2', h('span.good', `No “${cured.title}”`), ' in the rerun');
   if (left.length) return h('h2', h('span.bad', `“${left[0].title}”`), errors(added).length && !errors(gone).length ? ' appears in the rerun' : ' is still there');
-  return h('h2', gone.length + added.length ? 'The rerun went differently' : 'Only the timing changed');
+  return h('h2', gone.length + added.length ? 'The rerun went differently' : 'The same was printed and answered');
 }
 
 function doubts(reports) {
