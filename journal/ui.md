@@ -44,6 +44,9 @@ room by its square root. Order is kept, the ticks are still true times, and the 
 It is one canvas, with no library and no build step, so `go build` is still the whole build. Only the rows in sight are painted. A history is
 also a list in the document, for reading, and for those who cannot see a canvas.
 
+On two cores the tour failed, and it was the page's fault: an event's past and future arrived late, and scrolled the list from under the
+pointer. Now only a new choice moves the list.
+
 ## The first screen of a large window
 
 The lanes and holes come from the manifest. The traffic comes in tiles of 128 buckets, which can be counted in two ways. These are three
@@ -56,7 +59,7 @@ alternating runs on a quiet 32-core EPYC, from the start of the command, on a re
 
 The logs alone would meet the target of 2 s here, but this window is 40 s at a tenth of the load. Twenty minutes at full load has 300 times
 the messages, and that extrapolates to minutes. So both are kept, and `TileBudget` chooses; the first row is that constant made huge.
-Marks are exact either way, since the tables say which parts of a log hold a fault. A window of that full size has not been opened in the page.
+Marks are at their true times either way, since the tables say which parts of a log hold a fault. A window of that full size has not been opened in the page.
 
 Panning dropped no frame in any of the six runs, with no GPU. The benchmark checks that the picture really moved.
 

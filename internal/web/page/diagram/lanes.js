@@ -3,9 +3,9 @@
 //
 // A row has a kind (cluster, total, service or process), a label, its cluster's hue, and as members the
 // places in the list of the processes that are drawn on it.
-export function lanes(processes, folded = () => undefined) {
+export function lanes(processes, {folded = () => undefined, fleet = processes} = {}) {
   const rows = [], all = processes.map((p, index) => ({...p, index}));
-  const hues = [...new Set(all.map(p => p.cluster))].sort();
+  const hues = [...new Set(fleet.map(p => p.cluster))].sort();
   for (const [cluster, inCluster] of Map.groupBy(all, p => p.cluster)) {
     const row = (kind, label, members, more) => rows.push({
       kind, label, hue: hues.indexOf(cluster), members: members.map(p => p.index), names: [...new Set(members.map(p => p.name))], ...more,
@@ -34,7 +34,7 @@ export function withTotals(rows) {
 // lanesOf returns the rows for some events, with processes in the order that the story reaches them.
 export function lanesOf(events, outline) {
   const byName = new Map(outline.processes.map(p => [p.name, p]));
-  return lanes([...new Set(events.map(e => e.process))].map(name => byName.get(name) ?? {name}));
+  return lanes([...new Set(events.map(e => e.process))].map(name => byName.get(name) ?? {name}), {fleet: outline.processes});
 }
 
 // leadsOf names the processes that print, or that face the outside. A history is mostly about them,

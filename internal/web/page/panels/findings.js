@@ -5,18 +5,19 @@ import {button} from './notice.js';
 
 const leadingRaces = 2;
 const leadingAlarms = 4;
+const mostListed = 200;
 
 // findings is what stands out in a history: what went wrong, and the races that might be why.
 export function findings(events, races, focus) {
   const alarms = events.filter(e => e.alarm).sort((a, b) => (b.alarm === 'error') - (a.alarm === 'error'));
-  const cards = races.slice(0, 100).map((race, i) => raceCard(race, i === 0, focus));
   return [
     h('section', h('h3', 'What went wrong'),
-      alarms.length ? some(alarms.slice(0, 100).map(e => line(e, e.alarm)), leadingAlarms)
+      alarms.length ? some(alarms, leadingAlarms, e => line(e, e.alarm))
         : h('p.soft', 'No warning, error, fault or crash is among these events. Click any event to see what it said.')),
     h('section', h('h3', 'What raced'),
       races.length ? [
-        h('p.soft', 'Each pair could have come the other way round. A rerun tells whether that mattered.'), some(cards, leadingRaces),
+        h('p.soft', 'Each pair could have come the other way round. A rerun tells whether that mattered.'),
+        some(races, leadingRaces, race => raceCard(race, race === races[0], focus)),
       ] : h('p.soft', 'No two of these messages raced at one process. To test a theory about timing, click a message and delay it.')),
   ];
 }
@@ -26,10 +27,11 @@ export function line(e, tone, href = here({e: e.id, t: null})) {
   return h(`a.line.${tone ?? ''}`, {href, title: e.body ?? ''}, h('b', e.title), h('span', e.process), h('time', timeOfDay(e.t, 3)));
 }
 
-// some shows the first few, and folds away the rest.
-export function some(elements, few) {
-  const rest = elements.slice(few);
-  return [elements.slice(0, few), rest.length > 0 && h('details', h('summary', count(rest.length, 'more', 'more')), rest)];
+// some draws the first few of a list, and folds away the rest.
+export function some(items, few, draw) {
+  const rest = items.slice(few), unlisted = rest.length - mostListed;
+  return [items.slice(0, few).map(draw), rest.length > 0 && h('details', h('summary', count(rest.length, 'more', 'more')),
+    rest.slice(0, mostListed).map(draw), unlisted > 0 && h('p.soft', `The command line lists the other ${unlisted.toLocaleString('en')}.`))];
 }
 
 function raceCard(race, first, focus) {

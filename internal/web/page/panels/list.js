@@ -12,14 +12,16 @@ function eventRow(e, properties) {
 // eventList is a diagram's events as text, for reading in order and for those who cannot see a canvas.
 export function eventList(events, choose) {
   const rows = events.map(e => eventRow(e, {onclick: click => choose({event: e, second: click.shiftKey})}));
+  let revealed; // only a new choice moves the list, since someone may be scrolling it
   return {
     element: h('.events', rows),
     update(scene) {
       events.forEach((e, i) => {
         rows[i].hidden = Boolean(scene.hidden?.includes(e.process));
         rows[i].dataset.side = e.id === scene.chosen?.id || e.id === scene.second?.id ? 'chosen' : sideOf(e, scene) ?? '';
-        if (e.id === scene.chosen?.id) rows[i].scrollIntoView({block: 'nearest'});
+        if (e.id === scene.chosen?.id && e.id !== revealed) rows[i].scrollIntoView({block: 'nearest'});
       });
+      revealed = scene.chosen?.id;
     },
   };
 }

@@ -13,7 +13,8 @@ import {count, direction, micros, timeOfDay, toEvent} from '../words.js';
 import {fetchHistory} from './history.js';
 import {zoomer} from './stage.js';
 
-const mostChanges = 300;
+const firstReached = 6; // processes
+const around = 1e5; // µs
 
 export async function compareView(r, options) {
   const {signal} = options, windows = [{w: r.w, delay: r.delay.slice(0, -1)}, windowOf(r)];
@@ -24,13 +25,17 @@ export async function compareView(r, options) {
     return {update() {}, element: [banners(outline, r), notice('empty', 'Nothing differs', 'The two runs are the same, event for event. Try a longer delay, or another message.', back)]};
   }
 
-  // With no text to follow, the diagrams show whatever only one of the runs said.
   const said = side => [...diff.output[side], ...diff.replies[side], ...diff.replies.changed.map(answer => answer[side === 'gone' ? 'was' : 'is'])].map(toEvent);
   const only = [said('gone'), said('new')], parting = diff.spread[0], runs = [];
-  for (const [i, window] of windows.entries()) {
-    runs.push(r.q ? (await fetchHistory({...window, ...searchOf(r)}, options)).events : only[i].slice(0, mostChanges).sort((a, b) => a.t - b.t));
-  }
   const partsAt = Math.min(...[parting.was, parting.is].filter(Boolean).map(e => micros(e.time)));
+  // With no text to follow, the diagrams show all that the first few processes to be reached did meanwhile.
+  const nearby = {
+    processes: [parting.was?.peer ?? parting.process, ...diff.spread.slice(0, firstReached).map(p => p.process)],
+    from: partsAt - around, to: partsAt + around + Math.min(Math.round(1000 * parseFloat(duration)), 10 * around),
+  };
+  for (const window of windows) {
+    runs.push(r.q ? (await fetchHistory({...window, ...searchOf(r)}, options)).events : (await ask('slice', {...window, ...nearby}, options)).map(toEvent));
+  }
   const all = runs.flat(), viewport = new Viewport(elastic([partsAt, ...all.map(e => e.t)])), zoom = zoomer(viewport, signal);
 
   // Event numbers shift in a rerun, but the late message still names the same send.
@@ -52,7 +57,7 @@ export async function compareView(r, options) {
 
   const about = events => events.filter(e => !r.q || e.body?.includes(r.q)).sort((a, b) => Boolean(b.alarm) - Boolean(a.alarm) || b.t - a.t);
   const [gone, added] = only.map(about), others = only.flat().length - gone.length - added.length;
-  const changes = (events, i) => events.length ? some(events.slice(0, mostChanges).map(e => line(e, `${e.alarm ?? ''}.${i && !e.alarm ? 'new' : ''}`, addressOf(i, e))), 6) : h('p.soft', 'Nothing.');
+  const changes = (events, i) => events.length ? some(events, 6, e => line(e, e.alarm ?? (i ? 'new' : ''), addressOf(i, e))) : h('p.soft', 'Nothing.');
   return {
     update: zoom.update,
     element: [banners(outline, r), h('.bench',
@@ -85,7 +90,7 @@ function doubts(reports) {
   const list = (name, none) => {
     const byReason = Map.groupBy(reports.flatMap(report => report[name] ?? []), doubt => doubt.why);
     return byReason.size === 0 ? h('p.soft', none) : [...byReason].map(([why, doubts]) =>
-      h('.doubt', some(doubts.map(d => h('', h('b', d.process), ` ${d.peer} `, h('span.soft', `× ${d.count}`))), 3), h('p.soft', why)));
+      h('.doubt', some(doubts, 3, d => h('', h('b', d.process), ` ${d.peer} `, h('span.soft', `× ${d.count}`))), h('p.soft', why)));
   };
   return [
     h('section.assumed', h('h3', 'What the rerun assumed'), list('assumed', 'Nothing.')),

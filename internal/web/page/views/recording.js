@@ -49,7 +49,7 @@ export async function recordingView(r, {signal}, shelf) {
     const track = (name, note, marks, kind = '') => [h(`.name.${kind}`, h('b', name), h('span.soft', note)), h(`.track.${kind}`, {onpointerdown: drag}, marks)];
     const bar = span => h(`.span.${span.state}`, {style: across(span), title: [`${span.state}, ${stretch(span)}`, ...span.reasons ?? []].join('\n')}, h('span', span.state));
     fill(chart,
-      h(''), h('.ticks', viewport.ticks(7).map(({t}) => h('time', {style: {left: percent(t)}}, timeOfDay(t, 0)))),
+      h(''), h('.ticks', viewport.ticks(7).filter(({t}) => viewport.share(t) < 0.98).map(({t}) => h('time', {style: {left: percent(t)}}, timeOfDay(t, 0)))),
       track('The whole fleet', 'what can be pulled', spans.map(bar), 'fleet'),
       clusters.map(c => track(c.name, c.failure ? 'cannot be reached' : count(c.hosts, 'host'), c.spans.map(timed).map(bar), c.failure && 'unreachable')),
       track('Faults', doubt ? 'some may be missing' : 'injected on purpose', faults.map(f => h('.span.fault', {style: across({from: f.from, to: f.to ?? f.from}), title: f.what}, h('span', f.what))), 'faults'),

@@ -66,7 +66,7 @@ export async function windowView(r, options) {
   }});
   const listTrouble = marks => fill(trouble, h('h3', 'Holes, faults and crashes'),
     holes.map(hole => h('a.line.error', {href: here({t: `${hole.from - 1e6}-${hole.to + 1e6}`})}, h('b', `hole: ${hole.cause}`), h('span', hole.process), h('time', timeOfDay(hole.from, 3)))),
-    !marks ? h('p.soft', 'Reading the logs…') : marks.length + holes.length ? some(marks.slice(0, 200).map(e => line(e, e.alarm)), 8) : h('p.soft', 'None.'));
+    !marks ? h('p.soft', 'Reading the logs…') : marks.length + holes.length ? some(marks, 8, e => line(e, e.alarm)) : h('p.soft', 'None.'));
   listTrouble();
   tiles.fetchWhole({signal}).then(tile => {
     listTrouble(tile.marks.filter(e => e.alarm).sort((a, b) => a.t - b.t));
@@ -86,7 +86,7 @@ export async function windowView(r, options) {
     update(r) {
       if (opened !== String(r.open)) {
         opened = String(r.open);
-        diagram.set({rows: processes.length > fewProcesses ? withTotals(lanes(processes, key => !r.open.includes(key))) : lanes(processes)});
+        diagram.set({rows: processes.length > fewProcesses ? withTotals(lanes(processes, {folded: key => !r.open.includes(key)})) : lanes(processes)});
         lookSoon();
       }
       show({clock: single ? clockOf(r) : 't'});
