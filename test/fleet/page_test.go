@@ -153,6 +153,14 @@ const pointAtTheAlarm = `new Promise(done => setTimeout(done, 1000)).then(() => 
 	}
 })`
 
+// step moves within the chosen event's process, and returns what the page says of the next.
+func (p *tour) step(key string) string {
+	was := p.See(".chosen", "")
+	p.Type(key, chromedp.KeyModifiers(kb.ModifierShift))
+	p.eventually("another event is chosen", func() bool { return p.See(".chosen", "") != was })
+	return p.See(".chosen", "")
+}
+
 // card selects the race at the rival's region. Only the first two races are in sight.
 func (p *tour) card() string { return fmt.Sprintf(".race[data-at=%s]", p.race.Rival.DecidedBy) }
 
@@ -182,8 +190,16 @@ func (p *tour) findTheCause() {
 	p.See(".chosen", "send"+first.DecidedBy)
 	p.Type(kb.ArrowDown)
 	p.See(".chosen", "deliver"+rival.DecidedBy)
-	p.Type(kb.ArrowRight, chromedp.KeyModifiers(kb.ModifierShift))
-	p.See(".chosen", "notice came too late")
+	// Other goroutines may do something between the two.
+	for steps := 1; !strings.Contains(p.step(kb.ArrowRight), "notice came too late"); steps++ {
+		if steps == 50 {
+			p.Fatal("stepping did not reach the warning")
+		}
+	}
+	warning := p.Address()
+	if p.step(kb.ArrowLeft); !strings.Contains(p.step(kb.ArrowRight), "output"+rival.DecidedBy) || p.Address() != warning {
+		p.Errorf("a step back and a step on led from %s to %s", warning, p.Address())
+	}
 	p.See(".event[data-side=past]", "POST /book")
 	p.Type("i")
 	p.See(".frame.own[open] .variable", first.Order)
