@@ -19,8 +19,7 @@ func TestAKilledProcessMayNotHaveMadeItsLastWrite(t *testing.T) {
 		"heard":    func(p *windowtest.Process) { p.Write(reader, "x").Read(); p.Add(killed) },
 		"later":    func(p *windowtest.Process) { p.Add(output); p.Add(abi.Record{Kind: abi.Timer}); p.Add(killed) },
 		"exiting":  func(p *windowtest.Process) { p.Add(output); p.Add(abi.Record{Kind: abi.Exit, Op: abi.OpExit}) },
-		"alive":    func(p *windowtest.Process) { p.Add(output); p.Add(abi.Record{Kind: abi.Timer}) },
-		"cut":      func(p *windowtest.Process) { p.Add(output); p.Add(output) },
+		"alive":    func(p *windowtest.Process) { p.Add(output); p.Add(output) },
 	} {
 		last(b.Start(name, 1))
 	}
@@ -30,7 +29,7 @@ func TestAKilledProcessMayNotHaveMadeItsLastWrite(t *testing.T) {
 			marked = append(marked, e.Process)
 		}
 	}
-	if slices.Sort(marked); !slices.Equal(marked, []string{"cut", "printing", "sending"}) {
+	if slices.Sort(marked); !slices.Equal(marked, []string{"printing", "sending"}) {
 		t.Errorf("the unconfirmed writes are those of %v", marked)
 	}
 }

@@ -76,7 +76,7 @@ func (u Unconfirmed) String() string {
 	if u.Text != "" {
 		what = fmt.Sprintf("its last output, %q,", u.Text)
 	}
-	return fmt.Sprintf("%v: the process was killed just then, or the window ends there, so %s may never have been written live.", u.Event, what)
+	return fmt.Sprintf("%v: the process was killed just then, so %s may never have been written live.", u.Event, what)
 }
 
 // merge adds another stretch of the same process. Only its last has a StateDigest.

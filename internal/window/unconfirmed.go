@@ -6,13 +6,12 @@ import "reprise.dev/reprise/internal/shim/abi"
 //
 // A write is recorded first, so that nothing which anyone saw is missing. Any later event shows
 // that the process went on to make it, and so does a read. That leaves the very last event of a
-// process that was killed, or that may have been just after the window's end. Damage proves
-// nothing here, and is left for others to report.
+// process that was killed. Damage proves nothing here, and is left for others to report.
 func (w *Window) Unconfirmed(s *Segment, r *abi.Record) bool {
-	if r.Seq+1 < s.Last || s.Next != nil || r.Kind != abi.Write && r.Kind != abi.Output {
+	if r.Seq+1 != s.Last || s.Next != nil || r.Kind != abi.Write && r.Kind != abi.Output {
 		return false
 	}
-	if end := w.RecordsFrom(s, s.Last); r.Seq < s.Last && (!end.Next() || end.Record.Kind != abi.Exit || end.Record.Op != 0) {
+	if end := w.RecordsFrom(s, s.Last); !end.Next() || end.Record.Kind != abi.Exit || end.Record.Op != 0 {
 		return false
 	}
 	return r.Flags&abi.Tagged == 0 || !w.wasRead(s, r)

@@ -26,7 +26,7 @@ func TestWindowsOfEarlierReleasesReplayOrAreRefusedClearly(t *testing.T) {
 			continue
 		}
 		reprise(t, "check", w).expect(t, 0)
-		if o.code == 1 && strings.Contains(o.stderr, "this processor") { // it is older than the one that recorded
+		if o.code == 1 && strings.Contains(o.stderr, "processor lacks") { // it is older than the one that recorded
 			continue
 		}
 		if o.expect(t, 0); read(t, logs, "kept.err") != read(t, output) {
