@@ -102,6 +102,9 @@ func (a *app) printValue(v core.Value) {
 	if v.Function != "" {
 		fmt.Fprintf(a.stdout, "    in %s, goroutine %d\n", v.Function, v.Goroutine)
 	}
+	if v.Bystander {
+		fmt.Fprintln(a.stdout, "    That is not the goroutine of this event, and may be serving another request.")
+	}
 }
 
 // printGoroutines writes stacks much as a panic does, without the runtime's idle ones.

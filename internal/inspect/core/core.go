@@ -162,6 +162,8 @@ type Value struct {
 	Value      string `json:"value"`
 	Goroutine  int64  `json:"goroutine,omitempty"` // with Function, where its local variables were found
 	Function   string `json:"function,omitempty"`
+	// Bystander says that this is not the goroutine that caused the event, and may be serving something else.
+	Bystander bool `json:"bystander,omitempty"`
 }
 
 // Evaluate returns the value of a Go expression. Names are sought in the innermost frame that has
@@ -195,7 +197,7 @@ func (c *Core) Evaluate(expression string, goroutine int64) (v Value, err error)
 			}
 			v, local := evaluate(proc.FrameToScope(c.target, c.target.Memory(), g, 0, frames[i:]...), expression)
 			if local == nil {
-				v.Goroutine, v.Function = g.ID, f.Call.Fn.Name
+				v.Goroutine, v.Function, v.Bystander = g.ID, f.Call.Fn.Name, g.Thread == nil
 				return v, nil
 			}
 			if isUnknown(err) || errors.Is(local, errUnreadable) {

@@ -29,7 +29,7 @@ export function insidePanel(e, r, signal) {
   if (r.print) {
     load(value, signal, async options => {
       const v = await ask('print', {...at, q: r.print}, options);
-      fill(value, h('pre.body.value', v.value), h('p.soft', v.type, v.function && `, in ${shortName(v)}, goroutine ${v.goroutine}`));
+      fill(value, h('pre.body.value', v.value), h('p.soft', v.type, v.function && `, in ${shortName(v)}, goroutine ${v.goroutine}`, v.bystander && '. That is not this event’s goroutine, and may be serving another request.'));
     }, briefly);
   }
   load(stacks, signal, async options => {
