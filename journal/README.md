@@ -8,6 +8,7 @@ For what was built, see [the architecture](../ARCHITECTURE.md). A test fails if 
 - [interposition.md](interposition.md): where to get between a service and the world. Start here.
 - [building.md](building.md): getting the shim into a build, with no source touched and Go's cache still working.
 - [preemption.md](preemption.md): stopping a goroutine at a place that a replay can find.
+- [large-heaps.md](large-heaps.md): a checkpoint of a gigabyte that stops the service for a millisecond.
 - [rpc-hooks.md](rpc-hooks.md): naming messages above TLS and framing.
 - [proving-exactness.md](proving-exactness.md): what a passing replay has to mean.
 - [stray-word.md](stray-word.md): one word of memory that differed, and why.

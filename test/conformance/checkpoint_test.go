@@ -161,6 +161,16 @@ func TestWithoutTrackingCheckpointsAreForks(t *testing.T) {
 	}
 }
 
+// A mirror is a sparse file of several TB, which not every folder will take.
+func TestWhereNoMirrorFitsCheckpointsGoOn(t *testing.T) {
+	t.Parallel()
+	r := startEndless(t, "maps", allowed)
+	must(t, unix.Prlimit(r.processes["maps"].Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 1 << 30, Max: 1 << 30}, nil))
+	r.awaitCheckpoints(3)
+	r.end("maps", syscall.SIGTERM)
+	r.replays(r.finish(), "maps")
+}
+
 func TestWithoutTrackingALargeHeapPutsItsCheckpointsOff(t *testing.T) {
 	t.Parallel()
 	r := startEndless(t, "largeheap", refused)

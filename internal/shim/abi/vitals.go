@@ -70,7 +70,7 @@ func (p PutOff) String() string {
 	case Backlogged:
 		return "its agent has not yet stored the last ones"
 	case Cramped:
-		return "the host folder has no room for its image"
+		return "its image cannot be written; see that the host folder is on tmpfs, and has room"
 	case Untracked:
 		return "it is too large to fork in time, and may not track its writes; allow userfaultfd (Linux 6.7), or set " + EnvPause
 	case Restless:

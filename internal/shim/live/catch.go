@@ -48,6 +48,10 @@ func (d *driver) tendCopier(call *port.Call, idleUntil int64) {
 		ring().Image = max(ring().Image, c.size)
 	case failed, unable:
 		k.copying, k.tracked = false, state != unable
+		if c.abandoned == 0 {
+			k.thwarted = true
+			d.putOff(abi.Cramped)
+		}
 	}
 }
 
@@ -65,7 +69,7 @@ func (d *driver) missed() {
 	case k.misses <= eager:
 		theCopier().order(copying)
 	case d.forkable(d.resident()):
-		k.restless, k.retry = true, 0
+		k.thwarted, k.retry = true, 0
 		d.abandonCopier()
 	default:
 		k.resume = d.clock.mono + min((k.misses-eager)*step, longest)

@@ -29,7 +29,7 @@ type checkpoints struct {
 	tracker  kernel.Tracker
 	tracked  bool
 	copying  bool  // there is a copier
-	restless bool  // the last could not keep up
+	thwarted bool  // the last could not keep up, or could not write
 	misses   int64 // how often this one has parked in vain
 	resume   int64 // if not 0, when it goes on, by the monotonic clock
 }
@@ -80,7 +80,7 @@ func (d *driver) keepCheckpoints(c *port.Call, idleUntil int64) {
 		d.putOff(abi.Backlogged)
 	case size > large && !d.hasRoomFor(size):
 		d.putOff(abi.Cramped)
-	case (k.restless || d.log.lost || !k.safe) && d.forkable(size):
+	case (k.thwarted || d.log.lost || !k.safe) && d.forkable(size):
 		d.forkCheckpoint(c, size, began)
 	case k.tracked:
 		d.startCopier(began)
@@ -215,7 +215,7 @@ func (d *driver) commitCheckpoint(c *port.Call, seq uint64, descriptors []byte) 
 		r.Checks = port.TheControl().Checks
 	}
 	d.commit(&r, descriptors)
-	k.taken, k.safe, k.restless, k.epoch = true, false, false, r.Result
+	k.taken, k.safe, k.thwarted, k.epoch = true, false, false, r.Result
 	k.due = (k.epoch+1)*host().Epoch + int64(d.log.process>>1)%max(host().Stagger, 1)
 	copy(k.recent[:], k.recent[1:])
 	k.recent[backlog-1] = seq
