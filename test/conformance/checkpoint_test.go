@@ -128,7 +128,7 @@ func (r *recording) awaitDraft() {
 func TestSIGKILLWhileALargeHeapIsCopied(t *testing.T) {
 	t.Parallel()
 	r := startEndless(t, "largeheap", allowed)
-	r.awaitCheckpoints(1)
+	r.awaitCheckpoints(2) // the second's draft may be the one that the kill spoils
 	r.awaitDraft()
 	r.end("largeheap", syscall.SIGKILL)
 	for start := time.Now(); len(r.files("*.part")) > 0; time.Sleep(10 * time.Millisecond) {
