@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -67,8 +68,12 @@ func waitBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures) er
 	return func(ctx context.Context, r *rig, f *figures) (err error) {
 		b.figures, b.only = f, *only
 		if b.window != "" {
-			w, err := window.Open(b.window)
-			if err != nil {
+			var w struct { // as every version has it
+				From, To  int64
+				Processes []struct{}
+			}
+			text, err := os.ReadFile(filepath.Join(b.window, "manifest.json"))
+			if err = cmp.Or(err, json.Unmarshal(text, &w)); err != nil {
 				return err
 			}
 			b.fleet, b.from, b.to = &fleet{rig: r, home: r.dir, processes: len(w.Processes)}, window.Time(w.From), window.Time(w.To)

@@ -145,6 +145,20 @@ func TestRerun(t *testing.T) {
 		}
 	})
 	run("only the change's future differs, and diff shows it", func(f *fleet) { f.confinesChange(w.path, changed, miss) })
+	run("diff says the same by the excerpts as by the whole", func(f *fleet) {
+		excerpts, _ := filepath.Glob(changed.path + "/cache/excerpts-*/*") // the pattern is good
+		if len(excerpts) != 2 {
+			f.Fatalf("the excerpts are %v", excerpts)
+		}
+		for _, excerpt := range excerpts {
+			f.ok("replay", excerpt) // or else diff would do without it
+		}
+		quick := f.ok("diff", w.path, changed.path)
+		f.must(os.RemoveAll(changed.path + "/cache"))
+		if slow := f.ok("diff", w.path, changed.path); quick.stdout != slow.stdout {
+			f.Errorf("they differ:\n%s", cmp.Diff(strings.Split(slow.stdout, "},{"), strings.Split(quick.stdout, "},{")))
+		}
+	})
 	run("a rerun can be stepped and rerun", func(f *fleet) {
 		alarm := f.first(changed.path, "shipment="+miss.Shipment, func(m message) bool { return strings.Contains(m.Text, "DOUBLE") })
 		if a := f.ok("state", changed.path, alarm.ID); !strings.Contains(a.stdout, `"goroutines"`) || !strings.Contains(a.stderr+a.stdout, "derived") {
