@@ -1,6 +1,7 @@
 package rerun
 
 import (
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -40,9 +41,6 @@ type worker struct {
 	_     [64]byte     // so that two workers share no cache line
 }
 
-// actorsPerWorker is the fewest that keep a worker busy.
-const actorsPerWorker = 4
-
 // hire makes the calling goroutine the first of a crew, until dismiss.
 func hire(actors []*actor) *crew {
 	runtime.LockOSThread()
@@ -57,8 +55,9 @@ func hire(actors []*actor) *crew {
 	if cores == nil {
 		cores = []int{-1}
 	}
-	first := rand.IntN(len(cores)) // several small reruns may share a machine
-	for i := range max(1, min(runtime.GOMAXPROCS(0), len(cores), len(actors)/actorsPerWorker)) {
+	first := rand.IntN(len(cores))               // several small reruns may share a machine
+	busy := int(math.Sqrt(float64(len(actors)))) // few are due in any one wave, and more workers would only spin
+	for i := range max(1, min(runtime.GOMAXPROCS(0), len(cores), busy)) {
 		c.workers = append(c.workers, &worker{index: i, core: cores[(first+i)%len(cores)]})
 	}
 	c.dealt = make([][]int, len(c.workers))
