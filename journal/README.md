@@ -34,6 +34,7 @@ For what was built, see [the architecture](../ARCHITECTURE.md). A test fails if 
 - [stopping.md](stopping.md): reaching any event quickly, going back, and Delve.
 - [export.md](export.md): spans that claim no more than is known.
 - [rerun.md](rerun.md): what answers a process once its log is no longer true.
+- [rerun-speed.md](rerun-speed.md): a simulation on all cores that gives the same bytes on one.
 - [ui.md](ui.md): a page that makes the cause obvious, and claims no more than the engine knows.
 - [faults.md](faults.md): faults that take effect live, replay with no plan, and end by themselves.
 

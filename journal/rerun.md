@@ -51,10 +51,9 @@ Once a process has left its log, each event is a round trip to it. A 12-process 
 | Wherever the kernel puts them | 13.1, 13.6, 13.9 s | 10.6-11.0 s |
 | The scheduler and all its processes on one processor | 4.4, 4.7, 5.0 s | 5.3-5.9 s |
 
-They take strict turns, so a second processor only adds a wake-up. At 120 processes, 10 s took 50 s (load 180). That is about 30 µs an
-event and grows with the fleet, so 2,400 processes would take a quarter of an hour, against a goal of two minutes. The way there is to run
-processes side by side within the shortest latency, and to let a process read its own simulated clock, which is half of all events.
-Neither is built.
+They take strict turns, so a second processor only adds a wake-up. That is why a worker and its process share a core to this day.
+[rerun-speed.md](rerun-speed.md) has the rest, and one amendment to the above: the events before the change are now a plain replay, and the
+network carries every byte only from those in flight at the change. A delay of zero tests it from there on.
 
 ## What went wrong
 

@@ -23,10 +23,9 @@ import (
 // their numbers, and the rest of its life is one segment of one epoch. Excerpts only save time, so if they cannot be written they are done without.
 type fork struct {
 	at       int64
-	draft    string // the folder of the excerpts, until the derived window has a hash
-	original *window.Writer
+	draft    string         // the folder of the excerpts, until the derived window has a hash
+	original *window.Writer // that has the images, or nil
 	inFlight map[world.WriteID][]byte
-	failed   bool
 
 	mu     sync.Mutex
 	starts map[format.ProcessID]start
@@ -48,10 +47,12 @@ func Excerpt(derived, of *window.Window) *window.Window {
 
 // take images the actors, who must be between turns.
 func (f *fork) take(ctx context.Context, actors []*actor, inFlight map[world.WriteID][]byte) {
-	var err error
 	f.inFlight, f.starts = inFlight, map[format.ProcessID]start{}
-	f.original, err = window.Create(filepath.Join(f.draft, "original"))
-	f.failed = err != nil || nil != inParallel(slices.Values(actors), func(a *actor) error {
+	original, err := window.Create(filepath.Join(f.draft, "original"))
+	if err != nil {
+		return
+	}
+	err = inParallel(slices.Values(actors), func(a *actor) error {
 		next, err := a.Peek(0)
 		if err != nil || len(a.log.segments) == 0 || next == nil && a.life.Ends {
 			return err
@@ -60,18 +61,24 @@ func (f *fork) take(ctx context.Context, actors []*actor, inFlight map[world.Wri
 		if s.Last < s.Checkpoint {
 			return nil
 		}
-		image, err := a.image(ctx, s.Last, f.original)
+		image, err := a.image(ctx, s.Last, original)
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.starts[a.life.Process.ID] = start{s.Last, image}
 		return err
 	})
+	if f.original = original; err != nil {
+		f.original, _ = nil, os.RemoveAll(f.draft) // the derived window may need the room
+	}
 }
 
 // keep writes the excerpts of a window and of the rerun of it in dir.
 func (f *fork) keep(ctx context.Context, original *window.Window, dir string) error {
+	if f.original == nil {
+		return nil
+	}
 	derived, err := window.Open(dir)
-	if err != nil || f.failed || f.original == nil {
+	if err != nil {
 		return err
 	}
 	defer derived.Close()

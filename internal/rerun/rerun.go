@@ -77,29 +77,12 @@ const logMemory = 384 << 20
 
 // Run reruns w with a change, and writes the derived window in dir.
 func Run(ctx context.Context, w *window.Window, change Change, dir string, o Options) (*Report, error) {
-	if err := w.Whole(); err != nil {
-		return nil, err
-	}
-	for _, h := range w.Holes {
-		if h.To.UnixMicro() >= change.At {
-			return nil, fmt.Errorf("the change is in the run-up, before a hole: %v; choose a later event", h)
-		}
-	}
 	until := w.To
 	if o.For > 0 {
 		until = min(until, change.At+o.For.Microseconds())
 	}
-	at := min(change.At, until+1)
-	lives := past.Lives(w, change.At, until)
-	var segments []*window.Segment
-	for _, life := range lives {
-		segments = append(segments, life.Segments...)
-	}
-	if _, err := replay.Afford(w, segments, lifeMemory, sandbox.FreeMemory()); err != nil {
-		return nil, err
-	}
-	w.CacheLogs(logMemory)
-	if err := past.Study(w, lives, at, until); err != nil {
+	lives, err := study(w, change.At, until)
+	if err != nil {
 		return nil, err
 	}
 	stage, err := replay.NewStage(w)
@@ -112,49 +95,19 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 		return nil, err
 	}
 
-	var cast []world.Actor
 	var actors []*actor
-	start := until
 	for _, life := range lives {
 		a := &actor{
 			ctx: ctx, from: w, stage: stage, life: life, unread: life.Segments,
 			log: &log{ctx: ctx, from: w, writer: writer, process: life.Process},
 		}
 		defer a.close()
-		cast, actors, start = append(cast, a), append(actors, a), min(start, life.Segments[0].From)
-	}
-	simulation := world.New(lives, cast, change.Delays)
-	simulation.Inject(change.Faults, w.Processes)
-	progress := func(now int64) {
-		if o.Progress != nil {
-			o.Progress(now-start, until-start)
-		}
-	}
-	var reporting sync.Mutex
-	err = replayRunUp(ctx, w, actors, func(done, total uint64) {
-		if reporting.TryLock() {
-			defer reporting.Unlock()
-			progress(start + int64(float64(max(at-start, 0))*float64(done)/float64(total)))
-		}
-	})
-	if err != nil {
-		return nil, err
+		actors = append(actors, a)
 	}
 	fork := &fork{at: change.At, draft: writer.Scratch()}
 	defer os.RemoveAll(fork.draft)
-
-	crew := hire(actors)
-	err = simulation.RunUp(ctx, at, crew.play)
-	if crew.dismiss(); err != nil {
-		return nil, err
-	}
-	fork.take(ctx, actors, simulation.InFlight())
-	crew = hire(actors)
-	outcome, err := simulation.Run(ctx, until, crew.play, progress)
-	if crew.dismiss(); err != nil {
-		return nil, err
-	}
-	if err := inParallel(slices.Values(actors), func(a *actor) error { return cmp.Or(a.finish(), a.log.flush()) }); err != nil {
+	outcome, err := simulate(ctx, w, actors, change, until, fork, o.Progress)
+	if err != nil {
 		return nil, err
 	}
 
@@ -178,6 +131,66 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 		_ = fork.keep(ctx, w, dir) // diff does without
 	}
 	return report, nil
+}
+
+// study returns the lives that must run, unless the window or the machine will not do.
+func study(w *window.Window, at, until int64) ([]*past.Life, error) {
+	if err := w.Whole(); err != nil {
+		return nil, err
+	}
+	for _, h := range w.Holes {
+		if h.To.UnixMicro() >= at {
+			return nil, fmt.Errorf("the change is in the run-up, before a hole: %v; choose a later event", h)
+		}
+	}
+	lives := past.Lives(w, at, until)
+	var segments []*window.Segment
+	for _, life := range lives {
+		segments = append(segments, life.Segments...)
+	}
+	if _, err := replay.Afford(w, segments, lifeMemory, sandbox.FreeMemory()); err != nil {
+		return nil, err
+	}
+	w.CacheLogs(logMemory)
+	return lives, past.Study(w, lives, at, until)
+}
+
+// simulate brings the actors to the change, takes the fork, and follows the change until a time.
+func simulate(ctx context.Context, w *window.Window, actors []*actor, change Change, until int64, f *fork, tell func(done, total int64)) (*world.Outcome, error) {
+	var lives []*past.Life
+	var cast []world.Actor
+	start := change.At
+	for _, a := range actors {
+		lives, cast, start = append(lives, a.life), append(cast, a), min(start, a.life.Segments[0].From)
+	}
+	var telling sync.Mutex
+	progress := func(now int64) {
+		if tell != nil && telling.TryLock() {
+			defer telling.Unlock()
+			tell(now-start, until-start)
+		}
+	}
+	err := replayRunUp(ctx, w, actors, func(done, total uint64) {
+		progress(start + int64(float64(change.At-start)*float64(done)/float64(total)))
+	})
+	if err != nil {
+		return nil, err
+	}
+
+	simulation := world.New(lives, cast, change.Delays)
+	simulation.Inject(change.Faults, w.Processes)
+	crew := hire(actors)
+	err = simulation.RunUp(ctx, change.At, crew.play)
+	if crew.dismiss(); err != nil {
+		return nil, err
+	}
+	f.take(ctx, actors, simulation.InFlight())
+	crew = hire(actors)
+	outcome, err := simulation.Run(ctx, until, crew.play, progress)
+	if crew.dismiss(); err != nil {
+		return nil, err
+	}
+	return outcome, inParallel(slices.Values(actors), func(a *actor) error { return cmp.Or(a.finish(), a.log.flush()) })
 }
 
 // derive returns the new window's manifest: the segments from before the simulation began as

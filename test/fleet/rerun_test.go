@@ -146,13 +146,7 @@ func TestRerun(t *testing.T) {
 	})
 	run("only the change's future differs, and diff shows it", func(f *fleet) { f.confinesChange(w.path, changed, miss) })
 	run("diff says the same by the excerpts as by the whole", func(f *fleet) {
-		excerpts, _ := filepath.Glob(changed.path + "/cache/excerpts-*/*") // the pattern is good
-		if len(excerpts) != 2 {
-			f.Fatalf("the excerpts are %v", excerpts)
-		}
-		for _, excerpt := range excerpts {
-			f.ok("replay", excerpt) // or else diff would do without it
-		}
+		f.replayExcerpts(changed)
 		quick := f.ok("diff", w.path, changed.path)
 		f.must(os.RemoveAll(changed.path + "/cache"))
 		if slow := f.ok("diff", w.path, changed.path); quick.stdout != slow.stdout {
@@ -303,6 +297,7 @@ func TestRerunAcrossKillsAndACut(t *testing.T) {
 	time.Sleep(time.Second)
 	f.ok("link", "cut", "us", "eu", "--for", "2s", "--dir", f.path("fleet"))
 	f.restart(syscall.SIGKILL, f.node("pricing-us-1"), f.node("gateway-ap-1"))
+	amid := time.Now() // as a rule the link is still cut, with bytes held behind it
 	f.restart(syscall.SIGTERM, f.node("ledger-ap-1"), f.node("booking-eu-1"))
 	time.Sleep(2 * epoch)
 	w := f.pull(since(began))
@@ -322,4 +317,22 @@ func TestRerunAcrossKillsAndACut(t *testing.T) {
 			len(original.Processes), original.Deliveries, len(changed.Processes), changed.Deliveries, o.Unanswered)
 	}
 	t.Logf("%d deliveries, and %d in the rerun; unanswered: %+v", original.Deliveries, changed.Deliveries, o.Unanswered)
+
+	// Here the world must take up what a replay has left: lives that have ended, and old bytes in flight.
+	late := all[slices.IndexFunc(all, func(m message) bool { return m.Time.After(amid) })]
+	if diff := cmp.Diff(original, one[replayed](f, f.ok("replay", f.rerun(w.path, "--delay="+late.ID+"=0s").path))); diff != "" {
+		t.Errorf("no delay amid the faults changed the digests:\n%s", diff)
+	}
+	f.replayExcerpts(f.rerun(w.path, "--delay="+late.ID+"=20ms", "--for=3s"))
+}
+
+// replayExcerpts insists that a rerun's excerpts are sound, since diff would quietly do without them.
+func (f *fleet) replayExcerpts(o outcome) {
+	excerpts, _ := filepath.Glob(o.path + "/cache/excerpts-*/*") // the pattern is good
+	if len(excerpts) != 2 {
+		f.Fatalf("the excerpts are %v", excerpts)
+	}
+	for _, excerpt := range excerpts {
+		f.ok("replay", excerpt)
+	}
 }

@@ -2,8 +2,8 @@
 // fleet's time, with no clock, no goroutines and no I/O of its own. The same past and the same
 // change always give the same run, however many processes take their turns at once.
 //
-// Every byte between recorded processes crosses the simulated network, from the first event
-// on. A process is IN STEP while that network gives it what its log says that it got; the log
+// Every byte between recorded processes crosses the simulated network, from those in flight at the
+// change on. A process is IN STEP while that network gives it what its log says that it got; the log
 // then supplies what a simulation would otherwise guess, such as how long each step took. The
 // first time that an input is late, missing or new, the process LEAVES its log for good, and
 // from there its questions are answered by the model. So nothing differs until the change has

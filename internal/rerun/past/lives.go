@@ -1,0 +1,57 @@
+package past
+
+import (
+	"math"
+
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// Lives returns those that a rerun from one time to another must run. They begin with the
+// epoch in which the earliest of them then is, since those segments need nothing older.
+func Lives(w *window.Window, from, until int64) []*Life {
+	first := firstEpoch(w, from)
+	var lives []*Life
+	for _, p := range w.Processes {
+		var life *Life
+		for _, s := range p.Segments {
+			if s.Epoch < first || s.From > until {
+				continue
+			}
+			if life == nil || life.Segments[len(life.Segments)-1].Next != s {
+				if life != nil {
+					life.Ends = true
+				}
+				life = &Life{Process: p}
+				lives = append(lives, life)
+			}
+			life.Segments = append(life.Segments, s)
+		}
+	}
+	return lives
+}
+
+// firstEpoch is the latest epoch that leaves out only segments which are over by a time, and
+// of each process only its earliest. A lost image joins epochs, so they need not rise with time.
+func firstEpoch(w *window.Window, from int64) int64 {
+	first := int64(math.MaxInt64)
+	for lowered := true; lowered; {
+		lowered = false
+		for _, p := range w.Processes {
+			begun := false
+			for _, s := range p.Segments {
+				begun = begun || s.Epoch >= first || s.To >= from || s.Next != nil && s.Next.From > from || s.Next == nil && !exits(w, s)
+				if begun && s.Epoch < first {
+					first, lowered = s.Epoch, true
+				}
+			}
+		}
+	}
+	return first
+}
+
+// exits reports whether nothing of a process can follow s. Damage is left for the study to find.
+func exits(w *window.Window, s *window.Segment) bool {
+	c := w.RecordsFrom(s, s.Last)
+	return c.Next() && c.Record.Kind == abi.Exit || s != s.Process.Segments[len(s.Process.Segments)-1]
+}

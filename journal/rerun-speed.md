@@ -1,0 +1,100 @@
+# A rerun on all cores
+
+## The problem
+
+The goal is the outcome of a delay, followed for 10 s, in two minutes, for 2,400 processes. [The first rerun](rerun.md) was one loop over
+all events in order of time, on one core. The wait had four parts, and only one of them was the simulation:
+
+1. the **run-up**, up to a minute of the whole fleet from its checkpoints to the change;
+2. the 10 s that are followed;
+3. reading the logs beforehand, which kept 184 bytes for every read and write of every segment that it touched;
+4. `diff`, which replayed both windows whole, and so the run-up twice more.
+
+Unless it says otherwise, a figure is from one run on a quiet virtual machine of 8 cores, with Larkspur at full load, a change 29 s into an
+epoch of 30, and so every process checkpointing during the 10 s. [The totals](../docs/performance.md) were taken three times.
+
+## Following the change: waves
+
+The same bytes must come out on any number of cores, so nothing may depend on which process happens to run first.
+
+| Option | Why not, or why |
+|---|---|
+| Run a process only once the change reaches it | Not built. It reaches all of Larkspur's processes within a third of a second. |
+| Keep the one loop, and fetch the next questions ahead on other cores | Not built. Every event would cross between cores, which [cost three times the event](rerun.md#speed). |
+| Guess, and roll back | A process cannot be rolled back for less than an image. |
+| Ticks as long as the shortest latency | Exact, but the shortest is some µs. See the lead of 1 below. |
+| Ticks of fixed length, with each message put off to the next | Not built. It would slow every hop, by half a tick. |
+| **Waves up to a horizon that slides** | Chosen. |
+
+In a wave, every process that is due within a **lead** of the earliest takes a turn, and touches nothing but its own. Its writes are delivered
+between waves, in a fixed order, and the rare steps that touch others (dial, bind, listen) are taken there too. A message keeps its own time of
+arrival: a reader that was idle wakes in the next wave at just that time. Only one that has meanwhile looked for input, for some other
+reason, sees it late. A process that is still in step waits for the write that its log names, so no lead can make it leave its log. What an
+outside server is asked goes into one queue in strict order of time, or a delay of zero would seem to have reordered a database's queries.
+
+| Lead, µs (360 processes) | 100 | 250 | **500** | 1,000 | 2,000 |
+|---|---|---|---|---|---|
+| Waves | 89,946 | 44,898 | 29,601 | 20,328 | 13,604 |
+| Wall time, s | 25.8 | 21.7 | 17.8 and 20.9 | 15.9 | 15.3 |
+| The longest turns of all waves, which no more cores can shorten, s | 23.1 | 17.9 | 13.8 and 16.0 | 11.5 | 10.1 |
+| Writes seen late | 0.05% | 0.2% | 0.6% | 1.2% | 2.3% |
+
+What does that cost in truth? A message was delayed by 1 ms at 120 processes, and the time of each reply in the next 3 s was held against
+the recording's. This counts no wall time, and ran on a busy machine.
+
+| Lead, µs | Waves | Writes seen late | A reply's shift, ms: p10 | median | p90 | mean |
+|---|---|---|---|---|---|---|
+| 1 (strict order) | 225,191 | none | -2.32 | -0.23 | 0.67 | -0.50 |
+| **500** | 8,946 | 4.0% | -2.11 | -0.14 | 1.37 | -0.25 |
+| 2,000 | 5,503 | 8.6% | -1.91 | -0.02 | 1.63 | -0.05 |
+
+So the lead adds a quarter of a millisecond to a request of about twenty messages, where the model's own guesses are already out by one or
+two. 500 µs keeps a late write under 1 ms, which is easy to say in the manual. Each rerun reports how many there were.
+
+Two smaller things:
+
+- **Clock readings are sent unasked.** Five follow each answer. The tape driver already stops at an answer that does not fit and says what
+  it wanted instead, so this needed no change to recorded binaries.
+- **Checkpoints wait for a multiple of 0.2 s.** An image takes some 50 ms, and 2,400 of them, each holding up a different wave, would take
+  two minutes by themselves.
+
+## The run-up: both ways
+
+Before the change nothing can come that a log does not name, so the lead can be a second. That was the first version (5280fd5), and it kept one
+engine for everything. The second hands the run-up to the replayer, which has no barrier, and takes over its processes. The world then goes over
+the same events with no process behind them, to learn the sockets and files. The replay notes for it the questions of the rare system calls,
+and the bytes of writes that may still be in flight.
+
+| 29 s of run-up | 120 processes | 360 | 120, on 32 cores at load 20 to 50 |
+|---|---|---|---|
+| In waves | 10.7 s | 20.4 to 23.7 s | 23, 31 and 48 s |
+| **By the replayer**, and the world's own pass | 6.6 + 0.1 s | 12.9 + 0.3, and 13.8 + 0.3 s | 10.7 + 0.2 s |
+
+In waves, the longest turns alone came to 15 to 17 s at 360 processes, so 32 cores would have gained little. The replay is bound by CPU.
+
+## What is not done twice
+
+- The derived window names the recorded chunks for all that happened in step, and `diff` passes over the chunks that two logs share.
+- Traffic between recorded processes is studied only from 2 s before the change to 2 s after the end. Outside that, a connection needs only its peer.
+- At the change, every process is imaged. From those images the rerun leaves two **excerpts** in its cache: ordinary windows, of the recording
+  and of the rerun, in which each process's last event before the change has given its place to a checkpoint. `diff` replays those. At 120
+  processes it fell from 36.5 s to 6.3 s, for 1.2 s more in the rerun. The price is disk: 441 MB where the window has 97, since these images
+  are not tidied. A test requires the same answer with the excerpts and without.
+
+## What is left
+
+At 360 processes: study 1.3 s, run-up 13.3, images 2.5, waves 21.2, writing 1.1, `diff` 16.1. During the waves, the processes took 31% of the
+samples (a third of that in the kernel, on their tapes), the world and its side of the tapes 22%, and workers waiting for a wave to end 38%.
+
+- The run-up costs what a replay costs, and only a shorter epoch cuts it. A second rerun of the same message could begin at the first one's
+  excerpt; that is not built.
+- The rerun could keep what was said as it goes, and spare `diff` one of its two replays. We kept the replay, since it also proves the result.
+- A wave waits for a worker that has lost its core. On a machine at load 20 to 50, the waves of 120 processes took 14 to 21 s, against 11 on the quiet one.
+
+## Wrong guesses
+
+- That the simulation was the wait. Once it ran in waves, `diff` took longer than the whole rerun.
+- That one engine could serve for the run-up as well, since waves there would be large. They were 9 turns at 120 processes and 32 at 360:
+  a chain of calls advances one hop a wave, however far off the horizon is.
+- That spinning workers were free. With 30 of them for 120 processes, two thirds of all samples were of waiting. There are now as many as the
+  square root of the processes.
