@@ -156,6 +156,18 @@ func TestLayerHoldsOnlyWhatChanged(t *testing.T) {
 	}
 }
 
+func TestAHeapThatIsBuiltAtStartIsStoredOnce(t *testing.T) {
+	s, m, lineage := shelf{}, newMutator(500), format.Lineage{}
+	for _, image := range [][]byte{windowtest.Image(abi.Image{Seq: 1}, memory), m.change(5), m.change(5), m.change(5)} {
+		if _, err := lineage.Cut(bytes.NewReader(image), s.put); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if random := 500 * 1024; s.size() > random*3/2 {
+		t.Errorf("three images of a heap with %d random bytes took %d", random, s.size())
+	}
+}
+
 func TestStateIsMemoryAndNothingElse(t *testing.T) {
 	want := digest(t, windowtest.Image(abi.Image{Seq: 1}, memory))
 	if digest(t, windowtest.Image(abi.Image{Seq: 2}, with(abi.HeapBase, nil))) != want {

@@ -64,6 +64,9 @@ type Lineage struct {
 // maxAge bounds how many images need one base, and so how long its chunks outlive their time.
 const maxAge = 60
 
+// birth is the number of a process's first Checkpoint event.
+const birth = 1
+
 // Cut reads the process's next image, stores it and returns its names. If it fails, l is as it was.
 func (l *Lineage) Cut(r io.Reader, put Put) ([]Hash, error) {
 	image, err := NewImageReader(r)
@@ -97,10 +100,13 @@ func (l *Lineage) Cut(r io.Reader, put Put) ([]Hash, error) {
 	if err != nil {
 		return nil, err
 	}
-	if next.base.names = names; !rebase {
-		// A new base is bought once going without it has cost as much as it would.
+	if next.base.names = names; rebase {
+		next.stale = image.Header.Seq == birth // the process has yet to build its heap
+	} else {
+		// A new base is bought once going without it has cost as much as it would, or when
+		// the old one has stopped saving much.
 		next.base, next.age, next.regret = l.base, l.age+1, l.regret+overBase-overLast
-		next.stale = next.regret >= overRoot-overBase || next.age == maxAge
+		next.stale = next.regret >= overRoot-overBase || 8*overBase > 7*overRoot || next.age == maxAge
 	}
 	next.last.trim()
 	next.base.sums.trim()
