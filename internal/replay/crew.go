@@ -2,9 +2,7 @@ package replay
 
 import (
 	"math/rand/v2"
-	"os"
 	"runtime"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -13,16 +11,6 @@ import (
 
 	"reprise.dev/reprise/internal/replay/puppet"
 )
-
-// The other ways to schedule, which REPRISE_SCHEDULE chooses so that they can be compared.
-var (
-	stayHome    = chosen("home")    // a lane goes back to the worker that had it last
-	newestFirst = chosen("newest")  // a worker follows a message, and takes the lane that it woke last
-	unpinned    = chosen("float")   // the kernel chooses the cores
-	noGuesses   = chosen("noguess") // every read waits for its write
-)
-
-func chosen(way string) bool { return strings.Contains(os.Getenv("REPRISE_SCHEDULE"), way) }
 
 // A crew is one worker for each core, and gives lanes their turns.
 //
@@ -97,9 +85,7 @@ func (c *crew) close() {
 func (w *worker) work() {
 	// The thread is never unlocked, so it ends with the goroutine and takes its settings with it.
 	runtime.LockOSThread()
-	if !unpinned {
-		place(0, w.core)
-	}
+	place(0, w.core)
 	puppet.Yield(0)
 	for !w.crew.closed.Load() {
 		if l := w.find(); l != nil {
@@ -120,13 +106,6 @@ func place(pid, core int) {
 // wake queues a lane that w has made able to go on.
 func (w *worker) wake(l *lane) {
 	l.troupe.active.Add(1)
-	if stayHome && l.worker != nil && l.worker != w {
-		n := l.worker.push(l)
-		if !l.worker.rouse() && n > 1 {
-			w.share()
-		}
-		return
-	}
 	if w.push(l) > 1 {
 		w.share()
 	}
@@ -150,10 +129,11 @@ func (w *worker) share() {
 	}
 }
 
-// find takes a lane from w's own queue, or else from another's.
+// find takes the lane that w woke last, and so follows a call to its reply while the caller is still
+// in the cache. Failing that, it takes the one that has waited longest for another worker.
 func (w *worker) find() *lane {
 	for i, all := 0, w.crew.workers; i < len(all); i++ {
-		if l := all[(w.index+i)%len(all)].pop(newestFirst && i == 0); l != nil {
+		if l := all[(w.index+i)%len(all)].pop(i == 0); l != nil {
 			return l
 		}
 	}

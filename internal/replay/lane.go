@@ -173,7 +173,7 @@ func (l *lane) fill(s *step, w *worker) (*lane, error) {
 // play sends the process all that is ready, and waits for the bytes that it makes. With confirm,
 // it also waits to hear that the process has followed every event.
 func (l *lane) play(w *worker, confirm bool) error {
-	if l.worker != w && !unpinned {
+	if l.worker != w {
 		place(l.puppet.Pid(), w.core)
 	}
 	l.worker = w

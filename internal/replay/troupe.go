@@ -81,7 +81,7 @@ func (s *session) run(ctx context.Context, j job) error {
 }
 
 func (s *session) newTroupe(j job, goals []goal, lockstep map[*window.Segment]bool, guessing bool) *troupe {
-	t := &troupe{session: s, job: j, bySegment: map[*window.Segment]*lane{}, guessing: guessing && !noGuesses, still: make(chan struct{}, 1)}
+	t := &troupe{session: s, job: j, bySegment: map[*window.Segment]*lane{}, guessing: guessing, still: make(chan struct{}, 1)}
 	t.horizon.Store(math.MaxInt64)
 	for i, g := range goals {
 		l := &lane{goal: g, outcome: &outcome{}, troupe: t, index: i, lockstep: lockstep[g.segment]}
