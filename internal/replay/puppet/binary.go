@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -53,7 +54,28 @@ func Load(r io.Reader) (*Binary, error) {
 		b.Close()
 		return nil, err
 	}
+	b.gather()
 	return b, nil
+}
+
+// gather moves the executable into huge pages. Every turn begins with an empty TLB, and a message
+// passes through hundreds of pages of code. It is only a matter of speed, and fails before Linux 6.1.
+func (b *Binary) gather() {
+	const huge = 2 << 20
+	info, err := b.file.Stat()
+	if err != nil || info.Size() < huge {
+		return
+	}
+	size := uintptr(info.Size()) &^ (huge - 1)
+	room, err := unix.MmapPtr(-1, 0, nil, size+huge, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return
+	}
+	aligned := unsafe.Add(room, -uintptr(room)%huge)
+	if _, err := unix.MmapPtr(int(b.file.Fd()), 0, aligned, size, unix.PROT_READ, unix.MAP_SHARED|unix.MAP_FIXED); err == nil {
+		_ = unix.Madvise(unsafe.Slice((*byte)(aligned), size), unix.MADV_COLLAPSE)
+	}
+	_ = unix.MunmapPtr(room, size+huge)
 }
 
 // examine refuses scripts and dynamic executables, for which exec would open another file.
