@@ -35,12 +35,13 @@ func (m Mask) hides(name string) bool {
 	return m[plain(name)] || m[plain(name[strings.LastIndexByte(name, '.')+1:])]
 }
 
-// Body masks a message that is JSON.
+// Body masks a message that is a JSON object or array. A bare number or string is withheld, since
+// it may be the piece of a hidden value that one read of a stream happened to get.
 func (m Mask) Body(body string) string {
 	if len(m) == 0 || body == "" {
 		return body
 	}
-	if masked, ok := m.json(body); ok {
+	if masked, ok := m.json(body); ok && strings.ContainsAny(masked[:1], "{[") {
 		return masked
 	}
 	return fmt.Sprintf("(%d bytes withheld, since they could not be masked)", len(body))

@@ -15,6 +15,8 @@ func TestASecretNeverGetsOut(t *testing.T) {
 		{m.Body, `{"card_number":{"digits":["SECRET"]},"a":"<"}`, `"a":"<"`},
 		{m.Body, `{"inner":"{\"card_number\":\"SECRET\"}","a":1}`, `"a":1`},
 		{m.Body, `{"card_number":"SECRET", "cut sh`, "withheld"},
+		{m.Body, `"SECRET"`, "withheld"},
+		{m.Body, `4111111111111111`, "withheld"},
 		{m.Body, `{} SECRET`, "withheld"},
 		{m.Body, "\x12\x06SECRET", "withheld"},
 		{m.HTTP, "GET /a?b=1&card-number=SECRET&c=2\nAuthorization: Bearer SECRET\n\n", "b=1&card-number=***&c=2"},
