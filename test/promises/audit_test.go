@@ -24,13 +24,6 @@ type testimony struct {
 	place map[fact.ID]int
 }
 
-func (f *fleet) readTestimony(path string) *testimony {
-	text, _ := os.ReadFile(path) // one that is missing says nothing
-	t := &testimony{place: map[fact.ID]int{}}
-	t.add(f, text)
-	return t
-}
-
 // add takes in the whole lines of a text, and returns their length.
 func (t *testimony) add(f *fleet, text []byte) (taken int) {
 	for line := range bytes.Lines(text[:bytes.LastIndexByte(text, '\n')+1]) {
@@ -67,13 +60,13 @@ func (f *fleet) readTruth() map[string]*testimony {
 	if f.truth.of == nil {
 		f.truth = truth{map[string]*testimony{}, map[string]int{}}
 	}
-	for _, n := range f.nodes(func(n node) bool { return slices.Contains(recorded, n.Name) }) {
-		if f.truth.of[n.Name] == nil {
-			f.truth.of[n.Name] = &testimony{place: map[fact.ID]int{}}
+	for name, path := range f.outputs {
+		if f.truth.of[name] == nil {
+			f.truth.of[name] = &testimony{place: map[fact.ID]int{}}
 		}
-		text, err := os.ReadFile(n.Stdout)
+		text, err := os.ReadFile(path)
 		must(f.T, err)
-		f.truth.read[n.Name] += f.truth.of[n.Name].add(f, text[f.truth.read[n.Name]:])
+		f.truth.read[name] += f.truth.of[name].add(f, text[f.truth.read[name]:])
 	}
 	return f.truth.of
 }
@@ -82,7 +75,8 @@ func (f *fleet) readTruth() map[string]*testimony {
 type extent map[string][2]int
 
 // audit checks a window against what the witnesses printed and their client was told.
-func (f *fleet) audit(w window, c *client) extent {
+// Then it is put to the further checks.
+func (f *fleet) audit(w window, c *client, further ...func(window, *client, replay)) extent {
 	failed := f.Failed()
 	defer func() {
 		if f.Failed() == failed {
@@ -94,7 +88,8 @@ func (f *fleet) audit(w window, c *client) extent {
 	if o := run("check", w.dir); o.code != 0 {
 		f.Errorf("FALSE SEAL: %v does not pass its own check: %v", w, o)
 	}
-	replayed := f.replayTwice(w)
+	r := f.replayTwice(w)
+	replayed := r.said
 	if replayed == nil {
 		return nil
 	}
@@ -108,38 +103,61 @@ func (f *fleet) audit(w window, c *client) extent {
 		f.checkCalls(w, c, replayed)
 	}
 	f.checkOrder(w, live, replayed)
+	for _, check := range further {
+		check(w, c, r)
+	}
 	return found
 }
 
-// replayTwice returns what the witnesses print in a replay, once a second one has agreed with it.
-func (f *fleet) replayTwice(w window) map[string]*testimony {
-	type report struct {
-		Deliveries int
-		Processes  []struct {
-			Name     string
-			Messages string `json:"message_digest"`
-			State    string `json:"state_digest"`
+// A report is the answer of `reprise replay`.
+type report struct {
+	Deliveries int
+	Processes  []struct {
+		Name     string
+		Messages string `json:"message_digest"`
+		State    string `json:"state_digest"`
+	}
+}
+
+// A replay is a report, and what the witnesses printed.
+type replay struct {
+	report
+	said map[string]*testimony
+}
+
+func (r replay) saysAs(other replay) bool {
+	return maps.EqualFunc(r.said, other.said, func(a, b *testimony) bool { return slices.EqualFunc(a.lines, b.lines, bytes.Equal) })
+}
+
+// readLogs reads what some replays printed, one after another.
+func (f *fleet) readLogs(dirs ...string) map[string]*testimony {
+	said := map[string]*testimony{}
+	for _, name := range recorded {
+		said[name] = &testimony{place: map[fact.ID]int{}}
+		for _, dir := range dirs {
+			text, _ := os.ReadFile(filepath.Join(dir, name+".out")) // one that is missing says nothing
+			said[name].add(f, text)
 		}
 	}
-	var reports [2]report
-	var said [2]map[string]*testimony
+	return said
+}
+
+// replayTwice returns a replay, once a second one has agreed with it. One that fails is empty.
+func (f *fleet) replayTwice(w window) replay {
+	var both [2]replay
 	for i, flags := range [][]string{nil, {"--epochs-at-once", "1"}} {
 		o := run(append([]string{"replay", w.dir, "--logs", w.dir + ".logs"}, flags...)...)
 		if o.code != 0 {
 			f.Errorf("NOT EXACT: %v does not replay: %v", w, o)
-			return nil
+			return replay{}
 		}
-		reports[i], said[i] = one[report](f.T, o), map[string]*testimony{}
-		for _, name := range recorded {
-			said[i][name] = f.readTestimony(filepath.Join(w.dir+".logs", name+".out"))
-		}
+		both[i] = replay{one[report](f.T, o), f.readLogs(w.dir + ".logs")}
 	}
-	same := func(a, b *testimony) bool { return slices.EqualFunc(a.lines, b.lines, bytes.Equal) }
-	if !reflect.DeepEqual(reports[0], reports[1]) || !maps.EqualFunc(said[0], said[1], same) {
-		f.Errorf("NOT EXACT: two replays of %v differ: %v and %v", w, reports[0], reports[1])
+	if !reflect.DeepEqual(both[0].report, both[1].report) || !both[0].saysAs(both[1]) {
+		f.Errorf("NOT EXACT: two replays of %v differ: %v and %v", w, both[0].report, both[1].report)
 	}
-	f.count("deliveries", reports[0].Deliveries)
-	return said[0]
+	f.count("deliveries", both[0].Deliveries)
+	return both[0]
 }
 
 // checkTestimony checks that a replay prints just what a witness printed live in a window's time:

@@ -21,6 +21,7 @@ const usualRate = 30
 // A call is what the client sent, and what it got back.
 type call struct {
 	id        string
+	padding   string
 	due, done time.Time
 	trail     []fact.Fact
 	err       error
@@ -51,9 +52,9 @@ func (f *fleet) load(witnesses []string, protocols ...string) *client {
 		for n, due := 0, now(); sleep(due.Sub(now()), stopped); n++ {
 			request := fact.Message{ID: fmt.Sprint("request-", n, "."), Padding: strings.Repeat(fmt.Sprint(dice.Uint32()), 1<<dice.IntN(11))}
 			for range 2 + dice.IntN(3) {
-				request.Route = append(request.Route, fact.Hop{IP: f.ip(pick(dice, witnesses)), Via: pick(dice, protocols)})
+				request.Route = append(request.Route, fact.Hop{Witness: f.address(pick(dice, witnesses)), Via: pick(dice, protocols)})
 			}
-			made := call{id: request.ID, due: due}
+			made := call{id: request.ID, padding: request.Padding, due: due}
 			waiting.Go(func() {
 				made.trail, made.err = post(web, request)
 				made.done = now()
@@ -70,7 +71,7 @@ func (f *fleet) load(witnesses []string, protocols ...string) *client {
 
 // post hands a request to the first witness on its route.
 func post(web *http.Client, request fact.Message) ([]fact.Fact, error) {
-	url := "http://" + request.Route[0].IP + fact.Ports["http"]
+	url := "http://" + request.Route[0].Witness.String()
 	request.Route = request.Route[1:]
 	body, err := json.Marshal(request)
 	if err != nil {
@@ -87,6 +88,8 @@ func post(web *http.Client, request fact.Message) ([]fact.Fact, error) {
 	}
 	if answer.Failed != "" {
 		err = errors.New(answer.Failed)
+	} else if request.Rounds > 0 && answer.Result != fact.Toil(request.ID, request.Rounds) {
+		err = fmt.Errorf("%s was answered wrongly", request.ID)
 	}
 	return answer.Trail, err
 }

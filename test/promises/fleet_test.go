@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"maps"
 	"math/rand/v2"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,14 +34,18 @@ func hostOf(witness string) string { return witness[:len(witness)-1] }
 
 type object = map[string]any
 
-// A fleet is a running stand-in.
+// A fleet is running witnesses, agents and recorders.
 type fleet struct {
 	*testing.T
-	dir     string
-	subnet  string
-	began   time.Time
-	windows atomic.Int64 // how many have been pulled
-	truth   truth
+	dir       string
+	config    string
+	addresses map[string]netip.AddrPort // of the witnesses
+	outputs   map[string]string         // where each recorded witness's lines are
+	blur      time.Duration             // how far the witnesses' true clocks may be apart
+	topology  object                    // nil unless it is a stand-in
+	began     time.Time
+	windows   atomic.Int64 // how many have been pulled
+	truth     truth
 
 	mu    sync.Mutex
 	diary []string // the faults, for whoever must explain a failure
@@ -58,14 +63,17 @@ type node struct {
 }
 
 // up starts three clusters, with some witnesses, and with settings that override the usual ones.
-func up(t *testing.T, witnesses []string, settings object) *fleet {
-	t.Parallel()
-	f := &fleet{T: t, dir: folder(t), subnet: fmt.Sprintf("127.%d.%d.", 16+rand.N(48), rand.N(256)), tally: map[string]int{}}
+// The heavy witnesses have large heaps.
+func up(t *testing.T, witnesses []string, settings object, heavy ...string) *fleet {
+	f := newFleet(t)
+	f.config = filepath.Join(f.standIn(), "config.yaml")
+	subnet := fmt.Sprintf("127.%d.%d.", 16+rand.N(48), rand.N(256))
 	var hostList, processes []object
 	for _, name := range slices.Sorted(maps.Keys(hosts)) {
 		hostList = append(hostList, object{"name": name, "cluster": name[:2], "clock_offset": hosts[name]})
 	}
-	for _, name := range witnesses {
+	for i, name := range witnesses {
+		f.addresses[name] = netip.MustParseAddrPort(fmt.Sprint(subnet, i+1, ":7001"))
 		program, record := stockWitness, slices.Contains(recorded, name)
 		if record {
 			program = recordedWitness
@@ -74,37 +82,62 @@ func up(t *testing.T, witnesses []string, settings object) *fleet {
 		if slices.Contains(forking, name) {
 			env["REPRISE_FORK"] = "1"
 		}
-		processes = append(processes, object{"name": name, "host": hostOf(name), "command": []string{program, name, f.ip(name)}, "record": record, "env": env})
+		command := []string{program, name, f.address(name).String()}
+		if slices.Contains(heavy, name) {
+			command = slices.Insert(command, 1, "-heap", fmt.Sprint(largeHeap()))
+		}
+		processes = append(processes, object{"name": name, "host": hostOf(name), "command": command, "record": record, "env": env})
 	}
-	topology := object{
+	f.topology = object{
 		"checkpoint_every": epoch.String(), "hosts": hostList, "processes": processes,
 		"clusters": []object{{"name": "us", "recorders": 3}, {"name": "eu", "recorders": 3, "clock_offset": "-100ms"}, {"name": "ap", "recorders": 3, "clock_offset": "5h"}},
 		"links":    []object{{"between": []string{"us", "eu"}, "delay": "20ms"}, {"between": []string{"us", "ap"}, "delay": "40ms"}},
 	}
-	maps.Copy(topology, settings)
+	maps.Copy(f.topology, settings)
 	t.Cleanup(f.down)
-	if o := run("up", f.write("topology.yaml", topology), "--dir", f.standIn()); o.code != 0 {
-		t.Fatal(o)
-	}
+	f.start()
 	f.began = now()
+	for _, n := range f.nodes(func(n node) bool { return slices.Contains(recorded, n.Name) }) {
+		f.outputs[n.Name] = n.Stdout
+	}
 	return f
+}
+
+// largeHeap is in megabytes.
+func largeHeap() int {
+	if *long > 0 {
+		return 256
+	}
+	return 32
+}
+
+func newFleet(t *testing.T) *fleet {
+	t.Parallel()
+	f := &fleet{T: t, dir: folder(t), addresses: map[string]netip.AddrPort{}, outputs: map[string]string{}, tally: map[string]int{}}
+	t.Cleanup(func() {
+		f.Logf("seed %d: %v", *seed, f.tally)
+		if f.Failed() {
+			f.Log("what was done:\n" + strings.Join(f.diary, "\n"))
+		}
+	})
+	return f
+}
+
+func (f *fleet) start() {
+	if o := run("up", f.write("topology.yaml", f.topology), "--dir", f.standIn()); o.code != 0 {
+		f.Fatal(o)
+	}
 }
 
 func (f *fleet) down() {
 	if o := run("down", "--dir", f.standIn()); o.code != 0 {
 		f.Error(o)
 	}
-	f.Logf("seed %d: %v", *seed, f.tally)
-	if f.Failed() {
-		f.Log("what was done:\n" + strings.Join(f.diary, "\n"))
-	}
 }
 
 func (f *fleet) standIn() string { return filepath.Join(f.dir, "fleet") }
 
-func (f *fleet) ip(witness string) string {
-	return fmt.Sprint(f.subnet, 1+slices.Index(slices.Concat(recorded, stock), witness))
-}
+func (f *fleet) address(witness string) netip.AddrPort { return f.addresses[witness] }
 
 // write stores a value as JSON, which is YAML too, and returns the file's path.
 func (f *fleet) write(name string, v any) string {
@@ -117,7 +150,7 @@ func (f *fleet) write(name string, v any) string {
 
 // ask runs a command against the fleet's recorders.
 func (f *fleet) ask(args ...string) outcome {
-	o := run(append(args, "--config", filepath.Join(f.standIn(), "config.yaml"))...)
+	o := run(append(args, "--config", f.config)...)
 	// These two are for when things are going wrong, so they may fail only for want of any recorder.
 	if (args[0] == "status" || args[0] == "windows") && o.code != 0 && !strings.Contains(o.stderr, "no cluster can be read") {
 		f.Errorf("UNEXPLAINED: %v", o)

@@ -127,7 +127,7 @@ func TestTagFromTheFuture(t *testing.T) {
 	offset := slices.IndexFunc(words[:], func(w int64) bool { return w > boot-1e6 && w < boot+1e6 })
 	_, err = page.WriteAt(binary.LittleEndian.AppendUint64(nil, uint64(words[offset]+10e6)), 8*int64(offset))
 	must(t, err)
-	_, err = post(http.DefaultClient, fact.Message{ID: "ahead", Route: []fact.Hop{{IP: f.ip("us-2a")}, {IP: f.ip("us-1a"), Via: "tcp"}}})
+	_, err = post(http.DefaultClient, fact.Message{ID: "ahead", Route: []fact.Hop{{Witness: f.address("us-2a")}, {Witness: f.address("us-1a"), Via: "tcp"}}})
 	must(t, err)
 	signal(syscall.SIGCONT, agent)
 	time.Sleep(10 * time.Second)
@@ -138,7 +138,7 @@ func TestTagFromTheFuture(t *testing.T) {
 			f.checkRefusal(s)
 		} else if w, o := f.pull(s); o.code != 0 {
 			t.Errorf("LOST: %v", o)
-		} else if replayed := f.replayTwice(w); replayed != nil {
+		} else if replayed := f.replayTwice(w).said; replayed != nil {
 			f.checkOrder(w, f.readTruth(), replayed)
 		}
 	}

@@ -2,6 +2,7 @@ package promises
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -23,6 +24,7 @@ var (
 	seed    = flag.Uint64("seed", 1, "chooses the faults, their instants and the requests")
 	long    = flag.Duration("long", 0, "run each storm for this long, with longer faults and with those that need strace")
 	reprise = flag.String("reprise", "", "the program to check (default: build this repository's)")
+	built   = flag.String("witnesses", "", "the folder of a recorded and a stock witness (default: build them)")
 	keep    = flag.String("keep", "", "put the fleets in this folder, and leave those that fail")
 )
 
@@ -36,12 +38,15 @@ func TestMain(m *testing.M) {
 		log.Fatal(err)
 	}
 	defer os.RemoveAll(bin)
-	recordedWitness, stockWitness = filepath.Join(bin, "witness"), filepath.Join(bin, "stock")
 	if *reprise == "" {
 		*reprise = filepath.Join(bin, "reprise")
 		err = build("go", "-C", "../..", "build", "-o", *reprise, "./cmd/reprise")
 	}
-	if err := errors.Join(err, build(*reprise, "build", "-o", recordedWitness, "./witness"), build("go", "build", "-o", stockWitness, "./witness")); err != nil {
+	recordedWitness, stockWitness = filepath.Join(cmp.Or(*built, bin), "witness"), filepath.Join(cmp.Or(*built, bin), "stock")
+	if *built == "" {
+		err = errors.Join(err, build(*reprise, "build", "-o", recordedWitness, "./witness"), build("go", "build", "-o", stockWitness, "./witness"))
+	}
+	if err != nil {
 		os.RemoveAll(bin)
 		log.Fatal(err)
 	}
@@ -76,8 +81,10 @@ func (o outcome) String() string {
 }
 
 // run runs a command of Reprise's, and asks for JSON. One that hangs is killed, and so fails.
-func run(args ...string) outcome {
-	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
+func run(args ...string) outcome { return runFor(5*time.Minute, args...) }
+
+func runFor(patience time.Duration, args ...string) outcome {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	var stderr bytes.Buffer
 	cmd := exec.CommandContext(ctx, *reprise, append([]string{"--json"}, args...)...)

@@ -69,7 +69,7 @@ func (f *fleet) checkWhy(w window, events []event, live map[string]*testimony) {
 	// sooner reports whether a was surely written before b was begun, by the true clock.
 	sooner := func(a, b event) bool {
 		t := live[a.said.Name]
-		return t.written(t.place[a.said.ID]).To.Before(wall(b.said.At))
+		return t.written(t.place[a.said.ID]).To.Add(f.blur).Before(wall(b.said.At))
 	}
 	// A cause may pass through the client from an answer to a request that is made after it.
 	viaClient := func(a, b event) bool {

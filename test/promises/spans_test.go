@@ -33,6 +33,10 @@ func (s span) covers(o span) bool { return s.holds(o.From) && s.holds(o.To) }
 
 func (s span) length() time.Duration { return s.To.Sub(s.From) }
 
+func (s span) flags() []string {
+	return []string{"--from", s.From.Format(time.RFC3339Nano), "--to", s.To.Format(time.RFC3339Nano)}
+}
+
 // A window is a span that was pulled.
 type window struct {
 	span
@@ -42,9 +46,14 @@ type window struct {
 // spans asks how the recording stands. The answer is empty if no recorder can be reached.
 func (f *fleet) spans() []span { return list[span](f.T, f.ask("windows")) }
 
+// newWindow names a folder that does not exist.
+func (f *fleet) newWindow() string {
+	return filepath.Join(f.dir, fmt.Sprint("window-", f.windows.Add(1)))
+}
+
 func (f *fleet) pull(s span, flags ...string) (window, outcome) {
-	w := window{dir: filepath.Join(f.dir, fmt.Sprint("window-", f.windows.Add(1)))}
-	o := f.ask(append([]string{"pull", "--from", s.From.Format(time.RFC3339Nano), "--to", s.To.Format(time.RFC3339Nano), "-o", w.dir}, flags...)...)
+	w := window{dir: f.newWindow()}
+	o := f.ask(slices.Concat([]string{"pull", "-o", w.dir}, s.flags(), flags)...)
 	if o.code == 0 || o.code == refused {
 		w.span = one[span](f.T, o)
 	}
@@ -149,7 +158,9 @@ func (f *fleet) checkRefusal(s span) {
 func (f *fleet) auditAll(spans []span, w *watch, c *client) {
 	c.stop()
 	w.stop()
-	freeze(f.nodes(func(n node) bool { return n.Kind == "service" })...) // or their checkpoints would fill the disk
+	if f.topology != nil {
+		freeze(f.nodes(func(n node) bool { return n.Kind == "service" })...) // or their checkpoints would fill the disk
+	}
 	for _, once := range w.sealed {
 		if once.To.After(spans[len(spans)-1].To) {
 			once.To = spans[len(spans)-1].To
@@ -162,7 +173,7 @@ func (f *fleet) auditAll(spans []span, w *watch, c *client) {
 	for _, window := range w.pulled {
 		f.audit(window, c)
 	}
-	dice := f.dice("windows")
+	dice, pulled := f.dice("windows"), 0
 	for _, s := range spans {
 		f.count("ms "+s.State, int(s.length().Milliseconds()))
 		if s.State != "sealed" {
@@ -174,13 +185,17 @@ func (f *fleet) auditAll(spans []span, w *watch, c *client) {
 			if part.To = part.From.Add(2*epoch + upTo(dice, 4*epoch)).Truncate(time.Microsecond); part.To.After(s.To) {
 				part.To = s.To
 			}
-			window, o := f.pull(part, "--wait", "30s")
+			got, o := f.pull(part, "--wait", "30s")
 			if o.code != 0 {
 				f.Errorf("LOST: %v cannot be pulled: %v", part, o)
 				before = nil
 				continue
 			}
-			before = f.checkSeam(before, f.audit(window, c), window)
+			var further []func(window, *client, replay)
+			if pulled++; *long > 0 && pulled%4 == 2 {
+				further = f.everything()
+			}
+			before = f.checkSeam(before, f.audit(got, c, further...), got)
 		}
 	}
 }

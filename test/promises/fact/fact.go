@@ -2,7 +2,13 @@
 package fact
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
+	"net/netip"
+	"os"
+	"slices"
+	"strconv"
 
 	"golang.org/x/sys/unix"
 )
@@ -50,22 +56,42 @@ type Message struct {
 	Route   []Hop  `json:"route,omitempty"` // where it has yet to go
 	Padding string `json:"padding,omitempty"`
 	Clock   Clock  `json:"clock,omitempty"`
+	Rounds  int    `json:"rounds,omitempty"` // of Toil, which the answer has in Result
+	Result  uint64 `json:"result,omitempty"`
 
 	// An answer has the facts that each witness printed as it got the request and as it answered.
 	Trail  []Fact `json:"trail,omitempty"`
 	Failed string `json:"failed,omitempty"`
 }
 
-// A Hop is the address of a witness, and the protocol to reach it by.
-type Hop struct{ IP, Via string }
+// Toil keeps a core and the collector busy, and gives a result that can be checked.
+func Toil(id string, rounds int) uint64 {
+	sum := sha256.Sum256([]byte(id))
+	for range rounds {
+		sum = sha256.Sum256(slices.Repeat(sum[:], 8))
+	}
+	return binary.LittleEndian.Uint64(sum[:])
+}
 
-// Ports are where a witness listens for each protocol.
-var Ports = map[string]string{"http": ":7001", "grpc": ":7002", "tcp": ":7003", "udp": ":7004"}
+// A Hop is the address of a witness, and the protocol to reach it by.
+type Hop struct {
+	Witness netip.AddrPort
+	Via     string
+}
+
+// Address is where the witness listens for that protocol: each has a port, from the witness's own on.
+func (h Hop) Address() string {
+	next := slices.Index([]string{"http", "grpc", "tcp", "udp"}, h.Via)
+	return netip.AddrPortFrom(h.Witness.Addr(), h.Witness.Port()+uint16(next)).String()
+}
+
+// booted makes the monotonic clocks of several machines agree. On one machine it is not set.
+var booted, _ = strconv.ParseInt(os.Getenv("WITNESS_BOOTED"), 10, 64)
 
 // Now reads the machine's monotonic clock, in µs. All the nodes of a stand-in share it, whatever
 // their wall clocks say, so it is the true time.
 func Now() int64 {
 	var t unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &t) // this clock cannot fail
-	return t.Nano() / 1000
+	return booted + t.Nano()/1000
 }

@@ -1,15 +1,17 @@
 // Witness passes requests along their routes, and prints a fact for everything that it does.
 //
-//	witness NAME IP
+//	witness [-heap MB] NAME IP:PORT
 package main
 
 import (
 	"encoding/json"
+	"flag"
 	"fmt"
 	"hash/crc32"
 	"log"
 	"maps"
 	"math/rand/v2"
+	"net/netip"
 	"os"
 	"runtime"
 	"sync"
@@ -22,6 +24,9 @@ import (
 // and the other only in memory.
 var spoken, unspoken uint32
 
+// spoke counts the facts that have been printed, for the checker to look at in a replay.
+var spoke int64
+
 // ballast makes a checkpoint take long enough to be struck.
 var ballast = make([]uint32, 1<<19)
 
@@ -30,21 +35,25 @@ type witness struct {
 	last  fact.ID
 	clock fact.Clock
 	state uint32
+	heap  heap
 }
 
 func main() {
-	if len(os.Args) != 3 {
-		log.Fatal("usage: witness NAME IP")
+	megabytes := flag.Int("heap", 0, "keep this many megabytes, on which every fact depends")
+	flag.Parse()
+	address, err := netip.ParseAddrPort(flag.Arg(1))
+	if err != nil {
+		log.Fatal("usage: witness [-heap MB] NAME IP:PORT")
 	}
 	for i := range ballast {
 		ballast[i] = uint32(i)
 	}
 	runtime.KeepAlive(&unspoken)
 	unspoken++
-	w := &witness{last: fact.ID{Name: os.Args[1], Life: fact.Now()}, clock: fact.Clock{}}
+	w := &witness{last: fact.ID{Name: flag.Arg(0), Life: fact.Now()}, clock: fact.Clock{}, heap: newHeap(*megabytes)}
 	w.note("began", &fact.Message{})
 	for via, serve := range servers {
-		go func() { log.Fatal(via, ": ", serve(os.Args[2]+fact.Ports[via], w.handle)) }()
+		go func() { log.Fatal(via, ": ", serve(fact.Hop{Witness: address, Via: via}.Address(), w.handle)) }()
 	}
 	for range time.Tick(100 * time.Millisecond) {
 		w.note("ticked", &fact.Message{})
@@ -59,12 +68,14 @@ func (w *witness) note(did string, m *fact.Message) fact.Fact {
 	w.clock.Merge(m.Clock)
 	w.clock[w.last.Name] = [2]int64{w.last.Life, w.last.N}
 	w.state = crc32.Update(w.state^spoken, crc32.IEEETable, fmt.Append(nil, m.ID, m.Padding, m.Failed, rand.Uint32()))
+	w.state = w.heap.stir(w.state)
 	ballast[w.state%1024] = w.state
 
 	f := fact.Fact{ID: w.last, At: fact.Now(), Did: did, Message: m.ID, Clock: maps.Clone(w.clock), State: w.state}
 	if err := json.NewEncoder(os.Stdout).Encode(f); err != nil {
 		log.Fatal(err)
 	}
+	spoke++
 	return f
 }
 
@@ -75,14 +86,16 @@ func (w *witness) handle(request *fact.Message) *fact.Message {
 		hop := request.Route[0]
 		onward := &fact.Message{ID: request.ID + ">", Route: request.Route[1:], Padding: request.Padding}
 		onward.Clock = w.note("sent", onward).Clock
-		if err := callers[hop.Via](hop.IP+fact.Ports[hop.Via], onward, answer); err != nil {
+		if err := callers[hop.Via](hop.Address(), onward, answer); err != nil {
 			answer = &fact.Message{ID: onward.ID, Failed: err.Error()}
 			w.note("failed", answer)
 		} else {
 			w.note("heard", answer)
 		}
 	}
-	answer.ID = request.ID
+	if answer.ID = request.ID; request.Rounds > 0 {
+		answer.Result = fact.Toil(request.ID, request.Rounds)
+	}
 	answered := w.note("answered", answer)
 	answer.Clock, got.Clock, answered.Clock = answered.Clock, nil, nil
 	answer.Trail = append(append([]fact.Fact{got}, answer.Trail...), answered)

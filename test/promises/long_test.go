@@ -1,0 +1,117 @@
+package promises
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"reprise.dev/promises/fact"
+)
+
+func onlyIfLong(t *testing.T, why string) {
+	if *long == 0 {
+		t.Skip("run it with -long: ", why)
+	}
+}
+
+// Large heaps take a while to copy, and are written to meanwhile, so here many faults fall within a checkpoint.
+func TestStormOnLargeHeaps(t *testing.T) {
+	onlyIfLong(t, "its replays are slow")
+	f := up(t, recorded, nil, "us-1a", "eu-1a")
+	c, w := f.load(recorded), f.watch()
+	storm{fleet: f, client: c}.blow()
+	f.auditAll(f.awaitWhole(), w, c)
+}
+
+// A witness is given more work than one core can do. It must go on answering rightly, the time that
+// it spends on all cores must be refused for that reason, and afterwards it must be recorded again.
+func TestOutgrowingACore(t *testing.T) {
+	onlyIfLong(t, "it needs idle cores")
+	const victim = "us-2a"
+	f := up(t, recorded, nil, victim)
+	c, w := f.load(recorded), f.watch()
+	pid := f.node(victim).Pid
+	web := &http.Client{Timeout: time.Minute, Transport: &http.Transport{MaxIdleConnsPerHost: 32}}
+	var sent atomic.Int64
+	var spans []span
+	for range 3 {
+		f.note("overwork", victim)
+		began := now()
+		stop := background(func(stopped <-chan struct{}) {
+			var clients sync.WaitGroup
+			for range 32 {
+				clients.Go(func() {
+					for sleep(50*time.Millisecond, stopped) {
+						request := fact.Message{ID: fmt.Sprint("toil-", sent.Add(1)), Rounds: 10_000, Route: []fact.Hop{{Witness: f.address(victim)}}}
+						if _, err := post(web, request); err != nil {
+							t.Errorf("HARM: %v", err)
+							return
+						}
+					}
+				})
+			}
+			clients.Wait()
+		})
+		outgrew := func(s span) bool {
+			return s.To.After(began) && slices.ContainsFunc(s.Holes, func(h hole) bool { return h.Process == victim && strings.Contains(h.Cause, "outgrew") })
+		}
+		if !within(time.Minute, func() bool { return slices.ContainsFunc(f.spans(), outgrew) }) {
+			t.Errorf("NO FAULT: %s stays on one core, or has none to itself: %v", victim, f.spans())
+		}
+		time.Sleep(epoch)
+		stop()
+		spans = f.awaitSealing()
+	}
+	f.count("answers checked", int(sent.Load()))
+	if n := f.node(victim); n.Pid != pid {
+		complaints, _ := os.ReadFile(n.Stderr)
+		t.Errorf("HARM: %s died: %.1500s", victim, complaints)
+	}
+	f.auditAll(spans, w, c)
+}
+
+// A pinned window outlives all around it, and what has expired is refused.
+func TestPinOutlastsRetention(t *testing.T) {
+	onlyIfLong(t, "nothing is deleted for a quarter of an hour")
+	f := up(t, recorded, object{"keep_for": "1m"})
+	c := f.load(recorded)
+	time.Sleep(10 * epoch)
+	sealed := f.awaitWhole()[0]
+	pinned := span{From: sealed.To.Add(-3 * epoch), To: sealed.To}
+	if o := f.ask(append([]string{"pin", "add", "incident"}, pinned.flags()...)...); o.code != 0 {
+		t.Fatal(o)
+	}
+	deletions := func(n node) int {
+		said, _ := os.ReadFile(n.Stderr)
+		return strings.Count(string(said), "deleted")
+	}
+	// Each recorder must have deleted something since the pinned window's own time came.
+	time.Sleep(16*time.Minute + 10*epoch)
+	if !within(10*time.Minute, func() bool {
+		return len(f.nodes(func(n node) bool { return n.Kind == "recorder" && deletions(n) == 0 })) == 0
+	}) {
+		t.Errorf("GROWTH: some recorder deletes nothing: %v", f.ask("status"))
+	}
+	c.stop()
+	for _, n := range f.nodes(func(n node) bool { return n.Kind == "recorder" }) {
+		f.count("deletions", deletions(n))
+	}
+	if _, o := f.pull(span{From: pinned.To, To: pinned.To.Add(epoch)}); o.code == 0 || !strings.Contains(o.stderr, "expired") {
+		t.Errorf("PASSED OFF: only the start of this is pinned: %v", o)
+	}
+	latest := f.awaitSealing()
+	last := latest[len(latest)-1].To
+	for _, s := range []span{pinned, {From: last.Add(-10 * epoch), To: last}} {
+		if w, o := f.pull(s); o.code != 0 {
+			t.Errorf("LOST: %v is to be kept: %v", s, o)
+		} else {
+			f.audit(w, c)
+		}
+	}
+}

@@ -1,0 +1,208 @@
+package promises
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"reprise.dev/promises/fact"
+)
+
+// All that an engineer can ask of a window must agree with what happened. Midway the fleet stops,
+// and starts again with its wall clocks hours from where they were.
+func TestQuestions(t *testing.T) {
+	f := up(t, recorded, nil, "us-2a")
+	c, w := f.load(recorded), f.watch()
+	time.Sleep(2 * epoch)
+	w.stop() // with every recorder down, there is nobody to ask
+	f.note("step the wall clocks")
+	stopped := now()
+	f.down()
+	for i, host := range f.topology["hosts"].([]object) {
+		host["clock_offset"] = []string{"-3h", "37h", "2s", "-2s"}[i]
+	}
+	f.topology["clusters"].([]object)[2]["clock_offset"] = "-5h"
+	f.start()
+	spans := f.awaitSealing()
+	c.stop()
+	// To the recording, hosts that were down have restarted, and that is a hole.
+	if len(spans) != 3 || spans[0].State != "sealed" || spans[0].To.Before(stopped) {
+		t.Fatalf("NOT SEALED: the fleet was down just once, from %s: %v", show(stopped), spans)
+	}
+	f.checkRefusal(spans[1])
+	for i, further := range map[int][]func(window, *client, replay){0: f.everything(), 2: nil} {
+		if whole, o := f.pull(spans[i]); o.code != 0 {
+			t.Errorf("LOST: %v", o)
+		} else {
+			f.audit(whole, c, further...)
+		}
+	}
+}
+
+// everything is the checks that are too slow to be made of every window.
+func (f *fleet) everything() []func(window, *client, replay) {
+	return []func(window, *client, replay){f.checkParts, f.checkInterruptedPull, f.checkSearches, f.checkState, f.checkMask, f.checkReruns}
+}
+
+// story picks a call that was answered within a window, if there is any.
+func (f *fleet) story(w window, c *client, purpose string) (call, bool) {
+	calls := slices.DeleteFunc(c.between(w.inner()), func(made call) bool {
+		return made.err != nil || !w.inner().holds(made.done) || len(made.padding) < 20
+	})
+	if len(calls) == 0 {
+		return call{}, false
+	}
+	return pick(f.dice(purpose+w.dir[len(f.dir):]), calls), true
+}
+
+// A finding is a line of `reprise find`.
+type finding struct {
+	event
+	Body    string
+	Linking bool
+}
+
+// checkSearches looks for a request in a window, and then with no window at all.
+func (f *fleet) checkSearches(w window, c *client, _ replay) {
+	made, any := f.story(w, c, "search")
+	if !any {
+		return
+	}
+	o := run("find", w.dir, made.id)
+	f.checkFindings(made, list[finding](f.T, o), o)
+
+	dir := f.newWindow()
+	defer os.RemoveAll(dir)
+	o = f.ask("history", made.id, "--around", made.due.Add(time.Second).Format(time.RFC3339Nano), "-o", dir)
+	f.checkFindings(made, one[struct{ Events []finding }](f.T, o).Events, o)
+}
+
+// checkFindings wants every line that was printed about a call, and a message for each that tells of one.
+func (f *fleet) checkFindings(made call, found []finding, o outcome) {
+	if o.code != 0 {
+		f.Errorf("NOT EXACT: %v", o)
+		return
+	}
+	f.count("searches", 1)
+	var lines, printed []string
+	messages := map[string]int{}
+	for _, e := range found {
+		if e.Kind == "output" {
+			lines = append(lines, strings.TrimSpace(e.Text))
+		} else if holds := strings.Contains(e.Body, made.id); holds {
+			messages[e.Process+" "+e.Kind]++
+		} else if !e.Linking {
+			f.Errorf("FALSE STORY: %s does not hold %s: %v", e.ID, made.id, o)
+		}
+	}
+	for name, live := range f.readTruth() {
+		for i, said := range live.facts {
+			if !strings.HasPrefix(said.Message, made.id) {
+				continue
+			}
+			printed = append(printed, string(bytes.TrimSpace(live.lines[i])))
+			kind := map[string]string{"got": "deliver", "heard": "deliver", "sent": "send", "answered": "send"}[said.Did]
+			if messages[name+" "+kind]--; messages[name+" "+kind] < 0 {
+				f.Errorf("MISSED: %v %s %s, and no such message is listed: %v", said.ID, said.Did, said.Message, o)
+			}
+		}
+	}
+	if !slices.Equal(slices.Sorted(slices.Values(lines)), slices.Sorted(slices.Values(printed))) {
+		f.Errorf("MISSED: %d lines were printed about %s, and these are %d: %v", len(printed), made.id, len(lines), o)
+	}
+}
+
+// checkState looks inside witnesses as they print, for the state that they printed live.
+func (f *fleet) checkState(w window, _ *client, _ replay) {
+	outputs, dice := list[event](f.T, run("events", w.dir, "--kind", "output")), f.dice("state"+w.dir[len(f.dir):])
+	for range min(3, len(outputs)) {
+		e := pick(dice, outputs)
+		if json.Unmarshal([]byte(e.Text), &e.said) != nil {
+			continue
+		}
+		f.count("states", 1)
+		o := run("state", w.dir, e.ID, "--print", fmt.Sprintf("main.ballast[%d]", e.said.State%1024), "--print", "main.spoke")
+		got := one[struct{ Values []struct{ Value string } }](f.T, o).Values
+		if o.code != 0 || len(got) != 2 || got[0].Value != fmt.Sprint(e.said.State) || got[1].Value != fmt.Sprint(e.said.N-1) {
+			f.Errorf("FALSE STORY: %v was printed in state %d, and not %v: %v", e.said.ID, e.said.State, got, o)
+		}
+	}
+}
+
+// checkMask exports a request, which must show what the client sent; and then, masked, the whole window.
+func (f *fleet) checkMask(w window, c *client, _ replay) {
+	made, any := f.story(w, c, "mask")
+	if !any {
+		return
+	}
+	export := func(flags ...string) []byte {
+		path := w.dir + ".json"
+		defer os.Remove(path)
+		if o := run(append([]string{"export", w.dir, "--format", "otlp", "-o", path}, flags...)...); o.code != 0 {
+			f.Errorf("NOT EXACT: %v", o)
+		}
+		text, _ := os.ReadFile(path) // its absence has just been reported
+		return text
+	}
+	plain, masked := export("--about", made.id), export("--mask", "padding")
+	if !bytes.Contains(plain, []byte(made.padding[:20])) || !bytes.Contains(masked, []byte(made.id)) {
+		f.Errorf("MISSED: an export of %v lacks %s", w, made.id)
+	}
+	f.count("exports", 1)
+	for _, made := range c.between(w.span) {
+		if len(made.padding) >= 20 && bytes.Contains(masked, []byte(made.padding[:20])) {
+			f.Errorf("LEAK: a masked export of %v has the padding of %s", w, made.id)
+			return
+		}
+	}
+}
+
+// checkReruns makes a message late by nothing, which must change nothing; and then by enough for
+// its receiver to notice, which must give a window that replays and does not pass for the truth.
+func (f *fleet) checkReruns(w window, c *client, truth replay) {
+	made, any := f.story(w, c, "rerun")
+	if !any {
+		return
+	}
+	found := list[finding](f.T, run("find", w.dir, made.id))
+	first := slices.IndexFunc(found, func(e finding) bool { return e.Kind == "deliver" })
+	if first < 0 {
+		f.Errorf("MISSED: %s is never delivered in %v", made.id, w)
+		return
+	}
+	for _, delay := range []time.Duration{0, margin / 2} {
+		again := window{w.span, f.newWindow()}
+		o := run("rerun", w.dir, "--delay", fmt.Sprint(found[first].ID, "=", delay), "-o", again.dir)
+		got := one[struct {
+			Derived string
+			First   *string `json:"first_difference"`
+		}](f.T, o)
+		f.count("reruns", 1)
+		if o.code != 0 || got.Derived == "" || (got.First == nil) != (delay == 0) {
+			f.Errorf("FALSE RERUN: %v", o)
+		} else if o := run("check", again.dir); o.code != 0 {
+			f.Errorf("FALSE RERUN: %v", o)
+		} else if r := f.replayTwice(again); r.saysAs(truth) != (delay == 0) {
+			f.Errorf("FALSE RERUN: with %s late by %v, the lines of %v are the same: %v", found[first].ID, delay, w, delay != 0)
+		} else if delay > 0 && r.said != nil {
+			f.checkLateness(made, delay, r)
+		}
+		os.RemoveAll(again.dir)
+		os.RemoveAll(again.dir + ".logs")
+	}
+}
+
+// checkLateness wants a rerun's first witness to get a call later than it did live, by its own clock.
+func (f *fleet) checkLateness(made call, delay time.Duration, r replay) {
+	live := made.trail[0]
+	facts := r.said[live.Name].facts
+	i := slices.IndexFunc(facts, func(said fact.Fact) bool { return said.Message == made.id })
+	if i >= 0 && wall(facts[i].At).Sub(wall(live.At)) < delay/2 {
+		f.Errorf("FALSE RERUN: %s is to be late by %v, yet %v is at %s, and was at %s", made.id, delay, facts[i].ID, show(wall(facts[i].At)), show(wall(live.At)))
+	}
+}
