@@ -170,7 +170,8 @@ func (t *tracer) span(first, reply line) {
 	}
 	if s.SpanID = t.id(16, shared, s.Kind); first.Flow != 0 && first.Kind == inspect.Deliver {
 		sender := map[int]int{serverSpan: clientSpan, clientSpan: serverSpan, consumerSpan: producerSpan}[s.Kind]
-		s.ParentID = t.id(16, shared, sender)
+		// One write may arrive in several reads, and each is a span of its own.
+		s.SpanID, s.ParentID = t.id(16, shared, s.Kind, first.ID), t.id(16, shared, sender)
 	}
 	p := first.Segment.Process
 	if t.spans[p] = append(t.spans[p], s); len(t.spans[p]) == spansAtOnce {
