@@ -149,6 +149,8 @@ func TestTheOperatorsEtcdServesInstead(t *testing.T) {
 	f.StartAll()
 	defer f.StopAll()
 	join(t, f.Dial(config.RoleAgent).Cluster("us"), "host")
+	f.Stop("us-3") // once they have all met, two are enough
+	join(t, f.DialInsider().Cluster("us"), "another")
 	if revision := operators.Server.KV().Rev(); revision < 2 {
 		t.Errorf("the operator's etcd is at revision %d", revision)
 	}

@@ -127,8 +127,15 @@ func (r *recording) awaitDraft() {
 
 func TestSIGKILLWhileALargeHeapIsCopied(t *testing.T) {
 	t.Parallel()
+	t.Run("early", func(t *testing.T) { killWhileCopying(t, 1) })
+	t.Run("later", func(t *testing.T) { killWhileCopying(t, 2) })
+}
+
+// The draft of the last of the checkpoints may be the one that the kill spoils.
+func killWhileCopying(t *testing.T, checkpoints int64) {
+	t.Parallel()
 	r := startEndless(t, "largeheap", allowed)
-	r.awaitCheckpoints(2) // the second's draft may be the one that the kill spoils
+	r.awaitCheckpoints(checkpoints)
 	r.awaitDraft()
 	r.end("largeheap", syscall.SIGKILL)
 	for start := time.Now(); len(r.files("*.part")) > 0; time.Sleep(10 * time.Millisecond) {
@@ -138,7 +145,7 @@ func TestSIGKILLWhileALargeHeapIsCopied(t *testing.T) {
 	}
 	again := replay(t, r.finish().Dir())[0]
 	requireAllButOneLine(t, read(t, r.in("largeheap.out")), again.stdout)
-	if again.Verified == 0 {
+	if checkpoints > 1 && again.Verified == 0 {
 		t.Error("no checkpoint was verified")
 	}
 }
