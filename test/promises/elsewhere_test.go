@@ -3,6 +3,7 @@ package promises
 import (
 	"encoding/json"
 	"flag"
+	"fmt"
 	"io"
 	"net/http"
 	"net/netip"
@@ -40,7 +41,7 @@ func TestFleetElsewhere(t *testing.T) {
 	spans := f.awaitSealing()
 	c.stop()
 	for _, s := range spans {
-		t.Logf("%v %.300v", s, s.Holes)
+		t.Logf("%v %v %.300v", s, s.Absent, fmt.Sprint(s.Holes))
 	}
 	for _, made := range c.between(span{From: began, To: now()}) {
 		if f.count("calls made", 1); made.err != nil {

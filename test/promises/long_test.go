@@ -36,6 +36,7 @@ func TestOutgrowingACore(t *testing.T) {
 	const victim = "us-2a"
 	f := up(t, recorded, nil, victim)
 	c, w := f.load(recorded), f.watch()
+	time.Sleep(epoch)
 	pid := f.node(victim).Pid
 	web := &http.Client{Timeout: time.Minute, Transport: &http.Transport{MaxIdleConnsPerHost: 32}}
 	var sent atomic.Int64

@@ -77,6 +77,8 @@ func Toil(id string, rounds int) uint64 {
 type Hop struct {
 	Witness netip.AddrPort
 	Via     string
+	// Outside marks a hop that is documented to count as outside the recording. It carries no clock.
+	Outside bool
 }
 
 // Address is where the witness listens for that protocol: each has a port, from the witness's own on.

@@ -85,11 +85,16 @@ func (w *witness) handle(request *fact.Message) *fact.Message {
 	if len(request.Route) > 0 {
 		hop := request.Route[0]
 		onward := &fact.Message{ID: request.ID + ">", Route: request.Route[1:], Padding: request.Padding}
-		onward.Clock = w.note("sent", onward).Clock
+		if sent := w.note("sent", onward); !hop.Outside {
+			onward.Clock = sent.Clock
+		}
 		if err := callers[hop.Via](hop.Address(), onward, answer); err != nil {
 			answer = &fact.Message{ID: onward.ID, Failed: err.Error()}
 			w.note("failed", answer)
 		} else {
+			if hop.Outside {
+				answer.Clock = nil
+			}
 			w.note("heard", answer)
 		}
 	}
