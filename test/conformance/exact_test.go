@@ -65,6 +65,7 @@ var programs = []program{
 	{name: "quit", from: plain, status: 2},
 	{name: "exit", from: plain, status: 7},
 	{name: "signaled", from: plain, status: -int(syscall.SIGTERM)},
+	{name: "reraised", from: plain, status: -int(syscall.SIGTERM)},
 	{name: "signals", from: plain, pair: true},
 
 	{name: "tcp", from: plain, pair: true},

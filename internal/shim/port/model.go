@@ -196,6 +196,12 @@ func modelOf(c *Call) model {
 		110, 111, 112, 121, 124, // getppid, getpgrp, setsid, getpgid, getsid
 		140, 141, 186, 234, 434: // getpriority, setpriority, gettid, tgkill, pidfd_open
 		return with(0)
+	case kernel.SysSigaction:
+		// Some services restore a signal's default, so as to die of it. Those signals are blocked and
+		// come as events, so that changes nothing. A handler of the service's own would run unseen.
+		if signal := c.Args[0] - 1; signal < 64 && AsyncSignals>>signal&1 != 0 && c.Args[1] != 0 && c.Args[2] == 0 && *kernel.At[uintptr](c.Args[1]) == 0 {
+			return with(0, in(1, 32))
+		}
 	case 105, 106, 113, 114, 117, 119: // setuid, setgid and their kin
 		return with(Identity)
 	case 116: // setgroups

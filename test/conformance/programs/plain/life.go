@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+	"unsafe"
 
 	. "example.com/programs/program"
 )
@@ -188,4 +189,19 @@ func handoff(ctx context.Context) {
 		fmt.Printf("%s\n", Must(io.ReadAll(c)))
 		Check(errors.Join(child.Wait(), c.Close(), file.Close(), l.Close()))
 	})
+}
+
+// reraises ends as etcd does: it catches a signal, restores the default behind Go's back, and sends it again.
+func reraises(ctx context.Context) {
+	caught := make(chan os.Signal, 1)
+	signal.Notify(caught, syscall.SIGTERM)
+	Repeat(ctx, func(i int) { fmt.Println(i) })
+	Check(syscall.Kill(os.Getpid(), syscall.SIGTERM))
+	fmt.Println(<-caught)
+	signal.Stop(caught)
+	var byDefault [4]uint64
+	_, _, errno := syscall.Syscall6(syscall.SYS_RT_SIGACTION, uintptr(syscall.SIGTERM), uintptr(unsafe.Pointer(&byDefault)), 0, 8, 0, 0)
+	Assert(errno == 0, "sigaction: %v", errno)
+	Check(syscall.Kill(os.Getpid(), syscall.SIGTERM))
+	time.Sleep(time.Minute)
 }

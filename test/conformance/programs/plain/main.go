@@ -48,6 +48,7 @@ func main() {
 		"quit":     quits,
 		"exit":     exits,
 		"signaled": diesOfSignal,
+		"reraised": reraises,
 
 		"sharedmap":  sharedMapping,
 		"unmodelled": unmodelledCall,
