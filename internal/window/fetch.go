@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/window/packs"
 )
@@ -44,7 +46,15 @@ func Write(ctx context.Context, dir string, m *Manifest, source Source) (bytes i
 	if err := Replaceable(dir); err != nil {
 		return 0, err
 	}
-	return bytes, errors.Join(os.RemoveAll(dir), os.Rename(scratch, dir))
+	return bytes, replace(dir, scratch)
+}
+
+// replace puts one folder in another's place: in one step, if the file system can.
+func replace(dir, with string) error {
+	if unix.Renameat2(unix.AT_FDCWD, with, unix.AT_FDCWD, dir, unix.RENAME_EXCHANGE) == nil {
+		return os.RemoveAll(with)
+	}
+	return errors.Join(os.RemoveAll(dir), os.Rename(with, dir))
 }
 
 // reserve makes a folder if need be, and keeps others out of it until the result is closed.

@@ -77,10 +77,13 @@ func TestWideningFetchesOnlyWhatIsNew(t *testing.T) {
 	all := s.given
 	ok(t, s.pull(t, dir, s.whole.From+300, window.Share{}, -1))
 	rest := all - s.given
-	if err := s.pull(t, dir, s.whole.To, window.Share{}, 1); !errors.Is(err, errCut) {
-		t.Fatal(err)
+	// The second try once cut the tails off packs that it shared with the window.
+	for _, limit := range []int{1, 0} {
+		if err := s.pull(t, dir, s.whole.To, window.Share{}, limit); !errors.Is(err, errCut) {
+			t.Fatal(err)
+		}
+		ok(t, windowtest.Open(t, dir).Verify(t.Context()))
 	}
-	ok(t, windowtest.Open(t, dir).Verify(t.Context()))
 	ok(t, s.pull(t, dir, s.whole.To, window.Share{}, rest-1))
 	w := windowtest.Open(t, dir)
 	ok(t, w.Verify(t.Context()))

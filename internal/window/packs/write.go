@@ -3,6 +3,7 @@ package packs
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -75,7 +76,7 @@ func (w *Writer) adopt(found []entry) error {
 			} else if packs[i] = entries[:sound]; sound == 0 {
 				return nil
 			}
-			return os.Truncate(filepath.Join(w.dir, packFile(entries[0].pack)), entries[sound-1].end())
+			return cut(filepath.Join(w.dir, packFile(entries[0].pack)), entries[sound-1].end())
 		})
 	}
 	if err := g.Wait(); err != nil {
@@ -91,6 +92,24 @@ func (w *Writer) adopt(found []entry) error {
 		}
 	}
 	return nil
+}
+
+// cut puts the start of a file in its place. It leaves the file itself alone, which may be borrowed.
+func cut(path string, size int64) error {
+	whole, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer whole.Close()
+	start, err := os.CreateTemp(filepath.Dir(path), "cut") // tidy removes one that is left behind
+	if err != nil {
+		return err
+	}
+	_, err = io.CopyN(start, whole, size)
+	if err := errors.Join(err, start.Close()); err != nil {
+		return err
+	}
+	return os.Rename(start.Name(), path)
 }
 
 func (w *Writer) has(h format.Hash) bool { _, ok := w.entries[h]; return ok }
