@@ -49,7 +49,7 @@ func TestOutgrowingACore(t *testing.T) {
 			for range 32 {
 				clients.Go(func() {
 					for sleep(50*time.Millisecond, stopped) {
-						request := fact.Message{ID: fmt.Sprint("toil-", sent.Add(1)), Rounds: 10_000, Route: []fact.Hop{{Witness: f.address(victim)}}}
+						request := fact.Message{ID: fmt.Sprint("toil-", sent.Add(1)), Rounds: 30_000, Route: []fact.Hop{{Witness: f.address(victim)}}}
 						if _, err := post(web, request); err != nil {
 							t.Errorf("HARM: %v", err)
 							return

@@ -78,7 +78,16 @@ func (f *fleet) checkSearches(w window, c *client, _ replay) {
 
 	dir := f.newWindow()
 	defer os.RemoveAll(dir)
-	o = f.ask("history", made.id, "--around", made.due.Add(time.Second).Format(time.RFC3339Nano), "-o", dir)
+	around := slices.MinFunc([]time.Time{made.due.Add(time.Second), w.To}, time.Time.Compare)
+	o = f.ask("history", made.id, "--around", around.Format(time.RFC3339Nano), "-o", dir)
+	if o.code == refused {
+		// It pulls whole epochs, and may be refused one that has a hole somewhere else in it.
+		epoch := one[span](f.T, o)
+		if slices.ContainsFunc(f.spans(), func(s span) bool { return s.State != "sealed" && s.overlaps(epoch) }) {
+			f.count("histories refused", 1)
+			return
+		}
+	}
 	f.checkFindings(made, one[struct{ Events []finding }](f.T, o).Events, o)
 }
 
