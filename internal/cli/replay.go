@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"runtime/debug"
-	"slices"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -133,13 +132,10 @@ func (a *app) printReplay(r *replay.Report, err error) error {
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%.16s\t%.16s\n", p.Name, p.Events, p.Deliveries, p.Checkpoints, p.MessageDigest, p.StateDigest)
 	}
 	err = table.Flush()
-	const shown = 5 // a quiet fleet has one for most of its processes
-	unconfirmed := slices.DeleteFunc(slices.Clone(r.Processes), func(p replay.Process) bool { return p.Unconfirmed == replay.Unconfirmed{} })
-	for _, p := range unconfirmed[:min(shown, len(unconfirmed))] {
-		fmt.Fprintln(a.stdout, p.Unconfirmed)
-	}
-	if len(unconfirmed) > shown {
-		fmt.Fprintf(a.stdout, "So it is with %d more processes' last writes, which --json lists.\n", len(unconfirmed)-shown)
+	for _, p := range r.Processes {
+		if p.Unconfirmed != (replay.Unconfirmed{}) {
+			fmt.Fprintln(a.stdout, p.Unconfirmed)
+		}
 	}
 	_, last := fmt.Fprintf(a.stdout, "Exact: %d events, %d deliveries and %d checkpoints' memory matched, in %.1f s (%.1f s of CPU).\n",
 		r.Events, r.Deliveries, r.Checkpoints, r.Seconds, r.CPUSeconds)
