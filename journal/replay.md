@@ -1,4 +1,4 @@
-# Replay: the sandbox, the schedule, and what they cost
+# Replay: the sandbox, the schedule, and parts
 
 All figures are from one virtual machine of 32 cores that was shared and busy (load average 40 to 330), so trust the
 ratios and not the last digit.
@@ -27,10 +27,9 @@ address space, so `pagemap` says which pages to read.
 
 ## The schedule
 
-There is no global order. A process is fed until it comes to a read whose write has not been regenerated. One goroutine for
-each epoch moves the bytes, over epoll, so there are no locks between processes. A pass over the logs beforehand counts the
-readers of each write. That frees regenerated bytes exactly, finds a missing send before anything runs, and, started from one
-event, is the causal past that `state` needs.
+There is no global order. A process is fed until it comes to a read whose write has not been regenerated. A pass over the logs
+beforehand counts the readers of each write. That frees regenerated bytes exactly, finds a missing send before anything runs, and, started
+from one event, is the causal past that `state` needs. [replay-speed.md](replay-speed.md) has how processes get cores, and what that costs.
 
 **The first divergence must be the same every time**, though processes race. So a divergence ends only its own process, the
 others run on up to its time, and the earliest wins. A process that *dies* is harder, since it takes its unsent progress with
@@ -41,44 +40,17 @@ One false divergence was found all the same. A log that ends (at the cut, or by 
 next question, and a SHA-256 loop was reported as spinning after 44 s. The last answer now stops the process at its next
 preemption check.
 
-## What a replay costs: the target of 0.25x is missed
+## Parts
 
-Larkspur, 36 processes at 75 messages a second each, 106,000 messages, 1.87 million events. The services used 29.4 s of CPU live.
+A part is consecutive epochs, since an epoch ends in the images that the next begins with. They are divided by counts of events in the
+manifest, so every machine computes the same division without asking another. A verdict names its window by an *outline*, the hash of which events
+of which processes it holds. The manifest's own hash would not do: a part does not know the names of chunks that it never fetched.
 
-| Replay | CPU | Wall | Voluntary switches |
-|---|---|---|---|
-| As first written, on any core | 27.2 to 29.4 s | 9 to 11 s | 308,000 |
-| All on one core | 21.0 s | 21 s | 313,000 |
-| All on one core, as `SCHED_BATCH` | 18.1 s | 18 s | 313,000 |
-| With reads of up to 32 bytes kept (gRPC's pings: 45% of reads) | 25.5 and 26.7 s, against 25.2 and 26.0 | 10 to 14 s | 217,000 and 233,000 |
-| With reads of up to 64 bytes kept | 25.6 and 25.1 s | 10 to 17 s | 186,000 and 201,000 |
-| With **every** payload kept (83 MB, against 10) | 12.1 and 12.0 s | 2.1 to 2.8 s | 15,000 |
+Message digests are sums, and a divergence carries its place in the stored order, so merging needs no window and no order. A part that comes to no
+verdict removes its file, lest an earlier run's be merged in its place.
 
-The guess was that batches would be large, and that the cost would be ours to tune. Both were wrong.
-
-- A caller's log has the reply to one request before the sending of the next, so a lightly loaded service can never be more
-  than about one message ahead of its peers. Every message is a hand-off, as it was live.
-- What a hand-off costs is mostly the caches. The services' own code took half of the first row, with a flat profile; with every
-  payload kept, and so no hand-offs, the same code took 7 s. That alone is 0.25x live.
-- So removing the cheap hand-offs, the pings, removed switches and no CPU. It was not adopted.
-
-Order-only replay costs about what the run cost live, and keeping every payload about 0.4x, for eight times the payload bytes. The wait
-is short all the same, because idle time vanishes and epochs run side by side: 80 s of 24 processes replay in 3.3 s.
-
-**Cores.** Each running epoch is given its own share of the cores, and the shares are dealt again as epochs end. Five epochs of
-24 processes (30.5 s of CPU live), three runs each, alternating:
-
-| | Without shares | With |
-|---|---|---|
-| 4 cores: wall | 7.7, 6.5, 7.2 s | 5.6, 5.3, 7.9 s |
-| 4 cores: CPU | 27.2, 23.5, 25.8 s | 21.2, 20.3, 28.7 s |
-| 32 cores: wall | 4.2, 3.5, 3.6 s | 3.6, 3.3, 3.1 s |
-| 32 cores: CPU | 30.6, 30.5, 30.8 s | 30.7, 29.3, 28.9 s |
-
-It won five times in six, by little. It helps most when there are as many epochs as cores. On 145 processes, with the machine's
-load between 130 and 330, it used 111, 127 and 118 s of CPU against 124, 131 and 129, and the wall times were noise.
-That window (120 names, 25 of them killed or drained, 10 s epochs) replayed to the same digests with one epoch at a time and with
-six, once as an unprivileged user, and each of its 240 output files was a stretch of the live one.
+What limits this is a lost image, which joins two epochs into one that cannot be divided. It happened to 4 of 600 processes in one overloaded run, and
+doubled the replay's memory. A process's second segment now waits for its first, so joined epochs take the memory of one.
 
 ## Output
 
