@@ -48,4 +48,4 @@ A run of 10 s has ten requests beyond its p99.9, so that row is noisy. [Performa
    service would fork only at birth, while it is small. That costs twice the memory, and is not built.
 1. **Checkpoints are four fifths of what is stored**, and compressing them is the agent's largest cost. Cutting them finer does not help
    ([log-format.md](log-format.md)): a small heap is mostly new garbage each time. Leaving out free spans would, but then state no longer means every byte.
-1. **Replay hands over once a message**, with cold caches ([replay.md](replay.md)), and a rerun once an event ([rerun.md](rerun.md)).
+1. **Replay hands over once a message**, with cold caches ([replay-speed.md](replay-speed.md)), and a rerun once an event ([rerun.md](rerun.md)).
