@@ -17,10 +17,9 @@ import (
 // nothing but its own. Then, one process after another, what they wrote is delivered, and the few
 // steps are taken that do touch others. So the order of the turns cannot matter.
 
-// lead is how far the horizon is ahead of the floor, in µs. A process may run on for as long again,
-// until it next looks for input. So a write may be found to have arrived only after its reader has
-// looked, and is then seen at the next look: late by less than two leads.
-const lead = 500
+// lead is how far the horizon is ahead of the floor, in µs. A write may be found to have arrived
+// only after its reader has looked for input, and is then seen at the next look: late by less than this.
+const lead = 1000
 
 // stride is the lead before the change. Nothing can come then but what a log names, and a process
 // waits for that; this only bounds the writes that pile up.
@@ -166,7 +165,6 @@ type need int
 
 const (
 	free     need = iota
-	looks         // it looks for input, so it must be before the horizon
 	lacking       // its input has not come, and yet may until the floor gets there
 	meddling      // it touches others
 	punctual      // it depends on all that others did before it
@@ -179,11 +177,8 @@ func (p *process) turn() error {
 		if err := p.plan(); err != nil {
 			return err
 		}
-		needs, limit := free, w.horizon
-		if p.left {
-			limit = min(limit+lead, w.until+1)
-		}
-		if p.due < limit {
+		needs := free
+		if p.due < w.horizon {
 			var err error
 			if needs, err = p.needs(); err != nil {
 				return err
@@ -191,7 +186,7 @@ func (p *process) turn() error {
 		}
 		held := (needs == lacking || needs == punctual) && p.due > w.floor
 		p.meddles = !held && needs >= meddling
-		if held || p.meddles || p.due >= limit || needs == looks && p.due >= w.horizon {
+		if held || p.meddles || p.due >= w.horizon {
 			w.agenda[p.index] = slot{p.due, held}
 			return nil
 		}
@@ -205,14 +200,10 @@ func (p *process) turn() error {
 func (p *process) needs() (need, error) {
 	if p.left {
 		q, err := p.actor.Question()
-		if err != nil {
-			return 0, err
-		} else if waits(q) {
-			return looks, nil
-		} else if p.meddlesBy(&q.Record) {
+		if err == nil && p.meddlesBy(&q.Record) {
 			return meddling, nil
 		}
-		return free, nil
+		return free, err
 	}
 
 	r, err := p.actor.Peek(0)

@@ -77,7 +77,7 @@ type Outcome struct {
 	Assumed    []*Doubt    `json:"assumed"`
 	Unanswered []*Doubt    `json:"unanswered"`
 	Writes     int64       `json:"writes"`    // that crossed the network after their writers had left their logs
-	Overtaken  int64       `json:"overtaken"` // of those, how many were seen late, by less than two leads
+	Overtaken  int64       `json:"overtaken"` // of those, how many were seen late, by less than the lead
 	Waves      int64       `json:"waves"`
 }
 
