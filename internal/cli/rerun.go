@@ -111,9 +111,31 @@ func (a *app) printRerun(r *rerun.Report, from, to string) {
 			continue
 		}
 		fmt.Fprintf(a.stdout, "%s:\n", list.title)
-		for _, d := range list.doubts {
-			fmt.Fprintf(a.stdout, "  %s, %s: %s (%d times, from %v)\n", d.Process, d.Peer, d.Why, d.Count, d.First)
+		for _, line := range doubtLines(list.doubts) {
+			fmt.Fprintln(a.stdout, " ", line)
 		}
 	}
 	fmt.Fprintf(a.stdout, "See what came of it: reprise diff %s %s\n", from, to)
+}
+
+// doubtLines gives one line to each doubt, however many processes have it. A large fleet has few kinds.
+func doubtLines(doubts []*world.Doubt) (lines []string) {
+	type kind struct{ peer, why string }
+	alike := map[kind][]*world.Doubt{}
+	for _, d := range doubts {
+		alike[kind{d.Peer, d.Why}] = append(alike[kind{d.Peer, d.Why}], d)
+	}
+	for _, d := range doubts {
+		all, who, count := alike[kind{d.Peer, d.Why}], d.Process, 0
+		if all[0] != d {
+			continue
+		} else if len(all) > 1 {
+			who += fmt.Sprintf(" and %d more", len(all)-1)
+		}
+		for _, each := range all {
+			count += each.Count
+		}
+		lines = append(lines, fmt.Sprintf("%s, %s: %s (%d times, from %v)", who, d.Peer, d.Why, count, d.First))
+	}
+	return lines
 }
