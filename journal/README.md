@@ -9,6 +9,8 @@ For what was built, see [the architecture](../ARCHITECTURE.md). A test fails if 
 - [building.md](building.md): getting the shim into a build, with no source touched and Go's cache still working.
 - [preemption.md](preemption.md): stopping a goroutine at a place that a replay can find.
 - [large-heaps.md](large-heaps.md): a checkpoint of a gigabyte that stops the service for a millisecond.
+- [gc-tail.md](gc-tail.md): keeping the collector and busy goroutines out of traffic's way, on one thread.
+- [outgrowing.md](outgrowing.md): taking all cores when one is too few, and giving them back.
 - [rpc-hooks.md](rpc-hooks.md): naming messages above TLS and framing.
 - [proving-exactness.md](proving-exactness.md): what a passing replay has to mean.
 - [stray-word.md](stray-word.md): one word of memory that differed, and why.

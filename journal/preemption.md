@@ -62,4 +62,4 @@ checks fit in one slice. The rule reads only recorded time, so it replays. How l
 - The first 64 slow ticks of a goroutine, before its tank shrinks.
 - A branching recursion that goes round through another package, or through a function passed as an argument, with no loop anywhere on the way.
 
-None of these costs exactness, only latency.
+None of these costs exactness, only latency. Who runs next after a preemption is the subject of [gc-tail.md](gc-tail.md).

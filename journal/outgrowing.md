@@ -1,0 +1,70 @@
+# Outgrowing one core
+
+## The problem
+
+A recorded process has one thread. Give it more work than that can do, and requests queue without limit while the host's other cores
+sit idle. The recorder would then be the cause of the outage that it was installed to explain. The process must give up recording and
+take the cores, and record again once it fits.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Exit, and be restarted without a host folder | Loses the process's state and its connections, at its busiest. |
+| Clear the one flag that every edit hangs on, and be stock Go | The driver holds the other end of each tagged stream: bytes that it has read ahead, tags that the peer expects, companion listeners. Every connection would break, and there would be no way back. |
+| Record on many threads | Needs the order of every racing access to memory. That is another project. |
+| **Go's own scheduler on all cores, with system calls still through the port** | Chosen. The driver cannot tell this from any other hole, so tags, faults and payloads need no new rule, and an ordinary checkpoint ends it. |
+
+Only the last was built. Its price is that system calls take turns, under one lock. A service that does little but read and write gains
+less than one that computes; only one that computes was measured.
+
+## Spreading and gathering
+
+A goroutine of the runtime's, the **porter**, does both, with the world stopped and no collection under way.
+
+To spread, it locks itself to the first thread, starts sysmon, allows preemption by signal, and raises `GOMAXPROCS`. Then it sleeps on the
+driver's epoll, outside the lock, and asks the port for Wakeups whenever that stirs. Clocks are read directly, and ticks are turned off,
+since all cores would fight over their counter.
+
+To gather, it has every other thread **end**, and waits for the last word that each writes. Leaving them asleep would have been less code.
+But nothing says when a thread that is going to sleep has made its last store, and one store after the checkpoint is a divergence. A sleeping
+thread would also keep rights that the service later dropped.
+
+Some things need the one thread: `LockOSThread`, a call for all threads such as `setuid`, and the list of the service's mappings. These
+gather the process first, and the first and last keep it gathered for good. So a service that uses bbolt never outgrows.
+
+## When
+
+A false alarm costs every window that its hole touches, for the whole fleet. So `shim/strain` wants three signs at once, in every quarter
+of a second for `outgrow_after` (3 s; `0s` turns it off, and `reprise record` has it off unless asked):
+
+| Sign | What it rules out |
+|---|---|
+| Eight goroutines, on average, want the thread. One that has had 100 turns without blocking is not counted. | Background work that lets traffic through |
+| Sockets are being read | Starting up, and batch jobs |
+| The thread has had 85% of a core | A busy machine, where more threads would not help |
+
+Why not sooner than 3 s? A backlog that drains, after a pause or a cut link, shows all three signs for as long as it lasts. A process that
+uses a tenth of its core needs about 3 s for what piled up in 30 s. That is arithmetic, and the default has not been tuned by experiment.
+
+It gathers when, for three times as long, it has used under 85% of a core or its input has been under half of what it outgrew at. The second
+test is for a process whose background work never ends.
+
+The signs miss a closed loop of fewer than eight callers, and a fixed pool of workers that never finds its queue empty. Both stay recorded, and slow.
+
+## What it gives
+
+@@TABLE@@
+
+## Testing it
+
+The signs depend on the machine, so tests **drill**: `reprise record --outgrow-after=-50ms` spreads and gathers by the clock.
+`TestOutgrowingAndRecordingAgain` drills nine programs, and replays what follows. By hand, every conformance program that needs no database
+was drilled at 15 ms, and the HTTP/2, gRPC and NATS pairs at 5 ms with `GOGC=5`. That found two bugs:
+
+- The stall counter wrote to the ring in a child on its way to `exec`, where the ring is not mapped. It needed no drill, only a slow fork.
+- About one run of 8 s in thirty died with zeros in a goroutine's stack. We suspected stacks of ended threads, signals in the driver, and the kernel's
+  write tracking, and turning each off changed nothing. Stock Go, changing `GOMAXPROCS` as often, passed 91 runs. The cause was the tidying before a
+  checkpoint, written at the same time, which clears free stacks because "nothing else runs". With that guarded, 215 runs passed.
+
+The second is the lasting cost of this design: code in the runtime that counts on one thread must ask `repriseAlone`, and not `repriseOn`.
