@@ -54,7 +54,20 @@ The signs miss a closed loop of fewer than eight callers, and a fixed pool of wo
 
 ## What it gives
 
-@@TABLE@@
+`go run ./bench outgrow` sends 1,000 calls a second to a desk that computes for nearly 2 ms in each, and later a tenth as many.
+Three runs at da0f411, on a quiet 8-core AMD EPYC virtual machine. Latencies are in ms.
+
+| | Stock | Held to one core | Outgrowing |
+|---|---|---|---|
+| The first 10 s: median | 2.3, 2.1, 2.3 | 4,272, 3,622, 3,559 | 2.8, 2.6, 2.8 |
+| p99 | 3.5, 3.3, 3.6 | 9,446, 9,935, 9,924 | 1,578, 1,520, 1,525 |
+| calls that timed out | 0 | 208, 1,308, 522 | 0 |
+| The next 10 s: p99 | 3.4, 3.4, 3.3 | | 3.9, 3.7, 4.1 |
+| p99.9 | 4.2, 4.0, 4.0 | | 4.8, 4.5, 5.1 |
+
+It took all cores 3.3 s into the rush, and recorded again 9.0 to 9.2 s after it. What followed sealed and replayed each time. So traffic does queue,
+for those 3 s; a service that cannot bear that should have a shorter `outgrow_after`, and will have more holes. An overloaded desk that shared its
+core with a busy loop was tried once, and made no hole.
 
 ## Testing it
 
@@ -63,7 +76,7 @@ The signs depend on the machine, so tests **drill**: `reprise record --outgrow-a
 was drilled at 15 ms, and the HTTP/2, gRPC and NATS pairs at 5 ms with `GOGC=5`. That found two bugs:
 
 - The stall counter wrote to the ring in a child on its way to `exec`, where the ring is not mapped. It needed no drill, only a slow fork.
-- About one run of 8 s in thirty died with zeros in a goroutine's stack. We suspected stacks of ended threads, signals in the driver, and the kernel's
+- About one run of 8 s in thirty or forty died with zeros in a goroutine's stack. We suspected stacks of ended threads, signals in the driver, and the kernel's
   write tracking, and turning each off changed nothing. Stock Go, changing `GOMAXPROCS` as often, passed 91 runs. The cause was the tidying before a
   checkpoint, written at the same time, which clears free stacks because "nothing else runs". With that guarded, 215 runs passed.
 
