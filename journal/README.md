@@ -23,6 +23,8 @@ For what was built, see [the architecture](../ARCHITECTURE.md). A test fails if 
 - [collecting.md](collecting.md): from rings to chunks, with promises that survive a crash.
 - [simulation.md](simulation.md): whole fleets in virtual time, one run to a seed, and the five bugs that they showed.
 - [log-format.md](log-format.md): the stored log, byte by byte.
+- [checkpoint-storage.md](checkpoint-storage.md): checkpoints at a seventh of the size, how often to take them, and the agent's memory.
+- [payloads.md](payloads.md): why any are kept, and order only against keeping them all.
 - [store.md](store.md): recorders whose disks may be lost, rolled back or damaged.
 - [changing-recorders.md](changing-recorders.md): adding and retiring them under load.
 - [archive.md](archive.md): a copy that outlives its cluster.

@@ -93,9 +93,21 @@ That window was a kind one. On a quiet machine the benchmark gave 32.9, 33.2 and
 ticks. Alternating with those runs it gave 29.6, 30.1 and 29.6 B. No program in the conformance suite noticed; readings within one tick still differ,
 by a nanosecond each.
 
+## Speed
+
+`check` and replay read every record, 3.9 billion of them in a full window. The reader looked up each number's context in a map, and then searched its odds. A small open table, a guide from the state's top six bits to the slot,
+and refilling without a jump leave the stored bytes as they were. On an 8-core AMD virtual machine, three runs each in turn, in ns a record with the chunk's parsing:
+
+| | Before | After |
+|---|---|---|
+| Read | 209, 207, 213 | 138, 141, 134 |
+| Write | 482, 445, 456 | 313, 319, 304 |
+
+That is as fast as the columns were, so we did not trade any size for speed, nor drop clock readings.
+
 ## Checkpoints
 
-An image is cut at multiples of 1 MiB of address, so that an unchanged piece is the same chunk. We expected that to matter, and for
+This is the first design, which [tidying and layers](checkpoint-storage.md) replaced. An image was cut at multiples of 1 MiB of address, so that an unchanged piece is the same chunk. We expected that to matter, and for
 these services it does not. For 30 processes, with checkpoints 20 s apart, whose images hold 6.7 MB of pages:
 
 | Piece | First image | Next image | New chunks in it |
