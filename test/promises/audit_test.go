@@ -52,13 +52,16 @@ func (t *testimony) written(i int) span {
 
 // truth is the live testimony of each recorded witness, as far as it has been read.
 type truth struct {
-	of   map[string]*testimony
-	read map[string]int
+	of    map[string]*testimony
+	read  map[string]int
+	final bool // no more is read, so any goroutine may ask
 }
 
 func (f *fleet) readTruth() map[string]*testimony {
-	if f.truth.of == nil {
-		f.truth = truth{map[string]*testimony{}, map[string]int{}}
+	if f.truth.final {
+		return f.truth.of
+	} else if f.truth.of == nil {
+		f.truth = truth{of: map[string]*testimony{}, read: map[string]int{}}
 	}
 	for name, path := range f.outputs {
 		if f.truth.of[name] == nil {

@@ -2,10 +2,12 @@ package promises
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -170,32 +172,65 @@ func (f *fleet) auditAll(spans []span, w *watch, c *client) {
 			break
 		}
 	}
-	for _, window := range w.pulled {
-		f.audit(window, c)
+	f.readTruth()
+	f.truth.final = true
+
+	var audits sync.WaitGroup
+	turns := make(chan struct{}, 1+min(5, *long/time.Minute)) // a long run has the machine to itself
+	begin := func(audit func()) {
+		turns <- struct{}{}
+		audits.Go(func() {
+			defer func() { <-turns }()
+			audit()
+		})
 	}
+	for _, window := range w.pulled {
+		begin(func() { f.audit(window, c) })
+	}
+	type piece struct {
+		window
+		extent
+	}
+	var sealed [][]piece
 	dice, pulled := f.dice("windows"), 0
 	for _, s := range spans {
-		f.count("ms "+s.State, int(s.length().Milliseconds()))
-		if s.State != "sealed" {
+		if f.count("ms "+s.State, int(s.length().Milliseconds())); s.State != "sealed" {
 			f.checkRefusal(s)
 			continue
 		}
-		var before extent
-		for part := s; !part.From.After(s.To); part.From = part.To.Add(time.Microsecond) {
-			if part.To = part.From.Add(2*epoch + upTo(dice, 4*epoch)).Truncate(time.Microsecond); part.To.After(s.To) {
-				part.To = s.To
-			}
-			got, o := f.pull(part, "--wait", "30s")
-			if o.code != 0 {
-				f.Errorf("LOST: %v cannot be pulled: %v", part, o)
-				before = nil
-				continue
-			}
+		parts := s.split(dice)
+		pieces := make([]piece, len(parts))
+		sealed = append(sealed, pieces)
+		for i, part := range parts {
 			var further []func(window, *client, replay)
-			if pulled++; *long > 0 && pulled%4 == 2 {
+			if pulled++; *long > 0 && pulled%6 == 2 {
 				further = f.everything()
 			}
-			before = f.checkSeam(before, f.audit(got, c, further...), got)
+			begin(func() {
+				if got, o := f.pull(part, "--wait", "30s"); o.code != 0 {
+					f.Errorf("LOST: %v cannot be pulled: %v", part, o)
+				} else {
+					pieces[i] = piece{got, f.audit(got, c, further...)}
+				}
+			})
 		}
 	}
+	audits.Wait()
+	for _, pieces := range sealed {
+		var before extent
+		for _, p := range pieces {
+			before = f.checkSeam(before, p.extent, p.window)
+		}
+	}
+}
+
+// split cuts a span into parts of a few epochs, which touch.
+func (s span) split(dice *rand.Rand) (parts []span) {
+	for part := s; !part.From.After(s.To); part.From = part.To.Add(time.Microsecond) {
+		if part.To = part.From.Add(2*epoch + upTo(dice, 4*epoch)).Truncate(time.Microsecond); part.To.After(s.To) {
+			part.To = s.To
+		}
+		parts = append(parts, part)
+	}
+	return parts
 }
