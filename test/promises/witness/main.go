@@ -49,6 +49,7 @@ func main() {
 		ballast[i] = uint32(i)
 	}
 	runtime.KeepAlive(&unspoken)
+	runtime.KeepAlive(&spoke)
 	unspoken++
 	w := &witness{last: fact.ID{Name: flag.Arg(0), Life: fact.Now()}, clock: fact.Clock{}, heap: newHeap(*megabytes)}
 	w.note("began", &fact.Message{})
