@@ -37,6 +37,26 @@ The differences from stock Go that remain are listed in `docs/exactness.md`.
 One test was itself wrong. It gave a process another's log chunk and expected a refusal, and got an exact replay, because one chunk holds the logs of
 many processes and the two were the same chunk. It now uses a log that ends early, and one that is no log.
 
+## Programs that we had not seen
+
+One unmodelled call by one process spoils a whole window, and etcd's `rt_sigaction` was found by accident. So we listed the calls that the standard library
+can make (Go 1.27 adds none), and those in the source of the common libraries, and set them beside the model. Then we recorded real programs
+under use, with a checkpoint a second, and replayed them.
+
+| Program | Before | After |
+|---|---|---|
+| pebble: synced writes, scans, compactions, profiles, a graceful stop | Holes again and again: it calls `readahead` once a scan has read a few blocks | exact |
+| versitygw: S3 puts, gets, copies and lists, profiles, a graceful stop | Holes again and again: it keeps its metadata in extended attributes | exact |
+| Jaeger, storing in memory: spans, queries, `/metrics`, a graceful stop | exact | not run again |
+| gopsutil, fsnotify, batched UDP, `os.Root`, and children with namespaces and credentials | not run | exact |
+
+None diverged. Both holes were in storage, and pebble's needs more data than a small test writes. The rest of what was added (`attributes`, `rights`, `devices`) came from
+the list, and no real program was seen to need it.
+
+Still holes, on purpose: shared mappings that are writable or not locked, `mremap`, `execve`, `clone3`, `chroot`, `unshare`, `setns`, seccomp filters, signal handlers of the service's
+own, and any `ioctl` or `prctl` that is not listed in `port/commands.go`. Each lets memory change unseen, could hinder the driver, or has a shape that we do not know. The first matters most, since storage
+engines map their files.
+
 ## The soak
 
 Each round records one of the 21 racy programs for a second, with a checkpoint every 200 ms, and replays it. The machine had 32 cores and was shared and busy.

@@ -48,8 +48,12 @@ var programs = []program{
 	{name: "proc", from: plain},
 	{name: "metrics", from: plain, racy: true},
 	{name: "features", from: plain},
+	{name: "rights", from: plain},
+	{name: "devices", from: plain},
+	{name: "tuning", from: plain},
 
 	{name: "files", from: plain},
+	{name: "attributes", from: plain},
 	{name: "wal", from: plain},
 	{name: "blocking", from: plain},
 	{name: "stdio", from: plain},

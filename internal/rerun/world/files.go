@@ -301,7 +301,7 @@ func (h *handle) answer(q *Question, r *abi.Record) bool {
 			r.Result = unix.O_RDWR
 		}
 	case unix.SYS_FSYNC, unix.SYS_FDATASYNC, unix.SYS_SYNC_FILE_RANGE, unix.SYS_FTRUNCATE, unix.SYS_FALLOCATE,
-		unix.SYS_FLOCK, unix.SYS_FADVISE64, unix.SYS_FCHMOD, unix.SYS_FCHOWN:
+		unix.SYS_FLOCK, unix.SYS_FADVISE64, unix.SYS_READAHEAD, unix.SYS_FCHMOD, unix.SYS_FCHOWN:
 	default:
 		return false
 	}

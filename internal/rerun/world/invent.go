@@ -218,7 +218,8 @@ func (p *process) recall(q *Question, r *abi.Record) {
 	case unix.SYS_CLONE, unix.SYS_PIPE2, unix.SYS_SOCKETPAIR, unix.SYS_EVENTFD2, unix.SYS_EPOLL_CREATE1, unix.SYS_INOTIFY_INIT1,
 		unix.SYS_TIMERFD_CREATE, unix.SYS_MEMFD_CREATE, unix.SYS_PIDFD_OPEN, unix.SYS_DUP, unix.SYS_DUP2, unix.SYS_DUP3, unix.SYS_OPENAT2:
 		ok = false
-	case unix.SYS_KILL, unix.SYS_TGKILL, unix.SYS_WAIT4, unix.SYS_WAITID, unix.SYS_POLL, unix.SYS_PPOLL, unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT:
+	case unix.SYS_KILL, unix.SYS_TGKILL, unix.SYS_WAIT4, unix.SYS_WAITID, unix.SYS_POLL, unix.SYS_PPOLL, unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT,
+		unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_FGETXATTR, unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR, unix.SYS_FLISTXATTR:
 		if ok {
 			p.assume("the kernel", callName(q.Op)+" was answered as in the recording")
 		}

@@ -112,7 +112,7 @@ func modelOf(c *Call) model {
 		81, 91, 93, 221, 255: // fchdir, fchmod, fchown, fadvise, inotify_rm_watch
 		return with(OnFD)
 	case kernel.SysFlock, kernel.SysFtruncate, kernel.SysFallocate,
-		74, 75, 277, 306: // fsync, fdatasync, sync_file_range, syncfs
+		74, 75, 187, 277, 306: // fsync, fdatasync, readahead, sync_file_range, syncfs
 		return with(OnFD | Waits)
 	case kernel.SysFstat:
 		return with(OnFD, out(1, stat))
@@ -131,6 +131,8 @@ func modelOf(c *Call) model {
 		return with(0)
 	case 286: // timerfd_settime
 		return with(OnFD, in(2, 2*timespec), out(3, 2*timespec))
+	case 287: // timerfd_gettime
+		return with(OnFD, out(1, 2*timespec))
 	case kernel.SysEpollCtl:
 		return with(OnFD, in(3, 12))
 
@@ -169,7 +171,7 @@ func modelOf(c *Call) model {
 		return with(0, path(0), out(1, statfs))
 	case 21, 80, 90, 92, 94, 319: // access, chdir, chmod, chown, lchown, memfd_create
 		return with(0, path(0))
-	case 76, 83, 84, 87: // truncate, mkdir, rmdir, unlink
+	case 76, 83, 84, 87, 133: // truncate, mkdir, rmdir, unlink, mknod
 		return with(Waits, path(0))
 	case kernel.SysFaccessat, 254, 260, 268, 439, 452: // inotify_add_watch, fchownat, fchmodat, and the "2" forms
 		return with(0, path(1))
@@ -185,24 +187,56 @@ func modelOf(c *Call) model {
 		return with(Takes, path(0), data(1, 2))
 	case 267: // readlinkat
 		return with(Takes, path(1), data(2, 3))
-	case 280: // utimensat
+	case 132: // utime
+		return with(0, path(0), in(1, 16))
+	case 235: // utimes
+		return with(0, path(0), in(1, 2*timespec))
+	case 261, 280: // futimesat, utimensat
 		return with(0, path(1), in(2, 2*timespec))
 	case 79, kernel.SysGetrandom: // getcwd
 		return with(Takes, data(0, 1))
+
+	// Extended attributes. The forms that take a descriptor are not OnFD, so that their digests
+	// tell one attribute from another.
+	case 188, 189: // setxattr, lsetxattr
+		return with(0, path(0), path(1), inBy(2, 3))
+	case 190: // fsetxattr
+		return with(0, path(1), inBy(2, 3))
+	case 191, 192: // getxattr, lgetxattr
+		return with(Takes, path(0), path(1), data(2, 3))
+	case 193: // fgetxattr
+		return with(Takes, path(1), data(2, 3))
+	case 194, 195: // listxattr, llistxattr
+		return with(Takes, path(0), data(1, 2))
+	case 196: // flistxattr
+		return with(Takes, data(1, 2))
+	case 197, 198: // removexattr, lremovexattr
+		return with(0, path(0), path(1))
+	case 199: // fremovexattr
+		return with(0, path(1))
 
 	// The process and the machine.
 	case kernel.SysGetpid, kernel.SysKill, kernel.SysSetpgid,
 		24, 95, 102, 104, 107, 108, // sched_yield, umask, getuid, getgid, geteuid, getegid
 		110, 111, 112, 121, 124, // getppid, getpgrp, setsid, getpgid, getsid
-		140, 141, 186, 234, 434: // getpriority, setpriority, gettid, tgkill, pidfd_open
+		140, 141, 186, 234, 434, // getpriority, setpriority, gettid, tgkill, pidfd_open
+		145, 146, 147, 251, 252: // sched_getscheduler, the range of priorities, ioprio_set, ioprio_get
 		return with(0)
+	case 157:
+		return prctl(c.Args[0])
+	case 118, 120: // getresuid, getresgid
+		return with(0, out(0, 4), out(1, 4), out(2, 4))
+	case 125: // capget
+		return with(0, inOut(0, 8), out(1, capabilities(c.Args[0])))
+	case 126: // capset
+		return with(Identity, inOut(0, 8), in(1, capabilities(c.Args[0])))
 	case kernel.SysSigaction:
 		// Some services restore a signal's default, so as to die of it. Those signals are blocked and
 		// come as events, so that changes nothing. A handler of the service's own would run unseen.
 		if signal := c.Args[0] - 1; signal < 64 && AsyncSignals>>signal&1 != 0 && c.Args[1] != 0 && c.Args[2] == 0 && *kernel.At[uintptr](c.Args[1]) == 0 {
 			return with(0, in(1, 32))
 		}
-	case 105, 106, 113, 114, 117, 119: // setuid, setgid and their kin
+	case 105, 106, 113, 114, 117, 119, 122, 123: // setuid, setgid and their kin
 		return with(Identity)
 	case 116: // setgroups
 		return with(Identity, param{counted, 1, 0, true, false, 4})
@@ -228,6 +262,12 @@ func modelOf(c *Call) model {
 		return with(0, in(2, rlimit), out(3, rlimit))
 	case 204: // sched_getaffinity
 		return with(0, outBy(2, 1))
+	case 203: // sched_setaffinity
+		return with(0, inBy(2, 1))
+	case 309: // getcpu
+		return with(0, out(0, 4), out(1, 4))
+	case 201: // time
+		return with(0, out(0, 8))
 	case kernel.SysGettimeofday:
 		return with(0, out(0, timespec), out(1, 8))
 	case kernel.SysClockGettime, 229: // clock_getres
@@ -254,33 +294,4 @@ func waitsUnless(quick bool) Traits {
 		return 0
 	}
 	return Waits
-}
-
-func fcntl(command uintptr) model {
-	const lock = 32
-	switch command {
-	case kernel.FDupFD, kernel.FDupFDCloexec, kernel.FGetFlags, kernel.FSetFlags,
-		1, 2, 1031, 1032, 1033, 1034: // close-on-exec, a pipe's size, seals
-		return with(OnFD)
-	case 5, 6, 36, 37: // test and try a lock
-		return with(OnFD, inOut(2, lock))
-	case 7, 38: // wait for one
-		return with(OnFD|Waits, in(2, lock))
-	}
-	return model{}
-}
-
-func ioctl(request uintptr) model {
-	const termios = 36
-	switch request {
-	case 0x5401: // TCGETS
-		return with(OnFD, out(2, termios))
-	case 0x5402, 0x5403, 0x5404: // TCSETS
-		return with(OnFD, in(2, termios))
-	case 0x5413: // TIOCGWINSZ
-		return with(OnFD, out(2, 8))
-	case 0x540f, 0x5411, 0x541b: // TIOCGPGRP, TIOCOUTQ, FIONREAD
-		return with(OnFD, out(2, 4))
-	}
-	return model{}
 }
