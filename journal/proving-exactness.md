@@ -48,14 +48,15 @@ under use, with a checkpoint a second, and replayed them.
 | pebble: synced writes, scans, compactions, profiles, a graceful stop | Holes again and again: it calls `readahead` once a scan has read a few blocks | exact |
 | versitygw: S3 puts, gets, copies and lists, profiles, a graceful stop | Holes again and again: it keeps its metadata in extended attributes | exact |
 | Jaeger, storing in memory: spans, queries, `/metrics`, a graceful stop | exact | not run again |
+| Jaeger, storing in Badger | One hole for its whole life: Badger stores through shared mappings | the same |
 | gopsutil, fsnotify, batched UDP, `os.Root`, and children with namespaces and credentials | not run | exact |
 
-None diverged. Both holes were in storage, and pebble's needs more data than a small test writes. The rest of what was added (`attributes`, `rights`, `devices`) came from
+None diverged. All three holes were in storage, and pebble's needs more data than a small test writes. The rest of what was added (`attributes`, `rights`, `devices`) came from
 the list, and no real program was seen to need it.
 
 Still holes, on purpose: shared mappings that are writable or not locked, `mremap`, `execve`, `clone3`, `chroot`, `unshare`, `setns`, seccomp filters, signal handlers of the service's
-own, and any `ioctl` or `prctl` that is not listed in `port/commands.go`. Each lets memory change unseen, could hinder the driver, or has a shape that we do not know. The first matters most, since storage
-engines map their files.
+own, and any `ioctl` or `prctl` that is not listed in `port/commands.go`. Each lets memory change unseen, could hinder the driver, or has a shape that we do not know. The first matters most: a service
+on Badger cannot be replayed at all.
 
 ## The soak
 
