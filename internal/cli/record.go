@@ -17,7 +17,7 @@ func recordCommand(a *app) *cobra.Command {
 		Short: "Record one command on this machine, with no recorders",
 		Long: `Record runs a command that was built with reprise build, and writes a window of its whole life.
 The command has this terminal's input and output, is passed the signals that record receives, and
-its exit code is record's own.
+its exit code is record's own. A window that is there already is never replaced, unless it is a rerun.
 
 Other processes are recorded in the same window if they are started with REPRISE_HOST set to the
 --host-dir, once the --pid-file exists. The window ends when the command does.`,
@@ -32,6 +32,11 @@ Other processes are recorded in the same window if they are started with REPRISE
 			for _, hole := range result.Manifest.Holes {
 				fmt.Fprintln(a.stderr, "reprise: the recording has a hole:", hole)
 			}
+			if result.Manifest.Whole() != nil {
+				fmt.Fprintln(a.stderr, "reprise: so it will not replay; record again with --until-hole to keep what comes before")
+			} else if result.EndedBy != nil {
+				fmt.Fprintln(a.stderr, "reprise: the window ends just before a hole:", *result.EndedBy)
+			}
 			if result.ExitCode != 0 {
 				return &exit{code: result.ExitCode, err: fmt.Errorf("%s exited with code %d; its window is in %s", args[0], result.ExitCode, o.Window)}
 			}
@@ -44,6 +49,7 @@ Other processes are recorded in the same window if they are started with REPRISE
 	flags.StringVar(&o.Name, "name", "", "the process's `name` (default: that of its binary)")
 	flags.DurationVar(&o.CheckpointEvery, "checkpoint-every", time.Minute, "the length of an epoch")
 	flags.IntVar(&o.FromCheckpoint, "from-checkpoint", 0, "start the window at the checkpoint with this `number`: 0 is the first, -1 the last")
+	flags.BoolVar(&o.UntilHole, "until-hole", false, "end the window just before its first hole, if it has one")
 	flags.DurationVar(&o.OutgrowAfter, "outgrow-after", 0, "take all cores, and make a hole, once traffic has queued this long; if negative, by turns of this length, as a drill (default: never)")
 	flags.Uint64Var(&o.RingSize, "ring-size", 256<<20, "the `bytes` of events that a process may be ahead of the recording")
 	flags.StringVar(&o.HostDir, "host-dir", "", "the host `folder`, for other processes to join (default: a temporary one)")

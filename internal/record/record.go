@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -36,6 +37,9 @@ type Options struct {
 	// 0, or from the end if negative.
 	FromCheckpoint int
 
+	// UntilHole ends the window just before its first hole, so that it replays.
+	UntilHole bool
+
 	// HostDir is a host folder for other processes to join, which puts them in the window too.
 	// It is left in place. By default the folder is temporary.
 	HostDir string
@@ -49,6 +53,7 @@ type Result struct {
 	ExitCode int // as a shell gives it: 128 plus the signal, for a command that was killed
 	Manifest *window.Manifest
 	Bytes    int64
+	EndedBy  *window.Hole // under UntilHole, the hole that the window stops short of
 }
 
 // The names of the only host and the only cluster.
@@ -59,10 +64,18 @@ const drainTime = time.Minute
 
 // Run starts cmd and records until it ends. Signals go to the command, and only its end ends Run.
 func Run(cmd *exec.Cmd, o Options) (result Result, err error) {
+	if err := window.Expendable(o.Window); err != nil {
+		return result, err
+	}
 	w, err := window.Create(o.Window)
 	if err != nil {
 		return result, err
 	}
+	defer func() {
+		if result.Manifest == nil {
+			w.Discard()
+		}
+	}()
 	if o.HostDir == "" {
 		if o.HostDir, err = temporaryFolder(); err != nil {
 			return result, err
@@ -103,6 +116,13 @@ func Run(cmd *exec.Cmd, o Options) (result Result, err error) {
 	through, err := drain(ctx, collector, w, cmd.Process.Pid)
 	if err != nil {
 		return result, fmt.Errorf("collecting the end of the recording: %w", err)
+	}
+	if holes := window.Plan(w.Summaries(), window.Span{To: through}).Holes; o.UntilHole && len(holes) > 0 {
+		first := slices.MinFunc(holes, func(a, b window.Hole) int { return a.From.Compare(b.From) })
+		result.EndedBy, through = &first, first.From.UnixMicro()-1
+		if len(window.Plan(w.Summaries(), window.Span{To: through}).Processes) == 0 {
+			return result, fmt.Errorf("nothing was recorded before the first hole: %v", first)
+		}
 	}
 	if result.Manifest, err = plan(w.Summaries(), through, cmd, o.FromCheckpoint); err != nil {
 		return result, err

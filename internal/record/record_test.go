@@ -105,6 +105,46 @@ func TestHoleMakesTheWindowBroken(t *testing.T) {
 	}
 }
 
+func TestUntilHole(t *testing.T) {
+	result, w, err := recordPlay(t, record.Options{UntilHole: true}, "", func(dir string) {
+		a := hostdirtest.Start(t, dir, "a")
+		a.Checkpoint()
+		a.Add(abi.Record{Kind: abi.Clock})
+		time.Sleep(epoch)
+		a.Lose(1, "it did the impossible")
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := check.Window(t.Context(), w, nil); err != nil || w.Whole() != nil || w.Processes[0].Segments[0].Last != 2 {
+		t.Errorf("got %v, %v and %+v, want all that came before the hole", err, w.Whole(), w.Processes[0].Segments[0])
+	}
+	if result.EndedBy == nil || result.EndedBy.Cause != "it did the impossible" {
+		t.Errorf("it was ended by %v", result.EndedBy)
+	}
+}
+
+func TestAnEarlierRecordingIsKept(t *testing.T) {
+	_, w, err := recordPlay(t, record.Options{}, "", threeEpochs(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := record.Run(exec.Command("true"), record.Options{Window: w.Dir()}); !strings.Contains(fmt.Sprint(err), "holds a window already") {
+		t.Errorf("got %v, want a refusal", err)
+	}
+	if _, err := check.Window(t.Context(), windowtest.Open(t, w.Dir()), nil); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAFailureLeavesNoFolder(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "window")
+	_, err := record.Run(exec.Command("./no-such-program"), record.Options{Window: dir})
+	if _, gone := os.Stat(dir); err == nil || gone == nil {
+		t.Errorf("got %v, and of the folder %v", err, gone)
+	}
+}
+
 func TestStockBinary(t *testing.T) {
 	if _, _, err := recordPlay(t, record.Options{}, "", func(string) {}); !strings.Contains(fmt.Sprint(err), "reprise build") {
 		t.Errorf("got %v, want advice on how to build it", err)

@@ -77,6 +77,9 @@ const logMemory = 384 << 20
 
 // Run reruns w with a change, and writes the derived window in dir.
 func Run(ctx context.Context, w *window.Window, change Change, dir string, o Options) (*Report, error) {
+	if err := window.Expendable(dir); err != nil {
+		return nil, err
+	}
 	until := w.To
 	if o.For > 0 {
 		until = min(until, change.At+o.For.Microseconds())

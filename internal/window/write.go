@@ -42,6 +42,16 @@ func Replaceable(dir string) error {
 	return nil
 }
 
+// Expendable returns an error if dir holds a window that is not a rerun. That may be the only copy
+// of what happened, so whoever cannot make the same one again asks this before Create.
+func Expendable(dir string) error {
+	w := &Window{dir: dir, Manifest: new(Manifest)}
+	if _, err := os.Stat(filepath.Join(dir, manifestFile)); err != nil || w.readManifest() == nil && w.Derived != "" {
+		return nil
+	}
+	return fmt.Errorf("%s holds a window already, which may be the only copy: choose another folder, or remove that one", dir)
+}
+
 // Create begins a window in dir, which must be Replaceable. The sound chunks there may be named again.
 func Create(dir string) (*Writer, error) {
 	if err := Replaceable(dir); err != nil {
@@ -54,6 +64,14 @@ func Create(dir string) (*Writer, error) {
 	}
 	p, err := packs.Create(dir)
 	return &Writer{dir: dir, packs: p}, err
+}
+
+// Discard removes a window that will not be finished, and its folder if that leaves it empty.
+func (w *Writer) Discard() {
+	for _, name := range names {
+		_ = os.RemoveAll(filepath.Join(w.dir, name)) // what stays is in nobody's way
+	}
+	_ = os.Remove(w.dir)
 }
 
 // Scratch names a place for what is to go into the window's Cache.

@@ -187,6 +187,13 @@ func TestRerun(t *testing.T) {
 				f.Errorf("want %q from %v", want, a)
 			}
 		}
+		other := f.path("another-incident")
+		f.must(os.Mkdir(other, 0o700))
+		f.must(os.WriteFile(other+"/manifest.json", []byte(f.read(w.path+"/manifest.json")), 0o600))
+		f.must(os.WriteFile(other+"/manifest.b3", []byte(f.read(w.path+"/manifest.b3")), 0o600))
+		if a := f.exits(1, "rerun", w.path, "--delay", notice.ID+"=1s", "-o", other); !strings.Contains(a.stderr, "holds a window already") {
+			f.Errorf("a rerun must not replace what happened: %v", a)
+		}
 	})
 }
 
