@@ -60,7 +60,8 @@ func (r *Refusal) Error() string { return fmt.Sprintf("the span is %v, not seale
 // Pull writes a sealed window, and returns its manifest and its size. If it fails, the folder is
 // as it was, and another Pull into it fetches only what this one did not.
 func (c *Catalog) Pull(ctx context.Context, r Request) (*window.Manifest, int64, error) {
-	if err := window.Replaceable(r.Dir); err != nil {
+	// Without the key, every chunk would look as if the recorders had lost it.
+	if err := errors.Join(window.Replaceable(r.Dir), c.fleet.Clusters[0].CanDecrypt()); err != nil {
 		return nil, 0, err
 	}
 	v, verdict, span, err := c.await(ctx, r)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -25,6 +26,8 @@ do the work. It changes nothing, and exits with 1 if anything would not work.`,
 					return err
 				}
 				settings, findings = cfg.Recording, doctor.Fleet(cmd.Context(), cfg, host)
+			} else if host != "" {
+				return &exit{code: exitUsage, err: errors.New("--host needs the config, which names the keys: pass --config FILE or set REPRISE_CONFIG")}
 			}
 			findings = append(doctor.ReadHost(hostDir).Examine(settings), findings...)
 			for _, path := range binaries {

@@ -149,7 +149,7 @@ func Binary(path string) []Finding {
 
 // Fleet calls every recorder of a config: as a host's agent if one is named, or else as a client.
 func Fleet(ctx context.Context, cfg *config.Config, host string) (findings []Finding) {
-	const fix = "See docs/config.md for the files that each role needs, and make them with 'reprise keys'."
+	const fix = "See docs/config.md for the files that each role needs. These are tried as a client's, or with --host as an agent's."
 	fleet, err := client.Dial(cfg, config.RoleClient, cfg.Home())
 	if host != "" {
 		fleet, err = client.DialAgent(cfg, host, cfg.Home())
@@ -158,6 +158,9 @@ func Fleet(ctx context.Context, cfg *config.Config, host string) (findings []Fin
 		return []Finding{{Failure, "keys", err.Error(), fix}}
 	}
 	defer fleet.Close()
+	if err := fleet.Clusters[0].CanDecrypt(); err != nil && host == "" {
+		findings = append(findings, Finding{Warning, "keys", err.Error(), "Copy it here to pull windows. A monitor does without."})
+	}
 	for _, cluster := range fleet.Clusters {
 		n := len(cluster.Recorders)
 		findings = append(findings, expect(n >= 3, Warning, "cluster "+cluster.Name, fmt.Sprint("recorders: ", n),

@@ -10,6 +10,7 @@ import (
 	"bytes"
 	"context"
 	"debug/buildinfo"
+	"debug/elf"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,8 +21,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-
-	"reprise.dev/reprise/internal/shim/abi"
 )
 
 // releases are the releases of Go that the edits are known to fit.
@@ -146,6 +145,15 @@ func writeFile(name string, data []byte) error {
 
 // IsStock reports whether an executable is a Go program that was built without the shim.
 func IsStock(program []byte) bool {
-	_, err := buildinfo.Read(bytes.NewReader(program))
-	return err == nil && !bytes.Contains(program, []byte(abi.EnvHost))
+	f, notELF := elf.NewFile(bytes.NewReader(program))
+	if _, err := buildinfo.Read(bytes.NewReader(program)); err != nil || notELF != nil {
+		return false
+	}
+	// Even a stripped program names its functions here. Any string might be a stock program's own.
+	table := f.Section(".gopclntab")
+	if table == nil {
+		return true
+	}
+	functions, err := table.Data()
+	return err == nil && !bytes.Contains(functions, []byte("runtime.repriseAsk"))
 }

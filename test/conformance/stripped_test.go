@@ -15,6 +15,7 @@ func TestAStrippedBinaryReplaysAndHasAState(t *testing.T) {
 	must(t, os.WriteFile(source, []byte("package main\nimport \"fmt\"\nfunc main() { fmt.Println(1) }\n"), 0o644))
 	plain.build(t) // so that the patience of the next build is not spent on the standard library
 	reprise(t, "build", "-ldflags=-s -w", "-o", program, source).expect(t, 0)
+	reprise(t, "doctor", program).expect(t, 0, "with the shim", "it is stripped")
 	reprise(t, "record", "-o", w, "--", program).expect(t, 0)
 	reprise(t, "replay", w).expect(t, 0)
 

@@ -31,6 +31,9 @@ func TestPrometheusSeesWhoHoldsTheSealBack(t *testing.T) {
 	config := strings.ReplaceAll(f.read(f.path("fleet/config.yaml")), f.path("fleet/keys"), "keys")
 	f.must(os.WriteFile(f.path("monitor/config.yaml"), []byte(config), 0o600))
 	f.background(program("reprise"), "monitor", "--config", f.path("monitor/config.yaml"), "--metrics", ip+":7403", "--every", "1s")
+	if a := f.exits(1, "pull", "--config", f.path("monitor/config.yaml"), "--last", "1s", "-o", f.path("never")); !strings.HasPrefix(a.stderr, "reprise: reading what was recorded takes the key") {
+		t.Errorf("a pull without the key must blame nothing else: %v", a)
+	}
 
 	targets := []string{ip + ":7403"}
 	agents := f.nodes("agent-")
@@ -101,8 +104,8 @@ func TestDoctorSaysWhatToFix(t *testing.T) {
 	failures(0, "--host", "us-1")
 	f.signal(syscall.SIGSTOP, f.node("recorder-eu-2"))
 	defer f.signal(syscall.SIGCONT, f.node("recorder-eu-2"))
-	want := fmt.Sprint([]string{"recorder recorder-eu-2", program("peer-stock"), "/bin/sh"})
-	if got := failures(1, program("peer-stock"), "/bin/sh"); fmt.Sprint(got) != want {
+	want := fmt.Sprint([]string{"recorder recorder-eu-2", program("peer-stock"), program("reprise"), "/bin/sh"})
+	if got := failures(1, program("peer-stock"), program("reprise"), "/bin/sh"); fmt.Sprint(got) != want {
 		t.Errorf("it finds fault with %v, want %v", got, want)
 	}
 }

@@ -102,6 +102,14 @@ func (c *Cluster) verifyAs(id ID, stored *api.Item) error {
 	return err
 }
 
+// CanDecrypt returns an error if the key to items' bodies is missing.
+func (c *Cluster) CanDecrypt() error {
+	if c.keys.identity == nil {
+		return errors.New("reading what was recorded takes the key data.identity, which is not in the folder of keys")
+	}
+	return nil
+}
+
 // Unwrap checks that a stored item is the one asked for, and returns it in plain.
 func (c *Cluster) Unwrap(id ID, stored *api.Item) (Item, error) {
 	if err := c.verifyAs(id, stored); err != nil {
@@ -112,8 +120,8 @@ func (c *Cluster) Unwrap(id ID, stored *api.Item) (Item, error) {
 	if len(stored.Body) == 0 {
 		return it, nil
 	}
-	if k.identity == nil {
-		return Item{}, errors.New("reading what was recorded takes the key data.identity, which is not in the folder of keys")
+	if err := c.CanDecrypt(); err != nil {
+		return Item{}, err
 	}
 	r, err := age.Decrypt(bytes.NewReader(stored.Body), k.identity)
 	if err != nil {
