@@ -30,43 +30,21 @@ const (
 	exitDamaged  = 5
 )
 
-// commands lists every command, one a line, in the order that help shows them.
-var commands = []func(*app) *cobra.Command{
-	buildCommand,
-	uiCommand,
-	statusCommand,
-	windowsCommand,
-	historyCommand,
-	pullCommand,
-	pinCommand,
-	faultCommand,
-	auditCommand,
-	recordCommand,
-	checkCommand,
-	replayCommand,
-	mergeCommand,
-	eventsCommand,
-	findCommand,
-	whyCommand,
-	racesCommand,
-	stateCommand,
-	stepCommand,
-	debugCommand,
-	rerunCommand,
-	diffCommand,
-	exportCommand,
-	agentCommand,
-	recorderCommand,
-	monitorCommand,
-	doctorCommand,
-	settleCommand,
-	upCommand,
-	psCommand,
-	linkCommand,
-	downCommand,
-	superviseCommand,
-	keysCommand,
+// groups lists every command, in the order and under the titles that help shows.
+var groups = []struct {
+	title    string
+	commands []command
+}{
+	{"Recording on one machine", []command{buildCommand, doctorCommand, recordCommand}},
+	{"Getting a window from a fleet", []command{statusCommand, windowsCommand, pullCommand, historyCommand, pinCommand, auditCommand}},
+	{"Verifying a window", []command{checkCommand, replayCommand, mergeCommand}},
+	{"Looking into a window", []command{uiCommand, eventsCommand, findCommand, whyCommand, racesCommand, stateCommand, stepCommand, debugCommand, exportCommand}},
+	{"Changing what happens", []command{rerunCommand, diffCommand, faultCommand}},
+	{"Running a fleet", []command{keysCommand, recorderCommand, agentCommand, monitorCommand, settleCommand}},
+	{"Running a stand-in fleet", []command{upCommand, psCommand, linkCommand, downCommand, superviseCommand}},
 }
+
+type command func(*app) *cobra.Command
 
 // An app is what every command shares: the global flags and the two output streams.
 type app struct {
@@ -106,8 +84,14 @@ func Main(args []string, stdout, stderr io.Writer) int {
 	if err == nil {
 		return exitDone
 	}
+	if ctx.Err() != nil && err.Error() == context.Canceled.Error() {
+		err = errors.New("interrupted")
+	}
 	fmt.Fprintln(stderr, "reprise:", err)
 	if !began {
+		if cmd.HasParent() && !cmd.HasSubCommands() {
+			fmt.Fprintln(stderr, "Usage:", cmd.Parent().CommandPath(), cmd.Use)
+		}
 		fmt.Fprintf(stderr, "See '%s --help'.\n", cmd.CommandPath())
 		return exitUsage
 	}
@@ -152,8 +136,13 @@ func (a *app) root() *cobra.Command {
 	root.PersistentFlags().BoolVar(&a.json, "json", false, "answer in JSON: one object, or one a line for lists")
 	root.PersistentFlags().StringVar(&a.config, "config", os.Getenv("REPRISE_CONFIG"),
 		"`file` with the recorders' addresses and the keys (default $REPRISE_CONFIG)")
-	for _, command := range commands {
-		root.AddCommand(command(a))
+	for _, g := range groups {
+		root.AddGroup(&cobra.Group{ID: g.title, Title: g.title + ":"})
+		for _, build := range g.commands {
+			cmd := build(a)
+			cmd.GroupID = g.title
+			root.AddCommand(cmd)
+		}
 	}
 	return root
 }

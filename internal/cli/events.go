@@ -69,8 +69,8 @@ What a process printed is not stored. To show it, the process is replayed.`,
 // timeFlags declares --from and --to, and returns a function that reads them. One that is not given is 0.
 func timeFlags(cmd *cobra.Command) func() (from, to int64) {
 	var times [2]time.Time
-	cmd.Flags().TimeVar(&times[0], "from", time.Time{}, []string{time.RFC3339Nano}, "only from this time on")
-	cmd.Flags().TimeVar(&times[1], "to", time.Time{}, []string{time.RFC3339Nano}, "only up to this time")
+	cmd.Flags().Var((*instant)(&times[0]), "from", "only from this time on")
+	cmd.Flags().Var((*instant)(&times[1]), "to", "only up to this time")
 	return func() (from, to int64) { return max(times[0].UnixMicro(), 0), max(times[1].UnixMicro(), 0) }
 }
 

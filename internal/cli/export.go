@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -37,10 +36,13 @@ Bodies hold whatever the services sent. See docs/export.md for what --mask can a
 			if !slices.Contains(export.Formats(), o.Format) {
 				return &exit{code: exitUsage, err: fmt.Errorf("%q is not a format: the formats are %s", o.Format, formats)}
 			}
+			if info, err := os.Stat(file); err == nil && info.IsDir() {
+				return &exit{code: exitUsage, err: fmt.Errorf("%s is a folder: name the file to write", file)}
+			}
 			a.label(in.Manifest)
 			draft, err := os.CreateTemp(filepath.Dir(file), ".export-")
 			if err != nil {
-				return err
+				return fmt.Errorf("cannot write %s: %w", file, errors.Unwrap(err))
 			}
 			defer os.Remove(draft.Name())
 			o.Progress = a.replayProgress()
@@ -58,13 +60,13 @@ Bodies hold whatever the services sent. See docs/export.md for what --mask can a
 			return nil
 		}),
 	}
-	flags, times := cmd.Flags(), []string{time.RFC3339Nano}
+	flags := cmd.Flags()
 	flags.StringVar(&o.Format, "format", "", "one of "+formats)
 	flags.StringVarP(&file, "output", "o", "", "the `file` to write")
 	flags.StringVar(&o.About, "about", "", "only what holds this `text`, or is in the trace with this id")
 	flags.StringSliceVar(&o.Processes, "process", nil, "only the processes with these names, in which * matches anything")
-	flags.TimeVar(&o.From, "from", time.Time{}, times, "only from this time on")
-	flags.TimeVar(&o.To, "to", time.Time{}, times, "only up to this time")
+	flags.Var((*instant)(&o.From), "from", "only from this time on")
+	flags.Var((*instant)(&o.To), "to", "only up to this time")
 	flags.StringSliceVar(&o.Mask, "mask", nil, "hide the values of the fields, headers and parameters with these `names`")
 	flags.BoolVar(&o.NoBodies, "no-bodies", false, "leave out every body and all output")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("format"), cmd.MarkFlagRequired("output")))

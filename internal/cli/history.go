@@ -64,7 +64,7 @@ It says just what stretch it searched. It cannot know that TEXT does not appear 
 		},
 	}
 	flags := cmd.Flags()
-	flags.TimeVar(&around, "around", time.Time{}, []string{time.RFC3339Nano}, "roughly when it happened")
+	flags.Var((*instant)(&around), "around", "roughly when it happened")
 	flags.DurationVar(&hunt.Within, "within", 10*time.Minute, "how far from that to look, at most")
 	flags.DurationVar(&hunt.Gap, "gap", 5*time.Second, "how long TEXT must be absent, at each end, for the search to stop")
 	flags.BoolVar(&hunt.Quick, "quick", false, "stop then, and not at the epoch's end: its memory is not compared, and a first \"reprise state\" is slow")

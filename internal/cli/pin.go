@@ -36,8 +36,8 @@ func pinAddCommand(a *app) *cobra.Command {
 			return a.printPins(cmd, c)
 		}),
 	}
-	cmd.Flags().TimeVar(&from, "from", time.Time{}, []string{time.RFC3339Nano}, "the window's first instant")
-	cmd.Flags().TimeVar(&to, "to", time.Time{}, []string{time.RFC3339Nano}, "its last instant")
+	cmd.Flags().Var((*instant)(&from), "from", "the window's first instant")
+	cmd.Flags().Var((*instant)(&to), "to", "its last instant")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagRequired("to")))
 	return cmd
 }

@@ -69,10 +69,10 @@ Such a folder serves only "reprise check" and "reprise replay --part I/N".`,
 			return a.printPulled(r.Dir, m, size)
 		}),
 	}
-	flags, formats := cmd.Flags(), []string{time.RFC3339Nano}
-	flags.TimeVar(&from, "from", time.Time{}, formats, "the window's first instant")
-	flags.TimeVar(&to, "to", time.Time{}, formats, "its last instant")
-	flags.TimeVar(&around, "around", time.Time{}, formats, "its middle")
+	flags := cmd.Flags()
+	flags.Var((*instant)(&from), "from", "the window's first instant")
+	flags.Var((*instant)(&to), "to", "its last instant")
+	flags.Var((*instant)(&around), "around", "its middle")
 	flags.DurationVar(&length, "length", time.Minute, "its length, with --around")
 	flags.DurationVar(&last, "last", 0, "its length, if it is to end now")
 	flags.DurationVar(&r.Wait, "wait", 0, fmt.Sprintf("how long to wait for it to be sealed (default %v, or 0s with --to)", usualWait))
