@@ -61,7 +61,7 @@ func (a *app) printDiff(r *diff.Report, most int) {
 	for _, p := range r.Spread[1:] {
 		lines = append(lines, fmt.Sprintf("%10v later  %v", p.Time.Sub(first.Time), p.Event))
 	}
-	a.printSome(fmt.Sprintf("The change spread to %d more processes:", len(lines)), lines, most)
+	a.printSome("The change spread to "+showCount(len(lines), "more process:", "more processes:"), lines, most)
 	a.printChanges("Output", r.Output, most)
 	a.printChanges("Replies to clients, and other messages to the outside", r.Replies, most)
 }

@@ -34,7 +34,7 @@ Times are RFC 3339, in the fleet's time, which is close to the wall clock's. A s
 not sealed is refused, with exit code 3. No flag fetches a window with a hole in it.
 
 A pull that is interrupted leaves W as it was, and the same command carries on where it stopped.
-Chunks that W holds already are not fetched again, so a window is cheap to widen.
+One that succeeds replaces any window in W. Chunks that W held are not fetched again, so a window is cheap to widen.
 
 To share a replay among N machines, give each the same --from and --to and its own --part I/N.
 Such a folder serves only "reprise check" and "reprise replay --part I/N".`,
@@ -113,8 +113,8 @@ func (a *app) printPulled(dir string, m *window.Manifest, size int64) error {
 		}
 		return a.printJSON(report)
 	}
-	fmt.Fprintf(a.stdout, "%s: a %v window from %s to %s, of %d processes, in %s\n",
-		dir, state, showTime(m.From), showTime(m.To), len(m.Processes), showBytes(size))
+	fmt.Fprintf(a.stdout, "%s: a %v window from %s to %s, of %s, in %s\n",
+		dir, state, showTime(m.From), showTime(m.To), showCount(len(m.Processes), "process", "processes"), showBytes(size))
 	if m.InPart() {
 		fmt.Fprintf(a.stdout, "This is part %v alone: %d of its %d epochs.\n", m.Held, len(m.Share(m.Held)), len(m.Epochs()))
 	}
@@ -165,6 +165,14 @@ func (a *app) progress() func(format string, args ...any) {
 			fmt.Fprintf(a.stderr, format+"\n", args...)
 		}
 	}
+}
+
+// showCount gives a number with the noun that suits it.
+func showCount(n int, one, many string) string {
+	if n == 1 {
+		return "1 " + one
+	}
+	return fmt.Sprint(n, " ", many)
 }
 
 func showBytes(n int64) string {

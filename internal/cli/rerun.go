@@ -101,7 +101,7 @@ func (a *app) printRerun(r *rerun.Report, from, to string) {
 		fmt.Fprintln(a.stdout, "Nothing differs.")
 		return
 	}
-	fmt.Fprintf(a.stdout, "The first difference is %v, and the change reached %d processes.\n", r.FirstDifference, len(r.Departures))
+	fmt.Fprintf(a.stdout, "The first difference is %v, and the change reached %s.\n", r.FirstDifference, showCount(len(r.Departures), "process", "processes"))
 	for _, list := range []struct {
 		title  string
 		doubts []*world.Doubt
@@ -135,7 +135,7 @@ func doubtLines(doubts []*world.Doubt) (lines []string) {
 		for _, each := range all {
 			count += each.Count
 		}
-		lines = append(lines, fmt.Sprintf("%s, %s: %s (%d times, from %v)", who, d.Peer, d.Why, count, d.First))
+		lines = append(lines, fmt.Sprintf("%s, %s: %s (%s, from %v)", who, d.Peer, d.Why, showCount(count, "time", "times"), d.First))
 	}
 	return lines
 }

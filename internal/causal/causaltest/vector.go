@@ -19,9 +19,6 @@ func NewVectors() *Vectors {
 	return &Vectors{clocks: map[causal.ID]map[uint64]uint64{}, latest: map[uint64]causal.ID{}}
 }
 
-// Knows reports whether e has been added.
-func (v *Vectors) Knows(e causal.ID) bool { return v.clocks[e] != nil }
-
 // Add notes the next event of a process, and the events that it hears, which were added earlier.
 func (v *Vectors) Add(e causal.ID, hears ...causal.ID) {
 	clock := map[uint64]uint64{}
