@@ -34,7 +34,7 @@ type fleet struct {
 
 	mu      sync.Mutex // a catalog is for one goroutine
 	catalog *catalog.Catalog
-	faults  *inject.Controller
+	faults  *inject.Controller // nil without an injector's certificate, which most engineers lack
 }
 
 func openFleet(cfg *config.Config) (*fleet, error) {
@@ -43,7 +43,7 @@ func openFleet(cfg *config.Config) (*fleet, error) {
 		return nil, err
 	}
 	faults, err := inject.Open(cfg)
-	if err != nil {
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		c.Close()
 		return nil, err
 	}
@@ -52,7 +52,16 @@ func openFleet(cfg *config.Config) (*fleet, error) {
 
 func (f *fleet) close() {
 	f.catalog.Close()
-	f.faults.Close()
+	if f.faults != nil {
+		f.faults.Close()
+	}
+}
+
+func (f *fleet) inForce(ctx context.Context) ([]fault.Order, error) {
+	if f.faults == nil {
+		return nil, errors.New("only an injector's certificate shows which are still in force")
+	}
+	return f.faults.List(ctx)
 }
 
 type recording struct {
@@ -159,7 +168,7 @@ func (f *fleet) injections(ctx context.Context, last time.Duration) ([]injection
 	defer cancel()
 	all := []injection{}
 	entries, err := f.catalog.Audit(ctx, last)
-	orders, other := f.faults.List(ctx)
+	orders, other := f.inForce(ctx)
 	for _, e := range entries {
 		inForce := slices.ContainsFunc(orders, func(o fault.Order) bool { return e.Detail == fmt.Sprintf("%x: %v", o.ID, o.Fault) })
 		if e.Action != audit.Pull && !inForce {

@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"reprise.dev/reprise/test/browser"
 )
 
 // as makes a config whose keys are only some of the fleet's, each NAME or NAME=SOURCE, and returns the flag for it.
@@ -59,6 +61,9 @@ func TestPullsAndFaultsAreLoggedAndNeedTheirOwnRights(t *testing.T) {
 	}
 
 	f.ok(append(pull, reader("ada.client"))...)
+	_, stop, err := browser.Serve(f.command(program("reprise"), "ui", "--json", reader("ada.client"))) // the page needs no more rights
+	f.must(err)
+	f.must(stop())
 	applied := one[injected](f, f.ok("fault", "apply", faults, injector("bob.injector")))
 	f.ok("fault", "clear", injector("bob.injector"))
 
