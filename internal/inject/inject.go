@@ -40,7 +40,10 @@ type Controller struct {
 // Open returns the controller of a fleet. It connects when first used.
 func Open(cfg *config.Config) (*Controller, error) {
 	fleet, err := client.Dial(cfg, config.RoleInjector, cfg.Home())
-	return &Controller{fleet, cfg.Faults}, err
+	if err != nil {
+		return nil, err
+	}
+	return &Controller{fleet, cfg.Faults}, nil
 }
 
 // Close closes the controller's connections.
