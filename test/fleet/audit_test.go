@@ -33,7 +33,10 @@ func (f *fleet) as(files ...string) string {
 func TestPullsAndFaultsAreLoggedAndNeedTheirOwnRights(t *testing.T) {
 	t.Parallel()
 	f := &fleet{T: t, dir: t.ArtifactDir()}
-	f.ok("keys", f.path("keys"), "--for", "ada,bob")
+	f.ok("keys", f.path("keys"), "--for", "ada,bob", "--host", "us-1")
+	for _, name := range []string{"agent.crt", "agent.key"} { // a host has both in one file
+		f.must(os.Link(f.path("keys/hosts/us-1.pem"), f.path("keys/"+name)))
+	}
 	f.upFlags = []string{"--keys", f.path("keys")}
 	f.startLarkspur(12)
 	began := time.Now()
@@ -57,7 +60,9 @@ func TestPullsAndFaultsAreLoggedAndNeedTheirOwnRights(t *testing.T) {
 		}
 	}
 	for _, other := range []string{"agent", "bob.injector"} {
-		f.exits(1, s.pull(f.path("window"), reader(other))...)
+		if a := f.exits(1, s.pull(f.path("window"), reader(other))...); !strings.Contains(a.stderr, "permission_denied") {
+			t.Errorf("%s was refused a pull for another reason: %v", other, a)
+		}
 	}
 
 	f.ok(append(pull, reader("ada.client"))...)
