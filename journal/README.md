@@ -36,6 +36,8 @@ For what was built, see [the architecture](../ARCHITECTURE.md). A test fails if 
 
 - [replay.md](replay.md): the sandbox, the schedule, and parts.
 - [replay-speed.md](replay-speed.md): turns, cold caches, and why a quarter of the live CPU is out of reach.
+- [window-layout.md](window-layout.md): a window that opens at once, comes in parts, and survives a broken pull.
+- [queries.md](queries.md): `check`, `why` and a cold history, on billions of events.
 - [stopping.md](stopping.md): reaching any event quickly, going back, and Delve.
 - [export.md](export.md): spans that claim no more than is known.
 - [rerun.md](rerun.md): what answers a process once its log is no longer true.

@@ -34,8 +34,9 @@ every other forward.
 
 ## Happened-before, afterwards
 
-`why` takes the reads between the two events in the stored order, and notes for each process the first event that A has reached. It
-stops when it reaches B's process. That is one map entry a process, and the entries are the chain of evidence.
+The first `why` took the reads between the two events in the stored order, and noted for each process the first event that A had reached. It
+stopped when it reached B's process. That is one map entry a process, and the entries are the chain of evidence. It now goes backwards, by an index
+([queries.md](queries.md)), and this sweep is its slow twin.
 
 | Way to answer | Cost for 216 million messages |
 |---|---|
@@ -46,8 +47,8 @@ stops when it reaches B's process. That is one map entry a process, and the entr
 The guess was that pairs far apart would be the slow ones. They are not, for the same reason that vectors are dense: the sweep arrives
 within a few hundred milliseconds, however far off B is. On a window of 120 processes and 10.8 million events, the whole command took
 a median of 0.14 s for 40 neighbouring pairs, 0.13 s for 40 up to a second apart and 0.14 s for 40 from anywhere, and never more than
-0.19 s. The machine was shared and busy. The slow case that remains is a B far away in a process that hears nobody, for which
-all the logs between are decoded.
+0.19 s. The machine was shared and busy. The slow case was a B far away in a process that hears nobody, for which
+all the logs between were decoded.
 
 The proof runs over writes and reads, but those make poor evidence: a write may be a ping, or ten RPCs. So a second sweep looks for a
 chain of whole messages, and that is shown if there is one.
