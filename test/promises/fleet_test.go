@@ -65,6 +65,12 @@ type node struct {
 // up starts three clusters, with some witnesses, and with settings that override the usual ones.
 // The heavy witnesses have large heaps.
 func up(t *testing.T, witnesses []string, settings object, heavy ...string) *fleet {
+	t.Parallel()
+	return upAlone(t, witnesses, settings, heavy...)
+}
+
+// upAlone is up, for a test that no other may run beside.
+func upAlone(t *testing.T, witnesses []string, settings object, heavy ...string) *fleet {
 	f := newFleet(t)
 	f.config = filepath.Join(f.standIn(), "config.yaml")
 	subnet := fmt.Sprintf("127.%d.%d.", 16+rand.N(48), rand.N(256))
@@ -112,7 +118,6 @@ func largeHeap() int {
 }
 
 func newFleet(t *testing.T) *fleet {
-	t.Parallel()
 	f := &fleet{T: t, dir: folder(t), addresses: map[string]netip.AddrPort{}, outputs: map[string]string{}, tally: map[string]int{}}
 	t.Cleanup(func() {
 		f.Logf("seed %d: %v", *seed, f.tally)
