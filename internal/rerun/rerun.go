@@ -146,7 +146,10 @@ func study(w *window.Window, at, until int64) ([]*past.Life, error) {
 			return nil, fmt.Errorf("the change is in the run-up, before a hole: %v; choose a later event", h)
 		}
 	}
-	lives := past.Lives(w, at, until)
+	lives, err := past.Lives(w, at, until)
+	if err != nil {
+		return nil, err
+	}
 	var segments []*window.Segment
 	for _, life := range lives {
 		segments = append(segments, life.Segments...)

@@ -80,13 +80,10 @@ func (f *fleet) checkSearches(w window, c *client, _ replay) {
 	defer os.RemoveAll(dir)
 	around := slices.MinFunc([]time.Time{made.due.Add(time.Second), w.To}, time.Time.Compare)
 	o = f.ask("history", made.id, "--around", around.Format(time.RFC3339Nano), "-o", dir)
-	if o.code == refused {
-		// It pulls whole epochs, and may be refused one that has a hole somewhere else in it.
-		epoch := one[span](f.T, o)
-		if slices.ContainsFunc(f.spans(), func(s span) bool { return s.State != "sealed" && s.overlaps(epoch) }) {
-			f.count("histories refused", 1)
-			return
-		}
+	// It pulls whole epochs, and may be refused one that has a hole somewhere else in it.
+	if o.code == refused && f.hasGap(one[span](f.T, o)) {
+		f.count("histories refused", 1)
+		return
 	}
 	f.checkFindings(made, one[struct{ Events []finding }](f.T, o).Events, o)
 }
@@ -187,6 +184,11 @@ func (f *fleet) checkReruns(w window, c *client, truth replay) {
 	for _, delay := range []time.Duration{0, margin / 2} {
 		again := window{w.span, f.newWindow()}
 		o := run("rerun", w.dir, "--delay", fmt.Sprint(found[first].ID, "=", delay), "-o", again.dir)
+		recently := span{From: made.due.Add(-10 * epoch), To: made.due} // a pause draws an epoch out
+		if strings.Contains(o.stderr, "too soon after a hole") && f.hasGap(recently) {
+			f.count("reruns refused", 1)
+			return
+		}
 		got := one[struct {
 			Derived string
 			First   *string `json:"first_difference"`
@@ -199,6 +201,7 @@ func (f *fleet) checkReruns(w window, c *client, truth replay) {
 		} else if r := f.replayTwice(again); r.saysAs(truth) != (delay == 0) {
 			f.Errorf("FALSE RERUN: with %s late by %v, the lines of %v are the same: %v", found[first].ID, delay, w, delay != 0)
 		} else if delay > 0 && r.said != nil {
+			f.checkTheDeadStayDead(r, truth)
 			f.checkLateness(made, delay, r)
 		}
 		os.RemoveAll(again.dir)
@@ -213,5 +216,18 @@ func (f *fleet) checkLateness(made call, delay time.Duration, r replay) {
 	i := slices.IndexFunc(facts, func(said fact.Fact) bool { return said.Message == made.id })
 	if i >= 0 && wall(facts[i].At).Sub(wall(live.At)) < delay/2 {
 		f.Errorf("FALSE RERUN: %s is to be late by %v, yet %v is at %s, and was at %s", made.id, delay, facts[i].ID, show(wall(facts[i].At)), show(wall(live.At)))
+	}
+}
+
+// checkTheDeadStayDead wants no line in a rerun from a life that was over before the window.
+func (f *fleet) checkTheDeadStayDead(r, truth replay) {
+	for name, t := range truth.said {
+		if len(t.facts) == 0 {
+			continue
+		}
+		facts := r.said[name].facts
+		if i := slices.IndexFunc(facts, func(said fact.Fact) bool { return said.Life < t.facts[0].Life }); i >= 0 {
+			f.Errorf("FALSE RERUN: it prints %v, though that life had ended before %v", facts[i].ID, t.facts[0].ID)
+		}
 	}
 }

@@ -48,6 +48,11 @@ type window struct {
 // spans asks how the recording stands. The answer is empty if no recorder can be reached.
 func (f *fleet) spans() []span { return list[span](f.T, f.ask("windows")) }
 
+// hasGap reports whether any of a span is not sealed.
+func (f *fleet) hasGap(in span) bool {
+	return slices.ContainsFunc(f.spans(), func(s span) bool { return s.State != "sealed" && s.overlaps(in) })
+}
+
 // newWindow names a folder that does not exist.
 func (f *fleet) newWindow() string {
 	return filepath.Join(f.dir, fmt.Sprint("window-", f.windows.Add(1)))
