@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 
@@ -138,29 +137,4 @@ func stamps(t *testing.T, dir string) map[string]int64 {
 		return err
 	}))
 	return all
-}
-
-// Otherwise any user could have such a binary follow a tape of theirs, or write out its memory.
-// The kernel tells a process that it is privileged when its real and effective groups differ.
-func TestPrivilegedBinariesIgnoreTheirEnvironment(t *testing.T) {
-	t.Parallel()
-	path := filepath.Join(t.TempDir(), "setgid")
-	run(t, command(t, "install", "-m", "2755", "-g", anotherGroup(t), plain.shimmed.path(t), path)).expect(t, 0)
-	c := command(t, path, "-for", "1ms", "features")
-	c.Env = []string{abi.EnvTape + "=1", abi.EnvHost + "=" + t.TempDir()}
-	run(t, c).expect(t, 0, "avx2=", "not recording a setuid or setcap binary")
-}
-
-// anotherGroup returns a group, not our own, that we may give a file to.
-func anotherGroup(t *testing.T) string {
-	groups, err := os.Getgroups()
-	must(t, err)
-	if os.Getuid() == 0 {
-		groups = append(groups, os.Getgid()+1)
-	}
-	i := slices.IndexFunc(groups, func(g int) bool { return g != os.Getgid() })
-	if i < 0 {
-		t.Fatal("this test needs root, or a user who is in two groups")
-	}
-	return strconv.Itoa(groups[i])
 }

@@ -4,7 +4,11 @@ package conformance
 
 import (
 	"os"
+	"path/filepath"
+	"strconv"
 	"testing"
+
+	"reprise.dev/reprise/internal/shim/abi"
 )
 
 // Its 127.0.0.1 is not its neighbours', so it must not believe the host's listeners. A Unix socket
@@ -26,4 +30,15 @@ func TestAProcessInAnotherNetworkHasOnlyOutsidePeers(t *testing.T) {
 			t.Errorf("%s took tagged bytes from another network", process.Name)
 		}
 	}
+}
+
+// Otherwise any user could have such a binary follow a tape of theirs, or write out its memory.
+// The kernel tells a process that it is privileged when its real and effective groups differ.
+func TestPrivilegedBinariesIgnoreTheirEnvironment(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "setgid")
+	run(t, command(t, "install", "-m", "2755", "-g", strconv.Itoa(os.Getgid()+1), plain.shimmed.path(t), path)).expect(t, 0)
+	c := command(t, path, "-for", "1ms", "features")
+	c.Env = []string{abi.EnvTape + "=1", abi.EnvHost + "=" + t.TempDir()}
+	run(t, c).expect(t, 0, "avx2=", "not recording a setuid or setcap binary")
 }
