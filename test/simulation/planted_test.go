@@ -74,7 +74,7 @@ var planted = map[string]struct {
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	seeds := make([]int, 2000)
+	seeds := make([]int, 4000)
 	for i := range seeds {
 		seeds[i] = *first + i
 	}

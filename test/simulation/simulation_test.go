@@ -40,6 +40,7 @@ var kept = map[int]string{
 	143:  "a host that had only just joined made a hole",
 	280:  "a chunk was given up on the word of a rolled-back recorder",
 	468:  "an end was invented from a rolled-back spool",
+	2212: "the same, since the seeds have shifted",
 	3028: "a damaged index hung the simulation",
 	3450: "a damaged index made the simulation run away",
 }
