@@ -79,7 +79,7 @@ func TestOutgrowingACore(t *testing.T) {
 
 // A pinned window outlives all around it, and what has expired is refused.
 func TestPinOutlastsRetention(t *testing.T) {
-	onlyIfLong(t, "nothing is deleted for a quarter of an hour")
+	onlyIfLong(t, "it takes 35 minutes")
 	f := up(t, recorded, object{"keep_for": "1m"})
 	c := f.load(recorded)
 	time.Sleep(10 * epoch)
@@ -92,9 +92,12 @@ func TestPinOutlastsRetention(t *testing.T) {
 		said, _ := os.ReadFile(n.Stderr)
 		return strings.Count(string(said), "deleted")
 	}
-	// Each recorder must have deleted something since the pinned window's own time came.
-	time.Sleep(16*time.Minute + 10*epoch)
-	if !within(10*time.Minute, func() bool {
+	// A pin holds the quarter of an hour around it. What follows that must fill some packs, for them to be deleted.
+	time.Sleep(15*time.Minute + 3*epoch)
+	c.rate.Store(10 * usualRate)
+	time.Sleep(3 * time.Minute)
+	c.rate.Store(usualRate)
+	if !within(20*time.Minute, func() bool {
 		return len(f.nodes(func(n node) bool { return n.Kind == "recorder" && deletions(n) == 0 })) == 0
 	}) {
 		t.Errorf("GROWTH: some recorder deletes nothing: %v", f.ask("status"))
