@@ -11,7 +11,7 @@ all events in order of time, on one core. The wait had four parts, and only one 
 4. `diff`, which replayed both windows whole, and so the run-up twice more.
 
 Unless it says otherwise, a figure is from one run on a quiet virtual machine of 8 cores, with Larkspur at full load, a change 29 s into an
-epoch of 30, and so every process checkpointing during the 10 s. [The totals](../docs/performance.md) were taken three times.
+epoch of 30, and so every process checkpointing during the 10 s. [The totals](../docs/performance.md#a-rerun) were taken three times, but for the largest.
 
 ## Following the change: waves
 
@@ -32,12 +32,15 @@ arrival: a reader that was idle wakes in the next wave at just that time. Only o
 reason, sees it late. A process that is still in step waits for the write that its log names, so no lead can make it leave its log. What an
 outside server is asked goes into one queue in strict order of time, or a delay of zero would seem to have reordered a database's queries.
 
-| Lead, µs (360 processes) | 100 | 250 | **500** | 1,000 | 2,000 |
+| Lead, µs (360 processes) | 100 | 250 | 500 | 1,000 | 2,000 |
 |---|---|---|---|---|---|
 | Waves | 89,946 | 44,898 | 29,601 | 20,328 | 13,604 |
 | Wall time, s | 25.8 | 21.7 | 17.8 and 20.9 | 15.9 | 15.3 |
 | The longest turns of all waves, which no more cores can shorten, s | 23.1 | 17.9 | 13.8 and 16.0 | 11.5 | 10.1 |
 | Writes seen late | 0.05% | 0.2% | 0.6% | 1.2% | 2.3% |
+
+In that table a turn could run on past the horizon for as long again, so as to finish its message with a warm cache. For the same bound on
+lateness, 1 ms, it proved better to move the horizon: 500 and 500 took 18.9 s, 750 and 250 took 16.8, and **1,000 and none** 15.4, with 1.4% late.
 
 What does that cost in truth? A message was delayed by 1 ms at 120 processes, and the time of each reply in the next 3 s was held against
 the recording's. This counts no wall time, and ran on a busy machine.
@@ -45,11 +48,12 @@ the recording's. This counts no wall time, and ran on a busy machine.
 | Lead, µs | Waves | Writes seen late | A reply's shift, ms: p10 | median | p90 | mean |
 |---|---|---|---|---|---|---|
 | 1 (strict order) | 225,191 | none | -2.32 | -0.23 | 0.67 | -0.50 |
-| **500** | 8,946 | 4.0% | -2.11 | -0.14 | 1.37 | -0.25 |
+| 500 | 8,946 | 4.0% | -2.11 | -0.14 | 1.37 | -0.25 |
+| **1,000, and no running on** | 7,493 | 6.5% | -2.19 | -0.19 | 0.79 | -0.37 |
 | 2,000 | 5,503 | 8.6% | -1.91 | -0.02 | 1.63 | -0.05 |
 
-So the lead adds a quarter of a millisecond to a request of about twenty messages, where the model's own guesses are already out by one or
-two. 500 µs keeps a late write under 1 ms, which is easy to say in the manual. Each rerun reports how many there were.
+So the lead adds less than half a millisecond to a request of about twenty messages, where the model's own guesses are already out by one or
+two. Each rerun reports how many writes were late.
 
 Two smaller things:
 
@@ -83,7 +87,23 @@ In waves, the longest turns alone came to 15 to 17 s at 360 processes, so 32 cor
 
 ## What is left
 
-At 360 processes: study 1.3 s, run-up 13.3, images 2.5, waves 21.2, writing 1.1, `diff` 16.1. During the waves, the processes took 31% of the
+**At 2,400 processes on 32 cores the goal is missed.** The window was recorded on that one machine at a third of the load, with 7.6 million
+messages in two epochs of 60 s. The rerun took 162 s and then 143, and `diff` about 30 more. By the second one's progress lines:
+
+| Study and restoring | Run-up | The world's pass and the images | Waves | Writing |
+|---|---|---|---|---|
+| 10 s | 23 s | about 40 s | 63 s | 6 s |
+
+The third figure is some eight times what 360 processes foretold, and has not been profiled. It writes about 3 GB, so look there first. The waves
+numbered 37,180 in all, at 1.7 ms or more each: the likely cause is that among 2,400 processes some one always has a long turn. At full load
+the run-up would be three times as long.
+
+That rerun also lost 861 replies, against 10,515 that came and differed, where the benchmark allows one in twenty. The cause is not known. The
+services alone had used 19 of the 32 cores as they were recorded, so one guess is that their waits for a core went into the model as their own
+pace, and that the simulated fleet fell behind. Another is that new connections failed, since the report listed something as unanswered.
+Until that is settled, read the count of replies that are gone before believing a rerun of an overloaded fleet.
+
+At 360 processes, with a lead of 500: study 1.3 s, run-up 13.3, images 2.5, waves 21.2, writing 1.1, `diff` 16.1. During the waves, the processes took 31% of the
 samples (a third of that in the kernel, on their tapes), the world and its side of the tapes 22%, and workers waiting for a wave to end 38%.
 
 - The run-up costs what a replay costs, and only a shorter epoch cuts it. A second rerun of the same message could begin at the first one's
