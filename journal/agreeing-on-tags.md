@@ -29,6 +29,9 @@ A stale entry costs a companion one round trip, and costs every other scheme a w
   namespaces it cost most of the causality: every gRPC connection between them was made in that second, and so stayed untagged for good. Now a process
   that is starting holds its first `listen` at a new address for 1.5 s, if the fleet has more than one machine. Clients are refused meanwhile, and retry.
   A listener opened later in a process's life does not wait, since that would stall live traffic.
+- A client gives up on a companion after 3 s, in case a firewall swallows it. On real machines that made every dial that was under way when a cut healed land on the
+  service's own port, untagged for life: a third of the HTTP calls, 15 s after two cuts. Now a companion that has answered this process before gets one more try, once the
+  own port answers. The server sees one connection that is reset at once. Never giving up on such a companion would be simpler, but a new firewall rule would then cut the service off.
 - Over a Unix socket the directory is always exact, so the client just binds its end to a marked name, which `accept` shows.
 - A datagram has no handshake to fall back on, so it is tagged only where the directory is exact: on the same machine. **UDP between
   machines is treated as outside.** It replays exactly, its payloads are kept, and `why` says `unknown` across it.

@@ -164,14 +164,10 @@ func (d *driver) connect(x *exchange, s *socket) {
 	case s.family == kernel.FamilyUnix:
 		r.Result = d.dialUnix(s, &entry)
 	case entry.Companion != 0:
-		companion := s.target
-		companion.setPort(uint16(entry.Companion))
-		// If a firewall swallows the companion's port, give up on it in seconds, not minutes.
-		kernel.SetOption(int64(s.fd), kernel.SolTCP, kernel.TCPSynCount, 1)
-		s.tagged, s.port = true, s.target.port()
-		if r.Result = companion.call(kernel.SysConnect, int64(s.fd)); r.Result != 0 && r.Result != -kernel.EINPROGRESS {
-			r.Result = s.fallBack()
+		if slot, sum := d.sockets.slotOf(&s.target); entry.Remote != 0 && *slot == sum {
+			s.retry = uint16(entry.Companion)
 		}
+		r.Result = s.dialCompanion(uint16(entry.Companion))
 	default:
 		r.Result = d.stage.Run()
 	}
@@ -180,6 +176,23 @@ func (d *driver) connect(x *exchange, s *socket) {
 	s.tagged = s.tagged && s.dialled
 	s.describe(r)
 	d.clock.read()
+}
+
+func (s *socket) dialCompanion(port uint16) int64 {
+	companion := s.target
+	companion.setPort(port)
+	// If a firewall swallows the companion's port, give up on it in seconds, not minutes.
+	kernel.SetOption(int64(s.fd), kernel.SolTCP, kernel.TCPSynCount, 1)
+	s.tagged, s.port = true, s.target.port()
+	if result := companion.call(kernel.SysConnect, int64(s.fd)); result == 0 || result == -kernel.EINPROGRESS {
+		return result
+	}
+	return s.fallBack()
+}
+
+func (ss *sockets) slotOf(a *address) (slot *uint32, sum uint32) {
+	sum = kernel.CRC(0, a.bytes[:a.size])
+	return &ss.answered[sum%uint32(len(ss.answered))], sum
 }
 
 func (d *driver) dialUnix(s *socket, entry *abi.Listener) int64 {
@@ -213,14 +226,32 @@ func (s *socket) fallBack() int64 {
 	return s.target.call(kernel.SysConnect, fd)
 }
 
+// noticeDial follows a handshake. A companion that has answered before, and now does not, is more
+// likely behind a cut link or restarting than behind a firewall. So when its listener's own port
+// answers, it gets one more try, lest the connection be outside for life.
 func (d *driver) noticeDial(s *socket, e kernel.EpollEvent, bits abi.Wakeup) abi.Wakeup {
 	failed := e.Events&kernel.PollErr != 0
-	if failed && s.tagged {
-		if s.fallBack() == -kernel.EINPROGRESS {
+	slot, sum := d.sockets.slotOf(&s.target)
+	switch {
+	case !failed && bits&abi.Writable == 0:
+		return 0
+	case s.scouting && failed:
+		s.scouting, s.tagged = false, false
+	case s.scouting:
+		port := s.retry
+		s.scouting, s.retry, *slot = false, 0, 0
+		if s.dissolve(); s.dialCompanion(port) == -kernel.EINPROGRESS {
 			return 0
 		}
-	} else if bits&abi.Writable == 0 {
-		return 0
+		failed = true
+	case s.tagged && failed:
+		if s.fallBack() == -kernel.EINPROGRESS {
+			// While it counts as tagged, the process can neither read nor write it.
+			s.scouting, s.tagged = s.retry != 0, s.retry != 0
+			return 0
+		}
+	case s.tagged:
+		*slot = sum
 	}
 	s.dialling, s.connected, s.out.wanted = false, !failed, false
 	s.hungUp = e.Events&(kernel.PollReadHup|kernel.PollHup) != 0

@@ -23,6 +23,8 @@ type socket struct {
 	tagged    bool
 	dialled   bool   // this end began the connection
 	dialling  bool   // and the handshake is not over
+	retry     uint16 // the companion's port, if that may be dialled once more
+	scouting  bool   // the listener's own port is being dialled, only to learn when it can be reached
 	connected bool   // the handshake went well
 	port      uint16 // the listener's own, which a companion stands in for
 	companion int64  // a listener's other socket, or 0
@@ -60,6 +62,7 @@ type sockets struct {
 	free     uint16
 	conns    uint64
 	heldSize int
+	answered [4096]uint32       // the checksums of some addresses whose companions have answered
 	held     [maxSockets]uint16 // those that wait for a time, and not for the kernel
 	all      [maxSockets]socket // 0 is not used
 }
