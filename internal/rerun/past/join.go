@@ -47,18 +47,14 @@ func (c *course) join(lives []*Life) {
 
 // match tells a write where and when it was first read.
 func (c *course) match(o *Opening, r receipt) {
-	senders := c.lives[r.sender]
-	for _, l := range senders {
-		if w := l.Writes[r.write]; w != nil {
-			if w.To == nil {
-				w.To, w.ReadAt = o, r.time
-				o.latencies = append(o.latencies, sample{w.Time, r.time - w.Time})
-				pair(o, w.From)
-			}
-			return
-		}
+	writes := c.lives[r.sender].Writes
+	if w := writes[r.write]; w == nil {
+		writes[r.write] = &Write{To: o, ReadAt: r.time}
+	} else if w.To == nil {
+		w.To, w.ReadAt = o, r.time
+		o.latencies = append(o.latencies, sample{w.Time, r.time - w.Time})
+		pair(o, w.From)
 	}
-	senders[0].Writes[r.write] = &Write{To: o, ReadAt: r.time}
 }
 
 // joinQuiet pairs the connections that carried nothing near the change: by their number, or, since a server

@@ -11,6 +11,7 @@ import (
 
 // Lives returns those that a rerun from one time to another must run. They begin with the
 // epoch in which the earliest of them then is, since those segments need nothing older.
+// None may have a gap, for nothing says what became of its connections there.
 func Lives(w *window.Window, from, until int64) ([]*Life, error) {
 	first := firstEpoch(w, from)
 	var lives []*Life
@@ -20,14 +21,10 @@ func Lives(w *window.Window, from, until int64) ([]*Life, error) {
 			if s.Epoch < first || s.From > until {
 				continue
 			}
-			if vanishes(w, s) {
-				return nil, fmt.Errorf("the change is too soon after a hole: the end of %s's log, after %v, is lost; choose an event an epoch later",
-					p.Name, p.Event(s.Last))
+			if vanishes(w, s) || life != nil && life.Segments[len(life.Segments)-1].Next != s {
+				return nil, fmt.Errorf("the change is too soon after a hole: some events of %s are lost; choose an event an epoch later", p.Name)
 			}
-			if life == nil || life.Segments[len(life.Segments)-1].Next != s {
-				if life != nil {
-					life.Ends = true
-				}
+			if life == nil {
 				life = &Life{Process: p}
 				lives = append(lives, life)
 			}

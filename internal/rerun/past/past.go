@@ -11,7 +11,7 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-// A Life is a process from one checkpoint on, for as long as its log has no gap.
+// A Life is a process from one checkpoint on.
 type Life struct {
 	Process  *window.Process
 	Segments []*window.Segment
@@ -23,7 +23,7 @@ type Life struct {
 	// Fates are the events that do not depend on what the process does: signals, checkpoints,
 	// and being killed.
 	Fates []abi.Record
-	// Ends is set if the log stops before the window does: by an exit, or at a gap.
+	// Ends is set if the process exits before the window does.
 	Ends bool
 	// Resumes is its first event that is not before the change.
 	Resumes uint64

@@ -20,9 +20,9 @@ const margin = 2_000_000
 
 // Study fills in those lives.
 func Study(w *window.Window, lives []*Life, from, until int64) error {
-	c := &course{change: from, from: from - margin, until: until + margin, lives: map[uint64][]*Life{}}
+	c := &course{change: from, from: from - margin, until: until + margin, lives: map[uint64]*Life{}}
 	for _, l := range lives {
-		c.lives[uint64(l.Process.ID)] = append(c.lives[uint64(l.Process.ID)], l)
+		c.lives[uint64(l.Process.ID)] = l
 	}
 	var g errgroup.Group
 	g.SetLimit(runtime.GOMAXPROCS(0))
@@ -41,19 +41,14 @@ func Study(w *window.Window, lives []*Life, from, until int64) error {
 // A course is what all the students share.
 type course struct {
 	change      int64
-	from, until int64              // with their margins
-	lives       map[uint64][]*Life // by process
+	from, until int64            // with their margins
+	lives       map[uint64]*Life // by process
 }
 
 // resent reports whether a rerun makes the write that a read names, or would if it went on.
 func (c *course) resent(read *abi.Record) bool {
-	lives := c.lives[read.Peer]
-	for i, l := range lives {
-		if read.Sent > l.Segments[0].First && (i == len(lives)-1 || read.Sent <= l.Segments[len(l.Segments)-1].Last) {
-			return read.Flags&abi.Tagged != 0
-		}
-	}
-	return false
+	l := c.lives[read.Peer]
+	return l != nil && read.Sent > l.Segments[0].First && read.Flags&abi.Tagged != 0
 }
 
 // A student follows one life's descriptors and jobs through its log.
@@ -299,7 +294,7 @@ func (st *student) receive(o *Opening, r *abi.Record) {
 		return
 	}
 	o.receipts = append(o.receipts, receipt{r.Peer, r.Sent, r.Time})
-	o.settled = o.Type == abi.Stream && o.Conn != 0 && len(st.lives[r.Peer]) == 1 && len(st.lives[uint64(st.Process.ID)]) == 1
+	o.settled = o.Type == abi.Stream && o.Conn != 0
 }
 
 func (o *Opening) read(r *abi.Record) {
