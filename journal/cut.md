@@ -44,7 +44,7 @@ With 120 real processes under load, `status` was sealed a median of 1.7 s behind
 links, for an answer that is seldom asked for. Whoever asks judges, and stores the sealed spans on a quorum before showing them. They
 then stay sealed while a link is cut, and are not judged twice.
 
-**How much is read.** The span, two epochs before it, and ten seconds after. The verdict says if earlier evidence could change it, and
+**How much is read.** For a pull, the span, two epochs before it, and ten seconds after; for `status` and `windows`, back to the last checkpoints. The verdict says if earlier evidence could change it, and
 only then is more read. In a test with two hours of summaries, a minute from either end takes at most 40 of 1,200.
 
 ## What a hole spoils
@@ -94,8 +94,7 @@ summary left no trace. It is now reported until a promise covers its exit.
 
 - A process whose *first* image is lost has nothing to replay from, and is a hole until its next.
 - A cluster's chunks are only in that cluster. If it is lost for good, so are the windows from before that had not been pulled.
-- Judging is on one core, and a pull holds all its span's summaries in memory. At 2,400 processes, twenty minutes would take about 14 s by
-  the table above. That has not been run.
+- A pull holds all its span's summaries in memory. [scale.md](scale.md) has what that comes to at 2,400 processes, and how listing and judging were made quicker since the table above.
 
 ## A cluster that forgets
 
