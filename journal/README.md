@@ -31,6 +31,7 @@ For what was built, see [the architecture](../ARCHITECTURE.md). A test fails if 
 - [operations.md](operations.md): who tells the operator, and what a container changes.
 - [rights.md](rights.md): who may write, read and inject; the audit log; signed cuts.
 - [cut.md](cut.md): how a window is known to be whole.
+- [scale.md](scale.md): what broke at 2,400 processes and at 1,000 hosts, and what did not.
 
 ## Afterwards
 

@@ -1,0 +1,71 @@
+# The whole fleet, and a thousand hosts
+
+Nothing above 1,200 lightly loaded processes had been recorded, and nothing above 120 on real machines. [The results](../docs/full-scale.md) are a page of their own;
+this one says what broke on the way. Unless it says otherwise, a figure is from virtual machines of 8 cores in three sites, 40 to 90 ms apart each way.
+
+## Finding it cheaply
+
+Three machines ran 342 processes at full density first. That cost a few core-hours, and settled the plan.
+
+| It showed | So |
+|---|---|
+| 114 processes take 2 to 4 cores, tunnels included, and the noisiest machine lost a fifth of its time to neighbours | 133 processes to a machine, which leaves half of it idle |
+| A recorder stored 670 MB in three minutes, or about 34 GB for the real run, on disks with 24 free | see below |
+| `status` took 3 to 5 s, at a seventh of the size | listing was redesigned |
+
+**Spreading a cluster over more recorders was planned, and not built.** It would have needed placement, repair and retention by shard, and a listing that is complete
+over all of them. Most of the bytes were checkpoints, and once those were tidied and layered the fullest recorder held 16 GB, and used a quarter of a core.
+A site that does outgrow three disks can be configured as two clusters, which already have all of that.
+
+## Finding the seal
+
+Whoever asks judges ([cut.md](cut.md)), so the lag that an engineer sees is the manifests' lag, about 1.7 s, plus the time that `status` takes. It listed
+160 s of summaries, whole, from all three recorders of each cluster, a page at a time, and then parsed and judged them on one core.
+
+| Option | |
+|---|---|
+| Recorders judge all the time | Each would pull every cluster's summaries over the long links, for ever |
+| Each manifest says that its hosts were "clean", and `status` believes that | A second definition of sealed, which could disagree with the first; and no help during an incident, when something is never clean |
+| **The same judge, fed faster** | Chosen |
+
+- One recorder sends the summaries, and the others only the names of theirs. Whatever the sender lacks is asked of one that has it.
+- Time is listed in slices, sixteen at once, each checked and parsed as it comes.
+- A state needs evidence only back to the last checkpoints, 36 s on average. A window still reads two epochs. The verdict already said when it wanted more, so a wrong guess costs only time.
+- The judge checks segments on all cores: a minute of 2,400 processes went from 0.62 s to 0.18 s (`BenchmarkJudge`, on a busy machine of 32 cores).
+
+At 2,400 processes `status` then took about 3 s, no more than it had at 342. A pull of one part still judges the whole span, so that all parts agree on what the
+window is. For 20 minutes that is 11 GB of memory, and takes the pull from 31 s, in a window of four minutes, to 61. It grows with the span, and an hour would not fit in 32 GB.
+
+A cluster that fell silent in mid-listing was waited for for 20 s. Calls have to be patient, since they may be large; so a small call now runs beside them, and
+the cluster is given up on when that and they have all been silent for 4 s.
+
+## A thousand hosts
+
+The guess was that summaries, manifests and the roster would need redesigning. None did. What failed was everything in which each host speaks to every other.
+
+| With 1,008 hosts and 2,400 processes | Agents, cores a machine | A recorder's memory | Seal lag |
+|---|---|---|---|
+| At first, at full load | 3.7, with the machine saturated | 5 GB | nothing sealed |
+| Each agent posts only its own listeners, and a restart changes no notice | 2.9, nearly saturated | not noted | 10 to 27 s |
+| Hosts do not hear each other's receipts, nor list an unchanged folder; **at 0.3 of the load** | 1.9 | 2.6 GB | a median of 7.8 s, and 12.1 at most |
+| A slow sender of a listing is passed over, and a gap is filled from one recorder and not three; twice | 1.6 | 1 GB | 4.9 and 5.0 s; 11.2 and 10.1 at most |
+| The same, with 8 cores for each three recorders, and not 6; twice | 1.5 | 0.35 GB | 4.4 and 4.3 s; 5.7 and 5.8 at most |
+
+- Hosts that share a machine share a folder of listeners, and each agent had posted all of them: 134,000 entries for every agent to parse.
+- Each injected fault drew a receipt from each host, and each receipt woke every host's watch. Only the command that is waiting reads them.
+- A notice is repeated each minute, which woke everyone 17 times a second. One that says nothing new now waits for the end of a watch.
+- When every agent begins by storing the same binary, 100 of them took a recorder to 622 MB. Large calls now wait their turn, in their senders' memory.
+
+Every agent still keeps a file for every listener of the fleet, and the manifest that each cluster publishes each second lists every host. Both are small at 1,000, and
+would be the next to go at 10,000.
+
+A thousand agents do not fit on one ordinary machine. On 8 cores and 32 GB, 300 ran it out of memory, since each host has its own copy of the binary besides its agent, and 1,000 never all started.
+
+## What else it showed
+
+- **An epoch of 2,400 processes only just fits in 32 GB.** In the trial, the epoch with the cut took 29.8 GB to replay, within 4% of where a replay is stopped, and `history` was
+  stopped. The replayer held 3.5 GB of that. With a smaller cache of logs, the real run's worst was 27.3 GB. The rest is the services' own heaps, swollen by the cut.
+- **One missing image joins two epochs**, which then cannot be replayed apart. The real run had 50,000 chances at that, and all 21 epochs stood alone.
+- **A connection can miss its tags when its server restarts.** A rerun found one: a caller had reached a redeployed desk at its own port, and not its companion, so the desk was an outside peer to it from then on.
+  The likely cause is a dial that was refused at the companion just before the desk opened both. That replays exactly, but a rerun cannot answer for that desk. It is not fixed.
+- **The usual load gives 72.6 deliveries a second in each process, and not 75**, since replies to customers are delivered to nobody who is recorded. The real run used 7% more, so that 180,000 would be met by either count.
