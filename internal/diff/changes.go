@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/inspect"
 )
 
@@ -34,30 +33,56 @@ type Answer struct {
 func changes(was, is []inspect.Message) Changes {
 	exact := func(m *inspect.Message) string { return m.Process + "\n" + sortLines(*m.Body) }
 
+	// Replies are paired first. Errors are often word for word alike, and one request's must not
+	// pass for another's.
+	pairs, was, is := pair(was, is)
 	was, is = cancel(was, is, exact)
-	gone, added := cancel(was, is, func(m *inspect.Message) string { return m.Process + "\n" + timeless(m) })
-	c := Changes{Changed: []Answer{}, Retimed: len(was) - len(gone)}
+	c := Changes{Changed: []Answer{}}
+	c.Gone, c.New = cancel(was, is, func(m *inspect.Message) string { return m.Process + "\n" + timeless(m) })
+	c.Retimed = len(was) - len(c.Gone)
 
-	// An outside client's connection keeps its number in a rerun, and so each request its place.
-	type request struct{ conn, stream uint64 }
-	replies := map[request]int{}
-	for i, m := range added {
-		if m.Reply {
-			replies[request{m.Record.Conn, m.Record.Stream}] = i
+	pairs = slices.DeleteFunc(pairs, func(a Answer) bool { return exact(&a.Was) == exact(&a.Is) })
+	inParallel(len(pairs), func(i int) { pairs[i] = answer(pairs[i].Was, pairs[i].Is) })
+	for _, a := range pairs {
+		if a.WasRest == a.IsRest {
+			c.Retimed++
+		} else {
+			c.Changed = append(c.Changed, a)
 		}
 	}
-	paired := map[format.EventID]bool{}
-	c.Gone = slices.DeleteFunc(gone, func(m inspect.Message) bool {
-		i, ok := replies[request{m.Record.Conn, m.Record.Stream}]
-		if ok = ok && m.Reply; ok {
-			c.Changed, paired[added[i].ID] = append(c.Changed, Answer{Was: m, Is: added[i]}), true
-		}
-		return ok
-	})
-	c.New = slices.DeleteFunc(added, func(m inspect.Message) bool { return paired[m.ID] })
-	inParallel(len(c.Changed), func(i int) { c.Changed[i] = answer(c.Changed[i].Was, c.Changed[i].Is) })
 	slices.SortStableFunc(c.Changed, func(a, b Answer) int { return cmp.Compare(a.alike, b.alike) })
 	return c
+}
+
+// pair takes from the two lists the replies to the same requests. An outside client's connection
+// keeps its number in a rerun, and so each request its place.
+func pair(was, is []inspect.Message) (pairs []Answer, onlyWas, onlyIs []inspect.Message) {
+	type request struct {
+		process      string
+		conn, stream uint64
+	}
+	requestOf := func(m *inspect.Message) request { return request{m.Process, m.Record.Conn, m.Record.Stream} }
+	replies := map[request][]int{}
+	for i := range is {
+		if r := requestOf(&is[i]); is[i].Reply {
+			replies[r] = append(replies[r], i)
+		}
+	}
+	paired := make([]bool, len(is))
+	for _, m := range was {
+		if r := requestOf(&m); m.Reply && len(replies[r]) > 0 {
+			i := replies[r][0]
+			pairs, paired[i], replies[r] = append(pairs, Answer{Was: m, Is: is[i]}), true, replies[r][1:]
+		} else {
+			onlyWas = append(onlyWas, m)
+		}
+	}
+	for i, m := range is {
+		if !paired[i] {
+			onlyIs = append(onlyIs, m)
+		}
+	}
+	return pairs, onlyWas, onlyIs
 }
 
 // link gives the messages that are listed their links. Most that were said are only counted.

@@ -45,3 +45,24 @@ func TestOnlyTimesAreOverlooked(t *testing.T) {
 		t.Errorf("gone %q, new %q, %d retimed", bodies(c.Gone), bodies(c.New), c.Retimed)
 	}
 }
+
+func TestOneRequestsReplyDoesNotPassForAnothers(t *testing.T) {
+	replies := func(lines ...string) []inspect.Message {
+		all := said(lines...)
+		for i := range all {
+			all[i].Reply, all[i].Record.Conn = true, uint64(i+1)
+		}
+		return all
+	}
+	c := changes(
+		replies("a: 503", "a: 503", "a: 200 S3", "a: 200 S4 in 3ms", "a: 200 S5", "a: 200 S6"),
+		replies("a: 200 S1", "a: 503", "a: 503", "a: 200 S4 in 5ms", "a: 200 S5"),
+	)
+	var changed []string
+	for _, a := range c.Changed {
+		changed = append(changed, *a.Was.Body+" > "+*a.Is.Body)
+	}
+	if !slices.Equal(changed, []string{"503 > 200 S1", "200 S3 > 503"}) || !slices.Equal(bodies(c.Gone), []string{"200 S6"}) || len(c.New) > 0 || c.Retimed != 1 {
+		t.Errorf("changed %q, gone %q, new %q, %d retimed", changed, bodies(c.Gone), bodies(c.New), c.Retimed)
+	}
+}
