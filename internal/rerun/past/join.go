@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"net/netip"
-	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -23,7 +22,7 @@ func (c *course) join(lives []*Life) {
 			c.match(o, r)
 		}
 		o.receipts = nil
-		slices.SortStableFunc(o.latencies, func(a, b sample) int { return cmp.Compare(a.sent, b.sent) })
+		o.Trips.Sort()
 	}
 	joinQuiet(all)
 
@@ -52,7 +51,7 @@ func (c *course) match(o *Opening, r receipt) {
 		writes[r.write] = &Write{To: o, ReadAt: r.time}
 	} else if w.To == nil {
 		w.To, w.ReadAt = o, r.time
-		o.latencies = append(o.latencies, sample{w.Time, r.time - w.Time})
+		o.Trips = append(o.Trips, Trip{w.Time, r.time - w.Time})
 		pair(o, w.From)
 	}
 }

@@ -65,6 +65,7 @@ type Opening struct {
 	// first message, if the connection carries many calls at once. It is 0 otherwise.
 	FreeFrom uint64
 	EndedAt  int64 // when the end of the stream was read, if it was
+	Trips    Trips // of what was read at this end
 	Randoms  []Input
 	Blocks   bool // a device whose reads wait
 
@@ -79,7 +80,6 @@ type Opening struct {
 	receipts    []receipt
 	drained     uint64 // the write that it last read before the change
 	settled     bool   // it is sure to have a Peer, which its Conn will find
-	latencies   []sample
 	position    int64
 	descriptors int
 }
@@ -124,15 +124,23 @@ type receipt struct {
 	time          int64
 }
 
-type sample struct{ sent, latency int64 }
+// A Trip is when some bytes were sent, and how long they took to be read.
+type Trip struct{ Sent, Latency int64 }
 
-// Latency is how long bytes took to be read at this end, going by those that were sent nearest
-// to a time. It reports false if none were.
-func (o *Opening) Latency(sent int64) (int64, bool) {
-	if len(o.latencies) == 0 {
-		return 0, false
+// Trips are those that went one way.
+type Trips []Trip
+
+// Sort puts them in order of time.
+func (t Trips) Sort() {
+	slices.SortFunc(t, func(a, b Trip) int { return cmp.Or(cmp.Compare(a.Sent, b.Sent), cmp.Compare(a.Latency, b.Latency)) })
+}
+
+// Nearest is the one of sorted trips that began nearest to a time. It reports false if there are none.
+func (t Trips) Nearest(sent int64) (Trip, bool) {
+	if len(t) == 0 {
+		return Trip{}, false
 	}
-	return nearest(o.latencies, sent, func(s sample) int64 { return s.sent }).latency, true
+	return nearest(t, sent, func(t Trip) int64 { return t.Sent }), true
 }
 
 // Drained reports whether o is a stream that had read past a write of its peer's before the change.

@@ -1,7 +1,6 @@
 package world
 
 import (
-	"cmp"
 	"net/netip"
 	"slices"
 
@@ -14,27 +13,20 @@ import (
 // A network is the recorded sockets, and what they showed of the way between any two processes.
 type network struct {
 	sockets   map[*past.Opening]*socket
-	bound     map[uint16][]*socket  // every socket that has listened on a port, or on a path (port 0)
-	hosts     map[netip.Addr]string // which host has an address
-	latencies map[route][]int64     // sorted
-	refused   map[string]bool       // addresses that have been dialled in step, in vain
-	ports     uint16                // how many ephemeral ones have been handed out
+	bound     map[uint16][]*socket     // every socket that has listened on a port, or on a path (port 0)
+	hosts     map[netip.Addr]string    // which host has an address
+	latencies map[route][]int64        // sorted
+	trips     map[[2]string]past.Trips // from one host to another
+	refused   map[string]bool          // addresses that have been dialled in step, in vain
+	ports     uint16                   // how many ephemeral ones have been handed out
 }
-
-// A route is from one process's name to another's, or from one cluster to another.
-type route struct {
-	from, to string
-	clusters bool
-}
-
-// nearby is the latency where the recording shows none, in µs.
-const nearby = 150
 
 func (w *World) buildNetwork() {
 	n := &w.network
 	*n = network{
 		sockets: map[*past.Opening]*socket{}, bound: map[uint16][]*socket{},
 		hosts: map[netip.Addr]string{}, latencies: map[route][]int64{}, refused: map[string]bool{},
+		trips: map[[2]string]past.Trips{},
 	}
 	for _, p := range w.processes {
 		for _, o := range p.Openings {
@@ -59,11 +51,16 @@ func (w *World) buildNetwork() {
 				for _, r := range routes(p.Life, write.To.Life) {
 					n.latencies[r] = append(n.latencies[r], write.ReadAt-write.Time)
 				}
+				hosts := hostsOf(p.Life, write.To.Life)
+				n.trips[hosts] = append(n.trips[hosts], past.Trip{Sent: write.Time, Latency: write.ReadAt - write.Time})
 			}
 		}
 	}
 	for _, samples := range n.latencies {
 		slices.Sort(samples)
+	}
+	for _, trips := range n.trips {
+		trips.Sort()
 	}
 }
 
@@ -160,23 +157,6 @@ func (n *network) withdraw(p *process, now int64) {
 			})
 		}
 	}
-}
-
-func routes(from, to *past.Life) [2]route {
-	return [2]route{{from.Process.Name, to.Process.Name, false}, {from.Process.Cluster, to.Process.Cluster, true}}
-}
-
-// latencyTo is how long bytes that s sends at a time take to be read at another socket: as long
-// as those that were recorded nearest in time, or failing that, as is usual on the way.
-func (s *socket) latencyTo(to *socket, sent int64) int64 {
-	if to.recorded != nil && to.peer == s {
-		if latency, ok := to.recorded.Latency(sent); ok {
-			return latency
-		}
-	}
-	known := s.owner.world.network.latencies
-	there, back := routes(s.owner.Life, to.owner.Life), routes(to.owner.Life, s.owner.Life)
-	return cmp.Or(past.Median(known[there[0]]), past.Median(known[there[1]]), past.Median(known[back[1]]), nearby)
 }
 
 // resolve is where what s sends to an address goes. One with no host means s's own, or the

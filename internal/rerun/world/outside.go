@@ -127,9 +127,36 @@ func (t *talk) answer(x *past.Exchange, askedAt, now int64) {
 		if t.with == nil {
 			at = max(in.Time, now+min(max(in.Time-askedAt, 1), nearby))
 		}
+		if t.with == nil && i == 0 && in.Result > 0 {
+			t.hold(in.Time, at)
+		}
 		f := t.socket.replayed(in, at)
 		f.turn = i == 0 && t.with == nil
 		t.socket.receive(f)
+	}
+}
+
+// hold owns up to a client's request that was due at one time and is made at another, or never.
+// A client with a pool would have taken another connection. Ours has only the recorded one, which
+// was busy nearly always if it was the pool's favourite, so the model's own errors pile up there.
+func (t *talk) hold(due, made int64) {
+	switch p := t.socket.owner; {
+	case due > p.world.until:
+	case made > p.world.until:
+		p.doubt(p.last.Seq, "outside clients", "a request still waited at the end for an earlier reply on its connection, so its own reply is gone; "+blameless)
+	case made-due >= longWait:
+		p.doubt(p.last.Seq, "outside clients", "a request waited 0.1 s or more for an earlier reply on its connection; "+blameless)
+	}
+}
+
+const blameless = "a rerun can fall behind like this whatever the change"
+
+// abandon notes the requests of a client that the rerun ends before.
+func (t *talk) abandon() {
+	for _, x := range t.script.Exchanges[t.next:] {
+		if t.with == nil && len(x.Answers) > 0 && x.Answers[0].Result > 0 {
+			t.hold(x.Answers[0].Time, never)
+		}
 	}
 }
 

@@ -226,11 +226,16 @@ func (p *process) killedAsRecorded() bool {
 	return !p.crashed && len(p.Fates) > 0 && p.Fates[len(p.Fates)-1].Kind == abi.Exit && (!p.dead || p.last.Op != abi.OpExit)
 }
 
-// mourn says what was asked for and never came: a delay, or a life to follow this one.
+// mourn says what was asked for and never came: a delay, a client's requests, or a life to follow this one.
 func (p *process) mourn() {
 	for _, d := range p.world.delays {
 		if d.Process == p.Process.ID && d.By > 0 && p.left && p.leftAt < d.Seq {
 			p.cannotAnswer("the change", fmt.Sprintf("%v was not delayed, since an earlier change had reached the process", p.Process.Event(d.Seq)))
+		}
+	}
+	for _, s := range p.sockets {
+		if p.left && s.talk != nil {
+			s.talk.abandon()
 		}
 	}
 	if p.dead && p.left && !p.Ends {

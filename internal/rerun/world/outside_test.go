@@ -1,0 +1,63 @@
+package world
+
+import (
+	"math"
+	"strings"
+	"testing"
+
+	"reprise.dev/reprise/internal/rerun/past"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// served has a server reply at some times, in ms, to a client that was recorded asking on one
+// connection every 200 ms, and answered 190 ms later. The rerun ends at 900. It returns how many
+// requests are said to have waited long, and how many never to have been made.
+func served(replies ...int64) (long, unmade int) {
+	life := &past.Life{Process: &window.Process{}, Segments: []*window.Segment{{}}}
+	o := &past.Opening{Life: life, Closed: math.MaxUint64}
+	o.Type, life.Openings = abi.Stream, []*past.Opening{o}
+	for i := range int64(8) {
+		x := &past.Exchange{Answers: []past.Input{{Record: abi.Record{Seq: uint64(2*i + 2), Time: i * 200_000, Result: 1}, Payload: []byte("?")}}}
+		if i > 0 {
+			x.Asks = []abi.Record{{Seq: uint64(2*i + 1), Time: i*200_000 - 10_000}}
+		}
+		o.Exchanges = append(o.Exchanges, x)
+	}
+	w := New([]*past.Life{life}, []Actor{nil}, nil)
+	w.until = 900_000
+	p := w.processes[0]
+	p.leave(0, "")
+	for _, ms := range replies {
+		s := p.sockets[0]
+		s.take(s.inbox[0], 1, false)
+		s.talk.say(nil, &abi.Record{Time: ms * 1000})
+	}
+	for _, d := range w.conclude().Assumed {
+		if strings.Contains(d.Why, "reply is gone") {
+			unmade += d.Count
+		} else if strings.Contains(d.Why, "a request waited") {
+			long += d.Count
+		}
+	}
+	return long, unmade
+}
+
+func TestClientsThatFallBehindAreOwnedUpTo(t *testing.T) {
+	for _, c := range []struct {
+		name         string
+		replies      []int64
+		long, unmade int
+	}{
+		{"as recorded", []int64{190, 390, 590, 790}, 0, 0},
+		{"a little late", []int64{220, 420, 620, 820}, 0, 0},
+		{"late, and caught up", []int64{450, 550, 650, 790}, 2, 0},
+		{"pushed past the end", []int64{190, 390, 590, 900}, 0, 1},
+		{"ever later", []int64{400, 800}, 2, 2},
+		{"never answered", nil, 0, 4},
+	} {
+		if long, unmade := served(c.replies...); long != c.long || unmade != c.unmade {
+			t.Errorf("%s: %d waited long and %d were not made, want %d and %d", c.name, long, unmade, c.long, c.unmade)
+		}
+	}
+}
