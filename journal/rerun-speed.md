@@ -98,10 +98,7 @@ The third figure is some eight times what 360 processes foretold, and has not be
 numbered 37,180 in all, at 1.7 ms or more each: the likely cause is that among 2,400 processes some one always has a long turn. At full load
 the run-up would be three times as long.
 
-That rerun also lost 861 replies, against 10,515 that came and differed, where the benchmark allows one in twenty. The cause is not known. The
-services alone had used 19 of the 32 cores as they were recorded, so one guess is that their waits for a core went into the model as their own
-pace, and that the simulated fleet fell behind. Another is that new connections failed, since the report listed something as unanswered.
-Until that is settled, read the count of replies that are gone before believing a rerun of an overloaded fleet.
+That rerun also failed the benchmark's check, with 861 replies gone against 10,515 that differed. [The next section](#the-replies-that-were-gone) has the likely reasons.
 
 At 360 processes, with a lead of 500: study 1.3 s, run-up 13.3, images 2.5, waves 21.2, writing 1.1, `diff` 16.1. During the waves, the processes took 31% of the
 samples (a third of that in the kernel, on their tapes), the world and its side of the tapes 22%, and workers waiting for a wave to end 38%.
@@ -110,6 +107,43 @@ samples (a third of that in the kernel, on their tapes), the world and its side 
   excerpt; that is not built.
 - The rerun could keep what was said as it goes, and spare `diff` one of its two replays. We kept the replay, since it also proves the result.
 - A wave waits for a worker that has lost its core. On a machine at load 20 to 50, the waves of 120 processes took 14 to 21 s, against 11 on the quiet one.
+
+## The replies that were gone
+
+The window of 2,400 was not kept, so we recorded 600 processes on 8 cores (`-epochs 2 -checkpoint-every 20s`), once at each of three loads. At 0.33,
+which is the same density, and at 0.45, the fleet stalled for about five seconds as it checkpointed. At 0.7 it collapsed, and left 41,578
+requests unanswered. Only that one failed the check. There were two bugs.
+
+| Replies gone, of those that came and differed | 0.33 | 0.45 | 0.7 |
+|---|---|---|---|
+| Before | 33 of 6,860 | 69 of 9,414 | **1,074 of 3,750** |
+| With `diff` fixed, on the same rerun | | | 86 of 5,211 |
+| With the latencies fixed | 0 of 6,854 | | |
+| With both | | 1 of 9,431 | 64 of 5,874 |
+
+With both fixes the benchmark also passed on a new recording at 0.7, which proves less, since that fleet did not collapse.
+
+**`diff` took one request's error for another's.** Of the 1,074, 975 were 503s, and they were not gone at all. `diff` first struck out the messages
+that both runs had word for word, and only then paired replies by request. Errors are alike, so the wrong ones were struck out, and left a reply
+"gone" here and a "new" one there. It now pairs first. This is the likeliest cause at 2,400: that load makes some 27,000 replies in 10 s, and only
+11,400 were counted, as if the rest had been errors or never sent. **It has not been confirmed at that size.**
+
+**A stall outlived itself.** A message took as long as the nearest one recorded on its connection. On a quiet connection that may be seconds away,
+in the stall. At 0.33, in the last three seconds, when the recording was calm again, a request took 11 or 12 ms on average live and 22 to 26 in the
+rerun. An outside client's next request waits on the connection that it was recorded on, so a tenth of the replies came over 100 ms late, and
+those near the end fell off it. Now a trip that is not within 50 ms counts for no more than the nearest between the same two hosts. The same requests take
+10 or 11 ms, and a reply's shift is 1 ms at p90. We take the lesser of the two, since the other trip may have met a stall of its own reader's.
+The price is that a stall, which was already too mild, is milder: in its worst second a request took 534 ms live, 326 before and 299 now, and in
+its first 304, 254 and 176. A quiet connection that is always slower than its hosts' others is also made too quick.
+
+Ruled out, at this size: that waits for a core became the processes' pace and saturated them (the slowest gateway's was about 20 µs an event at both
+0.33 and 0.7), and that new connections failed (nothing was unanswered in the rerun that failed the check).
+
+**What is still wrong is the opposite of what we feared: a rerun is healthier than an overloaded recording.** Processes do not compete for cores in it.
+At 0.7, 2,958 replies went from 503 to 200, and at 0.33, 22 double bookings were gone, after a delay to one message. That could pass for a cure,
+and `rerun` said nothing. It now lists as assumed every message that it held up by 0.1 s more than the quickest between those clusters (102,859 at 0.7,
+and 9,770 at 0.45), and each client's request that waited that long on its connection or was still waiting at the end. Each line says that this may happen
+whatever the change.
 
 ## Wrong guesses
 
