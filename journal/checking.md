@@ -45,3 +45,26 @@ The first storm passed: 41 s, all sealed, 29,476 lines and 276,642 causes checke
 - That three images would do for any epoch. At half a second they outran a healthy collector, checkpoints were put off, and a changed variable had none to differ from.
   Short epochs keep up to eight. A change to memory after a window's last checkpoint is seen only if it shows in an event.
 - That latency could be judged here. With a load average above 100, stock builds had a p99 of 25 to 452 ms.
+
+## Before the release
+
+The checker was extended to what had been built since: large heaps, outgrowing, parts, interrupted pulls, searches, state, masks, reruns and pins. It also learned to audit
+a fleet on other machines. Its old checks passed at the first try (7ad0956, seed 101). The new ones found five bugs within half an hour, none of them in sealing or replay.
+
+- **The mask** (seed 1). It fails closed on whatever is not JSON. But 4 kB from the middle of a string of digits *is* JSON.
+- **The pull** (seeds 102 to 104). It borrows the old window's packs by hard links. Reprise's own test interrupted it once; only a second try, with the index gone, cut the shared files short.
+- **Two in reruns** (seeds 104 and 106), both in windows that begin just after a hole. The first repair made the error go away, and the rerun then woke a process that had lost its
+  power, beside its own next life. So did the second lead only to another error. A model cannot be mended across events that nobody knows, and both are now refusals.
+- **The dial** (seed 202) showed only on real machines, since the stand-in's cuts let connections open. [Agreeing on tags](agreeing-on-tags.md) has the repair.
+
+The new checks were wrong too, at first. Each of these failed once, and was changed.
+
+| It expected | But | Now |
+|---|---|---|
+| The time between `down` and `up` to be sealed | Nothing promises that, and hosts that restart are a hole | All before `down` must be sealed, and just one span refused |
+| `why` to follow datagrams between machines | They are documented to count as outside | They carry no vector clock there, and are otherwise audited as before |
+| `history` always to answer | It was asked about instants in a hole | A refusal passes only if `windows` shows a gap in that epoch |
+| A witness to outgrow its core | It was sent work before it listened, then too little, and then beside a storm | It gets three times the work, and runs alone |
+| Deletions within 26 minutes | A pin holds a quarter of an hour on each side, and packs were slow to fill; stopped after 22 | It fills packs after that, and takes 35 |
+
+The last try at outgrowing beside a storm is a finding as well. It takes 85% of a core in each of twelve quarter-seconds running, which a machine that is even a little busy may never give.
