@@ -57,7 +57,7 @@ var planted = []struct {
 		"TestQuestions", "PASSED OFF"},
 	{"a page that a checkpoint misses", "shim/live/catch.go",
 		"page := run.Start; page < run.End;", "page := run.Start + abi.PageSize; page < run.End;",
-		"TestQuestions", "NOT EXACT"},
+		"TestStorm", "NOT EXACT"},
 	{"an absent host accepted unasked", "catalog/pull.go",
 		"seal.Partial && accepted:", "seal.Partial && (accepted || true):",
 		"TestLostHost", "PASSED OFF"},
