@@ -49,13 +49,14 @@ The first storm passed: 41 s, all sealed, 29,476 lines and 276,642 causes checke
 ## Before the release
 
 The checker was extended to what had been built since: large heaps, outgrowing, parts, interrupted pulls, searches, state, masks, reruns and pins. It also learned to audit
-a fleet on other machines. Its old checks passed at the first try (7ad0956, seed 101). The new ones found five bugs within half an hour, none of them in sealing or replay.
+a fleet on other machines. Its old checks passed at the first try (7ad0956, seed 101). The new ones found six bugs, none of them in sealing or replay.
 
 - **The mask** (seed 1). It fails closed on whatever is not JSON. But 4 kB from the middle of a string of digits *is* JSON.
 - **The pull** (seeds 102 to 104). It borrows the old window's packs by hard links. Reprise's own test interrupted it once; only a second try, with the index gone, cut the shared files short.
 - **Two in reruns** (seeds 104 and 106), both in windows that begin just after a hole. The first repair made the error go away, and the rerun then woke a process that had lost its
   power, beside its own next life. So did the second lead only to another error. A model cannot be mended across events that nobody knows, and both are now refusals.
 - **The dial** (seed 202) showed only on real machines, since the stand-in's cuts let connections open. [Agreeing on tags](agreeing-on-tags.md) has the repair.
+- **`history`** (seed 311) was the last, in code that had been called final. It took a step that brought no new segment for the recording's start. The same check had passed dozens of times.
 
 The new checks were wrong too, at first. Each of these failed once, and was changed.
 
@@ -65,6 +66,6 @@ The new checks were wrong too, at first. Each of these failed once, and was chan
 | `why` to follow datagrams between machines | They are documented to count as outside | They carry no vector clock there, and are otherwise audited as before |
 | `history` always to answer | It was asked about instants in a hole | A refusal passes only if `windows` shows a gap in that epoch |
 | A witness to outgrow its core | It was sent work before it listened, then too little, and then beside a storm | It gets three times the work, and runs alone |
-| Deletions within 26 minutes | A pin holds a quarter of an hour on each side, and packs were slow to fill; stopped after 22 | It fills packs after that, and takes 35 |
+| Deletions within 26 minutes | A pin holds a quarter of an hour on each side, and packs were slow to fill; stopped after 22 | It fills packs after that. The quietest cluster still missed the deadline by 13 s, which was left as it is |
 
 The last try at outgrowing beside a storm is a finding as well. It takes 85% of a core in each of twelve quarter-seconds running, which a machine that is even a little busy may never give.

@@ -79,7 +79,7 @@ func TestOutgrowingACore(t *testing.T) {
 
 // A pinned window outlives all around it, and what has expired is refused.
 func TestPinOutlastsRetention(t *testing.T) {
-	onlyIfLong(t, "it takes 35 minutes")
+	onlyIfLong(t, "it takes 40 minutes")
 	f := up(t, recorded, object{"keep_for": "1m"})
 	c := f.load(recorded)
 	time.Sleep(10 * epoch)
