@@ -68,7 +68,7 @@ func Trace(ctx context.Context, q Search, h Hunt) (*History, error) {
 	var epochs [2]int
 	var ended [2]string // why a side can be widened no more
 	for side := -1; ; {
-		before := len(t.searched)
+		before := t.reach()
 		stretch, err := h.Reach(epochs[earlier], epochs[later])
 		switch {
 		case err != nil && (side < 0 || ctx.Err() != nil):
@@ -83,7 +83,7 @@ func Trace(ctx context.Context, q Search, h Hunt) (*History, error) {
 			if err := t.extend(ctx, stretch, enough); err != nil {
 				return nil, err
 			}
-			if side >= 0 && len(t.searched) == before {
+			if side >= 0 && t.reach() == before {
 				ended[side] = "the recording has no more"
 			} else if h.Searched != nil {
 				h.Searched(t.from, t.to, len(t.found))
@@ -125,6 +125,15 @@ type trail struct {
 	found    []*utterance
 	from, to int64
 	stopped  int64 // if not 0, a replay was stopped, and had reached this time
+}
+
+// reach changes with every widening that is not past the recording's end. One may bring no new
+// segment and only a longer window, where a lost image has joined epochs.
+func (t *trail) reach() (reach [3]int64) {
+	if t.in == nil {
+		return reach
+	}
+	return [3]int64{int64(len(t.searched)), t.in.From, t.in.To}
 }
 
 // extend searches the segments of a stretch that have not been. If enough is not 0, it stops once

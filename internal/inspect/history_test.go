@@ -67,6 +67,21 @@ func TestATraceWidensUntilItIsSure(t *testing.T) {
 	}
 }
 
+// Where a lost image had joined two epochs, a step that brought no new segment once passed for the recording's start.
+func TestATraceGoesOnPastJoinedEpochs(t *testing.T) {
+	in, _ := relay(t)
+	want, from := found(t, in, "small"), in.From
+	h, err := Trace(t.Context(), Search{Text: "small"}, Hunt{Around: in.To, Within: time.Hour, Gap: time.Hour, Reach: func(earlier, later int) (Stretch, error) {
+		if in.From = from; earlier == 0 {
+			in.From++
+		}
+		return in.Around(in.To)(max(earlier-1, 0), later)
+	}})
+	if err != nil || h.From.UnixMicro() != from || len(h.Events) < len(want) {
+		t.Errorf("it searched from %v, and found %d of %d: %v", h.From, len(h.Events), len(want), err)
+	}
+}
+
 func TestRoundsChangeNoAnswer(t *testing.T) {
 	in, _ := relay(t)
 	ask := func() (all []string) {
