@@ -57,12 +57,12 @@ func (c *chart) draw() string {
 	bottom := top + row*float64(len(c.Rows))
 	add(`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 740 %v" font-family="sans-serif" font-size="12" fill="#888">`, bottom+28)
 	add(`<text x="8" y="16" font-size="13" font-weight="bold">%s</text>`, html.EscapeString(c.Title))
-	add(`<text x="8" y="38"><tspan fill="%s">● baseline</tspan> <tspan dx="8" fill="%s">● now</tspan></text>`, before, after)
+	add(`<text x="8" y="38"><tspan fill="%s">&#9679; baseline</tspan> <tspan dx="8" fill="%s">&#9679; now</tspan></text>`, before, after)
 	for _, tick := range c.Ticks {
-		add(`<path d="M%.1f %vV%v" stroke="#8883"/><text x="%[1].1f" y="%[4]v" text-anchor="middle">%v</text>`, c.x(tick), top-6, bottom, bottom+16, tick)
+		add(`<path d="M%.1f %vV%v" stroke="#8883"/><text x="%.1[1]f" y="%[4]v" text-anchor="middle">%v</text>`, c.x(tick), top-6, bottom, bottom+16, tick)
 	}
 	if c.Target != 0 {
-		add(`<path d="M%.1f %vV%v" stroke="#f85149" stroke-dasharray="4"/><text x="%[1].1f" y="%[4]v" text-anchor="middle" fill="#f85149">target</text>`, c.x(c.Target), top-10, bottom, top-16)
+		add(`<path d="M%.1f %vV%v" stroke="#f85149" stroke-dasharray="4"/><text x="%.1[1]f" y="%[4]v" text-anchor="middle" fill="#f85149">target</text>`, c.x(c.Target), top-10, bottom, top-16)
 	}
 	for i, r := range c.Rows {
 		y := top + row*(float64(i)+0.5)
