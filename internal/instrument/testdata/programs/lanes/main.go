@@ -5,6 +5,7 @@ package main
 import (
 	"fmt"
 	"runtime"
+	"runtime/metrics"
 	"sync/atomic"
 	"time"
 )
@@ -28,7 +29,8 @@ func heapKeepsToItsGoal() {
 	for range live / 64 {
 		list = &node{next: list}
 	}
-	done := make(chan bool)
+	// What the heap has taken from the system will not do: that rises by 4 MB, and stock Go's passes this limit.
+	done, objects, peak := make(chan bool), []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}, uint64(0)
 	for range 20 * live / (16 << 10) {
 		go func() {
 			for range 64 {
@@ -37,10 +39,11 @@ func heapKeepsToItsGoal() {
 			done <- true
 		}()
 		<-done
+		metrics.Read(objects)
+		peak = max(peak, objects[0].Value.Uint64())
 	}
-	var m runtime.MemStats
-	if runtime.ReadMemStats(&m); m.HeapSys > 3*live {
-		fmt.Println("a live heap of", live, "grew to", m.HeapSys)
+	if peak > 3*live {
+		fmt.Println("a live heap of", live, "grew to", peak)
 	}
 	runtime.KeepAlive(list)
 }
