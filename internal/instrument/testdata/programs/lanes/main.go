@@ -29,7 +29,7 @@ func heapKeepsToItsGoal() {
 	for range live / 64 {
 		list = &node{next: list}
 	}
-	// What the heap has taken from the system will not do: that rises by 4 MB, and stock Go's passes this limit.
+	// Arenas come 4 MB at a time, and stock Go's often exceed this limit. Its objects seldom do.
 	done, objects, peak := make(chan bool), []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}, uint64(0)
 	for range 20 * live / (16 << 10) {
 		go func() {
