@@ -98,7 +98,10 @@ func (a *agent) sendSummaries(ctx context.Context, batch []*spool.Entry) (int, e
 		if err != nil {
 			return 0, err
 		}
-		ids := chunksOf(s)
+		var ids []api.ID
+		if s != nil {
+			ids = client.IDs(s.Chunks())
+		}
 		if i > 0 && a.spool.Waiting(ids) {
 			break
 		}
@@ -148,15 +151,6 @@ func (a *agent) readSummary(e *spool.Entry) (*format.Summary, error) {
 		return nil, err
 	}
 	return format.ParseSummary(it.Label.Summary)
-}
-
-func chunksOf(s *format.Summary) (ids []api.ID) {
-	if s != nil {
-		for _, name := range s.Chunks() {
-			ids = append(ids, name)
-		}
-	}
-	return ids
 }
 
 // missing returns those of some chunks, all gone from the spool, that no recorder has. It fails

@@ -50,8 +50,7 @@ func (s *sink) Commit(ctx context.Context, summary *format.Summary) error {
 }
 
 func summaryItem(s *format.Summary) client.Item {
-	encoded := s.Encode()
-	return client.Item{ID: format.Sum(encoded), Topic: client.TopicSummaries, Time: s.Time, Summary: encoded}
+	return client.Note(client.TopicSummaries, s.Time, s.Encode())
 }
 
 func (s *sink) add(ctx context.Context, lane spool.Lane, it client.Item) error {

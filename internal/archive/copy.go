@@ -63,10 +63,7 @@ func (c *Copier) Run(ctx context.Context) {
 			c.Log.Info("the archive can be used again")
 		}
 		if failing = err != nil; failing || !behind {
-			select {
-			case <-time.After(c.Every):
-			case <-ctx.Done():
-			}
+			client.Sleep(ctx, c.Every)
 		}
 	}
 }
@@ -111,7 +108,7 @@ func (c *Copier) Turn(ctx context.Context, last Mark) (behind bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	return s.behind, c.writeInto(ctx, marksOf(next.Turn), client.Item{ID: format.Sum(text), Topic: client.TopicMarks, Time: next.Turn, Summary: text})
+	return s.behind, c.writeInto(ctx, marksOf(next.Turn), client.Note(client.TopicMarks, next.Turn, text))
 }
 
 // A step is what one turn copies: the summaries that to vouches for and from does not.

@@ -13,7 +13,6 @@ import (
 	"slices"
 	"time"
 
-	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/recorder/client"
 )
 
@@ -48,7 +47,7 @@ type Entry struct {
 // Item returns the entry as it is stored.
 func (e Entry) Item() client.Item {
 	text, _ := json.Marshal(e) // it holds nothing that can fail
-	return client.Item{ID: format.Sum(text), Topic: client.TopicAudit, Time: e.Time, Summary: text}
+	return client.Note(client.TopicAudit, e.Time, text)
 }
 
 // Read returns a cluster's latest entries, and whether that is surely all that reached a quorum.

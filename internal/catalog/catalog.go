@@ -1,3 +1,5 @@
+// Package catalog is the I/O around sealing. Recorders publish each cluster's manifests; a
+// Catalog reads them, has package seal judge them, and pulls the windows that it allows.
 package catalog
 
 import (

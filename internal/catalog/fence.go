@@ -86,10 +86,7 @@ func (w *watch) run(ctx context.Context, every time.Duration) {
 		w.mu.Lock()
 		w.seen = w.seen.Merge(m.Sighting())
 		w.mu.Unlock()
-		select {
-		case <-time.After(every):
-		case <-ctx.Done():
-		}
+		client.Sleep(ctx, every)
 	}
 }
 

@@ -139,11 +139,7 @@ func (f *fetcher) count(chunks [][]byte) {
 func (f *fetcher) some(ctx context.Context, cluster int, batch []format.Hash, homes map[format.Hash][]int) ([][]byte, error) {
 	var chunks [][]byte
 	if recorders, ok := f.sources[cluster][0].(*client.Cluster); ok {
-		ids := make([]client.ID, len(batch))
-		for i, name := range batch {
-			ids[i] = name
-		}
-		chunks = recorders.Some(ctx, ids)
+		chunks = recorders.Some(ctx, client.IDs(batch))
 	}
 	if len(chunks) == 0 {
 		chunks = make([][]byte, len(batch))

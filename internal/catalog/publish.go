@@ -1,5 +1,3 @@
-// Package catalog is the I/O around sealing. Recorders publish each cluster's manifests; a
-// Catalog reads them, has package seal judge them, and pulls the windows that it allows.
 package catalog
 
 import (
@@ -134,8 +132,7 @@ func (p *publisher) publish(ctx context.Context, offset *time.Duration) error {
 	}
 	p.turned = time.Now()
 	p.sightOthers(now)
-	text := p.manifest.Encode()
-	if err := p.cluster.Put(ctx, client.Item{ID: format.Sum(text), Topic: client.TopicManifests, Time: now, Summary: text}); err != nil {
+	if err := p.cluster.Put(ctx, client.Note(client.TopicManifests, now, p.manifest.Encode())); err != nil {
 		return err
 	}
 	return errors.Join(p.fenceHosts(ctx, now), p.announceFences(ctx, now))

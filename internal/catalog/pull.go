@@ -12,10 +12,8 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-const (
-	// poll is how often a span that is awaited is judged again.
-	poll = 500 * time.Millisecond
-)
+// poll is how often a span that is awaited is judged again.
+const poll = 500 * time.Millisecond
 
 // A Request asks for a window.
 type Request struct {
@@ -117,9 +115,7 @@ func (c *Catalog) await(ctx context.Context, r Request) (*view, *seal.Verdict, s
 			return nil, nil, span, c.refuse(ctx, v, span)
 		}
 		r.Waiting(span)
-		select {
-		case <-time.After(poll):
-		case <-ctx.Done():
+		if !client.Sleep(ctx, poll) {
 			return nil, nil, span, ctx.Err()
 		}
 	}

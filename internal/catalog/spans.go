@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/seal"
 )
@@ -91,7 +90,7 @@ func (c *Catalog) storeSeals(ctx context.Context, v *view, spans ...seal.Span) {
 			continue
 		}
 		put, cancel := context.WithTimeout(ctx, reachTimeout)
-		err := cluster.Put(put, client.Item{ID: format.Sum(text), Topic: client.TopicSeals, Time: v.now, Summary: text})
+		err := cluster.Put(put, client.Note(client.TopicSeals, v.now, text))
 		if cancel(); err == nil {
 			return
 		}

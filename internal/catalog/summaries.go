@@ -98,12 +98,7 @@ func (c *Catalog) list(ctx context.Context, cluster *client.Cluster, from, to in
 // watchSilence gives up on a cluster that has fallen silent, sooner than calls do by themselves. They
 // are patient because they may be large; so a small one is made beside them.
 func watchSilence(ctx context.Context, cluster *client.Cluster, done *atomic.Int64, giveUp context.CancelCauseFunc) {
-	for {
-		select {
-		case <-time.After(time.Second):
-		case <-ctx.Done():
-			return
-		}
+	for client.Sleep(ctx, time.Second) {
 		before := done.Load()
 		reach, cancel := context.WithTimeout(ctx, reachTimeout)
 		_, _ = cluster.Now(reach) // even a refusal is not silence

@@ -71,7 +71,7 @@ func (r *recorder) followPage(ctx context.Context, peer *client.Recorder, wait b
 		return false, err
 	}
 	if wait && !page.More {
-		sleep(ctx, writersTurn)
+		client.Sleep(ctx, writersTurn)
 	}
 	fetching, ctx := errgroup.WithContext(ctx)
 	fetching.SetLimit(fetchers)
@@ -120,7 +120,7 @@ func (r *recorder) fetch(ctx context.Context, peer *client.Recorder, id api.ID) 
 // fetchWanted asks the peers for the items that were found damaged or missing, until ctx ends.
 // One that every peer says it lacks has expired, or else is lost, and is not asked for again.
 func (r *recorder) fetchWanted(ctx context.Context) {
-	for sleep(ctx, time.Second) {
+	for client.Sleep(ctx, time.Second) {
 		wanted, _ := r.disk.Wanted(10_000) // an index that cannot be read takes the disk out
 		lacking := map[api.ID]int{}
 		for _, old := range r.cluster.Retiring { // it may be gone for good, so its word is not waited for
@@ -165,7 +165,7 @@ func (r *recorder) scrub(ctx context.Context) {
 				r.Log.Warn("cannot scrub an item", "error", err.Error())
 			}
 			if owed += time.Duration(len(it.GetBody())+4096) * time.Second / scrubRate; owed > 20*time.Millisecond {
-				if !sleep(ctx, owed) {
+				if !client.Sleep(ctx, owed) {
 					return
 				}
 				owed = 0
@@ -173,17 +173,7 @@ func (r *recorder) scrub(ctx context.Context) {
 		}
 		if cursor = page.GetNext(); err != nil || !page.More {
 			cursor = nil
-			sleep(ctx, scrubPause)
+			client.Sleep(ctx, scrubPause)
 		}
-	}
-}
-
-// sleep reports whether it slept for all of d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
-	"lukechampine.com/blake3"
 
 	"reprise.dev/reprise/internal/fleettime"
 	"reprise.dev/reprise/internal/recorder/api"
@@ -127,9 +126,7 @@ func (r *recorder) changeRoster(ctx context.Context, change func(roster.Roster) 
 		return roster.Roster{}, err
 	}
 
-	encoded := changed.Encode()
-	item := client.Item{ID: blake3.Sum256(encoded), Topic: client.TopicRosters, Time: changed.Height(), Summary: encoded}
-	if err := r.cluster.Put(ctx, item); err != nil {
+	if err := r.cluster.Put(ctx, client.Note(client.TopicRosters, changed.Height(), changed.Encode())); err != nil {
 		return roster.Roster{}, fmt.Errorf("storing the roster: %w", err)
 	}
 	return changed, nil

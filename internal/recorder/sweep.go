@@ -43,7 +43,7 @@ type sweeper struct {
 
 func (r *recorder) sweep(ctx context.Context) {
 	s := &sweeper{recorder: r, due: map[uint64]int64{}, margin: (r.Config.RunUp() + 2*r.Config.CheckpointEvery).Microseconds()}
-	for failing := false; sleep(ctx, cutsPerSweep*r.Config.CutEvery); r.disk.Age() {
+	for failing := false; client.Sleep(ctx, cutsPerSweep*r.Config.CutEvery); r.disk.Age() {
 		err := s.turn(ctx)
 		if err != nil && !failing && ctx.Err() == nil {
 			r.Log.Warn("cannot delete what has expired; still trying", "error", err)
@@ -137,11 +137,11 @@ func (s *sweeper) mark(expiry int64) error {
 		s.notePinned(id, summary)
 		_, to := extent(summary)
 		if to >= expiry || s.pinned[id] {
-			return s.disk.Need(chunkIDs(summary), to)
+			return s.disk.Need(client.IDs(summary.Chunks()), to)
 		}
 		// A peer moved the horizon first. With no date these chunks would pass for new ones, and
 		// newer windows would be given up to make room for them.
-		return s.disk.Needed(chunkIDs(summary), to)
+		return s.disk.Needed(client.IDs(summary.Chunks()), to)
 	})
 	if err != nil {
 		return err
@@ -185,13 +185,6 @@ func extent(s *format.Summary) (from, to int64) {
 	return from, to
 }
 
-func chunkIDs(s *format.Summary) (ids []api.ID) {
-	for _, name := range s.Chunks() {
-		ids = append(ids, name)
-	}
-	return ids
-}
-
 // findPinned lists the summaries that a pull of a pinned window may read, and their chunks. A host
 // whose agent was away tells of a time long after it, so every summary is looked at; but only when
 // the pins change, since mark sees to those that arrive later.
@@ -210,7 +203,7 @@ func (s *sweeper) findPinned() error {
 func (s *sweeper) notePinned(id api.ID, summary *format.Summary) {
 	from, to := extent(summary)
 	if slices.ContainsFunc(s.pins, func(p retention.Pin) bool { return to >= p.From-s.margin && from <= p.To+s.margin }) {
-		for _, id := range append(chunkIDs(summary), id) {
+		for _, id := range append(client.IDs(summary.Chunks()), id) {
 			s.pinned[id] = true
 		}
 	}

@@ -154,5 +154,5 @@ func (p *Pin) become(ctx context.Context, c *client.Cluster, state PinState) err
 	if err != nil {
 		return err
 	}
-	return c.Put(ctx, client.Item{ID: format.Sum(text), Topic: TopicPins, Time: p.Turn, Summary: text})
+	return c.Put(ctx, client.Note(TopicPins, p.Turn, text))
 }

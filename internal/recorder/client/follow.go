@@ -152,11 +152,3 @@ func (f *Follower) read(ctx context.Context, r *Recorder) {
 		}
 	}
 }
-
-// Pause waits as long as a caller should between a failed call and the next.
-func Pause(ctx context.Context) {
-	select {
-	case <-time.After(200 * time.Millisecond):
-	case <-ctx.Done():
-	}
-}

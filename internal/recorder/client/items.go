@@ -9,11 +9,21 @@ import (
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/recorder/api"
 )
 
 // An ID names an item. Its writer chooses it, as a hash of what the item says.
 type ID = api.ID
+
+// IDs returns the ids of the items that hold some chunks.
+func IDs(chunks []format.Hash) []ID {
+	ids := make([]ID, len(chunks))
+	for i, name := range chunks {
+		ids[i] = name
+	}
+	return ids
+}
 
 // An Item is what a recorder stores. Of two with one ID, a disk keeps the first.
 type Item struct {
@@ -22,6 +32,11 @@ type Item struct {
 	Time    int64  // its place in the topic
 	Summary []byte // recorders can read this
 	Body    []byte // and cannot read this
+}
+
+// Note returns an item with no body, which is named by the hash of what it says.
+func Note(topic string, time int64, text []byte) Item {
+	return Item{ID: format.Sum(text), Topic: topic, Time: time, Summary: text}
 }
 
 // The topics that only one role may write.
