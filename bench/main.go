@@ -9,7 +9,7 @@
 //	go run ./bench hosts      how the seal's lag and the cost of recording grow with the number of hosts
 //	go run ./bench wait       how long an engineer waits for a history, a pull, a check and the rest
 //	go run ./bench ui         the page of `reprise ui` on a window of 2,400 processes, in Chromium
-//	go run ./bench scale-record, scale-replay, scale-report
+//	go run ./bench scale-record, scale-replay, scale-wait, scale-report
 //	                          the whole fleet on real machines; docs/full-scale.md says how
 //	go run ./bench programs   build everything into a folder, for another machine
 //
@@ -46,6 +46,7 @@ var benchmarks = map[string]benchmark{
 	"scale-record": scaleRecordBenchmark,
 	"scale-replay": scaleReplayBenchmark,
 	"scale-report": scaleReportBenchmark,
+	"scale-wait":   scaleWaitBenchmark,
 	"service":      serviceBenchmark,
 	"ui":           uiBenchmark,
 	"wait":         waitBenchmark,

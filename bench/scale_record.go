@@ -148,9 +148,7 @@ func (b *scaleRecord) live(ctx context.Context, f *figures) error {
 		f.add("unanswered requests", float64(seen.Errors))
 		f.add("double bookings", float64(len(seen.DoubleBookings)))
 		f.addLatency("", seen.Latency)
-		for some := range slices.Chunk(seen.NearMisses, len(seen.NearMisses)/100+1) {
-			b.account.NearMisses = append(b.account.NearMisses, some[0])
-		}
+		b.account.NearMisses = slices.DeleteFunc(seen.NearMisses, func(miss json.RawMessage) bool { return !sampled.Match(miss) })
 	}
 	if region == 1 {
 		f.add("injected faults", float64(injected))
@@ -165,6 +163,8 @@ func (b *scaleRecord) live(ctx context.Context, f *figures) error {
 		for _, s := range services {
 			err = errors.Join(err, b.account.Lines.add(s.Name, s.Stdout))
 		}
+		lines, failure := printed(services, sampled)
+		b.account.Sampled, err = lines, errors.Join(err, failure)
 	}
 	return err
 }
@@ -249,20 +249,4 @@ func (b *scaleRecord) stored(ctx context.Context, total *float64) error {
 		*total += most
 	}
 	return err
-}
-
-// An account is what one machine saw of a recording, or of its part of the replay.
-type account struct {
-	Figures    []*figure
-	Lines      tally             `json:",omitempty"`
-	Lags       [][2]float64      `json:",omitempty"` // seconds into the window, and the seal's lag then
-	NearMisses []json.RawMessage `json:",omitempty"` // a few from all over the window, to ask about
-}
-
-func (a *account) save(dir, name string) error {
-	text, err := json.Marshal(a)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(filepath.Join(dir, name+".account"), text, 0o644)
 }

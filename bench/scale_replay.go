@@ -2,13 +2,11 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"io/fs"
 	"log"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -72,16 +70,18 @@ func scaleReportBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figu
 	plot := flags.String("plot", "", "draw the seal's lag in this SVG `file`")
 	return func(_ context.Context, _ *rig, f *figures) error {
 		var each figures
+		var lines []string
+		var histories []telling
 		live, replayed := tally{}, tally{}
 		err := filepath.WalkDir(s.out, func(path string, e fs.DirEntry, err error) error {
 			if err != nil || filepath.Ext(path) != ".account" {
 				return err
 			}
-			var a account
-			text, err := os.ReadFile(path)
-			if err := errors.Join(err, json.Unmarshal(text, &a)); err != nil {
-				return fmt.Errorf("%s: %w", path, err)
+			a, err := readAccount(path)
+			if err != nil {
+				return err
 			}
+			lines, histories = append(lines, a.Sampled...), append(histories, a.Histories...)
 			for _, one := range a.Figures {
 				each.add(one.Name, one.Median)
 			}
@@ -110,12 +110,18 @@ func scaleReportBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figu
 			last := f.all[len(f.all)-1]
 			last.Runs, last.Median = append(last.Runs, one.Median, slices.Max(one.Runs), sum), one.Median
 		}
+		for _, h := range histories {
+			if err := sameStory(h.Shipment, h.Lines, lines); err != nil {
+				return err
+			}
+		}
+		f.add("histories, held against what was printed live", float64(len(histories)))
 		if len(replayed) == 0 {
 			log.Print("no part has been replayed, so nothing is checked")
 			return nil
 		}
-		lines, differences := live.compare(replayed, s.from, s.to())
-		f.add("lines printed live, and held against the replay", float64(lines))
+		compared, differences := live.compare(replayed, s.from, s.to())
+		f.add("lines printed live, and held against the replay", float64(compared))
 		if len(differences) > 0 {
 			return fmt.Errorf("the replay printed something else in %d stretches:\n%s", len(differences), strings.Join(differences[:min(20, len(differences))], "\n"))
 		}

@@ -110,10 +110,10 @@ func (f *fleet) sealLag(ctx context.Context) (float64, error) {
 }
 
 // pull fetches a window, and returns its size in bytes too.
-func (f *fleet) pull(ctx context.Context, from, to time.Time, wait time.Duration, window string) (result, float64, error) {
+func (f *fleet) pull(ctx context.Context, from, to time.Time, wait time.Duration, window string, more ...string) (result, float64, error) {
 	var pulled struct{ Bytes float64 }
-	res, err := f.ask(ctx, &pulled, "pull", "--config", f.config(), "-o", window, "--wait", wait.String(),
-		"--from", from.Format(time.RFC3339Nano), "--to", to.Format(time.RFC3339Nano))
+	res, err := f.ask(ctx, &pulled, append([]string{"pull", "--config", f.config(), "-o", window, "--wait", wait.String(),
+		"--from", from.Format(time.RFC3339Nano), "--to", to.Format(time.RFC3339Nano)}, more...)...)
 	return res, pulled.Bytes, err
 }
 

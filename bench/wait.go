@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -33,6 +34,9 @@ type waitBench struct {
 	seen     traffic
 	from, to time.Time
 	window   string
+	part     string // of the window, to pull
+	// told is given the lines of output in a shipment's history, to hold against what was printed live.
+	told func(shipment string, lines []string) error
 }
 
 // A waitRow is a question that is timed. Those that are live need the recorders.
@@ -52,21 +56,25 @@ var waitRows = []waitRow{
 	{"rerun", false, (*waitBench).timeRerun},
 }
 
+func (b *waitBench) declare(flags *flag.FlagSet) {
+	flags.StringVar(&b.only, "rows", "", "time only these `rows`, such as cold,why")
+	flags.IntVar(&b.runs, "runs", 3, "how many times to ask each question")
+	flags.IntVar(&b.pairs, "pairs", 30, "how many pairs of events to ask why about")
+	flags.IntVar(&b.looks, "looks", 30, "how many events to ask for the state at")
+}
+
 func waitBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures) error {
 	var b waitBench
 	processes := flags.Int("processes", 120, "the fleet's size")
 	epochs := flags.Int("epochs", 3, "the window's length")
 	share := flags.Float64("load", 1, "the `share` of 75 messages a second to send for each process")
 	simulate := flags.Bool("simulate", true, "give the fleet long links and skewed clocks")
-	only := flags.String("rows", "", "time only these `rows`, such as cold,why")
 	flags.StringVar(&b.window, "window", "", "record nothing, and time the rows that need no recorders on the window in this `folder`")
 	flags.DurationVar(&b.epoch, "checkpoint-every", time.Minute, "the length of an epoch")
-	flags.IntVar(&b.runs, "runs", 3, "how many times to ask each question")
-	flags.IntVar(&b.pairs, "pairs", 30, "how many pairs of events to ask why about")
-	flags.IntVar(&b.looks, "looks", 30, "how many events to ask for the state at")
+	b.declare(flags)
 	flags.Float64Var(&b.linkMbit, "link", 100, "the speed of a thin link to pull over, in Mbit/s")
 	return func(ctx context.Context, r *rig, f *figures) (err error) {
-		b.figures, b.only = f, *only
+		b.figures, b.told = f, b.toldAll
 		if b.window != "" {
 			var w struct { // as every version has it
 				From, To  int64
@@ -90,14 +98,29 @@ func waitBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures) er
 		if err := b.timeRows(ctx, true); err != nil {
 			return err
 		}
-		if _, err := os.Stat(b.window); err != nil {
-			if _, _, err := b.pull(ctx, b.from, b.to, time.Minute, b.window); err != nil {
-				return err
-			}
+		if err := b.pullOnce(ctx); err != nil {
+			return err
 		}
 		b.down()
 		return b.timeRows(ctx, false)
 	}
+}
+
+// pullOnce fetches the window, unless a row has.
+func (b *waitBench) pullOnce(ctx context.Context) error {
+	_, err := os.Stat(b.window)
+	if err != nil {
+		_, _, err = b.pullWindow(ctx)
+	}
+	return err
+}
+
+func (b *waitBench) pullWindow(ctx context.Context) (result, float64, error) {
+	var share []string
+	if b.part != "" {
+		share = []string{"--part", b.part}
+	}
+	return b.pull(ctx, b.from, b.to, time.Minute, b.window, share...)
 }
 
 func (b *waitBench) timeRows(ctx context.Context, live bool) error {
@@ -165,12 +188,13 @@ func (b *waitBench) timeCold(ctx context.Context) error {
 			} else if err != nil {
 				return err
 			}
-			if err := errors.Join(b.toldAll(s.Shipment, events), os.RemoveAll(dir)); err != nil {
+			if err := errors.Join(b.told(s.Shipment, outputs(events)), os.RemoveAll(dir)); err != nil {
 				return err
 			}
 			name := strings.Join(append([]string{"cold history"}, how...), " ")
 			b.figures.add(name+", s", res.wall.Seconds()).AtMost = 120
 			b.figures.add(name+", CPU s", res.cpu.Seconds())
+			log.Printf("%s of %s took %v", name, s.Shipment, res.wall)
 		}
 	}
 	return nil
@@ -204,26 +228,40 @@ func askList[T any](ctx context.Context, r *rig, args ...string) (list []T, res 
 	return list, res, err
 }
 
-// toldAll checks that a history has just the lines about a shipment that were printed live.
-func (b *waitBench) toldAll(shipment string, events []said) error {
-	var live, told []string
-	for _, s := range b.services {
-		printed, err := os.ReadFile(s.Stdout)
-		if err != nil {
-			return err
+// outputs returns the lines that were printed among some events, each after its process's name.
+func outputs(events []said) (lines []string) {
+	for _, e := range events {
+		if e.Kind == "output" {
+			lines = append(lines, e.Process+": "+e.Text)
 		}
-		for line := range bytes.Lines(printed) {
-			if bytes.Contains(line, []byte(shipment)) {
-				live = append(live, s.Name+": "+string(line))
+	}
+	return lines
+}
+
+// printed is outputs for the lines that services printed live, and that match a pattern.
+func printed(services []node, pattern *regexp.Regexp) (lines []string, err error) {
+	for _, s := range services {
+		text, err := os.ReadFile(s.Stdout)
+		if err != nil {
+			return nil, err
+		}
+		for line := range bytes.Lines(text) {
+			if pattern.Match(line) {
+				lines = append(lines, s.Name+": "+string(line))
 			}
 		}
 	}
-	for _, e := range events {
-		if e.Kind == "output" {
-			told = append(told, e.Process+": "+e.Text)
-		}
-	}
-	slices.Sort(live)
+	return lines, nil
+}
+
+func (b *waitBench) toldAll(shipment string, told []string) error {
+	live, err := printed(b.services, regexp.MustCompile(regexp.QuoteMeta(shipment)))
+	return cmp.Or(err, sameStory(shipment, told, live))
+}
+
+// sameStory checks that a history has just those of the live lines that are about its shipment.
+func sameStory(shipment string, told, live []string) error {
+	live = slices.DeleteFunc(slices.Sorted(slices.Values(live)), func(line string) bool { return !strings.Contains(line, shipment) })
 	if slices.Sort(told); len(live) == 0 || !slices.Equal(live, told) {
 		return fmt.Errorf("of %s, the history has %q, and the services printed %q", shipment, told, live)
 	}

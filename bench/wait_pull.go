@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"net"
 	"os"
 	"path/filepath"
@@ -15,8 +16,11 @@ import (
 	"time"
 )
 
+const mostPlainly = 3e9
+
 // timePull fetches the whole window afresh each time, until it is on the disk, and beside that
-// writes as many bytes plainly. What it fetched is checked by the next rows.
+// writes as many bytes plainly, or as many as there is sure to be room for.
+// What it fetched is checked by the next rows.
 func (b *waitBench) timePull(ctx context.Context) error {
 	for range b.runs {
 		if err := os.RemoveAll(b.window); err != nil {
@@ -24,22 +28,24 @@ func (b *waitBench) timePull(ctx context.Context) error {
 		}
 		syscall.Sync()
 		began := time.Now()
-		res, size, err := b.pull(ctx, b.from, b.to, time.Minute, b.window)
+		res, size, err := b.pullWindow(ctx)
 		if err != nil {
 			return err
 		}
 		syscall.Sync()
 		synced := time.Since(began)
-		plain, err := writePlainly(filepath.Join(b.home, "plain"), int64(size))
+		written := min(size, mostPlainly)
+		plain, err := writePlainly(b.window+".plain", int64(written))
 		if err != nil {
 			return err
 		}
+		log.Printf("pulled in %v", res.wall)
 		b.figures.add("window, MB", size/1e6)
 		b.figures.add("pull, s", res.wall.Seconds())
 		b.figures.add("pull, CPU s", res.cpu.Seconds())
 		b.figures.add("pull, peak MB", res.memory/1e6)
-		b.figures.add("the disk, MB/s", size/1e6/plain.Seconds())
-		b.figures.add("pull / the disk", plain.Seconds()/synced.Seconds()).AtLeast = 0.8
+		b.figures.add("the disk, MB/s", written/1e6/plain.Seconds())
+		b.figures.add("pull / the disk", size/synced.Seconds()/(written/plain.Seconds())).AtLeast = 0.8
 	}
 	return nil
 }
