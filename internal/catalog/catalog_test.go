@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"errors"
+	"math"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +13,7 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/recorder/api"
 	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/recorder/recordertest"
 	"reprise.dev/reprise/internal/roster"
@@ -27,7 +30,8 @@ const minute = int64(time.Minute / time.Microsecond)
 //	90 to 91   its summaries are lost
 type past struct {
 	*Catalog
-	began int64
+	recorders *recordertest.Fleet
+	began     int64
 }
 
 func (p past) at(minutes float64) int64 { return p.began + int64(minutes*float64(minute)) }
@@ -38,7 +42,7 @@ func newPast(t *testing.T) past {
 	c, err := Open(f.Config)
 	check(t, err)
 	t.Cleanup(c.Close)
-	p := past{c, time.Now().UnixMicro() - 121*minute}
+	p := past{c, f, time.Now().UnixMicro() - 121*minute}
 
 	var items []client.Item
 	r := format.Report{Process: format.Process{ID: 1, Name: "ledger", Host: "h", Cluster: "us"}, Next: 1, Runs: []format.Run{{From: p.began + 1, To: p.began + 1}}}
@@ -154,5 +158,35 @@ func TestPullThatFailsLeavesNothing(t *testing.T) {
 	if !ok || r.Holes[0].Process.Name != "ledger" || r.Holes[0].Cause != "the disk failed" ||
 		len(r.Nearest) != 2 || r.Nearest[0].To != p.at(90) || r.Nearest[1].From != p.at(91)+2 {
 		t.Errorf("across the hole: %#v", r)
+	}
+}
+
+// A machine that has lost its power refuses nothing: calls to it hang.
+func TestOneRecorderIsReadWhileTheOthersAreSilent(t *testing.T) {
+	t.Parallel()
+	p := newPast(t)
+	recordertest.Eventually(t, "a whole copy", func() error {
+		for topic, n := range map[string]int{client.TopicManifests: 1, client.TopicSummaries: 1190} {
+			listing, err := p.fleet.Clusters[0].Recorders[2].List(t.Context(), &api.ListRequest{Topic: topic, To: math.MaxInt64, Brief: true})
+			if len(listing.GetLabels()) < n {
+				return errors.Join(err, errors.New("it lacks some "+topic))
+			}
+		}
+		return nil
+	})
+	for _, r := range p.recorders.Config.Clusters[0].Recorders[:2] {
+		p.recorders.Stop(r.Name)
+		silent, err := net.Listen("tcp", r.Address)
+		check(t, err)
+		defer silent.Close()
+	}
+	p.fleet.Close()
+
+	v, err := p.look(t.Context())
+	check(t, err)
+	verdict, err := p.judge(t.Context(), v, p.at(5.2), p.at(5.3))
+	check(t, err)
+	if span := verdict.Span(p.at(5.2), p.at(5.3)); span.State != seal.Sealed {
+		t.Errorf("found %+v", span)
 	}
 }

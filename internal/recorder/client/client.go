@@ -187,7 +187,8 @@ func ask[T any](ctx context.Context, c *Cluster, call func(context.Context, *Rec
 }
 
 // gather asks every recorder, and returns the answers that it gets, failing if there are none.
-// Once it has one, it waits a little for the rest, and less for those that were slow before.
+// Once it has one, it waits a little for the rest, and less for those that were slow before. A
+// deadline only ends that wait: recorders that are silent must not hide one that has answered.
 func gather[T any](ctx context.Context, c *Cluster, call func(context.Context, *Recorder) (T, error)) ([]reply[T], error) {
 	replies := ask(ctx, c, call)
 	waiting := map[*Recorder]bool{}
@@ -212,6 +213,9 @@ func gather[T any](ctx context.Context, c *Cluster, call func(context.Context, *
 			}
 			return answers, nil
 		case <-ctx.Done():
+			if len(answers) > 0 && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+				return answers, nil
+			}
 			return nil, ctx.Err()
 		}
 		switch quorum := len(answers) >= c.Quorum(); {
