@@ -224,14 +224,14 @@ func (r *recorder) serve(ctx context.Context) error {
 	mux := http.NewServeMux()
 	connecthttp.Mount(mux, calls, client.Options()...)
 
-	intake := newIntake()
+	intake, refusals := newIntake(), connecthttp.NewErrorWriter()
 	var open sync.RWMutex
 	defer open.Lock() // and never unlock
 	return r.Listen(ctx, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		caller := config.CallerOf(request.TLS)
-		switch role, path := caller.Role, request.URL.Path; {
-		case !mayCall(role, path):
-			http.Error(w, fmt.Sprintf("the role %q may not call %s", role, path), http.StatusForbidden)
+		switch path := request.URL.Path; {
+		case !mayCall(caller.Role, path):
+			_ = refusals.Write(w, request, forbidden(caller, "call "+path)) // it fails only if the caller has gone
 		case r.member != nil && !strings.HasPrefix(path, "/"+api.RecorderName):
 			r.member.ServeHTTP(w, request)
 		case open.TryRLock():

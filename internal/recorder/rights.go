@@ -15,7 +15,8 @@ import (
 )
 
 // An agent writes recordings, a client reads them, and an injector injects faults. None may do
-// another's part, and an agent may speak only for its own host. A recorder may store what it likes, since its peers copy its disk in any case.
+// another's part, and an agent may speak only for its own host. A recorder may store what it likes,
+// since its peers copy its disk in any case.
 
 type callerKey struct{}
 
@@ -26,7 +27,7 @@ func callerOf(ctx context.Context) config.Caller {
 }
 
 func forbidden(caller config.Caller, what string) error {
-	return connect.Errorf(connect.CodePermissionDenied, "%q may not %s", caller.Name, what)
+	return connect.Errorf(connect.CodePermissionDenied, "%q may not %s; use the certificate of one who may (see docs/config.md)", caller.Name, what)
 }
 
 // mayCall says who may call what. Only recorders speak to etcd.

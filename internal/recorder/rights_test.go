@@ -1,6 +1,7 @@
 package recorder_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -148,6 +149,17 @@ func TestOnlyARecorderCanSignAManifest(t *testing.T) {
 	} {
 		if c.Verify(forged) == nil || c.PutWrapped(t.Context(), forged) == nil {
 			t.Errorf("a manifest signed %s was believed", how)
+		}
+	}
+}
+
+func TestARefusalSaysWhoMayNotDoWhat(t *testing.T) {
+	f, _ := start(t)
+	agent := f.Dial(config.RoleAgent).Cluster("us")
+	_, listing := agent.List(t.Context(), "t", 0, 1)
+	for what, err := range map[string]error{"call " + api.RecorderListProcedure: listing, "store item": agent.Put(t.Context(), note("seals"))} {
+		if !errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrNoQuorum) || strings.Count(err.Error(), `"agent:host" may not `+what) != 1 {
+			t.Errorf("an agent tried to %s, and got: %v", what, err)
 		}
 	}
 }

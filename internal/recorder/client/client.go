@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -31,8 +32,12 @@ const (
 	patience = time.Second
 )
 
-// ErrNoQuorum says that too few of a cluster's recorders answered.
-var ErrNoQuorum = errors.New("no quorum of recorders")
+var (
+	// ErrNoQuorum says that too few of a cluster's recorders answered.
+	ErrNoQuorum = errors.New("no quorum of recorders")
+	// ErrRefused says that they answered that the caller may not do that, or that it makes no sense.
+	ErrRefused = errors.New("refused the call")
+)
 
 // A Fleet is a way to call every recorder. It connects when first used.
 type Fleet struct {
@@ -228,7 +233,7 @@ func gather[T any](ctx context.Context, c *Cluster, call func(context.Context, *
 		}
 	}
 	if len(answers) == 0 {
-		return nil, c.noQuorum(failures)
+		return nil, c.failed(failures)
 	}
 	return answers, nil
 }
@@ -289,6 +294,17 @@ func first[T any](ctx context.Context, c *Cluster, start int, call func(context.
 	return none, failures
 }
 
-func (c *Cluster) noQuorum(failures []error) error {
+// failed says why a call came to nothing. If so many recorders refused it that the rest could make
+// no quorum, the fault is the caller's, and one refusal stands for all.
+func (c *Cluster) failed(failures []error) error {
+	refusals := slices.DeleteFunc(slices.Clone(failures), func(err error) bool {
+		return connect.CodeOf(err) != connect.CodePermissionDenied && connect.CodeOf(err) != connect.CodeInvalidArgument
+	})
+	switch {
+	case len(refusals) > len(c.Recorders)-c.Quorum():
+		return fmt.Errorf("cluster %s %w: %w", c.Name, ErrRefused, refusals[0])
+	case len(failures) <= len(c.Recorders)-c.Quorum():
+		return fmt.Errorf("cluster %s: %w: two of them run on copies of one disk; start one of those on an empty folder", c.Name, ErrNoQuorum)
+	}
 	return fmt.Errorf("cluster %s: %w; check that they are running and can be reached: %w", c.Name, ErrNoQuorum, errors.Join(failures...))
 }

@@ -32,7 +32,7 @@ func (c *Cluster) changeRoster(ctx context.Context, request *api.RosterRequest) 
 		return r.Roster(ctx, request)
 	})
 	if failures != nil {
-		return roster.Roster{}, c.noQuorum(failures)
+		return roster.Roster{}, c.failed(failures)
 	}
 	return roster.Decode(answer.Roster)
 }
@@ -47,7 +47,7 @@ func (c *Cluster) Now(ctx context.Context) (int64, error) {
 		return answer.GetFleet(), err
 	})
 	if failures != nil {
-		return 0, c.noQuorum(failures)
+		return 0, c.failed(failures)
 	}
 	return now, nil
 }

@@ -102,7 +102,7 @@ func (c *Cluster) PutWrapped(ctx context.Context, items ...*api.Item) error {
 			return ctx.Err()
 		}
 	}
-	return c.noQuorum(failures)
+	return c.failed(failures)
 }
 
 // addDisk adds to a set of disks. Two recorders that run on copies of one disk count once.
@@ -179,7 +179,7 @@ func fetch[T any](ctx context.Context, c *Cluster, id ID, accept func(*api.Item)
 		case connect.CodeDataLoss:
 			verdict = fmt.Errorf("%w: %w", ErrUnknown, err)
 		default:
-			return none, fmt.Errorf("item %x: %w", id, c.noQuorum(failures))
+			return none, fmt.Errorf("item %x: %w", id, c.failed(failures))
 		}
 	}
 	return none, fmt.Errorf("item %x in cluster %s: %w", id, c.Name, verdict)

@@ -138,7 +138,7 @@ func (k *keyring) trusts(l *api.Label) bool { return l.Check() == nil && k.check
 
 func (k *keyring) check(l *api.Label) error {
 	if k.mac == nil || subtle.ConstantTimeCompare(l.Mac, k.sign(l)) != 1 {
-		return fmt.Errorf("item %x is not signed with this fleet's key", l.Id)
+		return fmt.Errorf("item %x is not signed with this fleet's key; see that every node has the same fleet.key", l.Id)
 	}
 	if needsSignature(l.Topic) {
 		if err := k.notary.check(l); err != nil {
