@@ -29,7 +29,10 @@ func heapKeepsToItsGoal() {
 	for range live / 64 {
 		list = &node{next: list}
 	}
-	// Arenas come 4 MB at a time, and stock Go's often exceed this limit. Its objects seldom do.
+	// What is allocated during a cycle counts as live, so the peak settles at 2.8 times the list, as
+	// in stock Go. A cycle that began while the list grew could end anywhere, and set the next goal by that.
+	runtime.GC()
+	// Arenas come 4 MB at a time, and stock Go's often exceed this limit. Its objects do not.
 	done, objects, peak := make(chan bool), []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}, uint64(0)
 	for range 20 * live / (16 << 10) {
 		go func() {
