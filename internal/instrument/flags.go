@@ -1,6 +1,7 @@
 package instrument
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -12,7 +13,8 @@ var valueFlags = strings.Fields(`C o p asmflags buildmode compiler covermode cov
 	installsuffix ldflags mod modfile overlay pgo pkgdir tags toolexec
 	debug-actiongraph debug-runtime-trace debug-trace`)
 
-// A commandLine is the arguments of go build. Most are passed on unread.
+// A commandLine is the arguments of go build. Most are passed on unread, which package flag
+// cannot do: it must be told of every flag, and the go command gains some with each release.
 type commandLine struct {
 	dir      string // from -C
 	flags    []flag
@@ -78,7 +80,7 @@ func (l commandLine) check(defaults commandLine) error {
 		return fmt.Errorf("-compiler=%s is not supported; use gc", compiler)
 	}
 	if l.value("toolexec", defaults) != "" {
-		return fmt.Errorf("-toolexec is not supported, since reprise build uses it itself; leave it out")
+		return errors.New("-toolexec is not supported, since reprise build uses it itself; leave it out")
 	}
 	return nil
 }

@@ -27,6 +27,11 @@ func before(file, anchor, code, why string) Edit {
 	return Edit{File: file, Why: why, Old: anchor, New: code + anchor}
 }
 
+// after puts code on the line of its anchor, just behind it.
+func after(file, anchor, code, why string) Edit {
+	return Edit{File: file, Why: why, Old: anchor, New: anchor + " " + code}
+}
+
 // field adds fields to a struct. They go first, where the anchor is surest.
 func field(file, structName, fields string) Edit {
 	return after(file, "\ntype "+structName+" struct {", fields, "keep the hooks' state")

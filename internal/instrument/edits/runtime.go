@@ -6,11 +6,6 @@ import "slices"
 // What the hooks call is in internal/shim/guest/runtime.
 var Runtime = slices.Concat(lifetime, oneThread, outgrowing, scheduler, collector, clocks, memory, signals, syscalls)
 
-// after puts code on the line of its anchor, just behind it.
-func after(file, anchor, code, why string) Edit {
-	return Edit{File: file, Why: why, Old: anchor, New: anchor + " " + code}
-}
-
 // divert has an assembly function jump to a Go one while the process is recorded.
 func divert(file, text, to, why string) Edit {
 	return after(file, text, "; CMPB runtime·repriseOn(SB), $0; JEQ 2(PC); JMP ·"+to+"(SB)", why)
@@ -144,7 +139,7 @@ var clocks = []Edit{
 }
 
 func countRemap(function string) Edit {
-	return after("runtime/sys_linux_amd64.s", "TEXT runtime·"+function+"(SB),NOSPLIT,$0", "; INCQ ·repriseRemaps(SB)",
+	return after(sysLinux, "TEXT runtime·"+function+"(SB),NOSPLIT,$0", "; INCQ ·repriseRemaps(SB)",
 		"a checkpoint that is copied ahead must know that pages may have gone")
 }
 
