@@ -34,7 +34,7 @@ type Record struct {
 
 	// Data is what the answer wrote into the process, as pieces (see NextPiece), one for each
 	// output of the call in order. A read's first piece is its payload, empty unless Kept.
-	// Start, Checkpoint, Hole, Poll, Send and Deliver differ, as their comments say.
+	// Start, Checkpoint, Hole, Poll, Send, Deliver and Fault differ, as their comments say.
 	Data []byte
 }
 
@@ -115,7 +115,7 @@ type Op uint16
 const (
 	OpClock       Op = 1024 + iota // none
 	OpTimer                        // none
-	OpWait                         // timeout in ns or -1, buffer for Wakeups, its size
+	OpWait                         // timeout in ns or -1, buffer for Wakeups, its size, port.Waiting
 	OpPreempt                      // as OpWait, with a timeout of 0
 	OpWatch                        // fd: report its Wakeups from now on
 	OpUnwatch                      // fd

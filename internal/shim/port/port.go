@@ -41,9 +41,11 @@ const (
 )
 
 // Waiting is the argument of OpWait and OpPreempt that tells how many goroutines want the one
-// thread, the asker included; or 0 if the process must keep to it. It is not recorded. A Result above 0 has the process spread over all cores, and is a
-// descriptor that is readable when it should ask again. From then until it is back on one thread,
-// the argument is Outgrown. All of that happens within a hole.
+// thread, the asker included; or 0 if the process must keep to it. It is not recorded.
+//
+// A Result above 0 has the process spread over all cores, and is a descriptor that is readable
+// when it should ask again. From then until it is back on one thread, the argument is Outgrown.
+// All of that happens within a hole.
 const (
 	Waiting  = 3
 	Outgrown = ^uintptr(0)
@@ -56,7 +58,8 @@ const (
 	RDTSC
 )
 
-// A Setup is what the live driver must know of the runtime above it. All are addresses.
+// A Setup is what the live driver must know of the runtime above it. All are addresses, since a
+// driver may hold no pointer.
 type Setup struct {
 	Host, Name, Service, Pause, Fork uintptr // C strings
 	Keep                             uintptr // a C string, or 0 if only the payloads that a replay needs are kept
@@ -216,6 +219,7 @@ func (c *Call) Method() []byte { return kernel.Bytes(c.Args[2], min(c.Args[3], 1
 func (c *Call) Body() []byte { return kernel.Bytes(c.Args[4], min(c.Args[5], MaxPayload)) }
 
 // DataSegment finds the binary's writable pages, and the end of those that its file fills.
+// It reads the ELF headers itself, since package debug/elf cannot run beneath the runtime.
 func DataSegment() (pages abi.Span, fromFile uint64) {
 	type programHeader struct {
 		kind, flags                         uint32
