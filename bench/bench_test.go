@@ -61,3 +61,19 @@ func TestOneBadRunMissesATarget(t *testing.T) {
 		t.Errorf("median %v, verdict %q", got.Median, got.verdict())
 	}
 }
+
+func TestAnotherVersionsFiguresStandBesideOurs(t *testing.T) {
+	var ours, theirs figures
+	ours.add("a", 1)
+	ours.add("b", 2)
+	theirs.add("c", 3)
+	theirs.add("a", 4)
+	ours.include("old", theirs)
+	var got []string
+	for _, f := range ours.all {
+		got = append(got, fmt.Sprint(f.Name, f.Runs))
+	}
+	if want := []string{"a[1]", "a (old)[4]", "b[2]", "c (old)[3]"}; !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}

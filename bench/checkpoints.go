@@ -45,15 +45,19 @@ func (b *checkpointBench) round(ctx context.Context, f *figures, heap int) error
 		return err
 	}
 	from, pid := time.Now(), d.services[0].Pid
-	var latest abi.Vitals
+	before, err := vitalsOf(pid)
+	if err != nil {
+		return err
+	}
 	var stops []float64
-	last := from
+	latest, last := before, from
 	finish := sampleEvery(ctx, 20*time.Millisecond, func() (runUp float64, _ error) {
 		v, err := vitalsOf(pid)
-		if stalls := v.Stalls[abi.ByCheckpoint]; latest.Checkpoints > 0 && stalls.Count > latest.Stalls[abi.ByCheckpoint].Count {
-			stops = append(stops, float64(stalls.Last)/1e6)
+		stopped := v.Stalls[abi.ByCheckpoint] != latest.Stalls[abi.ByCheckpoint]
+		if stopped {
+			stops = append(stops, float64(v.Stalls[abi.ByCheckpoint].Last)/1e6)
 		}
-		if v.Checkpoints > latest.Checkpoints {
+		if v.Checkpoints > latest.Checkpoints || stopped && v.Checkpoints == 0 { // the baseline's every stop was one
 			last = time.Now()
 		}
 		latest = v
@@ -77,15 +81,22 @@ func (b *checkpointBench) round(ctx context.Context, f *figures, heap int) error
 	}
 
 	stalls := latest.Stalls
-	f.add("checkpoints", float64(latest.Checkpoints))
-	f.add("stops for them", float64(stalls[abi.ByCheckpoint].Count))
-	f.add("times that one was put off", float64(latest.Delays))
 	f.add("stall under load, median, ms", median(stops))
 	f.add("stall under load, max, ms", slices.Max(stops)).AtMost = 2
 	f.add("stall in all its life, max, ms", float64(stalls[abi.ByCheckpoint].Longest)/1e6).AtMost = 2
-	f.add("starting a copier, max, ms", float64(stalls[abi.ByCopier].Longest)/1e6).AtMost = 2
 	f.add("run-up, max, s", slices.Max(runUps))
-	f.add("image being copied, max, MB", float64(latest.Image)/1e6)
+	if latest.Checkpoints > 0 { // the baseline counts none of these
+		f.add("checkpoints", float64(latest.Checkpoints))
+		f.add("stops for them", float64(stalls[abi.ByCheckpoint].Count))
+		f.add("times that one was put off", float64(latest.Delays))
+		f.add("starting a copier, max, ms", float64(stalls[abi.ByCopier].Longest)/1e6).AtMost = 2
+		f.add("image being copied, max, MB", float64(latest.Image)/1e6)
+		for cause, s := range stalls {
+			f.add(fmt.Sprintf("stalls over 2 ms under load, by a %v", abi.StallCause(cause)), float64(s.Over-before.Stalls[cause].Over))
+		}
+		longest, _ := latest.Longest()
+		f.add("stall of any cause in all its life, max, ms", float64(longest)/1e6).AtMost = 2
+	}
 	f.add("CPU, us/RPC", microsEach(cpu[0], seen.Requests))
 	f.addLatency("", seen.Latency)
 	exact, err := d.exact(ctx, from, from.Add(b.length))

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -35,6 +36,15 @@ func (fs *figures) add(name string, value float64) *figure {
 	f.Runs = append(f.Runs, value)
 	f.Median = median(f.Runs)
 	return f
+}
+
+// include puts each of another version's figures after ours of that name, marked with the version.
+func (fs *figures) include(version string, theirs figures) {
+	for _, f := range theirs.all {
+		at := slices.IndexFunc(fs.all, func(ours *figure) bool { return ours.Name == f.Name }) + 1
+		f.Name += " (" + version + ")"
+		fs.all = slices.Insert(fs.all, cmp.Or(at, len(fs.all)), f)
+	}
 }
 
 func (fs *figures) addLatency(prefix string, l latency) {

@@ -1,9 +1,7 @@
 package main
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -187,17 +185,11 @@ func (b *fleetBench) recordedFleet(ctx context.Context, f *figures, processes in
 		if err != nil {
 			return 0, err
 		}
-		for _, n := range nodes {
-			groups[i] = append(groups[i], n.Pid)
-		}
+		groups[i] = pidsOf(nodes)
 	}
 
-	if _, err := fl.drive(ctx, warmUp, b.share); err != nil {
-		return 0, err
-	}
-	// The load begins with an epoch, so what is replayed is just what was measured live.
-	start := time.Unix(0, (time.Now().UnixNano()/int64(b.epoch)+1)*int64(b.epoch))
-	if err := sleepUntil(ctx, start); err != nil {
+	start, err := fl.warmUntilEpoch(ctx, b.epoch, b.share)
+	if err != nil {
 		return 0, err
 	}
 	finish := sampleEvery(ctx, time.Second, func() (float64, error) { return fl.sealLag(ctx) })
@@ -281,19 +273,15 @@ func (b *fleetBench) offline(ctx context.Context, f *figures, fl *fleet, start t
 // firstState asks for the state of a process at its last delivery before a time. Just before an
 // epoch ends, that is the longest wait that the epoch's length can cause.
 func (b *fleetBench) firstState(ctx context.Context, window, process string, before time.Time) (result, error) {
-	res, err := b.ask(ctx, nil, "events", window, "--process", process, "--kind", "deliver")
+	events, res, err := askList[struct {
+		ID   string
+		Time time.Time
+	}](ctx, b.rig, "events", window, "--process", process, "--kind", "deliver")
 	if err != nil {
 		return res, err
 	}
 	var last string
-	for line := range bytes.Lines(res.stdout) {
-		var event struct {
-			ID   string
-			Time time.Time
-		}
-		if err := json.Unmarshal(line, &event); err != nil {
-			return res, err
-		}
+	for _, event := range events {
 		if event.Time.Before(before) {
 			last = event.ID
 		}

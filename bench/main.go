@@ -1,31 +1,38 @@
 // Command bench measures Reprise on Larkspur. Run it from the repository's root:
 //
-//	go run ./bench service    one service, recorded and replayed, beside stock Go
-//	go run ./bench latency    what recording adds to one hop, beside hogs, fsync, large heaps and failing recorders
-//	go run ./bench outgrow    a service that is given more than one core can do, and then less
-//	go run ./bench fleet      three clusters at several sizes, beside a stock fleet
-//	go run ./bench faults     the share of windows that seal and replay exactly, while things fail
-//	go run ./bench replay     a window's replay, against what it cost live
-//	go run ./bench hosts      how the seal's lag and the cost of recording grow with the number of hosts
-//	go run ./bench wait       how long an engineer waits for a history, a pull, a check and the rest
-//	go run ./bench ui         the page of `reprise ui` on a window of 2,400 processes, in Chromium
+//	go run ./bench service      one service, recorded and replayed, beside stock Go
+//	go run ./bench latency      what recording adds to one hop, beside hogs, fsync, large heaps and failing recorders
+//	go run ./bench checkpoints  how long they stop a service, by the size of its heap
+//	go run ./bench outgrow      a service that is given more than one core can do, and then less
+//	go run ./bench fleet        three clusters at several sizes, beside a stock fleet
+//	go run ./bench faults       the share of windows that seal and replay exactly, while things fail
+//	go run ./bench replay       a window's replay, against what it cost live
+//	go run ./bench hosts        how the seal's lag and the cost of recording grow with the number of hosts
+//	go run ./bench wait         how long an engineer waits for a history, a pull, a check and the rest
+//	go run ./bench ui           the page of `reprise ui` on a window of 2,400 processes, in Chromium
 //	go run ./bench scale-record, scale-replay, scale-wait, scale-report
-//	                          the whole fleet on real machines; docs/full-scale.md says how
-//	go run ./bench programs   build everything into a folder, for another machine
+//	                            the whole fleet on real machines; docs/full-scale.md says how
+//	go run ./bench programs     build everything into a folder, for another machine
 //
 // Each builds what it needs, prints progress to stderr, and prints its figures last. A missed
 // target is a figure like any other; a wrong answer is an error. Later versions are compared with
-// earlier ones through these commands, so their defaults and their figures' names do not change.
+// earlier ones through these commands, so their defaults and their figures' names do not change:
+//
+//	git worktree add ../baseline baseline
+//	go run ./bench programs -from ../baseline -o bin/baseline
+//	go run ./bench latency -runs 1 -against bin/baseline
 package main
 
 import (
 	"context"
 	"errors"
 	"flag"
+	"fmt"
 	"log"
 	"maps"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -62,33 +69,66 @@ func main() {
 	}
 }
 
-func run(name string, args []string) error {
-	flags := flag.NewFlagSet(name, flag.ExitOnError)
-	asJSON := flags.Bool("json", false, "print the figures as JSON")
-	keep := flags.Bool("keep", false, "keep the logs and recordings, in $TMPDIR")
-	programs := flags.String("programs", "", "build nothing, and use the `folder` that 'bench programs' filled")
-	measure := benchmarks[name](flags)
-	_ = flags.Parse(args) // it exits on an error
+// An invocation is what the command line asks for.
+type invocation struct {
+	asJSON, keep      bool
+	programs, against string
+	turns             int
+	measure           func(context.Context, *rig, *figures) error
+}
 
+func parse(name string, args []string) (in invocation) {
+	flags := flag.NewFlagSet(name, flag.ExitOnError)
+	flags.BoolVar(&in.asJSON, "json", false, "print the figures as JSON")
+	flags.BoolVar(&in.keep, "keep", false, "keep the logs and recordings, in $TMPDIR")
+	flags.StringVar(&in.programs, "programs", "", "build nothing, and use the `folder` that 'bench programs' filled")
+	flags.StringVar(&in.against, "against", "", "take turns with the programs in this `folder`, whose figures are marked with its name")
+	flags.IntVar(&in.turns, "turns", 3, "with -against, how many times each runs the whole benchmark")
+	in.measure = benchmarks[name](flags)
+	_ = flags.Parse(args) // it exits on an error
+	return in
+}
+
+func run(name string, args []string) (err error) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	r, err := newRig(*keep)
+	in := parse(name, args)
+	var ours, theirs figures
+	if in.against == "" {
+		err = in.run(ctx, in.programs, &ours)
+	}
+	// A turn that fails is reported, and does not keep the others from being measured. Each begins
+	// from the command line again, since a benchmark keeps what it learns beside its flags.
+	for turn := 1; in.against != "" && turn <= in.turns && ctx.Err() == nil; turn++ {
+		log.Printf("turn %d of %d", turn, in.turns)
+		if failed := parse(name, args).run(ctx, in.against, &theirs); failed != nil {
+			err = errors.Join(err, fmt.Errorf("turn %d of %s: %w", turn, in.against, failed))
+		}
+		if failed := parse(name, args).run(ctx, in.programs, &ours); failed != nil {
+			err = errors.Join(err, fmt.Errorf("turn %d: %w", turn, failed))
+		}
+	}
+	ours.include(filepath.Base(in.against), theirs)
+	if in.asJSON {
+		return errors.Join(err, ours.writeJSON(os.Stdout))
+	}
+	return errors.Join(err, ours.writeTable(os.Stdout))
+}
+
+// run measures the programs in a folder, or if none is named those that it builds.
+func (in invocation) run(ctx context.Context, programs string, f *figures) error {
+	r, err := newRig(in.keep)
 	if err != nil {
 		return err
 	}
 	defer r.remove(r.dir)
-	if *programs != "" {
-		err = os.CopyFS(r.dir, os.DirFS(*programs))
+	if programs != "" {
+		err = os.CopyFS(r.dir, os.DirFS(programs))
 	} else {
 		err = r.build(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	var f figures
-	err = measure(ctx, r, &f)
-	if *asJSON {
-		return errors.Join(err, f.writeJSON(os.Stdout))
-	}
-	return errors.Join(err, f.writeTable(os.Stdout))
+	return in.measure(ctx, r, f)
 }

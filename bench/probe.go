@@ -71,6 +71,11 @@ func lastPause(pid int) (float64, error) {
 
 func vitalsOf(pid int) (abi.Vitals, error) {
 	ring, err := ringOf(pid)
+	// The baseline timed only its forks, and kept the last and the longest where the first two counts
+	// now are. No later version counts a stall as over the limit without noting a longest.
+	if forks := ring.Stalls[abi.ByCheckpoint]; forks.Over > 0 && forks.Longest == 0 {
+		ring.Stalls[abi.ByCheckpoint] = abi.Stalls{Last: forks.Count, Longest: forks.Over}
+	}
 	return ring.Vitals, err
 }
 
@@ -115,6 +120,14 @@ func shimMemory(pid int) (float64, error) {
 		}
 	}
 	return total, err
+}
+
+// pidsOf lists the nodes' process ids.
+func pidsOf(nodes []node) (pids []int) {
+	for _, n := range nodes {
+		pids = append(pids, n.Pid)
+	}
+	return pids
 }
 
 // sampleEvery takes samples in the background until the function that it returns is called.

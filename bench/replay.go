@@ -80,19 +80,10 @@ func (b *replayBench) record(ctx context.Context) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	var pids []int
-	for _, n := range services {
-		pids = append(pids, n.Pid)
-	}
-	if _, err := fl.drive(ctx, warmUp, b.share); err != nil {
-		return nil, err
-	}
-
-	// The load begins with an epoch, so what is replayed is just what was measured live.
-	start := time.Unix(0, (time.Now().UnixNano()/int64(b.epoch)+1)*int64(b.epoch))
-	length := time.Duration(b.epochs) * b.epoch
+	pids, length := pidsOf(services), time.Duration(b.epochs)*b.epoch
 	log.Printf("recording %d processes for %v", b.processes, length)
-	if err := sleepUntil(ctx, start); err != nil {
+	start, err := fl.warmUntilEpoch(ctx, b.epoch, b.share)
+	if err != nil {
 		return nil, err
 	}
 	cpu, err := cpuDuring(func() error {

@@ -47,13 +47,23 @@ func (r *rig) build(ctx context.Context) error {
 	if _, err := os.Stat(larkspurSource); err != nil {
 		return errors.New("run this from the repository's root, or give it -programs")
 	}
-	for _, step := range [][]string{
-		{".", "go", "build", "-o", r.reprise, "./cmd/reprise"},
-		{larkspurSource, "go", "build", "-o", r.dir, "./cmd/..."},
-		{larkspurSource + "/otel", "go", "build", "-o", r.traced, "."},
-		{larkspurSource, r.reprise, "build", "-o", r.recorded[0], "./cmd/larkspur"},
-		{larkspurSource, r.reprise, "build", "-o", r.recorded[1], "-ldflags", "-X main.version=v2", "./cmd/larkspur"},
-	} {
+	err := buildEach(ctx,
+		[]string{larkspurSource, "go", "build", "-o", r.dir, "./cmd/..."},
+		[]string{larkspurSource + "/otel", "go", "build", "-o", r.traced, "."})
+	return errors.Join(err, r.buildReprise(ctx, "."))
+}
+
+// buildReprise builds the version whose source is in a folder, and with that today's Larkspur.
+func (r *rig) buildReprise(ctx context.Context, source string) error {
+	return buildEach(ctx,
+		[]string{source, "go", "build", "-o", r.reprise, "./cmd/reprise"},
+		[]string{larkspurSource, r.reprise, "build", "-o", r.recorded[0], "./cmd/larkspur"},
+		[]string{larkspurSource, r.reprise, "build", "-o", r.recorded[1], "-ldflags", "-X main.version=v2", "./cmd/larkspur"})
+}
+
+// buildEach takes steps in turn. Each is a folder, and then a command to run there.
+func buildEach(ctx context.Context, steps ...[]string) error {
+	for _, step := range steps {
 		cmd := command(ctx, step[1], step[2:]...)
 		cmd.Dir, cmd.Env = step[0], append(os.Environ(), "CGO_ENABLED=0")
 		if _, err := execute(cmd); err != nil {
@@ -67,10 +77,14 @@ func (r *rig) build(ctx context.Context) error {
 // a machine that has no Go, or to run an old version's programs under a new benchmark.
 func programsBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures) error {
 	dir := flags.String("o", "bin/programs", "the `folder` to fill")
+	source := flags.String("from", "", "take Reprise from the checkout in this `folder`; the workload is still this one's")
 	return func(ctx context.Context, r *rig, _ *figures) error {
-		build := command(ctx, "go", "build", "-o", filepath.Join(r.dir, "bench"), "./bench")
-		build.Env = append(os.Environ(), "CGO_ENABLED=0")
-		if _, err := execute(build); err != nil {
+		if *source != "" {
+			if err := r.buildReprise(ctx, *source); err != nil {
+				return err
+			}
+		}
+		if err := buildEach(ctx, []string{".", "go", "build", "-o", filepath.Join(r.dir, "bench"), "./bench"}); err != nil {
 			return err
 		}
 		programs, err := os.ReadDir(r.dir)
@@ -132,6 +146,16 @@ func (r *rig) ask(ctx context.Context, answer any, args ...string) (result, erro
 		err = json.Unmarshal(res.stdout, answer)
 	}
 	return res, err
+}
+
+// askList runs a command of Reprise's that prints a list.
+func askList[T any](ctx context.Context, r *rig, args ...string) (list []T, res result, err error) {
+	res, err = r.ask(ctx, nil, args...)
+	for line := range bytes.Lines(res.stdout) {
+		list = append(list, *new(T))
+		err = errors.Join(err, json.Unmarshal(line, &list[len(list)-1]))
+	}
+	return list, res, err
 }
 
 // totals are what "reprise check" counts in a window.

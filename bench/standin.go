@@ -3,7 +3,6 @@ package main
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
 	"log"
 	"os"
@@ -78,19 +77,10 @@ func (f *fleet) down() {
 
 // nodes lists the nodes of a kind, by name.
 func (f *fleet) nodes(ctx context.Context, kind string) (nodes []node, err error) {
-	res, err := f.ask(ctx, nil, "ps", "--dir", f.standin())
-	if err != nil {
+	if nodes, _, err = askList[node](ctx, f.rig, "ps", "--dir", f.standin()); err != nil {
 		return nil, err
 	}
-	for line := range bytes.Lines(res.stdout) {
-		var n node
-		if err := json.Unmarshal(line, &n); err != nil {
-			return nil, err
-		}
-		if n.Kind == kind {
-			nodes = append(nodes, n)
-		}
-	}
+	nodes = slices.DeleteFunc(nodes, func(n node) bool { return n.Kind != kind })
 	slices.SortFunc(nodes, func(a, b node) int { return strings.Compare(a.Name, b.Name) })
 	return nodes, nil
 }
@@ -98,6 +88,16 @@ func (f *fleet) nodes(ctx context.Context, kind string) (nodes []node, err error
 // drive sends a share of Larkspur's usual load.
 func (f *fleet) drive(ctx context.Context, length time.Duration, share float64) (traffic, error) {
 	return f.load(ctx, length, "-topology", f.topology(), "-rate", fmt.Sprint(share*arrivalsPerProcess*float64(f.processes)))
+}
+
+// warmUntilEpoch warms the fleet up, and returns as the next epoch begins. If the load that is
+// measured begins then, what is replayed is just what was measured live.
+func (f *fleet) warmUntilEpoch(ctx context.Context, epoch time.Duration, share float64) (time.Time, error) {
+	if _, err := f.drive(ctx, warmUp, share); err != nil {
+		return time.Time{}, err
+	}
+	start := time.Unix(0, (time.Now().UnixNano()/int64(epoch)+1)*int64(epoch))
+	return start, sleepUntil(ctx, start)
 }
 
 // sealLag is how far the seal is behind the present, in seconds, as an engineer who asks sees it.

@@ -218,16 +218,6 @@ func (b *waitBench) history(ctx context.Context, text string, around time.Time, 
 	return events, result{wall: pull.wall + find.wall, cpu: pull.cpu + find.cpu}, err
 }
 
-// askList runs a command of Reprise's that prints a list.
-func askList[T any](ctx context.Context, r *rig, args ...string) (list []T, res result, err error) {
-	res, err = r.ask(ctx, nil, args...)
-	for line := range bytes.Lines(res.stdout) {
-		list = append(list, *new(T))
-		err = errors.Join(err, json.Unmarshal(line, &list[len(list)-1]))
-	}
-	return list, res, err
-}
-
 // outputs returns the lines that were printed among some events, each after its process's name.
 func outputs(events []said) (lines []string) {
 	for _, e := range events {
