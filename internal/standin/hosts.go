@@ -1,7 +1,6 @@
 package standin
 
 import (
-	"bytes"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -87,32 +86,39 @@ func moveFolder(from, to string) error {
 	return os.RemoveAll(from)
 }
 
-// copySparse copies a file durably, and leaves out its blocks of zeros: most of a ring.
+// copySparse copies a file durably, and steps over its holes: most of a ring, and terabytes of a
+// mirror. The copy gets its name only when whole, or moving it back could put a part over the whole.
 func copySparse(from, to string) error {
 	in, err := os.Open(from)
 	if err != nil {
 		return err
 	}
 	defer in.Close()
-	out, err := os.OpenFile(to, os.O_CREATE|os.O_WRONLY|os.O_TRUNC, 0o700)
+	out, err := os.CreateTemp(filepath.Dir(to), ".copy")
 	if err != nil {
 		return err
 	}
 	defer out.Close()
-	block, zeros := make([]byte, 64<<10), make([]byte, 64<<10)
-	for size := int64(0); ; {
-		n, err := in.Read(block)
-		if err == io.EOF {
-			return errors.Join(out.Truncate(size), out.Sync())
+	for end := int64(0); ; {
+		start, err := in.Seek(end, unix.SEEK_DATA)
+		if errors.Is(err, unix.ENXIO) { // the rest is a hole
+			break
 		}
-		if err == nil && !bytes.Equal(block[:n], zeros[:n]) {
-			_, err = out.WriteAt(block[:n], size)
+		if err == nil {
+			end, err = in.Seek(start, unix.SEEK_HOLE)
+		}
+		if err == nil {
+			_, err = io.Copy(io.NewOffsetWriter(out, start), io.NewSectionReader(in, start, end-start))
 		}
 		if err != nil {
 			return err
 		}
-		size += int64(n)
 	}
+	size, err := in.Seek(0, io.SeekEnd)
+	if err := errors.Join(err, out.Truncate(size), out.Sync()); err != nil {
+		return err
+	}
+	return os.Rename(out.Name(), to)
 }
 
 func rings(hostDir string) []string {
