@@ -3,7 +3,7 @@
 # Set the times, and make the number after each slash equal to completions.
 #
 # kubectl -n reprise create secret generic client-keys --from-file=ca.crt --from-file=client.crt \
-#   --from-file=client.key --from-file=fleet.key --from-file=hash.key --from-file=data.identity
+#   --from-file=client.key --from-file=fleet.key --from-file=data.identity
 apiVersion: batch/v1
 kind: Job
 metadata: {name: replay, namespace: reprise}
