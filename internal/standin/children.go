@@ -1,16 +1,15 @@
 package standin
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 // restartAfter is how long a node stays dead.
@@ -128,20 +127,11 @@ func signalAll(children []*child, signal syscall.Signal) {
 // finds the next generation.
 func (f *family) killRest() {
 	for deadline := time.Now().Add(10 * time.Second); f.reap() && time.Now().Before(deadline); time.Sleep(poll) {
-		entries, _ := os.ReadDir("/proc")
-		for _, e := range entries {
-			if pid, err := strconv.Atoi(e.Name()); err == nil && parentOf(pid) == os.Getpid() {
-				_ = syscall.Kill(pid, syscall.SIGKILL)
+		all, _ := procfs.AllProcs() // failing that, the next round tries again
+		for _, p := range all {
+			if stat, err := p.Stat(); err == nil && stat.PPID == os.Getpid() {
+				_ = syscall.Kill(p.PID, syscall.SIGKILL)
 			}
 		}
 	}
-}
-
-// parentOf reads "PID (NAME) STATE PARENT ...", where NAME may hold anything.
-func parentOf(pid int) (parent int) {
-	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-	if fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:]); len(fields) > 1 {
-		parent, _ = strconv.Atoi(string(fields[1]))
-	}
-	return parent
 }
