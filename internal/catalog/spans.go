@@ -175,7 +175,11 @@ func (c *Catalog) Status(ctx context.Context) (*Status, error) {
 		}
 	}
 	// Everyone is awaited for the last few seconds, so those are judged apart.
-	if from, to := max(status.SealedThrough+1, spans[0].From), v.now-usualLag.Microseconds(); from <= to || v.unreachable() {
+	from, to := v.now, v.now-usualLag.Microseconds()
+	if len(spans) > 0 { // or else it has all expired
+		from = max(status.SealedThrough+1, spans[0].From)
+	}
+	if from <= to || v.unreachable() {
 		verdict, err := c.glance(ctx, v, min(from, to), to)
 		if err != nil {
 			return nil, err
