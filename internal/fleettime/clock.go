@@ -49,7 +49,7 @@ type Clock struct {
 // New returns a clock, which keeps time while Run runs.
 func New(c Config) *Clock {
 	if c.Monotonic == nil {
-		c.Monotonic = monotonic
+		c.Monotonic = Monotonic
 	}
 	return &Clock{Config: c, known: make(chan struct{}), histories: make([]history, len(c.Sources))}
 }
@@ -173,7 +173,8 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	}
 }
 
-func monotonic() int64 {
+// Monotonic reads CLOCK_MONOTONIC, in µs.
+func Monotonic() int64 {
 	var t unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &t) // this clock cannot fail
 	return t.Nano() / 1000

@@ -103,7 +103,8 @@ func (s *State) Add(address uint64, page []byte) {
 // Digest returns the digest of the pages so far.
 func (s *State) Digest() Hash { return Hash(s.h.Sum(nil)) }
 
-// StateDigest returns the digest of the memory that an image holds.
+// StateDigest returns the digest of the memory that an image holds. It is the slow, obvious twin
+// that tests hold replay and storage against.
 func StateDigest(r io.Reader) (Hash, error) {
 	image, err := NewImageReader(r)
 	if err != nil {

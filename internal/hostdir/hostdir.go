@@ -24,6 +24,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise.dev/reprise/internal/fleettime"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/shim/abi"
 )
@@ -57,9 +58,6 @@ type Config struct {
 	// ClockOffset is that of a new folder. By default it gives the wall clock.
 	ClockOffset int64
 
-	// Listeners, if set, is a listeners folder to share with other hosts on this network stack.
-	Listeners string
-
 	// Monotonic, if not nil, stands in for CLOCK_MONOTONIC, in µs.
 	Monotonic func() int64
 }
@@ -67,11 +65,11 @@ type Config struct {
 func (c Config) withDefaults() Config {
 	c.Epoch = cmp.Or(c.Epoch, time.Minute)
 	c.Stagger = cmp.Or(c.Stagger, c.Epoch/20)
-	c.MaxAhead = cmp.Or(c.MaxAhead, 5*time.Second)
+	c.MaxAhead = cmp.Or(c.MaxAhead, fleettime.MaxAhead)
 	c.RingSize = cmp.Or(c.RingSize, 64<<20)
 	c.FirstPort, c.LastPort = cmp.Or(c.FirstPort, 61000), cmp.Or(c.LastPort, 65535) // above the kernel's own range
 	if c.Monotonic == nil {
-		c.Monotonic = monotonic
+		c.Monotonic = fleettime.Monotonic
 	}
 	return c
 }
@@ -128,12 +126,6 @@ func (d *Dir) open(c Config) (err error) {
 	}
 	if err := ignoreMissing(os.Remove(d.file(unusedFile))); err != nil {
 		return err
-	}
-	if c.Listeners != "" {
-		err := errors.Join(makeFolder(c.Listeners), os.Symlink(c.Listeners, d.file(listenersFolder)))
-		if err != nil && !errors.Is(err, fs.ErrExist) {
-			return err
-		}
 	}
 	for _, folder := range []string{processesFolder, binariesFolder, listenersFolder} {
 		if err := makeFolder(d.file(folder)); err != nil {
@@ -215,12 +207,6 @@ func BootID() (string, error) {
 	return string(bytes.TrimSpace(id)), err
 }
 
-func monotonic() int64 {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // every Linux has this clock
-	return now.Nano() / 1000
-}
-
 // Now returns the fleet's time as this host's services see it, in µs.
 func (d *Dir) Now() int64 { return d.monotonic() + d.ClockOffset() }
 
@@ -230,6 +216,9 @@ func (d *Dir) ClockOffset() int64 { return atomic.LoadInt64(&d.host.ClockOffset)
 
 // SetClockOffset changes what ClockOffset returns.
 func (d *Dir) SetClockOffset(offset int64) { atomic.StoreInt64(&d.host.ClockOffset, offset) }
+
+// MaxAhead is how far ahead of the fleet's time a tag may be, in µs.
+func (d *Dir) MaxAhead() int64 { return atomic.LoadInt64(&d.host.MaxAhead) }
 
 // SetWallSkew makes the wall clock that services see wrong by skew.
 func (d *Dir) SetWallSkew(skew time.Duration) {
@@ -326,6 +315,3 @@ func makeFolder(path string) error {
 	}
 	return errors.Join(os.MkdirAll(path, folderMode), os.Chmod(path, folderMode))
 }
-
-// MaxAhead is how far ahead of the fleet's time a tag may be, in µs.
-func (d *Dir) MaxAhead() int64 { return atomic.LoadInt64(&d.host.MaxAhead) }

@@ -179,8 +179,9 @@ func TestTidy(t *testing.T) {
 }
 
 func TestListeners(t *testing.T) {
-	shared := t.TempDir()
-	d, err := hostdir.Open(t.TempDir(), hostdir.Config{Listeners: shared})
+	path, shared := t.TempDir(), t.TempDir()
+	ok(t, os.Symlink(shared, filepath.Join(path, "listeners"))) // as a stand-in's hosts have it
+	d, err := hostdir.Open(path, hostdir.Config{})
 	ok(t, err)
 	defer d.Close()
 	local, err := os.Create(filepath.Join(shared, "local"))
@@ -194,5 +195,18 @@ func TestListeners(t *testing.T) {
 	ok(t, errors.Join(local.Close(), d.RemoveListener("remote")))
 	if got, err := d.Listeners(func(string) bool { return true }); err != nil || len(got) != 0 {
 		t.Errorf("got %v and %v, want none", got, err)
+	}
+}
+
+func TestServicesInTheGroupCanUseTheFolderWhateverTheUmask(t *testing.T) {
+	defer syscall.Umask(syscall.Umask(0o077))
+	d, err := hostdir.Open(filepath.Join(t.TempDir(), "host"), hostdir.Config{})
+	ok(t, err)
+	defer d.Close()
+	for _, name := range []string{".", "host", "bell", "processes", "binaries", "listeners"} {
+		info, err := os.Stat(filepath.Join(d.Path(), name))
+		if ok(t, err); info.Mode()&0o060 != 0o060 {
+			t.Errorf("%s has the mode %v", name, info.Mode())
+		}
 	}
 }

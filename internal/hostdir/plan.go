@@ -3,6 +3,7 @@ package hostdir
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"slices"
 	"sync/atomic"
 
@@ -44,8 +45,9 @@ func (d *Dir) SetPlan(rules []abi.Rule) error {
 }
 
 func (d *Dir) hangBell() error {
-	if err := unix.Mkfifo(d.file(bellFile), fileMode); !errors.Is(err, fs.ErrExist) {
-		return err
+	err := unix.Mkfifo(d.file(bellFile), fileMode)
+	if errors.Is(err, fs.ErrExist) {
+		return nil
 	}
-	return nil
+	return errors.Join(err, os.Chmod(d.file(bellFile), fileMode)) // whatever the umask
 }

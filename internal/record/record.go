@@ -98,7 +98,7 @@ func Run(cmd *exec.Cmd, o Options) (result Result, err error) {
 	}
 	defer func() { err = errors.Join(err, collector.Close()) }()
 
-	cmd.Env = append(cmd.Environ(), abi.EnvHost+"="+o.HostDir)
+	cmd.Env = append(cmd.Environ(), abi.EnvHost+"="+dir.Path())
 	if o.Name != "" {
 		cmd.Env = append(cmd.Env, abi.EnvProcess+"="+o.Name)
 	}

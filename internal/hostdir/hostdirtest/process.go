@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise.dev/reprise/internal/fleettime"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/hostdir"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -48,11 +49,7 @@ func Start(t testing.TB, dir, name string) *Process {
 // Born is Start up to the point where the ring has its name, and no record.
 func Born(t testing.TB, dir, name string) *Process {
 	t.Helper()
-	return BornAs(t, dir, name, format.ProcessID(rand.Uint64()|1), func() int64 {
-		var now unix.Timespec
-		_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // every Linux has this clock
-		return now.Nano() / 1000
-	})
+	return BornAs(t, dir, name, format.ProcessID(rand.Uint64()|1), fleettime.Monotonic)
 }
 
 // BornAs is Born with nothing left to chance: the id is given, and so is the monotonic clock, in µs.
