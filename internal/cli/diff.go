@@ -26,7 +26,6 @@ runs has. What differs only in times and durations is counted, and not listed.`,
 			if err != nil {
 				return err
 			}
-			defer second.Close()
 			a.label(first.Manifest)
 			a.label(second.Manifest)
 			report, err := diff.Compare(cmd.Context(), first, inspect.New(second), a.replayProgress())

@@ -81,7 +81,6 @@ func withInspector(run func(*cobra.Command, *inspect.Inspector, []string) error)
 		if err != nil {
 			return err
 		}
-		defer w.Close()
 		return run(cmd, inspect.New(w), args[1:])
 	}
 }

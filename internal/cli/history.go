@@ -47,7 +47,6 @@ It says just what stretch it searched. It cannot know that TEXT does not appear 
 			case cold:
 				return a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
 					p := &puller{app: a, catalog: c, request: r}
-					defer p.close()
 					hunt.Reach = func(earlier, later int) (inspect.Stretch, error) {
 						return p.pull(cmd.Context(), hunt.Around, earlier, later)
 					}
@@ -79,7 +78,6 @@ type puller struct {
 	app     *app
 	catalog *catalog.Catalog
 	request catalog.Request
-	window  *window.Window
 	now     int64
 }
 
@@ -97,8 +95,6 @@ func (p *puller) pull(ctx context.Context, around int64, earlier, later int) (in
 	if err != nil {
 		return inspect.Stretch{}, err
 	}
-	p.close()
-	p.window = w
 	// The window has the start of the next epoch, and all of the one before if any process was late.
 	first := int64(0)
 	for _, e := range w.Epochs() {
@@ -107,12 +103,6 @@ func (p *puller) pull(ctx context.Context, around int64, earlier, later int) (in
 		}
 	}
 	return inspect.Stretch{In: inspect.New(w), Holds: func(s *window.Segment) bool { return first <= s.Epoch && s.Epoch <= last }}, nil
-}
-
-func (p *puller) close() {
-	if p.window != nil {
-		_ = p.window.Close() // it fails only to remove a temporary folder
-	}
 }
 
 func (a *app) printHistory(h *inspect.History, err error) error {

@@ -38,7 +38,6 @@ give the files to "reprise merge". A machine needs only what "reprise pull --par
 			if err != nil {
 				return err
 			}
-			defer w.Close()
 			if options.Part.Of == 0 { // a part checks each chunk as it reads it
 				if err := w.Verify(cmd.Context()); err != nil {
 					return err

@@ -3,6 +3,8 @@ package cli
 import (
 	"bytes"
 	"encoding/json"
+	"io"
+	"os"
 	"strings"
 	"testing"
 
@@ -66,3 +68,23 @@ func TestFromTextToStateAndAlongAMessage(t *testing.T) {
 		t.Errorf("mistakes gave %+v", r[8:])
 	}
 }
+
+// A reader such as head may kill a command at any line, and no deferred call then runs.
+func TestLookingLeavesNoTemporaryFile(t *testing.T) {
+	w, temporary := replaytest.Relay(t), t.TempDir()
+	t.Setenv("TMPDIR", temporary)
+	stdout := writerFunc(func(b []byte) (int, error) {
+		if left, _ := os.ReadDir(temporary); len(left) > 0 {
+			t.Fatalf("%v would be left behind", left)
+		}
+		return len(b), nil
+	})
+	p := w.Processes[0]
+	if code := Main([]string{"state", w.Dir(), p.Event(p.Segments[0].Last).String()}, stdout, io.Discard); code != exitDone {
+		t.Errorf("it exits %d", code)
+	}
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(b []byte) (int, error) { return f(b) }

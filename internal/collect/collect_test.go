@@ -47,9 +47,9 @@ func TestAWholeLife(t *testing.T) {
 	ok(t, err)
 	want, err := format.StateDigest(bytes.NewReader(image.Stream))
 	ok(t, err)
-	path, err := w.Executable(w.Processes[0])
+	binary, err := io.ReadAll(w.Executable(w.Processes[0]))
 	ok(t, err)
-	if binary, _ := os.ReadFile(path); got != want || string(binary) != hostdirtest.Binary || w.TagBytes != 42 || w.Whole() != nil {
+	if got != want || string(binary) != hostdirtest.Binary || w.TagBytes != 42 || w.Whole() != nil {
 		t.Errorf("got the state %v for %v, the binary %q, %d tag bytes and %v", got, want, binary, w.TagBytes, w.Whole())
 	}
 }

@@ -97,12 +97,9 @@ func Compare(ctx context.Context, a, b *inspect.Inspector, progress func(done, t
 
 // hear searches a window, by way of an excerpt if a rerun has left one that serves.
 func hear(ctx context.Context, in *inspect.Inspector, derived *window.Window, q inspect.Search) ([]inspect.Message, error) {
-	if excerpt := rerun.Excerpt(derived, in.Window); excerpt != nil {
-		defer excerpt.Close()
-		if excerpt.From <= q.From && q.To <= excerpt.To {
-			if said, err := in.FindIn(ctx, excerpt, q); err == nil || ctx.Err() != nil {
-				return said, err
-			}
+	if excerpt := rerun.Excerpt(derived, in.Window); excerpt != nil && excerpt.From <= q.From && q.To <= excerpt.To {
+		if said, err := in.FindIn(ctx, excerpt, q); err == nil || ctx.Err() != nil {
+			return said, err
 		}
 	}
 	return in.FindIn(ctx, in.Window, q)

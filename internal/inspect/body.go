@@ -2,7 +2,7 @@ package inspect
 
 import (
 	"fmt"
-	"os"
+	"io"
 	"strings"
 	"sync"
 	"unicode/utf8"
@@ -36,11 +36,7 @@ func (in *Inspector) schema(p *window.Process) (*schema.Schema, error) {
 	load, ok := in.schemas.Load(p.Binary)
 	if !ok {
 		load, _ = in.schemas.LoadOrStore(p.Binary, sync.OnceValues(func() (*schema.Schema, error) {
-			path, err := in.Executable(p)
-			if err != nil {
-				return nil, err
-			}
-			executable, err := os.ReadFile(path)
+			executable, err := io.ReadAll(in.Executable(p))
 			return schema.Scan(executable), err
 		}))
 	}

@@ -102,7 +102,7 @@ type Inspector struct {
 	schemas   sync.Map // for each binary, a function that scans it once
 }
 
-// New returns an Inspector, which is good for as long as the window is open.
+// New returns an Inspector.
 func New(w *window.Window) *Inspector {
 	in := &Inspector{Window: w}
 	in.audiences = sync.OnceValue(in.listAudiences)

@@ -80,7 +80,6 @@ func replayMessages(t *testing.T, path string) (messages []*message) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer w.Close()
 	bySeq := map[uint64]*message{}
 	_, err = replay.Run(t.Context(), w, replay.Options{
 		Epochs: 1,

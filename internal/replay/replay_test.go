@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"debug/elf"
 	"errors"
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -139,11 +141,10 @@ func TestTheEarliestDivergenceIsReported(t *testing.T) {
 
 // poked returns a copy of a window with a variable overwritten in one image.
 func poked(t *testing.T, w *window.Window, at *window.Segment, symbol string, with []byte) *window.Window {
-	path, err := w.Executable(at.Process)
+	executable, err := io.ReadAll(w.Executable(at.Process))
 	must(t, err)
-	f, err := elf.Open(path)
+	f, err := elf.NewFile(bytes.NewReader(executable))
 	must(t, err)
-	defer f.Close()
 	symbols, err := f.Symbols()
 	must(t, err)
 	return windowtest.Open(t, windowtest.Rewrite(t, w.Dir(), windowtest.Edit{Page: func(s *window.Segment, address uint64, page []byte) {
@@ -266,7 +267,7 @@ func TestAProcessThatDiesOrSpinsDivergesAtOneEvent(t *testing.T) {
 		for _, observer := range []Observer{nil, func(*window.Segment, *abi.Record, []byte) error { return nil }} {
 			s, err := newSession(w, Options{Patience: 300 * time.Millisecond})
 			must(t, err)
-			s.binaries[binaryKey(first.Process)] = patched(t, w, "main.stamp", code)
+			s.binaries[fmt.Sprint(first.Process.Executable)] = patched(t, w, "main.stamp", code)
 			err = s.run(t.Context(), job{
 				goals: []goal{{segment: first, through: first.Last}, {segment: first.Next, through: first.Next.Last}},
 				begin: func(l *lane) { l.observer = observer }, end: s.verify,
@@ -286,9 +287,7 @@ func TestAProcessThatDiesOrSpinsDivergesAtOneEvent(t *testing.T) {
 
 // patched loads the recording's binary, with a function overwritten.
 func patched(t *testing.T, w *window.Window, function string, code []byte) *puppet.Binary {
-	path, err := w.Executable(w.Processes[0])
-	must(t, err)
-	executable, err := os.ReadFile(path)
+	executable, err := io.ReadAll(w.Executable(w.Processes[0]))
 	must(t, err)
 	f, err := elf.NewFile(bytes.NewReader(executable))
 	must(t, err)

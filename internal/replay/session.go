@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -100,30 +99,20 @@ func (s *Stage) Restore(ctx context.Context, segment *window.Segment) (*puppet.P
 func (s *Stage) Binary(p *window.Process) (*puppet.Binary, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	key := binaryKey(p)
-	if b := s.binaries[key]; b != nil {
-		return b, nil
+	key := fmt.Sprint(p.Executable)
+	if s.binaries[key] == nil {
+		b, err := puppet.Load(s.window.Executable(p))
+		if err != nil {
+			return nil, err
+		}
+		s.binaries[key] = b
 	}
-	path, err := s.window.Executable(p)
-	if err != nil {
-		return nil, err
-	}
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	s.binaries[key], err = puppet.Load(f)
-	return s.binaries[key], err
+	return s.binaries[key], nil
 }
-
-func binaryKey(p *window.Process) string { return fmt.Sprint(p.Executable) }
 
 // Close frees the binaries. The puppets are the caller's to close.
 func (s *Stage) Close() {
 	for _, b := range s.binaries {
-		if b != nil {
-			b.Close()
-		}
+		b.Close()
 	}
 }

@@ -81,7 +81,6 @@ func (f *fork) keep(ctx context.Context, original *window.Window, dir string) er
 	if err != nil {
 		return err
 	}
-	defer derived.Close()
 	first, second := filepath.Join(f.draft, original.Hash.String()), filepath.Join(f.draft, derived.Hash.String())
 	if err := f.write(ctx, f.original, derived.To, original); err != nil {
 		return err

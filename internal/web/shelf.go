@@ -85,7 +85,7 @@ func (s *shelf) place(prefix string) (dir string, err error) {
 	return dir, err
 }
 
-func (s *shelf) close() (err error) {
+func (s *shelf) close() error {
 	all := s.named
 	for _, v := range s.reruns.Range {
 		all = append(all, v.(*volume))
@@ -94,12 +94,11 @@ func (s *shelf) close() (err error) {
 		if v.stepper != nil {
 			v.stepper.Close()
 		}
-		err = errors.Join(err, v.Close())
 	}
-	if s.temporary {
-		err = errors.Join(err, os.RemoveAll(s.folder))
+	if !s.temporary {
+		return nil
 	}
-	return err
+	return os.RemoveAll(s.folder)
 }
 
 // resolve returns the window that r names, rerunning whatever has not been rerun yet.

@@ -104,7 +104,6 @@ func TestAPartNeverPassesForTheWhole(t *testing.T) {
 	}
 	w, err := window.OpenShare(dir, first)
 	ok(t, err)
-	defer w.Close()
 	ok(t, w.Verify(t.Context()))
 	if _, err := readAll(w); w.Outline() != s.whole.Outline() || err == nil || !strings.Contains(err.Error(), "not in part 1/2") {
 		t.Errorf("it has another outline, or reading all of it gives %v", err)

@@ -35,6 +35,7 @@ const (
 var names = append([]string{manifestFile, hashFile, cacheFolder}, packs.Names...)
 
 // A Window is an open window. Its methods may be called concurrently, and none changes the folder.
+// It holds no file and makes none, so there is nothing to close, however its reader ends.
 type Window struct {
 	*Manifest
 	Hash format.Hash // that of the manifest, and so of everything
@@ -44,10 +45,6 @@ type Window struct {
 	processes map[format.ProcessID]*Process
 	lives     map[string][]*Process
 	logs      cache
-
-	mu          sync.Mutex
-	scratch     string // where executables are unpacked
-	executables map[string]func() (string, error)
 }
 
 // Open reads the manifest of the window in dir, which must hold all its epochs. Chunks are read,
@@ -68,10 +65,7 @@ func OpenAny(dir string) (*Window, error) {
 	if !slices.ContainsFunc(names, func(name string) bool { _, err := os.Stat(filepath.Join(dir, name)); return err == nil }) {
 		return nil, fmt.Errorf("%s is not a window; `reprise pull` and `reprise record` make one", dir)
 	}
-	w := &Window{
-		dir: dir, Manifest: new(Manifest),
-		processes: map[format.ProcessID]*Process{}, lives: map[string][]*Process{}, executables: map[string]func() (string, error){},
-	}
+	w := &Window{dir: dir, Manifest: new(Manifest), processes: map[format.ProcessID]*Process{}, lives: map[string][]*Process{}}
 	w.logs.chunk = w.Chunk
 	var indexing sync.WaitGroup
 	var indexErr error

@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -48,7 +47,7 @@ func chat(t testing.TB) *windowtest.Builder {
 func readAll(w *window.Window) (map[string][]abi.Record, error) {
 	all := map[string][]abi.Record{}
 	for _, p := range w.Processes {
-		if _, err := w.Executable(p); err != nil {
+		if _, err := io.Copy(io.Discard, w.Executable(p)); err != nil {
 			return nil, err
 		}
 		for _, s := range p.Segments {
@@ -94,16 +93,10 @@ func TestReadFromAnywhereAtOnce(t *testing.T) {
 	readers.Wait()
 }
 
-func TestExecutableRunsUntilClose(t *testing.T) {
+func TestEachProcessHasItsOwnBinary(t *testing.T) {
 	w := chat(t).Window()
-	path, err := w.Executable(w.Processes[1])
-	ok(t, err)
-	if out, err := exec.Command(path).Output(); string(out) != "b\n" {
-		t.Errorf("b's binary said %q and %v", out, err)
-	}
-	ok(t, w.Close())
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		t.Errorf("after Close: %v", err)
+	if binary, err := io.ReadAll(w.Executable(w.Processes[1])); string(binary) != "#!/bin/sh\necho b\n" {
+		t.Errorf("b's binary is %q, and %v", binary, err)
 	}
 }
 
@@ -173,7 +166,6 @@ func TestAnyChangeToAnyFileIsDamage(t *testing.T) {
 			if w != nil {
 				verifying = w.Verify(t.Context())
 				_, reading = readAll(w)
-				ok(t, w.Close())
 			}
 			for _, err := range []error{verifying, reading} {
 				if _, damaged := errors.AsType[*window.Damaged](err); !damaged {
@@ -238,7 +230,6 @@ func FuzzIndex(f *testing.F) {
 		if w, err := window.Open(dir); err == nil {
 			_ = w.Verify(t.Context())
 			_, _ = readAll(w)
-			ok(t, w.Close())
 		}
 		_, err := window.Create(dir)
 		ok(t, err)
@@ -258,7 +249,6 @@ func FuzzManifest(f *testing.F) {
 		if w, err := window.Open(w.Dir()); err == nil {
 			w.Epochs()
 			_, _ = readAll(w)
-			ok(t, w.Close())
 		}
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"reflect"
 	"slices"
 
@@ -67,7 +66,6 @@ func (w *world) verify(dir string) error {
 	if err != nil {
 		return err
 	}
-	defer pulled.Close()
 	type stored struct {
 		*window.Segment
 		abi.Record
@@ -145,11 +143,7 @@ func (w *world) verifyStart(pulled *window.Window, s *window.Segment) error {
 	if err != nil || !bytes.Equal(image, w.processes[s.Process.ID].images[s.Checkpoint]) {
 		return fmt.Errorf("its image is not the one that it wrote (%v)", err)
 	}
-	path, err := pulled.Executable(s.Process)
-	if err != nil {
-		return err
-	}
-	if binary, err := os.ReadFile(path); err != nil || string(binary) != hostdirtest.Binary {
+	if binary, err := io.ReadAll(pulled.Executable(s.Process)); err != nil || string(binary) != hostdirtest.Binary {
 		return fmt.Errorf("its binary is not the one that it ran (%v)", err)
 	}
 	return nil

@@ -185,12 +185,11 @@ func (b *Builder) Finish(m *window.Manifest) *window.Window {
 	return Open(b.t, b.dir)
 }
 
-// Open opens a window until the test ends.
+// Open opens a window, or fails the test.
 func Open(t testing.TB, dir string) *window.Window {
 	t.Helper()
 	w, err := window.Open(dir)
 	must(t, err)
-	t.Cleanup(func() { must(t, w.Close()) })
 	return w
 }
 

@@ -110,6 +110,5 @@ func Share(t testing.TB, w *window.Window, share window.Share) *window.Window {
 	t.Helper()
 	part, err := window.OpenShare(Rewrite(t, w.Dir(), Edit{Manifest: func(m *window.Manifest) { m.Held = share }}), share)
 	must(t, err)
-	t.Cleanup(func() { must(t, part.Close()) })
 	return part
 }
