@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"encoding/json"
 	"errors"
+	"fmt"
 	"math"
 	"net"
 	"os"
@@ -18,6 +20,7 @@ import (
 	"reprise.dev/reprise/internal/recorder/recordertest"
 	"reprise.dev/reprise/internal/roster"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/window"
 )
 
 const minute = int64(time.Minute / time.Microsecond)
@@ -188,5 +191,37 @@ func TestOneRecorderIsReadWhileTheOthersAreSilent(t *testing.T) {
 	check(t, err)
 	if span := verdict.Span(p.at(5.2), p.at(5.3)); span.State != seal.Sealed {
 		t.Errorf("found %+v", span)
+	}
+}
+
+func TestPullReplacesOnlyWhatCanBeHadAgain(t *testing.T) {
+	p := newPast(t)
+	for _, c := range []struct {
+		name     string
+		from, to float64
+		process  format.ProcessID
+		derived  string
+		replaced bool
+	}{
+		{"a narrower one", 5.4, 5.6, 1, "", true},
+		{"one that the recorders still have", 10, 11, 1, "", true},
+		{"a rerun", -20, -19, 2, "a delay", true},
+		{"one that they no longer have", -20, -19, 1, "", false},
+		{"one that they have lost some of", 89, 92, 1, "", false},
+		{"one of another fleet, at the same time", 5.4, 5.6, 2, "", false},
+	} {
+		dir := t.TempDir()
+		text, err := json.Marshal(window.Manifest{
+			Version: format.Version, From: p.at(c.from), To: p.at(c.to), Derived: c.derived,
+			Processes: []*window.Process{{Process: format.Process{ID: c.process}}},
+		})
+		check(t, err)
+		check(t, os.WriteFile(filepath.Join(dir, "manifest.json"), text, 0o600))
+		check(t, os.WriteFile(filepath.Join(dir, "manifest.b3"), fmt.Appendln(nil, format.Sum(text)), 0o600))
+		// There are no chunks, so a pull that is let through fails for want of them.
+		_, _, err = p.Pull(t.Context(), Request{Dir: dir, Span: func(int64) (int64, int64) { return p.at(5.2), p.at(6.2) }})
+		if errors.Is(err, client.ErrAbsent) != c.replaced || strings.Contains(fmt.Sprint(err), "the only copy") == c.replaced {
+			t.Errorf("over %s: %v", c.name, err)
+		}
 	}
 }

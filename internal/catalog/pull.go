@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,29 +57,57 @@ type Refusal struct {
 func (r *Refusal) Error() string { return fmt.Sprintf("the span is %v, not sealed", r.State) }
 
 // Pull writes a sealed window, and returns its manifest and its size. If it fails, the folder is
-// as it was, and another Pull into it fetches only what this one did not.
+// as it was, and another Pull into it fetches only what this one did not. A window that is there
+// is replaced only if nothing is lost by that.
 func (c *Catalog) Pull(ctx context.Context, r Request) (*window.Manifest, int64, error) {
 	// Without the key, every chunk would look as if the recorders had lost it.
 	if err := errors.Join(window.Replaceable(r.Dir), c.fleet.Clusters[0].CanDecrypt()); err != nil {
 		return nil, 0, err
 	}
-	v, verdict, span, err := c.await(ctx, r)
+	m, source, err := c.plan(ctx, r)
+	if err == nil {
+		err = c.mayReplace(ctx, r.Dir, m)
+	}
 	if err != nil {
 		return nil, 0, err
+	}
+	purpose := fmt.Sprintf("from %s to %s", window.Time(m.From).Format(time.RFC3339Nano), window.Time(m.To).Format(time.RFC3339Nano))
+	size, err := window.Write(client.WithPurpose(ctx, purpose), r.Dir, m, source)
+	return m, size, err
+}
+
+// plan waits for a span to be sealed, and returns its manifest and the source of its chunks.
+func (c *Catalog) plan(ctx context.Context, r Request) (*window.Manifest, window.Source, error) {
+	v, verdict, span, err := c.await(ctx, r)
+	if err != nil {
+		return nil, nil, err
 	}
 	summaries, closure := verdict.Summaries(), verdict.Closure(span.From, span.To)
 	m := window.Plan(summaries, window.Span{From: span.From, To: span.To, Sealed: true, Absent: span.Absent, Holds: closure.Holds})
 	// Planning walks the logs in its own way, and so is a second opinion.
 	if err := m.Whole(); err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	if len(m.Processes) == 0 {
-		return nil, 0, errors.New("no process was being recorded then; `reprise windows` shows what there is")
+		return nil, nil, errors.New("no process was being recorded then; `reprise windows` shows what there is")
 	}
 	m.Held = r.Part
-	purpose := fmt.Sprintf("from %s to %s", window.Time(m.From).Format(time.RFC3339Nano), window.Time(m.To).Format(time.RFC3339Nano))
-	size, err := window.Write(client.WithPurpose(ctx, purpose), r.Dir, m, c.newFetcher(v, r, summaries).fetch)
-	return m, size, err
+	return m, c.newFetcher(v, r, summaries).fetch, nil
+}
+
+// mayReplace refuses to put m in the place of a window that it does not cover, unless that one
+// could be pulled again.
+func (c *Catalog) mayReplace(ctx context.Context, dir string, m *window.Manifest) error {
+	old, err := window.Original(dir)
+	if old == nil || m.Covers(old) {
+		return err
+	}
+	again, _, err := c.plan(ctx, Request{Span: func(int64) (int64, int64) { return old.From, old.To }, AcceptAbsent: old.Absent})
+	if err == nil && again.Covers(old) {
+		return nil
+	}
+	return cmp.Or(ctx.Err(), fmt.Errorf("%s holds a window from %s to %s that these recorders cannot give again, and which may be the only copy: choose another folder, or remove that one",
+		dir, window.Time(old.From).Format(TimeLayout), window.Time(old.To).Format(TimeLayout)))
 }
 
 // await returns once the span is sealed, or lacks only the hosts that are accepted as absent.

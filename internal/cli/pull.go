@@ -34,7 +34,8 @@ Times are RFC 3339, in the fleet's time, which is close to the wall clock's. A s
 not sealed is refused, with exit code 3. No flag fetches a window with a hole in it.
 
 A pull that is interrupted leaves W as it was, and the same command carries on where it stopped.
-One that succeeds replaces any window in W. Chunks that W held are not fetched again, so a window is cheap to widen.
+A window in W is replaced only if the new one covers it, or the recorders still have it, or it is a
+rerun. Chunks that W held are not fetched again, so a window is cheap to widen.
 
 To share a replay among N machines, give each the same --from and --to and its own --part I/N.
 Such a folder serves only "reprise check" and "reprise replay --part I/N".`,

@@ -71,6 +71,11 @@ func Run(cmd *exec.Cmd, o Options) (result Result, err error) {
 	if err != nil {
 		return result, err
 	}
+	reserved, err := w.Reserve()
+	if err != nil {
+		return result, err
+	}
+	defer reserved.Close()
 	defer func() {
 		if result.Manifest == nil {
 			w.Discard()
@@ -127,8 +132,10 @@ func Run(cmd *exec.Cmd, o Options) (result Result, err error) {
 	if result.Manifest, err = plan(w.Summaries(), through, cmd, o.FromCheckpoint); err != nil {
 		return result, err
 	}
-	result.Bytes, err = w.Finish(result.Manifest)
-	return result, err
+	if result.Bytes, err = w.Finish(result.Manifest); err != nil {
+		return result, err
+	}
+	return result, w.Sync()
 }
 
 // temporaryFolder makes a host folder, in memory if it can.

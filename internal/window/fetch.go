@@ -6,9 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"syscall"
-
-	"golang.org/x/sys/unix"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/window/packs"
@@ -19,7 +16,8 @@ import (
 type Source func(ctx context.Context, names []format.Hash, put func(names []format.Hash, chunks [][]byte) error) error
 
 // Write makes a window in dir, which must be Replaceable, from a manifest that names chunks as a
-// store does. It returns the window's size, and leaves m as stored.
+// store does. It returns the window's size, and leaves m as stored. Whether an Original there may
+// go is for the caller to say.
 //
 // The work is done in a hidden folder beside dir, which changes only once that is whole. No chunk
 // is fetched that dir has, or that an earlier Write to dir got before it failed.
@@ -28,13 +26,16 @@ func Write(ctx context.Context, dir string, m *Manifest, source Source) (bytes i
 		return 0, err
 	}
 	scratch := filepath.Join(filepath.Dir(dir), "."+filepath.Base(dir)+".pulling")
-	lock, err := reserve(scratch)
+	reserved, err := reserve(scratch)
 	if err != nil {
 		return 0, err
 	}
-	defer lock.Close()
+	defer reserved.Close()
+	if err := holdsOnlyAWindow(scratch); err != nil {
+		return 0, err
+	}
 	packs.Borrow(scratch, dir)
-	w, err := Create(scratch)
+	w, err := create(scratch)
 	if err != nil {
 		return 0, err
 	}
@@ -47,37 +48,6 @@ func Write(ctx context.Context, dir string, m *Manifest, source Source) (bytes i
 		return 0, err
 	}
 	return bytes, replace(dir, scratch)
-}
-
-// replace puts one folder in another's place: in one step, if the file system can.
-func replace(dir, with string) error {
-	if unix.Renameat2(unix.AT_FDCWD, with, unix.AT_FDCWD, dir, unix.RENAME_EXCHANGE) == nil {
-		return os.RemoveAll(with)
-	}
-	return errors.Join(os.RemoveAll(dir), os.Rename(with, dir))
-}
-
-// reserve makes a folder if need be, and keeps others out of it until the result is closed.
-func reserve(dir string) (*os.File, error) {
-	if err := os.MkdirAll(filepath.Dir(dir), 0o777); err != nil {
-		return nil, err
-	}
-	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
-		return nil, err
-	}
-	f, err := os.OpenFile(dir, os.O_RDONLY|syscall.O_DIRECTORY|syscall.O_NOFOLLOW, 0)
-	if err != nil {
-		return nil, err
-	}
-	// Its name is known, so another user could have made it, in order to read or plant chunks.
-	var stat syscall.Stat_t
-	if err := syscall.Fstat(int(f.Fd()), &stat); err != nil || int(stat.Uid) != os.Getuid() {
-		return nil, errors.Join(fmt.Errorf("%s belongs to someone else; choose another folder", dir), err, f.Close())
-	}
-	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
-		return nil, errors.Join(fmt.Errorf("another pull is at work in %s; wait for it, or choose another folder", dir), f.Close())
-	}
-	return f, nil
 }
 
 func (w *Writer) fetch(ctx context.Context, m *Manifest, source Source) (int64, error) {

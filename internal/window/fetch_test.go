@@ -109,3 +109,19 @@ func TestAPartNeverPassesForTheWhole(t *testing.T) {
 		t.Errorf("it has another outline, or reading all of it gives %v", err)
 	}
 }
+
+func TestAPullSparesARecordingInProgressAndOthersFiles(t *testing.T) {
+	s, recording, theirs := newStore(t), t.TempDir(), t.TempDir()
+	w, err := window.Create(recording)
+	ok(t, err)
+	reserved, err := w.Reserve()
+	ok(t, err)
+	ok(t, os.Mkdir(filepath.Join(theirs, "cache"), 0o700))
+	for _, dir := range []string{recording, theirs} {
+		if _, err := window.Create(dir); err == nil || s.pull(t, dir, s.whole.To, window.Share{}, -1) == nil {
+			t.Errorf("%s was written over", dir)
+		}
+	}
+	ok(t, reserved.Close())
+	ok(t, s.pull(t, recording, s.whole.To, window.Share{}, -1))
+}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -28,35 +29,15 @@ type Writer struct {
 	summaries []*format.Summary
 }
 
-// Replaceable returns an error unless dir is missing, or empty, or a window.
-func Replaceable(dir string) error {
-	entries, err := os.ReadDir(dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	for _, e := range entries {
-		if !slices.Contains(names, e.Name()) {
-			return fmt.Errorf("%s holds %s, which is no part of a window: choose a new or empty folder", dir, e.Name())
-		}
-	}
-	return nil
-}
-
-// Expendable returns an error if dir holds a window that is not a rerun. That may be the only copy
-// of what happened, so whoever cannot make the same one again asks this before Create.
-func Expendable(dir string) error {
-	w := &Window{dir: dir, Manifest: new(Manifest)}
-	if _, err := os.Stat(filepath.Join(dir, manifestFile)); err != nil || w.readManifest() == nil && w.Derived != "" {
-		return nil
-	}
-	return fmt.Errorf("%s holds a window already, which may be the only copy: choose another folder, or remove that one", dir)
-}
-
 // Create begins a window in dir, which must be Replaceable. The sound chunks there may be named again.
 func Create(dir string) (*Writer, error) {
 	if err := Replaceable(dir); err != nil {
 		return nil, err
 	}
+	return create(dir)
+}
+
+func create(dir string) (*Writer, error) {
 	for _, name := range []string{hashFile, manifestFile, cacheFolder} {
 		if err := os.RemoveAll(filepath.Join(dir, name)); err != nil {
 			return nil, err
@@ -64,6 +45,26 @@ func Create(dir string) (*Writer, error) {
 	}
 	p, err := packs.Create(dir)
 	return &Writer{dir: dir, packs: p}, err
+}
+
+// Reserve makes the folder not Replaceable until the result is closed.
+func (w *Writer) Reserve() (io.Closer, error) { return lock(w.dir) }
+
+// Sync puts a finished window on the disk. Only one that cannot be had again needs it.
+func (w *Writer) Sync() error {
+	sync := func(path string, _ fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		f, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		return errors.Join(f.Sync(), f.Close())
+	}
+	dir := w.dir + string(filepath.Separator) // which sees through a link
+	_ = sync(dir+"..", nil, nil)              // it may not be ours to read
+	return filepath.WalkDir(dir, sync)
 }
 
 // Discard removes a window that will not be finished, and its folder if that leaves it empty.

@@ -27,7 +27,6 @@ import (
 )
 
 const (
-	packsFolder = "packs"
 	indexFile   = "index"
 	originsFile = "origins"
 
@@ -39,8 +38,11 @@ const (
 	maxChunk = 256 << 20
 )
 
+// Folder holds the packs. It is the first thing that is made.
+const Folder = "packs"
+
 // Names lists what this package may put in a folder.
-var Names = []string{packsFolder, indexFile, originsFile}
+var Names = []string{Folder, indexFile, originsFile}
 
 // Damaged is the error for a window that is not as it was written, or whose logs contradict
 // themselves.
@@ -74,7 +76,7 @@ type entry struct {
 
 func (e entry) end() int64 { return int64(e.offset) + int64(e.size) }
 
-func packFile(n uint32) string { return filepath.Join(packsFolder, fmt.Sprintf("%06d", n)) }
+func packFile(n uint32) string { return filepath.Join(Folder, fmt.Sprintf("%06d", n)) }
 
 func (e entry) append(b []byte) []byte {
 	b = append(b, e.hash[:]...)

@@ -24,8 +24,8 @@ const (
 	lanes = 8
 )
 
-// A Writer adds chunks to a folder, from any goroutine. Nothing is synced: a window can be had
-// again, and whatever a crash spoils is found by its hash.
+// A Writer adds chunks to a folder, from any goroutine. Nothing is synced: as a rule a window can be
+// had again, and whatever a crash spoils is found by its hash.
 type Writer struct {
 	dir     string
 	writing chan struct{} // holds a token for each lane in use
@@ -49,7 +49,7 @@ func Create(dir string) (*Writer, error) {
 		entries: map[format.Hash]entry{}, names: map[format.Hash]format.Hash{}, claimed: map[format.Hash]chan struct{}{},
 	}
 	// A window holds every secret in its processes' memory.
-	if err := os.MkdirAll(filepath.Join(dir, packsFolder), 0o700); err != nil {
+	if err := os.MkdirAll(filepath.Join(dir, Folder), 0o700); err != nil {
 		return nil, err
 	}
 	old, _ := readIndex(dir) // what cannot be read is fetched again
@@ -120,11 +120,11 @@ func (w *Writer) tidy() (origins []byte, err error) {
 	for _, e := range w.entries {
 		used[e.pack] = true
 	}
-	files, err := os.ReadDir(filepath.Join(w.dir, packsFolder))
+	files, err := os.ReadDir(filepath.Join(w.dir, Folder))
 	for _, f := range files {
 		var n uint32
 		if _, bad := fmt.Sscanf(f.Name(), "%d", &n); bad != nil || !used[n] {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(w.dir, packsFolder, f.Name())))
+			err = errors.Join(err, os.RemoveAll(filepath.Join(w.dir, Folder, f.Name())))
 		}
 	}
 	maps.DeleteFunc(w.names, func(_, h format.Hash) bool { return !w.has(h) })
@@ -302,13 +302,13 @@ func (w *Writer) keepOnly(wanted map[format.Hash]bool) error {
 // Borrow gives an empty folder the chunks that were fetched into another, by hard links, so that
 // they need not be fetched again. Where it cannot, it gives fewer.
 func Borrow(dir, from string) {
-	if _, err := os.Stat(filepath.Join(dir, packsFolder)); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(filepath.Join(dir, Folder)); !errors.Is(err, fs.ErrNotExist) {
 		return
 	}
-	files, _ := filepath.Glob(filepath.Join(from, packsFolder, "*"))
-	_ = os.MkdirAll(filepath.Join(dir, packsFolder), 0o700)
+	files, _ := filepath.Glob(filepath.Join(from, Folder, "*"))
+	_ = os.MkdirAll(filepath.Join(dir, Folder), 0o700)
 	for _, f := range files {
-		_ = os.Link(f, filepath.Join(dir, packsFolder, filepath.Base(f)))
+		_ = os.Link(f, filepath.Join(dir, Folder, filepath.Base(f)))
 	}
 	for _, name := range []string{originsFile, indexFile} {
 		_ = os.Link(filepath.Join(from, name), filepath.Join(dir, name))
