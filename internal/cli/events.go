@@ -121,7 +121,7 @@ func showEvent(e inspect.Event) string {
 		gist = append(gist, e.Detail)
 	}
 	if e.Unconfirmed {
-		gist = append(gist, "[killed just then: perhaps never written]")
+		gist = append(gist, "[killed or stopped just then: perhaps never written]")
 	}
 	return strings.TrimSpace(fmt.Sprintf("%s  %-32v %-10s %s", e.Time.Format("15:04:05.000000"), e.ID, e.Kind, strings.Join(gist, " ")))
 }

@@ -27,8 +27,8 @@ It exits 4 with the first differing event if not.
 
 The files that --logs writes cover the window from its start to its end, without the run-up
 from the checkpoints before it. The lives of one name follow each other in the same file.
-If a process was killed as it printed, that last output may never have been seen live; it is
-then also quoted in NAME.unconfirmed.
+If a process was killed as it printed, and that last output is not known to have been written
+live, it is quoted in NAME.unconfirmed instead.
 
 To share the work among N machines, run each with its own --part I/N and a --verdict file, and
 give the files to "reprise merge". A machine needs only what "reprise pull --part I/N" fetches.`,

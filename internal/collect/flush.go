@@ -92,6 +92,9 @@ func (f *flush) read(id format.ProcessID) (full bool) {
 		case r.Time > f.latest:
 			refused = errors.New("its clock is far ahead of the fleet's")
 		default:
+			if making := f.views[id].Making; making != 0 && making == r.Seq && !ring.Made(r, maps.Values(f.rings)) {
+				r.Flags |= abi.Unmade // a collector that says this again may know better, and both are true
+			}
 			refused = f.add(&m, r)
 		}
 		return refused == nil

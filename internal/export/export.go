@@ -61,7 +61,7 @@ func Write(ctx context.Context, w io.Writer, in *inspect.Inspector, o Options) (
 			events++
 		}
 		if l.Unconfirmed {
-			l.Detail = "its process was killed just then, so this may never have been written"
+			l.Detail = "its process was killed or stopped just then, so this may never have been written"
 		}
 		if l.Body != nil && !o.NoBodies {
 			next.body = masked(hide, l)

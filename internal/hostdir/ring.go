@@ -117,6 +117,9 @@ type State struct {
 	// Gap is set if events were being lost. The Hole that ends it may be before Head already.
 	Gap *format.Hole
 
+	// Making is the number of a write whose bytes may not have left, or 0. Those before it have.
+	Making uint64
+
 	TagBytes, TaggedWrites uint64
 	Vitals                 abi.Vitals // each word is whole, but they may be of different instants
 }
@@ -131,6 +134,7 @@ func (r *Ring) State() (s State) {
 		s.Tail, s.Size, s.Floor = atomic.LoadUint64(&h.Tail), r.size, atomic.LoadInt64(&h.Floor)
 		// Commit has room for only the low bits of the head, which is never far beyond the tail.
 		s.Head = s.Tail + (atomic.LoadUint64(&h.Commit)>>abi.TurnBits-s.Tail)<<abi.TurnBits>>abi.TurnBits
+		s.Making = atomic.LoadUint64(&h.Making) // after the head, since it is set before the commit
 		s.TagBytes, s.TaggedWrites = atomic.LoadUint64(&h.TagBytes), atomic.LoadUint64(&h.TaggedWrites)
 		s.Vitals = h.Vitals
 	})

@@ -29,7 +29,7 @@ type Event struct {
 	Time    time.Time      `json:"time"`             // hybrid logical time, which respects causes
 	Wall    time.Time      `json:"wall_time"`        // what the process's own clock said, which need not
 	RunUp   bool           `json:"run_up,omitempty"` // it is before the window's From
-	// Unconfirmed marks a write that may never have been made, since its process was killed just then.
+	// Unconfirmed marks a write that may never have been made, since its process was killed or stopped just then.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 
 	// For whatever passes through a socket. Method is empty unless the message is an RPC's.

@@ -64,8 +64,8 @@ type Process struct {
 	Unconfirmed Unconfirmed `json:"unconfirmed,omitzero"`
 }
 
-// An Unconfirmed is the last write of a killed process, which the replay makes and the live process
-// may not have lived to.
+// An Unconfirmed is a last write which the replay makes, and the live process may not have lived to.
+// If it is output, it is left out of the logs.
 type Unconfirmed struct {
 	Event format.EventID `json:"event"`
 	Text  string         `json:"text,omitempty"` // if it is to stdout or stderr
@@ -76,7 +76,7 @@ func (u Unconfirmed) String() string {
 	if u.Text != "" {
 		what = fmt.Sprintf("its last output, %q,", u.Text)
 	}
-	return fmt.Sprintf("%v: the process was killed just then, so %s may never have been written live.", u.Event, what)
+	return fmt.Sprintf("%v: the process was killed or stopped just then, so %s may never have been written live.", u.Event, what)
 }
 
 // merge adds another stretch of the same process. Only its last has a StateDigest.
@@ -136,8 +136,7 @@ func (o *outcome) note(w *window.Window, s *window.Segment, r *abi.Record, bytes
 		if o.unconfirmed.Event = s.Process.Event(r.Seq); r.Kind == abi.Output {
 			o.unconfirmed.Text = string(bytes)
 		}
-	}
-	if o.logging && r.Kind == abi.Output && r.Time >= w.From {
+	} else if o.logging && r.Kind == abi.Output && r.Time >= w.From {
 		if r.FD == 2 {
 			o.stderr = append(o.stderr, bytes...)
 		} else {

@@ -4,15 +4,18 @@ import "reprise.dev/reprise/internal/shim/abi"
 
 // Unconfirmed reports whether r, a record of s, is a write that may never have been made.
 //
-// A write is recorded first, so that nothing which anyone saw is missing. Any later event shows
-// that the process went on to make it, and so does a read. That leaves the very last event of a
-// process that was killed. Damage proves nothing here, and is left for others to report.
+// A write is recorded first, so that nothing which anyone saw is missing, and the agent flags one
+// that it finds unmade. Any later event shows that the process went on to make it, and so does a
+// read. That leaves the last event of a process that was killed just then, or that the window's
+// end finds standing there. Damage proves nothing here, and is left for others to report.
 func (w *Window) Unconfirmed(s *Segment, r *abi.Record) bool {
-	if r.Seq+1 != s.Last || s.Next != nil || r.Kind != abi.Write && r.Kind != abi.Output {
+	if r.Flags&abi.Unmade == 0 || r.Seq+1 < s.Last || s.Next != nil {
 		return false
 	}
-	if end := w.RecordsFrom(s, s.Last); !end.Next() || end.Record.Kind != abi.Exit || end.Record.Op != 0 {
-		return false
+	if r.Seq < s.Last {
+		if end := w.RecordsFrom(s, s.Last); !end.Next() || end.Record.Kind != abi.Exit || end.Record.Op != 0 {
+			return false
+		}
 	}
 	return r.Flags&abi.Tagged == 0 || !w.wasRead(s, r)
 }

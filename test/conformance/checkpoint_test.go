@@ -144,7 +144,7 @@ func killWhileCopying(t *testing.T, checkpoints int64) {
 		}
 	}
 	again := replay(t, r.finish().Dir())[0]
-	requireAllButOneLine(t, read(t, r.in("largeheap.out")), again.stdout)
+	requireKilledOutput(t, read(t, r.in("largeheap.out")), again)
 	if checkpoints > 1 && again.Verified == 0 {
 		t.Error("no checkpoint was verified")
 	}

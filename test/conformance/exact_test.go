@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -294,19 +295,42 @@ func killAndReplay(t *testing.T, p program, within time.Duration) {
 		if w == nil && (live != "" || lived > 20*time.Millisecond) {
 			t.Errorf("%s printed %d bytes in %v, and nothing was recorded", role, len(live), lived)
 		}
-		requireAllButOneLine(t, live, again[role].stdout)
-		if unseen := strings.TrimPrefix(again[role].stdout, live); !strings.HasSuffix(again[role].Unconfirmed.Text, unseen) {
-			t.Errorf("%s never printed %q live, and the replay does not own up to that", role, unseen)
-		}
+		requireKilledOutput(t, live, again[role])
 	}
 }
 
-// requireAllButOneLine allows for a kill that falls between a write and its record.
-func requireAllButOneLine(t *testing.T, live, again string) {
+// Most of these kills fall between the record of a line and the end of its write: some before the
+// file has it, and some after.
+func TestAProcessKilledAsItPrintsReplaysJustWhatItPrinted(t *testing.T) {
+	t.Parallel()
+	plain.build(t)
+	r := record(t, pace{length: time.Hour, epoch: time.Hour})
+	const lives = 40
+	for life := range lives {
+		name := fmt.Sprint("printer-", life)
+		r.start(name, plain.shimmed.path(t), "printer")
+		for start := time.Now(); read(t, r.in(name+".out")) == "" && time.Since(start) < patience; {
+			time.Sleep(time.Millisecond)
+		}
+		must(t, r.processes[name].Process.Kill())
+		_ = r.processes[name].Wait()
+	}
+	again := replay(t, r.finish().Dir())
+	for _, p := range again {
+		requireKilledOutput(t, read(t, r.in(p.Name+".out")), p)
+	}
+	if len(again) != lives {
+		t.Errorf("%d of %d processes were replayed", len(again), lives)
+	}
+}
+
+// requireKilledOutput requires that a killed process prints in replay just what it did live. A kill
+// can cut a write short at the end of one of the file's pages, and that write must be owned up to.
+func requireKilledOutput(t *testing.T, live string, again replayed) {
 	t.Helper()
-	short, long := min(live, again), max(live, again)
-	if rest, ok := strings.CutPrefix(long, short); !ok || strings.Count(rest, "\n") > 1 {
-		t.Errorf("printed %d bytes live and %d in replay, and they do not agree", len(live), len(again))
+	begun, ok := strings.CutPrefix(live, again.stdout)
+	if doubted := again.Unconfirmed.Text; !ok || begun != "" && (begun == doubted || !strings.HasPrefix(doubted, begun)) {
+		t.Errorf("%s printed %d bytes live and %d in replay, which doubts %q", again.Name, len(live), len(again.stdout), doubted)
 	}
 }
 

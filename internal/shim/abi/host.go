@@ -157,10 +157,22 @@ type Ring struct {
 	LostFrom  uint64
 	LostCause [128]byte
 
+	// Making is the number of a write that is recorded and whose bytes may not have left, or 0. It is
+	// set before the commit. If that write is an Output, Files may tell whether it was made.
+	Making uint64
+	Files  [2]OutputFile // stdout and stderr
+
 	// Measurements, for the agent to export.
 	TagBytes     uint64 // bytes that tags added to what was sent
 	TaggedWrites uint64
 	Vitals
+}
+
+// An OutputFile says where a process's output goes, if that is a regular file.
+type OutputFile struct {
+	Device, Inode uint64
+	First, Latest int64 // where the process's first write, and its latest, were to begin
+	Path          [1024]byte
 }
 
 // TurnBits is the width of the turn in Ring.Commit. The turn wraps within it.

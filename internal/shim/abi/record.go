@@ -92,7 +92,7 @@ const (
 // Flags qualify a record.
 type Flags uint16
 
-// The flags. Those after Once appear only on a tape, never in a log.
+// The flags. Those from Show to ShowParts appear only on a tape, never in a log.
 const (
 	Tagged  Flags = 1 << iota // the other end is a recorded process
 	Kept                      // a Read's payload is in Data, since a replay cannot regenerate it
@@ -106,6 +106,8 @@ const (
 	Mismatch  // from the process: this question is not the one that the tape answered
 	MayPark   // from the process: Pending is an acceptable answer to this question
 	ShowParts // to the process: send back the parts of bodies, until the next answer
+
+	Unmade // the agent took this Write or Output while, for all that it could tell, the bytes had not left
 )
 
 // An Op is a question: a Linux amd64 system call's number, or one of these.

@@ -49,6 +49,7 @@ const (
 	SysFcntl             = 72
 	SysFlock             = 73
 	SysFtruncate         = 77
+	SysReadlink          = 89
 	SysFchmod            = 91
 	SysGettimeofday      = 96
 	SysSetpgid           = 109

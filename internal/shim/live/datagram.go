@@ -57,7 +57,7 @@ func (d *driver) writeDatagram(x *exchange, s *socket) {
 
 	r.Kind, r.Result, r.Peer = abi.Write, int64(size), entry.Process
 	r.Flags |= abi.Tagged
-	d.record(x)
+	d.recordFirst(x)
 	hello, t := d.hello(s), tag.Tag{Size: size, Seq: r.Seq, Time: r.Time, Epoch: d.epoch()}
 	n := hello.Put(st.Payload[:])
 	n += t.Put(st.Payload[n:], &tag.Tag{})
@@ -66,7 +66,9 @@ func (d *driver) writeDatagram(x *exchange, s *socket) {
 	if s.out.to = to; !s.sendDatagram(st.Payload[:n+size]) {
 		s.out.keep(st.Payload[:n+size])
 		d.holdUntil(s, d.clock.fleet()+resend)
+		return
 	}
+	made()
 }
 
 // resend is how often a datagram is offered to a receiver whose queue is full, in µs. The

@@ -52,12 +52,14 @@ type driver struct {
 	data   [abi.MaxData]byte
 }
 
-// These fail to compile if the driver or the copier outgrows its memory, or a Host its page.
+// These fail to compile if the driver or the copier outgrows its memory, or a Host or a Ring its page.
 const _ = abi.DriverBase + port.Size - port.State - unsafe.Sizeof(driver{})
 
 const _ = netAt - copierAt - unsafe.Sizeof(copier{})
 
 const _ = abi.HostSize - unsafe.Sizeof(abi.Host{})
+
+const _ = abi.RingHeader - unsafe.Sizeof(abi.Ring{})
 
 func host() *abi.Host { return kernel.At[abi.Host](hostAt) }
 
@@ -143,7 +145,16 @@ func (d *driver) ask(x *exchange) {
 	}
 }
 
-// record writes x to the log. Whatever leaves the process is recorded first, by an early call.
+// recordFirst records a write before it is made, so that nothing which anyone saw is missing. Until
+// made is called, the agent can see that the process may die without making it.
+func (d *driver) recordFirst(x *exchange) {
+	ring().Making = d.log.seq
+	d.record(x)
+}
+
+func made() { ring().Making = 0 }
+
+// record writes x to the log.
 func (d *driver) record(x *exchange) {
 	r, payload := &x.record, x.payload.bytes()
 	x.recorded = true

@@ -237,7 +237,7 @@ func (d *driver) writeStream(x *exchange, s *socket) {
 	size := len(x.shape.Gather(frame[tag.Overhead:]))
 	r.Kind, r.Result = abi.Write, int64(size)
 	s.describe(r)
-	d.record(x)
+	d.recordFirst(x)
 
 	head, n := d.pieces[:tag.Overhead], 0
 	if s.tagged {
@@ -262,7 +262,9 @@ func (d *driver) writeStream(x *exchange, s *socket) {
 	}
 	if len(frame) > 0 {
 		out.keep(frame)
+		return
 	}
+	made()
 }
 
 // writable finds out, by writing nothing, whether a stream whose peer has hung up still takes bytes.

@@ -14,6 +14,7 @@ type file struct {
 	open   bool
 	manner manner
 	failed bool // a write that was recorded as done was not, so the next must tell the truth
+	whence whence
 }
 
 // A manner says whether reading or writing a descriptor may take long.
@@ -161,29 +162,6 @@ func opensFIFO(c *port.Call) bool {
 		stat.Mode&kernel.ModeFormat == kernel.ModeFIFO
 }
 
-func isOutput(x *exchange) bool {
-	r := &x.record
-	return (r.Op == kernel.SysWrite || r.Op == kernel.SysWritev) && (r.FD == 1 || r.FD == 2)
-}
-
-// output writes to stdout or stderr. It records first where the write is sure to be quick and
-// whole, so that a process killed as the write returns has still recorded what it printed.
-func (d *driver) output(x *exchange) {
-	const atomic = 4096 // what a pipe that is ready takes without waiting
-	r := &x.record
-	f, size := &d.files[r.FD], x.shape.Room
-	sure := !f.failed && size > 0 && (d.mannerOf(r.FD) == cached ||
-		size <= atomic && kernel.Poll(int64(r.FD), kernel.PollOut, 0) == kernel.PollOut)
-	if sure {
-		r.Kind, r.Result = abi.Output, int64(size)
-		d.record(x)
-		f.failed = !kernel.WriteAll(int64(r.FD), x.shape.Gather(d.stage.Payload[:size]))
-	} else if !d.mayWait(x) || !d.offload(x) {
-		d.run(x)
-		f.failed = r.Result < 0
-	}
-}
-
 // unmodelled lets a call through unrecorded. A replay could not know what it wrote to memory.
 func (d *driver) unmodelled(x *exchange) {
 	c, k := x.call, &d.checkpoints
@@ -223,7 +201,7 @@ func (d *driver) duplicate(x *exchange) {
 	if c.Op == kernel.SysFcntl {
 		if command := c.Args[1]; command != kernel.FDupFD && command != kernel.FDupFDCloexec {
 			if command == kernel.FSetFlags && uint32(from) < maxFiles {
-				d.files[from].manner = unknown
+				d.files[from].manner, d.files[from].whence = unknown, unlocated
 			}
 			if !d.mayWait(x) || !d.offload(x) {
 				d.run(x)

@@ -183,7 +183,7 @@ func modelOf(c *Call) model {
 		return with(Waits, path(1), path(3))
 	case 266: // symlinkat
 		return with(Waits, path(0), path(2))
-	case 89: // readlink
+	case kernel.SysReadlink:
 		return with(Takes, path(0), data(1, 2))
 	case 267: // readlinkat
 		return with(Takes, path(1), data(2, 3))

@@ -120,8 +120,14 @@ type Message struct {
 // Write adds a tagged write to another process.
 func (p *Process) Write(to *Process, payload string) Message {
 	p.b.t.Helper()
+	return p.WriteFlagged(to, payload, 0)
+}
+
+// WriteFlagged is Write, with more flags.
+func (p *Process) WriteFlagged(to *Process, payload string, flags abi.Flags) Message {
+	p.b.t.Helper()
 	r := p.Add(abi.Record{
-		Kind: abi.Write, Flags: abi.Tagged, Op: 1, FD: to.fd(), Result: int64(len(payload)),
+		Kind: abi.Write, Flags: abi.Tagged | flags, Op: 1, FD: to.fd(), Result: int64(len(payload)),
 		Peer: uint64(to.ID), Conn: uint64(p.ID + to.ID),
 	})
 	return Message{Write: r, from: p, to: to, epoch: p.position.Epoch, payload: []byte(payload)}

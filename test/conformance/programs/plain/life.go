@@ -205,3 +205,16 @@ func reraises(ctx context.Context) {
 	Check(syscall.Kill(os.Getpid(), syscall.SIGTERM))
 	time.Sleep(time.Minute)
 }
+
+// printer does little but print, so that a kill is likely to find it doing so. Its lines divide a
+// page, and so a kill cannot cut one short.
+func printer(ctx context.Context) {
+	if rand.N(2) == 0 {
+		_, _, errno := syscall.Syscall(syscall.SYS_FCNTL, 1, syscall.F_SETFL, syscall.O_APPEND)
+		Assert(errno == 0, "%v", errno)
+	}
+	for line := range 50_000 {
+		fmt.Printf("%031d\n", line)
+	}
+	<-ctx.Done()
+}

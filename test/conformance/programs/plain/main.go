@@ -53,6 +53,7 @@ func main() {
 		"exit":     exits,
 		"signaled": diesOfSignal,
 		"reraised": reraises,
+		"printer":  printer,
 
 		"sharedmap":  sharedMapping,
 		"unmodelled": unmodelledCall,
