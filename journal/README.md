@@ -52,4 +52,5 @@ For what was built, see [the architecture](../ARCHITECTURE.md). A test fails if 
 - [workload.md](workload.md): Larkspur, and keeping it from flattering the recorder.
 - [standin.md](standin.md): three clusters on one machine, without root.
 - [checking.md](checking.md): a truth that Reprise had no hand in, and the bugs that it showed.
-- [hardening.md](hardening.md): a majority that forgets, forged tags, last writes, and a replay's memory.
+- [hardening.md](hardening.md): a majority that forgets, forged tags, and a replay's memory.
+- [last-write.md](last-write.md): whether a process that was killed as it printed had printed.

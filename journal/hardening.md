@@ -50,14 +50,10 @@ is wrong, its agent puts it in a hole on finding a stamp 15 s ahead. If a whole 
 
 ## The last write of a killed process
 
-Recording after the write would lose what others saw, which is worse. A second mark, "made", would cost every write and only narrow the gap. So nothing
-more is recorded, and the doubt is worked out from the window: a write is *unconfirmed* if the next event is an exit that the agent added, and no reader has it.
-The line stays in `NAME.out`, since it may well have been printed, and is quoted beside it.
+A write is recorded before it is made, since recording after would lose what others saw. A kill between the two then leaves a line in the replay that nobody saw live.
+[That has a page of its own](last-write.md).
 
-A window that ends between the write and the exit cannot know to mark it. We tried marking every write that ends a process's part of a window (efcac01), guessing that
-a clock reading nearly always follows one. It does not: nearly every process of a quiet fleet was marked, and a mark on everything warns of nothing. So that case is left, and is documented.
-
-Testing that found a process killed between its start and its first checkpoint. It had done nothing, and yet it was a hole that broke its window.
+Testing it found a process killed between its start and its first checkpoint. It had done nothing, and yet it was a hole that broke its window.
 
 ## A replay's memory
 

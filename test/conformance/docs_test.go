@@ -51,7 +51,7 @@ func TestTheDocumentedTableIsTrue(t *testing.T) {
 // A program that is written and never run proves nothing.
 func TestEveryProgramIsRun(t *testing.T) {
 	t.Parallel()
-	used := map[string]bool{motto.name: true, "cores": true, "largeheap": true, "garbage": true}
+	used := map[string]bool{motto.name: true, "cores": true, "largeheap": true, "garbage": true, "printer": true}
 	for _, p := range programs {
 		used[p.name] = true
 	}
