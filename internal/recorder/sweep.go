@@ -18,6 +18,9 @@ import (
 const (
 	// cutsPerSweep spaces the sweeps: a minute apart, by default.
 	cutsPerSweep = 60
+	// overdueShare bounds how long what has expired may wait for the rest of its pack: one part in
+	// so many of the time for which it was kept. That also bounds how often an item is copied.
+	overdueShare = 16
 	// latestKept is how many of each topic's latest items are kept, however old. A fleet that was
 	// off for a long time starts again from those.
 	latestKept = 16
@@ -30,11 +33,13 @@ const (
 //
 // Equal chunks are stored once, so a chunk's age says nothing. It is needed for as long as the
 // latest summary that names it, and the sweeper reads each summary once to note that. A pack is
-// dropped when half of it is no longer needed, and the rest is copied forward.
+// dropped when half of it is no longer needed, or some of it is overdue, and the rest is copied
+// forward. So how long anything stays does not depend on how fast packs fill, or on what is pinned.
 type sweeper struct {
 	*recorder
 	margin int64            // how far beyond a window, either way, lies what a pull of it may read
-	due    map[uint64]int64 // by pack: half of it is needed by nothing after this time
+	grace  int64            // how long after it has expired something is overdue
+	due    map[uint64]int64 // by pack: it is to be dropped once this time has expired
 
 	pins   []retention.Pin
 	pinned map[api.ID]bool
@@ -43,6 +48,7 @@ type sweeper struct {
 
 func (r *recorder) sweep(ctx context.Context) {
 	s := &sweeper{recorder: r, due: map[uint64]int64{}, margin: (r.Config.RunUp() + 2*r.Config.CheckpointEvery).Microseconds()}
+	s.grace = (r.Config.KeepFor.Microseconds() + s.margin) / overdueShare
 	for failing := false; client.Sleep(ctx, cutsPerSweep*r.Config.CutEvery); r.disk.Age() {
 		err := s.turn(ctx)
 		if err != nil && !failing && ctx.Err() == nil {
@@ -73,10 +79,11 @@ func (s *sweeper) turn(ctx context.Context) error {
 	if err := s.mark(kept.Horizon - s.margin); err != nil {
 		return err
 	}
-	sizes, err := s.disk.Finished()
+	sizes, open, err := s.disk.Packs()
 	if err != nil {
 		return err
 	}
+	defer delete(s.due, open) // it is still growing
 	s.latest = map[string]int64{}
 	for number := range sizes {
 		if _, known := s.due[number]; !known {
@@ -101,7 +108,7 @@ func (s *sweeper) turn(ctx context.Context) error {
 	return s.drop(ctx, order, horizon)
 }
 
-// drop moves the horizon, and drops those of some packs that prove to be half expired.
+// drop moves the horizon, and drops those of some packs that prove to be due.
 func (s *sweeper) drop(ctx context.Context, packs []uint64, horizon int64) error {
 	pins, err := retention.Advance(ctx, s.cluster, horizon)
 	if err != nil || !slices.Equal(pins, s.pins) {
@@ -215,12 +222,21 @@ func (s *sweeper) examine(number uint64, expiry int64) (expired []*api.Label, er
 	if err != nil {
 		return nil, err
 	}
+	idle, err := s.disk.Idle(number)
+	if err != nil {
+		return nil, err
+	}
+	written := s.clock.Now() - idle.Microseconds()
 	bytes := map[int64]int64{} // by the time until which they are needed
-	var total int64
+	total, overdue := int64(0), int64(forever)
 	for _, r := range residents {
-		until, err := s.neededUntil(r, number)
+		until, err := s.neededUntil(r, written)
 		if err != nil {
 			return nil, err
+		}
+		// Only what was recorded can be overdue. A horizon, say, is dated long before it is stored.
+		if recorded := r.Label.Topic == "" || r.Label.Topic == client.TopicSummaries; recorded && !r.Asked && until != forever {
+			overdue = min(overdue, until+s.grace)
 		}
 		if until < expiry && !r.Asked {
 			expired = append(expired, r.Label)
@@ -232,23 +248,27 @@ func (s *sweeper) examine(number uint64, expiry int64) (expired []*api.Label, er
 	var before int64
 	for _, until := range slices.Sorted(maps.Keys(bytes)) {
 		if 2*before < total {
-			s.due[number], before = until, before+bytes[until]
+			s.due[number], before = min(until, overdue), before+bytes[until]
 		}
 	}
 	return expired, nil
 }
 
-func (s *sweeper) neededUntil(r disk.Resident, pack uint64) (int64, error) {
+// neededUntil returns the latest time that needs an item, given when its pack was last written.
+func (s *sweeper) neededUntil(r disk.Resident, written int64) (int64, error) {
 	l := r.Label
 	switch {
 	case s.pinned[api.ID(l.Id)] || l.Topic == retention.TopicPins || l.Topic == client.TopicAudit:
 		return forever, nil
 	case l.Topic == "":
-		return cmp.Or(r.Needed, int64(pack)), nil // if no summary names it, one may be on its way
+		return cmp.Or(r.Needed, written), nil // if no summary names it, one may be on its way
 	case l.Topic == client.TopicSummaries:
 		summary, err := format.ParseSummary(l.Summary)
 		if err != nil {
 			return 0, err
+		}
+		if s.notePinned(api.ID(l.Id), summary); s.pinned[api.ID(l.Id)] { // it came after this turn's marking
+			return forever, nil
 		}
 		_, to := extent(summary)
 		return to, nil

@@ -136,3 +136,26 @@ func TestWhatExpiredBeforeItWasReadGoesToo(t *testing.T) {
 	p.f.StartAll()
 	p.awaitOnly(0, 1, 2, 3)
 }
+
+// What has expired waits for the rest of its pack for a sixteenth of the time that it was kept, at
+// most. Here it is a small part of the only pack, which is still being written and mostly pinned.
+func TestWhatIsOverdueGoesWhateverElseItsPackHolds(t *testing.T) {
+	t.Parallel()
+	p := &past{t: t, f: recordertest.New(t, "us"), now: time.Now().UnixMicro(), binary: chunk(1000)}
+	p.f.Config.CutEvery = often
+	p.restart(time.Minute, 0)
+	p.c = p.f.DialInsider().Cluster("us")
+	kept := time.Minute + p.f.Config.RunUp() + 2*p.f.Config.CheckpointEvery
+	const latest, overdue, pinned = 0, 1, 2
+	ago := [...]time.Duration{latest: 0, overdue: kept + kept/16, pinned: 3 * kept}
+	at := func(i int) int64 { return p.now - ago[i].Microseconds() }
+	check(t, retention.Add(t.Context(), p.c, "incident", at(pinned)-1, at(pinned)))
+	check(t, p.c.Put(t.Context(), p.binary)) // whose summary is still on its way
+	for _, i := range []int{pinned, latest, overdue} {
+		log := chunk([...]int{latest: 100_000, overdue: 100, pinned: 200_000}[i])
+		s := &format.Summary{Host: "host", Since: at(i) - 1, Time: at(i), Log: log.ID}
+		p.days[i] = []client.Item{log, {ID: format.Sum(s.Encode()), Topic: client.TopicSummaries, Time: s.Time, Summary: s.Encode()}}
+		check(t, p.c.Put(t.Context(), p.days[i]...))
+	}
+	p.awaitOnly(latest, pinned)
+}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -23,12 +24,12 @@ type Resident struct {
 
 // Need notes that some items are needed by what happened at a time. Those that are not here
 // become wanted.
-func (d *Disk) Need(ids []api.ID, time int64) error { return d.need(ids, time, true) }
+func (d *Disk) Need(ids []api.ID, at int64) error { return d.need(ids, at, true) }
 
 // Needed is Need for a time that has expired: what is held gets its date, and nothing is fetched.
-func (d *Disk) Needed(ids []api.ID, time int64) error { return d.need(ids, time, false) }
+func (d *Disk) Needed(ids []api.ID, at int64) error { return d.need(ids, at, false) }
 
-func (d *Disk) need(ids []api.ID, time int64, fetch bool) error {
+func (d *Disk) need(ids []api.ID, at int64, fetch bool) error {
 	d.writing.Lock()
 	defer d.writing.Unlock()
 	b := d.index.NewBatch()
@@ -45,8 +46,8 @@ func (d *Disk) need(ids []api.ID, time int64, fetch bool) error {
 		if err == nil {
 			before, err = d.needed(id)
 		}
-		if err == nil && before < time {
-			err = b.Set(idKey(needed, id), binary.BigEndian.AppendUint64(nil, uint64(time)), nil)
+		if err == nil && before < at {
+			err = b.Set(idKey(needed, id), binary.BigEndian.AppendUint64(nil, uint64(at)), nil)
 		}
 		if err != nil {
 			return d.check(err)
@@ -85,21 +86,23 @@ func (d *Disk) Age() {
 	d.asked = [2]map[api.ID]bool{{}, d.asked[0]}
 }
 
-// Finished returns the sizes of the packs that will not be written again, by their numbers.
-// A pack's number is about the wall clock's time, in µs, when it was begun.
-func (d *Disk) Finished() (map[uint64]int64, error) {
+// Packs returns the sizes of the packs, by their numbers, and which of them is being written, or 0.
+func (d *Disk) Packs() (sizes map[uint64]int64, open uint64, err error) {
 	d.writing.Lock()
 	numbers, err := d.packs.Packs()
-	open, _ := d.packs.Writing()
+	open, _ = d.packs.Writing()
 	d.writing.Unlock()
-	sizes := map[uint64]int64{}
+	sizes = map[uint64]int64{}
 	for _, number := range numbers {
-		if number != open && err == nil {
+		if err == nil {
 			sizes[number], err = d.packs.Size(number)
 		}
 	}
-	return sizes, err
+	return sizes, open, err
 }
+
+// Idle says how long ago a pack was last written.
+func (d *Disk) Idle(number uint64) (time.Duration, error) { return d.packs.Idle(number) }
 
 // arrivals visits what was entered from one pack, and says whether it is still held there.
 func (d *Disk) arrivals(number uint64, visit func(id api.ID, place pack.Place, held bool) error) error {
@@ -133,9 +136,17 @@ func (d *Disk) Residents(number uint64) (residents []Resident, err error) {
 	return residents, err
 }
 
-// Drop deletes a finished pack, with the given items, once it has copied the others to a new
-// one. A crash at any point leaves every item that was to be kept.
+// Drop deletes a pack, with the given items, once it has copied the others to a new one. A crash
+// at any point leaves every item that was to be kept.
 func (d *Disk) Drop(number uint64, doomed []*api.Label) error {
+	// The pack that is being written may be this one. If not, it holds new items, which would be
+	// copied in their turn when the survivors expired.
+	d.writing.Lock()
+	err := d.check(d.packs.Finish())
+	d.writing.Unlock()
+	if err != nil {
+		return err
+	}
 	labels := map[api.ID]*api.Label{}
 	for _, l := range doomed {
 		labels[api.ID(l.Id)] = l
@@ -182,7 +193,7 @@ func (d *Disk) unindex(number uint64, doomed map[api.ID]*api.Label) error {
 	defer d.reading.Unlock()
 	d.writing.Lock()
 	defer d.writing.Unlock()
-	if err := d.packs.Finish(); err != nil { // or the survivors could not expire until their new pack filled
+	if err := d.packs.Finish(); err != nil { // so that the survivors have their pack to themselves
 		return d.check(err)
 	}
 	b := d.index.NewBatch()

@@ -103,6 +103,15 @@ func (f *Folder) Size(number uint64) (int64, error) {
 	return info.Size(), nil
 }
 
+// Idle says how long ago a pack was last written.
+func (f *Folder) Idle(number uint64) (time.Duration, error) {
+	info, err := f.fs.Stat(f.name(number))
+	if err != nil {
+		return 0, err
+	}
+	return time.Since(info.ModTime()), nil
+}
+
 // Append writes an item, which is not safe until Sync. After a failure to write, as on a full
 // disk, the next item goes in the same place.
 func (f *Folder) Append(it *api.Item) (Place, error) {
