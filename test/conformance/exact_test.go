@@ -59,6 +59,7 @@ var programs = []program{
 	{name: "blocking", from: plain},
 	{name: "stdio", from: plain},
 	{name: "mmap", from: plain},
+	{name: "dupmap", from: plain},
 	{name: "discards", from: plain},
 	{name: "exec", from: plain},
 	{name: "handoff", from: plain},

@@ -197,18 +197,21 @@ func (m *repriseMapped) load(from, to uintptr) {
 
 // repriseMirror applies a call that has succeeded to the mirrors of its file.
 func repriseMirror(r *repriseRequest) {
-	fd := r.Args[0]
-	switch r.Op {
+	op, fd := r.Op, r.Args[0]
+	if (op == kernel.SysDup2 || op == kernel.SysDup3) && r.Args[1] != fd {
+		op, fd = kernel.SysClose, r.Args[1] // whatever had that number has been closed
+	}
+	switch op {
 	case kernel.SysPwrite, kernel.SysPwritev, kernel.SysWrite, kernel.SysWritev, kernel.SysFtruncate, kernel.SysClose:
 	default:
 		return
 	}
 	for i := 0; i < len(repriseMappings); i++ {
 		m := repriseMappings[i]
-		if !m.mirror || m.fd != fd && (r.Op == kernel.SysClose || !repriseSameFile(m.fd, fd)) {
+		if !m.mirror || m.fd != fd && (op == kernel.SysClose || !repriseSameFile(m.fd, fd)) {
 			continue
 		}
-		switch written := uintptr(r.Result); r.Op {
+		switch written := uintptr(r.Result); op {
 		case kernel.SysPwrite:
 			offset := r.Args[3]
 			addr, size := m.window(offset, offset+written)

@@ -107,7 +107,7 @@ func repriseSyscall(nr, a1, a2, a3, a4, a5, a6 uintptr, mayPark bool) int64 {
 		f.carrier, f.dry, f.locked, f.inode = 0, false, false, repriseInode{}
 	case kernel.SysDup2, kernel.SysDup3:
 		to := repriseFileOf(a2)
-		to.carrier, to.dry, to.inode = 0, false, repriseInode{}
+		to.carrier, to.dry, to.locked, to.inode = 0, false, false, repriseInode{}
 	case kernel.SysExitGroup:
 		repriseExit(int32(a1))
 	}

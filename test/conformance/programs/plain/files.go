@@ -162,6 +162,22 @@ func privateMappings(ctx context.Context) {
 	})
 }
 
+// replacedMapping gives the number of a mapped file's descriptor to another file, and writes to that.
+func replacedMapping(ctx context.Context) {
+	other := Must(os.Create("other"))
+	Repeat(ctx, func(int) {
+		data := Noise(100)
+		Check(os.WriteFile("mapped", data, 0o600))
+		f := Must(os.Open("mapped"))
+		view := Must(syscall.Mmap(int(f.Fd()), 0, len(data), syscall.PROT_READ, syscall.MAP_PRIVATE))
+		Check(syscall.Dup3(int(other.Fd()), int(f.Fd()), 0))
+		Must(f.WriteAt(Noise(100), 0))
+		Assert(bytes.Equal(view, data), "a mapping shows a write to another file")
+		fmt.Println(sum(view))
+		Check(errors.Join(syscall.Munmap(view), f.Close()))
+	})
+}
+
 // sharedMapping stores through a writable mapping of a file, which no log can follow.
 func sharedMapping(ctx context.Context) {
 	Check(os.WriteFile("shared", make([]byte, 4096), 0o600))

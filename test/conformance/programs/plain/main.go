@@ -42,6 +42,7 @@ func main() {
 		"blocking":   blockingCalls,
 		"stdio":      standardStreams,
 		"mmap":       privateMappings,
+		"dupmap":     replacedMapping,
 		"exec":       children,
 		"handoff":    handoff,
 
