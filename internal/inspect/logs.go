@@ -74,6 +74,12 @@ func (at place) records(w *window.Window) *window.Cursor {
 	return w.Read(at.segment, []window.Part{*at.Part}, at.first)
 }
 
+// isLast reports whether the window has no more of a part's process, which may so have exited there.
+func (at place) isLast() bool {
+	all := at.segment.Process.Segments
+	return at.Last == all[len(all)-1].Last
+}
+
 // steps decodes a part, once. Events that the window lacks count as outside.
 func (l *logs) steps(at place) []causal.Step {
 	decode, _ := l.decoded.LoadOrStore(causal.ID{Process: uint64(at.segment.Process.ID), Seq: at.Last}, sync.OnceValue(func() (steps []causal.Step) {
@@ -82,6 +88,7 @@ func (l *logs) steps(at place) []causal.Step {
 			step := causal.Step{Stamp: stamp(at.segment, r), From: causal.ID{Process: r.Peer, Seq: r.Sent}}
 			hears := r.Kind == abi.Read && r.Flags&abi.Tagged != 0
 			leaves, returns := format.Outside(r)
+			leaves = leaves || r.Kind == abi.Exit // it resets the process's connections, and no tag goes with that
 			returns = returns || hears && !l.in.holds(step.From) || r.Seq == at.segment.First && followsAGap(at.segment)
 			for kind, is := range [...]bool{causal.Hear: hears, causal.Leave: leaves, causal.Return: returns} {
 				if step.Kind = causal.StepKind(kind); is {
@@ -154,7 +161,7 @@ func (l *logs) Last(kind causal.StepKind, spans []causal.Span) []causal.Step {
 	inParallel(len(spans), func(i int) {
 		span := spans[i]
 		for at := range l.parts(span, true) {
-			if kind == causal.Leave && at.Leaves == 0 || kind == causal.Return && !l.mayReturn(at, span.Since) {
+			if kind == causal.Leave && at.Leaves == 0 && !at.isLast() || kind == causal.Return && !l.mayReturn(at, span.Since) {
 				continue
 			}
 			for _, s := range slices.Backward(l.steps(at)) {

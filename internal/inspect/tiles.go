@@ -53,7 +53,7 @@ func (in *Inspector) Tile(ctx context.Context, from, step int64, budget int) (*T
 				row.spread(at.Deliveries, began+1, at.To)
 			}
 			began = at.To
-			marked := at.first == 0 || at.Last == p.Segments[len(p.Segments)-1].Last || at.Faults > 0 && at.To >= nextFault
+			marked := at.first == 0 || at.isLast() || at.Faults > 0 && at.To >= nextFault
 			if at.To < from || ctx.Err() != nil || !marked && (tile.Rough || at.Deliveries == 0) {
 				continue
 			}

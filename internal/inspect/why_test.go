@@ -195,6 +195,8 @@ func TestCauseThroughTheOutsideIsUnknown(t *testing.T) {
 		fromDatabase = abi.Record{Kind: abi.Read, Flags: abi.Kept, Result: 1, Data: []byte{1, 0, 0, 0, 'x'}}
 		toFile       = abi.Record{Kind: abi.Syscall, Op: unix.SYS_PWRITE64, Result: 1}
 		fromFile     = abi.Record{Kind: abi.Syscall, Op: unix.SYS_READ, Result: 1}
+		killed       = abi.Record{Kind: abi.Exit, Result: -int64(unix.SIGKILL)}
+		reset        = abi.Record{Kind: abi.Syscall, Op: unix.SYS_READ, Result: -int64(unix.ECONNRESET)}
 		nothingYet   = abi.Record{Kind: abi.Syscall, Op: unix.SYS_READ, Result: -int64(unix.EAGAIN)}
 	)
 	for _, c := range []struct {
@@ -207,6 +209,8 @@ func TestCauseThroughTheOutsideIsUnknown(t *testing.T) {
 		{"a file", toFile, fromFile, time.Second, "unknown"},
 		{"a row read by a slow clock", toDatabase, fromDatabase, -100 * time.Millisecond, "unknown"},
 		{"a row read too early", toDatabase, fromDatabase, -time.Second, "concurrent"},
+		{"a crash, and the reset that it causes", killed, reset, time.Second, "unknown"},
+		{"a reset before the crash", killed, reset, -time.Second, "concurrent"},
 		{"a read of nothing", toDatabase, nothingYet, time.Second, "concurrent"},
 		{"two readers", fromDatabase, fromDatabase, time.Second, "concurrent"},
 	} {

@@ -65,7 +65,7 @@ export function whyPanel(a, b, {relation, chain, left, returned}) {
     same: ['They are the same event', 'Choose another.'],
     before: ordered(a, b),
     after: ordered(b, a),
-    concurrent: ['Concurrent', 'No chain of messages leads from either to the other. Neither could have known of the other.'],
+    concurrent: ['Concurrent', 'No chain of messages leads from either to the other. Nor could a cause have passed outside the record, but for the bare opening or closing of a connection.'],
     unknown: ['No recorded message joins them', 'They may be concurrent. But a cause may have passed through something that is not recorded, such as a client or a file, so it is unknown.'],
   }[relation];
   const link = (e, tone) => line({...e, title: `${e.title} ${direction(e)}`}, tone, here({e: e.id, b: null}));
