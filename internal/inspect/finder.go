@@ -185,6 +185,8 @@ func (f *finder) hear(recent *recent, u *utterance, more []byte) error {
 	case !f.replies || r.Kind != abi.Send && r.Kind != abi.Deliver:
 	case r.Flags&abi.Reply == 0 && u.found:
 		recent.asked[callOf(r)] = true
+	case r.Flags&abi.Reply == 0 && uint32(r.Stream) == 0: // a new call, on a descriptor that may have been used before
+		delete(recent.asked, callOf(r))
 	case r.Flags&abi.Reply != 0 && recent.asked[callOf(r)]:
 		delete(recent.asked, callOf(r))
 		u.found, u.linking = true, !u.found

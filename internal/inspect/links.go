@@ -65,7 +65,11 @@ func (in *Inspector) link(events []Event, links []Links, within time.Duration) e
 		link  **format.EventID
 		from  causal.Stamp
 		ahead bool // it wants the nearest match after from, rather than before
+		asked end  // for a reply from or to the outside: the first request of its call
 	}
+	// A call with the outside is named by its descriptor. If it is never answered, the next
+	// connection's first call may have the same name, and that one's reply is not its own.
+	lastAsked := map[end]causal.Stamp{}
 	seekers := map[end][]seeker{}
 	involved := map[format.ProcessID]*window.Process{}
 	var times []int64
@@ -74,11 +78,12 @@ func (in *Inspector) link(events []Event, links []Links, within time.Duration) e
 		if opposite[r.Kind] == 0 {
 			continue
 		}
+		var asked end
 		seek := func(at end, link **format.EventID, ahead bool, among ...format.ProcessID) {
 			for _, id := range among {
 				if p := in.Process(id); p != nil && *link == nil {
 					involved[id], times = p, append(times, r.Time)
-					seekers[at] = append(seekers[at], seeker{link, e.Stamp(), ahead})
+					seekers[at] = append(seekers[at], seeker{link, e.Stamp(), ahead, asked})
 				}
 			}
 		}
@@ -90,8 +95,12 @@ func (in *Inspector) link(events []Event, links []Links, within time.Duration) e
 		} else {
 			seek(other, &l.SentAt, false, in.peers(e.Segment, r)...)
 		}
-		if r.Kind == abi.Send || r.Kind == abi.Deliver {
+		if (r.Kind == abi.Send || r.Kind == abi.Deliver) && (r.Conn != 0 || r.FD >= 0) { // a closed socket has no name
 			if other.reply, other.stream = !other.reply, other.stream>>32<<32; other.reply {
+				if r.Conn == 0 {
+					asked = end{other.conn, other.stream, false, r.Kind}
+					lastAsked[asked] = causal.Stamp{}
+				}
 				seek(other, &l.RepliedAt, true, own)
 				other.stream |= math.MaxUint32 // the place of a gRPC status, which may be the only reply
 				seek(other, &l.RepliedAt, true, own)
@@ -102,7 +111,11 @@ func (in *Inspector) link(events []Event, links []Links, within time.Duration) e
 	}
 
 	scan := Scan{Window: in.Window, Processes: slices.Collect(maps.Values(involved)), Keep: func(s *window.Segment, r *abi.Record) bool {
-		return opposite[r.Kind] != 0 && seekers[endOf(s, r)] != nil
+		if opposite[r.Kind] == 0 {
+			return false
+		}
+		_, asks := lastAsked[endOf(s, r)]
+		return asks || seekers[endOf(s, r)] != nil
 	}}
 	slices.Sort(times)
 	for step := within.Microseconds(); len(times) > 0; {
@@ -112,7 +125,14 @@ func (in *Inspector) link(events []Event, links []Links, within time.Duration) e
 			n++
 		}
 		for s, r := range scan.Records(times[0]-step, times[n-1]+step) {
-			for _, k := range seekers[endOf(s, r)] {
+			at := endOf(s, r)
+			if _, asks := lastAsked[at]; asks {
+				lastAsked[at] = stamp(s, r)
+			}
+			for _, k := range seekers[at] {
+				if causal.Compare(lastAsked[k.asked], k.from) > 0 {
+					continue
+				}
 				if ahead := causal.Compare(stamp(s, r), k.from) > 0; ahead == k.ahead && (!ahead || *k.link == nil) {
 					*k.link = new(s.Process.Event(r.Seq))
 				}
