@@ -56,7 +56,8 @@ func Write(ctx context.Context, w io.Writer, in *inspect.Inspector, o Options) (
 	out, hide := bufio.NewWriterSize(w, 1<<20), mask.New(o.Mask)
 	e := formats[o.Format](out, source{window: in.Hash.String(), caveat: caveat(in), about: o.About})
 	err = in.Transcribe(ctx, o.Transcript, func(l *inspect.Line) error {
-		next := line{Line: l, wanted: strings.Contains(l.Traceparent, o.About) || l.Body != nil && strings.Contains(*l.Body, o.About)}
+		id, _ := trace(l)
+		next := line{Line: l, wanted: o.About == "" || o.About == id || l.Body != nil && strings.Contains(*l.Body, o.About)}
 		if next.wanted {
 			events++
 		}

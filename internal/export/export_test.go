@@ -196,3 +196,12 @@ func TestFindTakesATraceID(t *testing.T) {
 		t.Errorf("found %+v, want both ends of two requests and two replies", found)
 	}
 }
+
+func TestAPieceOfATraceIDIsNotThatTrace(t *testing.T) {
+	t.Parallel()
+	w := inspect.New(replaytest.Relay(t).Window)
+	// The HTTP requests have it in their headers. Their replies, and the gRPC calls, only belong to such a trace.
+	if events := must(Write(t.Context(), io.Discard, w, Options{Format: "perfetto", About: traceOfB[1:]})); events != 2 {
+		t.Errorf("got %d events, want the two ends of one request", events)
+	}
+}

@@ -65,6 +65,7 @@ func (m Mask) HTTP(message string) string {
 }
 
 // Output masks lines of JSON, or of name=value pairs. Words that follow no name are left alone.
+// Where a hidden value may run on over several lines, the rest of the text is withheld.
 func (m Mask) Output(text string) string {
 	if len(m) == 0 {
 		return text
@@ -76,7 +77,7 @@ func (m Mask) Output(text string) string {
 			continue
 		}
 		if lines[i] = m.pairs(inLog, line); m.quoted(line) {
-			lines[i] = m.Body(line)
+			return strings.Join(append(lines[:i], m.Body(strings.Join(append([]string{line}, lines[i+1:]...), "\n"))), "\n")
 		}
 	}
 	return strings.Join(lines, "\n")

@@ -26,6 +26,7 @@ func TestASecretNeverGetsOut(t *testing.T) {
 		{m.Output, `msg="paid with card_number=SECRET today" url=/a?card_number=SECRET`, "today"},
 		{m.Output, `{"card_number":"SECRET"}` + "\nplain words\n", "plain words"},
 		{m.Output, `got {"card_number": "SECRET"}`, "withheld"},
+		{m.Output, "{\n \"a\": 1,\n \"card_number\": [\n  \"SECRET\"\n ]\n}\n", `"a": 1`},
 	} {
 		if got := c.mask(c.text); strings.Contains(got, "SECRET") || !strings.Contains(got, c.kept) {
 			t.Errorf("%q became %q; want the secret gone, and %q there", c.text, got, c.kept)
