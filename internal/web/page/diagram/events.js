@@ -20,11 +20,12 @@ export function paintEvents(d) {
   paintLabels(d, labels, inSight);
 }
 
-// sideOf says how an event stands to the chosen one: "past", "future", "apart", or nothing.
+// sideOf says how an event stands to the chosen one: "past", "future", "apart", "beyond" the
+// times for which that is known, or nothing.
 export function sideOf(e, {chosen, cones, chain}) {
   if (chain) return chain.has(e.id) ? 'past' : 'apart';
   if (!cones || e.id === chosen?.id) return undefined;
-  return e.seq <= cones.past[e.life] ? 'past' : e.seq >= cones.future[e.life] ? 'future' : 'apart';
+  return e.seq <= cones.past[e.life] ? 'past' : e.seq >= cones.future[e.life] ? 'future' : e.t < cones.from || e.t > cones.to ? 'beyond' : 'apart';
 }
 
 // paintCones thickens each lane as far as it is known to be in the past or the future.
@@ -63,7 +64,7 @@ function arrowOf(d, e) {
   if (!from?.row || Math.max(from.x, to.x) < d.gutter || Math.min(from.x, to.x) > d.width) return null;
 
   const arrow = {from, to, event: e, outside, colour: outside ? colours.soft : hueOf(colours, from.row), weight: e.reply ? 1.1 : 1.5, alpha: e.reply ? 0.7 : 1};
-  const side = to.side === 'past' || !to.side ? from.side && 'past' : from.side === 'future' || !from.side ? 'future' : 'apart';
+  const side = [from.side, to.side].includes('beyond') ? undefined : to.side === 'past' || !to.side ? from.side && 'past' : from.side === 'future' || !from.side ? 'future' : 'apart';
   if (scene.chosen && (from.id === scene.chosen.id || to.id === scene.chosen.id) && !scene.chain) {
     Object.assign(arrow, {colour: colours.ink, weight: 2.2, alpha: 1, bold: true});
   } else if (side === 'apart' || scene.chain && from.side === 'apart') {

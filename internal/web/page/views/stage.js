@@ -5,7 +5,7 @@ import {debounced, fill, h, latest, onKeys} from '../dom.js';
 import {eventPanel, whyPanel} from '../panels/event.js';
 import {load} from '../panels/notice.js';
 import {adjust, current, go, nothingChosen, windowOf} from '../route.js';
-import {toEvent} from '../words.js';
+import {micros, toEvent} from '../words.js';
 
 export const clockOf = r => r.clock === 'wall' ? 'wall' : 't';
 
@@ -99,7 +99,7 @@ export function chooser({diagram, side, signal, story = [], races, resting, show
       fill(side, eventPanel(first, r, signal, {step, races}));
       const {from, to} = story.length ? {from: story[0].t, to: story.at(-1).t} : diagram.viewport, reach = story.length ? 0 : to - from;
       ask('cones', {...windowOf(r), event: r.e, from: Math.floor(from - reach), to: Math.ceil(to + reach)}, {signal})
-        .then(cones => show({cones}), () => {}); // without them, nothing is lit
+        .then(cones => show({cones: {...cones, from: micros(cones.from), to: micros(cones.to)}}), () => {}); // without them, nothing is lit
     });
   };
 }
