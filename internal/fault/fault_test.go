@@ -238,3 +238,13 @@ func BenchmarkArrival(b *testing.B) {
 		j.Arrival(0, judge.Request, from, method)
 	}
 }
+
+func TestASecondDocumentIsNotIgnored(t *testing.T) {
+	const one = "---\nfaults: [{kind: crash, process: a}]\n"
+	if _, err := load(t, one+"---\n"); err != nil {
+		t.Error(err)
+	}
+	if _, err := load(t, one+one); err == nil || !strings.Contains(err.Error(), ":4: this is a second document") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -39,9 +39,14 @@ func Load(path string, out any) (*File, error) {
 	if err = yaml.Unmarshal(text, &f.root); err == nil {
 		d := yaml.NewDecoder(bytes.NewReader(text))
 		d.KnownFields(true)
-		err = d.Decode(out)
+		if err = d.Decode(out); err == nil {
+			err = f.refuseMore(d)
+		}
 	}
-	if err == nil || errors.Is(err, io.EOF) {
+	if errors.Is(err, io.EOF) {
+		if err := f.Err(); err != nil {
+			return nil, err
+		}
 		return f, nil
 	}
 	var found []*yaml.LoadError
@@ -57,6 +62,19 @@ func Load(path string, out any) (*File, error) {
 		f.mistakes = append(f.mistakes, mistake{e.Mark.Line, plainly(e.Message)})
 	}
 	return nil, f.Err()
+}
+
+// refuseMore reads to the end, and notes any further document, which would otherwise be ignored.
+func (f *File) refuseMore(d *yaml.Decoder) error {
+	for {
+		var more yaml.Node
+		if err := d.Decode(&more); err != nil {
+			return err
+		}
+		if len(more.Content) > 0 && more.Content[0].ShortTag() != "!!null" {
+			Place{f, more.Content[0]}.Errorf("this is a second document; join it to the first, without the ---")
+		}
+	}
 }
 
 // rewordings turn the decoder's talk of Go types into talk of the file. The first to match wins.
