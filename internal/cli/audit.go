@@ -2,8 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"strconv"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -35,20 +33,11 @@ If some cluster's log may be incomplete, what there is is listed, and the exit c
 }
 
 func (a *app) printAudit(entries []audit.Entry) error {
-	table := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
-	if !a.json {
-		fmt.Fprintln(table, "TIME\tWHO\tCERTIFICATE\tACTION\tDETAIL")
-	}
-	for _, e := range entries {
-		report := struct {
+	return printList(a, "TIME\tWHO\tCERTIFICATE\tACTION\tDETAIL", entries, func(e audit.Entry) (string, any) {
+		// The detail is quoted, since a caller could write lines of its own there.
+		return fmt.Sprintf("%s\t%s\t%.12s\t%s\t%q", showTime(e.Time), e.Who, e.Certificate, e.Action, e.Detail), struct {
 			audit.Entry
 			Time time.Time `json:"time"`
 		}{e, window.Time(e.Time)}
-		if !a.json { // the detail is quoted, since a caller could write lines of its own there
-			fmt.Fprintf(table, "%s\t%s\t%.12s\t%s\t%s\n", showTime(e.Time), e.Who, e.Certificate, e.Action, strconv.Quote(e.Detail))
-		} else if err := a.printJSON(report); err != nil {
-			return err
-		}
-	}
-	return table.Flush()
+	})
 }

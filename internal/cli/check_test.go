@@ -6,8 +6,10 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window/windowtest"
 )
 
@@ -44,5 +46,28 @@ func TestCheckExitCodes(t *testing.T) {
 				t.Errorf("exit code %d: %q lacks %s: %v", test.code, &stdout, key, err)
 			}
 		}
+	}
+}
+
+func TestAnEarlierVerdictDoesNotOutliveItsWindow(t *testing.T) {
+	verdict := filepath.Join(t.TempDir(), "verdict")
+	if err := os.WriteFile(verdict, []byte("{}"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	code := Main([]string{"replay", t.TempDir(), "--verdict", verdict}, io.Discard, io.Discard)
+	if _, err := os.Stat(verdict); code != exitError || err == nil {
+		t.Errorf("it exits %d, and looking for the file gives %v", code, err)
+	}
+}
+
+func TestAListingWarnsOfAHoleAndHoldsNoEscape(t *testing.T) {
+	b := windowtest.New(t)
+	p := b.Start("a", 1)
+	p.Add(abi.Record{Kind: abi.Deliver, Data: []byte("/\x1b[2J")})
+	p.Hole(1, "its ring was full")
+	var stdout, stderr strings.Builder
+	code := Main([]string{"events", "--no-text", b.Window().Dir()}, &stdout, &stderr)
+	if code != exitDone || !strings.Contains(stderr.String(), "its ring was full") || strings.Contains(stdout.String(), "\x1b") {
+		t.Errorf("it exits %d, prints %q and says %q", code, &stdout, &stderr)
 	}
 }

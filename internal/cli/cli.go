@@ -1,10 +1,10 @@
 // Package cli is the command line. Each command lives in a file of its own, parses its
-// flags, calls one engine and prints the answer; no decision is made here.
+// flags, calls one engine and prints the answer; no decision is made here. What several
+// share is in flags.go and show.go.
 package cli
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +14,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"reprise.dev/reprise/internal/catalog"
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/inspect"
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/window"
 )
@@ -46,6 +49,13 @@ var groups = []struct {
 
 type command func(*app) *cobra.Command
 
+// family returns a command that only holds others. Left to itself, cobra answers `fault claer` with help and success.
+func family(name, short, members string) *cobra.Command {
+	return &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs, RunE: func(*cobra.Command, []string) error {
+		return misuse("say what to do: %s", members)
+	}}
+}
+
 // An app is what every command shares: the global flags and the two output streams.
 type app struct {
 	json   bool
@@ -63,6 +73,11 @@ type exit struct {
 
 func (e *exit) Error() string { return e.err.Error() }
 func (e *exit) Unwrap() error { return e.err }
+
+// misuse is the error for a mistake in the command line that only the command itself can see.
+func misuse(format string, args ...any) error {
+	return &exit{code: exitUsage, err: fmt.Errorf(format, args...)}
+}
 
 // Main runs one command line and returns its exit code.
 func Main(args []string, stdout, stderr io.Writer) int {
@@ -147,5 +162,29 @@ func (a *app) root() *cobra.Command {
 	return root
 }
 
-// printJSON writes v as one line of the answer.
-func (a *app) printJSON(v any) error { return json.NewEncoder(a.stdout).Encode(v) }
+// withInspector runs a command on the window that is its first argument, and passes on the rest.
+func withInspector(run func(*cobra.Command, *inspect.Inspector, []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		w, err := window.Open(args[0])
+		if err != nil {
+			return err
+		}
+		return run(cmd, inspect.New(w), args[1:])
+	}
+}
+
+// withCatalog runs a command against the fleet that the config describes.
+func (a *app) withCatalog(run func(*cobra.Command, *catalog.Catalog) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, _ []string) error {
+		cfg, err := config.Load(a.config)
+		if err != nil {
+			return err
+		}
+		c, err := catalog.Open(cfg)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		return run(cmd, c)
+	}
+}

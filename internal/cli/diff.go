@@ -66,7 +66,9 @@ func (a *app) printDiff(r *diff.Report, most int) {
 }
 
 func (a *app) printChanges(title string, c diff.Changes, most int) {
-	gist := func(body string) string { return fmt.Sprintf("%.180s", strings.Join(strings.Fields(body), " ")) }
+	gist := func(body string) string {
+		return fmt.Sprintf("%.180s", strings.Join(strings.Fields(printable(body)), " "))
+	}
 	var lines []string
 	for i, list := range [][]inspect.Message{c.Gone, c.New} {
 		for _, m := range list {

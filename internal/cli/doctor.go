@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -27,7 +26,7 @@ do the work. It changes nothing, and exits with 1 if anything would not work.`,
 				}
 				settings, findings = cfg.Recording, doctor.Fleet(cmd.Context(), cfg, host)
 			} else if host != "" {
-				return &exit{code: exitUsage, err: errors.New("--host needs the config, which names the keys: pass --config FILE or set REPRISE_CONFIG")}
+				return misuse("--host needs the config, which names the keys: pass --config FILE or set REPRISE_CONFIG")
 			}
 			findings = append(doctor.ReadHost(hostDir).Examine(settings), findings...)
 			for _, path := range binaries {

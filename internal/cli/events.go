@@ -6,12 +6,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"reprise.dev/reprise/internal/inspect"
-	"reprise.dev/reprise/internal/window"
 )
 
 func eventsCommand(a *app) *cobra.Command {
@@ -33,7 +31,7 @@ What a process printed is not stored. To show it, the process is replayed.`,
 			for _, name := range kinds {
 				kind, err := inspect.ParseKind(name)
 				if err != nil {
-					return &exit{code: exitUsage, err: err}
+					return misuse("%w", err)
 				}
 				q.Kinds = append(q.Kinds, kind)
 			}
@@ -59,69 +57,9 @@ What a process printed is not stored. To show it, the process is replayed.`,
 	flags := cmd.Flags()
 	flags.StringSliceVar(&kinds, "kind", nil, "only these kinds (default "+strings.Trim(fmt.Sprint(inspect.UsualKinds), "[]")+")")
 	flags.BoolVar(&all, "all", false, "every kind: clock readings, system calls and the rest")
-	flags.StringSliceVar(&q.Processes, "process", nil, "only the processes with these names, in which * matches anything")
+	processFlag(cmd, &q.Processes)
 	times = timeFlags(cmd)
 	flags.BoolVar(&q.NoText, "no-text", false, "leave out what was printed, and so replay nothing")
 	cmd.MarkFlagsMutuallyExclusive("kind", "all")
 	return cmd
-}
-
-// timeFlags declares --from and --to, and returns a function that reads them. One that is not given is 0.
-func timeFlags(cmd *cobra.Command) func() (from, to int64) {
-	var times [2]time.Time
-	cmd.Flags().Var((*instant)(&times[0]), "from", "only from this time on")
-	cmd.Flags().Var((*instant)(&times[1]), "to", "only up to this time")
-	return func() (from, to int64) { return max(times[0].UnixMicro(), 0), max(times[1].UnixMicro(), 0) }
-}
-
-// withInspector runs a command on the window that is its first argument, and passes on the rest.
-func withInspector(run func(*cobra.Command, *inspect.Inspector, []string) error) func(*cobra.Command, []string) error {
-	return func(cmd *cobra.Command, args []string) error {
-		w, err := window.Open(args[0])
-		if err != nil {
-			return err
-		}
-		return run(cmd, inspect.New(w), args[1:])
-	}
-}
-
-// label warns of a window that is not the whole of what happened.
-func (a *app) label(m *window.Manifest) {
-	if m.Derived != "" {
-		fmt.Fprintln(a.stderr, "This window is derived, and is not what happened live:", m.Derived)
-	}
-	if len(m.Absent) > 0 {
-		fmt.Fprintln(a.stderr, "This window is partial. It lacks whatever ran on", strings.Join(m.Absent, ", "))
-	}
-}
-
-// showEvent writes an event on one line.
-func showEvent(e inspect.Event) string {
-	var gist []string
-	if e.Kind == inspect.Fault && e.Method != nil {
-		gist, e.Detail = append(gist, e.Detail), ""
-	}
-	if e.Peer != "" {
-		direction := "to"
-		if e.Kind == inspect.Deliver || e.Kind == inspect.Fault || e.Kind == "read" {
-			direction = "from"
-		}
-		gist = append(gist, direction, e.Peer)
-	}
-	switch {
-	case e.Text != nil:
-		gist = append(gist, fmt.Sprintf("%q", strings.TrimSuffix(*e.Text, "\n")))
-	case e.Reply:
-		gist = append(gist, "reply to", *e.Method)
-	case e.Method != nil && *e.Method != "":
-		gist = append(gist, *e.Method)
-	case e.Bytes > 0:
-		gist = append(gist, fmt.Sprintf("(%d bytes)", e.Bytes))
-	default:
-		gist = append(gist, e.Detail)
-	}
-	if e.Unconfirmed {
-		gist = append(gist, "[killed or stopped just then: perhaps never written]")
-	}
-	return strings.TrimSpace(fmt.Sprintf("%s  %-32v %-10s %s", e.Time.Format("15:04:05.000000"), e.ID, e.Kind, strings.Join(gist, " ")))
 }

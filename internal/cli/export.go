@@ -34,10 +34,10 @@ Bodies hold whatever the services sent. See docs/export.md for what --mask can a
 		Args: cobra.ExactArgs(1),
 		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
 			if !slices.Contains(export.Formats(), o.Format) {
-				return &exit{code: exitUsage, err: fmt.Errorf("%q is not a format: the formats are %s", o.Format, formats)}
+				return misuse("%q is not a format: the formats are %s", o.Format, formats)
 			}
-			if info, err := os.Stat(file); err == nil && info.IsDir() {
-				return &exit{code: exitUsage, err: fmt.Errorf("%s is a folder: name the file to write", file)}
+			if info, err := os.Lstat(file); err == nil && !info.Mode().IsRegular() { // the rename would put a file in a device's place
+				return misuse("%s is a folder, a link or a device: name a file to write", file)
 			}
 			a.label(in.Manifest)
 			draft, err := os.CreateTemp(filepath.Dir(file), ".export-")
@@ -64,7 +64,7 @@ Bodies hold whatever the services sent. See docs/export.md for what --mask can a
 	flags.StringVar(&o.Format, "format", "", "one of "+formats)
 	flags.StringVarP(&file, "output", "o", "", "the `file` to write")
 	flags.StringVar(&o.About, "about", "", "only what holds this `text`, or is in the trace with this id")
-	flags.StringSliceVar(&o.Processes, "process", nil, "only the processes with these names, in which * matches anything")
+	processFlag(cmd, &o.Processes)
 	flags.Var((*instant)(&o.From), "from", "only from this time on")
 	flags.Var((*instant)(&o.To), "to", "only up to this time")
 	flags.StringSliceVar(&o.Mask, "mask", nil, "hide the values of the fields, headers and parameters with these `names`")

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,15 +15,7 @@ import (
 )
 
 func faultCommand(a *app) *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "fault",
-		Short: "Inject faults into the live fleet; each firing is an event, and replays",
-		// Left to itself, cobra answers `fault claer` with help and success.
-		Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
-			return &exit{code: exitUsage, err: errors.New("say what to do: fault apply FILE, fault list or fault clear")}
-		},
-	}
+	cmd := family("fault", "Inject faults into the live fleet; each firing is an event, and replays", "fault apply FILE, fault list or fault clear")
 	cmd.AddCommand(&cobra.Command{
 		Use:   "apply FILE",
 		Short: "Put a file's faults in force, and wait until the hosts have them",
@@ -121,20 +112,14 @@ type faultReport struct {
 }
 
 func (a *app) printFaults(orders []fault.Order, reach *inject.Reach) error {
-	table := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
-	if !a.json && len(orders) > 0 {
-		fmt.Fprintln(table, "ID\tEXPIRES\tFAULT")
+	if len(orders) == 0 {
+		return nil
 	}
-	for _, o := range orders {
+	return printList(a, "ID\tEXPIRES\tFAULT", orders, func(o fault.Order) (string, any) {
 		r := faultReport{ID: fmt.Sprintf("%x", o.ID), Kind: o.Kind, Fault: o.String(), Applied: window.Time(o.Applied), Expires: window.Time(o.Expires())}
 		if reach != nil {
 			r.Unreached = reach.Unreached
 		}
-		if !a.json {
-			fmt.Fprintf(table, "%s\t%s\t%s\n", r.ID, showTime(o.Expires()), r.Fault)
-		} else if err := a.printJSON(r); err != nil {
-			return err
-		}
-	}
-	return table.Flush()
+		return fmt.Sprintf("%s\t%s\t%s", r.ID, showTime(o.Expires()), r.Fault), r
+	})
 }

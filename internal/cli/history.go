@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -41,9 +40,9 @@ It says just what stretch it searched. It cannot know that TEXT does not appear 
 			}
 			switch cold := len(args) == 1; {
 			case q.Text == "":
-				return &exit{code: exitUsage, err: errors.New("the text to find is empty")}
+				return errNoText
 			case cold != (r.Dir != ""), cold && around.IsZero():
-				return &exit{code: exitUsage, err: errors.New("give either a window, or --around and a folder to pull into with -o")}
+				return misuse("give either a window, or --around and a folder to pull into with -o")
 			case cold:
 				return a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
 					p := &puller{app: a, catalog: c, request: r}
@@ -67,7 +66,7 @@ It says just what stretch it searched. It cannot know that TEXT does not appear 
 	flags.DurationVar(&hunt.Within, "within", 10*time.Minute, "how far from that to look, at most")
 	flags.DurationVar(&hunt.Gap, "gap", 5*time.Second, "how long TEXT must be absent, at each end, for the search to stop")
 	flags.BoolVar(&hunt.Quick, "quick", false, "stop then, and not at the epoch's end: its memory is not compared, and a first \"reprise state\" is slow")
-	flags.BoolVar(&q.Decoded, "decoded", false, "also search protobuf as it is shown, with field names and enums (slower)")
+	decodedFlag(cmd, &q.Decoded)
 	flags.StringSliceVar(&r.AcceptAbsent, "accept-absent", nil, "a fenced `host` that the window may lack; repeat for each")
 	flags.StringVarP(&r.Dir, "output", "o", "", "the `folder` to pull into")
 	return cmd

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,7 +21,7 @@ for a fleet. It needs a client's certificate, but leave out data.identity: it re
 		Args: cobra.NoArgs,
 		RunE: a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
 			if every <= 0 {
-				return &exit{code: exitUsage, err: errors.New("--every must be more than 0")}
+				return misuse("--every must be more than 0")
 			}
 			page, err := metrics.Listen(n.metrics)
 			if err != nil {

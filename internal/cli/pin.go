@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,7 +13,7 @@ import (
 )
 
 func pinCommand(a *app) *cobra.Command {
-	cmd := &cobra.Command{Use: "pin", Short: "Keep a window on the recorders after its time is up"}
+	cmd := family("pin", "Keep a window on the recorders after its time is up", "pin add NAME, pin list or pin remove NAME")
 	cmd.AddCommand(pinAddCommand(a), pinListCommand(a), pinRemoveCommand(a))
 	return cmd
 }
@@ -27,7 +26,7 @@ func pinAddCommand(a *app) *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
 			if to.Before(from) {
-				return &exit{code: exitUsage, err: errors.New("--to is before --from")}
+				return misuse("--to is before --from")
 			}
 			name := cmd.Flags().Arg(0)
 			if err := c.Pin(cmd.Context(), name, from.UnixMicro(), to.UnixMicro()); err != nil {
@@ -65,18 +64,8 @@ func (a *app) printPins(cmd *cobra.Command, c *catalog.Catalog) error {
 	if err != nil {
 		return err
 	}
-	if a.json {
-		for _, p := range pins {
-			if err := a.printJSON(map[string]any{"name": p.Name, "from": window.Time(p.From), "to": window.Time(p.To), "clusters": p.Clusters}); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	table := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "PIN\tFROM\tTO\tHELD IN")
-	for _, p := range pins {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", p.Name, showTime(p.From), showTime(p.To), strings.Join(p.Clusters, ", "))
-	}
-	return table.Flush()
+	return printList(a, "PIN\tFROM\tTO\tHELD IN", pins, func(p catalog.Pin) (string, any) {
+		return fmt.Sprintf("%s\t%s\t%s\t%s", p.Name, showTime(p.From), showTime(p.To), strings.Join(p.Clusters, ", ")),
+			map[string]any{"name": p.Name, "from": window.Time(p.From), "to": window.Time(p.To), "clusters": p.Clusters}
+	})
 }

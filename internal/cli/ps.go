@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -20,24 +19,13 @@ func psCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if a.json {
-				for _, n := range nodes {
-					if err := a.printJSON(n); err != nil {
-						return err
-					}
-				}
-				return nil
-			}
-			table := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
-			fmt.Fprintln(table, "NAME\tKIND\tCLUSTER\tHOST\tPID\tSTARTS")
-			for _, n := range nodes {
+			return printList(a, "NAME\tKIND\tCLUSTER\tHOST\tPID\tSTARTS", nodes, func(n standin.Node) (string, any) {
 				pid := "stopped"
 				if n.Running {
 					pid = fmt.Sprint(n.Pid)
 				}
-				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\n", n.Name, n.Kind, n.Cluster, n.Host, pid, n.Starts)
-			}
-			return table.Flush()
+				return fmt.Sprintf("%s\t%s\t%s\t%s\t%s\t%d", n.Name, n.Kind, n.Cluster, n.Host, pid, n.Starts), n
+			})
 		},
 	}, &dir)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -44,11 +43,11 @@ Such a folder serves only "reprise check" and "reprise replay --part I/N".`,
 			given := cmd.Flags().Changed
 			switch {
 			case given("last") && last <= 0, length <= 0:
-				return &exit{code: exitUsage, err: errors.New("a window's length must be more than zero")}
+				return misuse("a window's length must be more than zero")
 			case to.Before(from):
-				return &exit{code: exitUsage, err: errors.New("--to is before --from")}
+				return misuse("--to is before --from")
 			case given("part") && !given("to"):
-				return &exit{code: exitUsage, err: errors.New("--part needs --from and --to, so that all the parts are of one window")}
+				return misuse("--part needs --from and --to, so that all the parts are of one window")
 			case given("last"):
 				r.Span = func(now int64) (int64, int64) { return now - last.Microseconds(), now }
 			case given("around"):
@@ -151,35 +150,4 @@ func refused(r *catalog.Refusal) error {
 		fmt.Fprintf(&text, "\n  --from %s --to %s  (%v)", showTime(s.From), showTime(s.To), showLength(s.To-s.From))
 	}
 	return &exit{code: exitUnsealed, err: errors.New(text.String()), report: report}
-}
-
-// progress returns a function that prints a line of progress, unless it has done so in the last
-// two seconds or the command is younger than that. It may be called from any goroutine.
-func (a *app) progress() func(format string, args ...any) {
-	var mu sync.Mutex
-	last := time.Now()
-	return func(format string, args ...any) {
-		mu.Lock()
-		defer mu.Unlock()
-		if time.Since(last) >= 2*time.Second {
-			last = time.Now()
-			fmt.Fprintf(a.stderr, format+"\n", args...)
-		}
-	}
-}
-
-// showCount gives a number with the noun that suits it.
-func showCount(n int, one, many string) string {
-	if n == 1 {
-		return "1 " + one
-	}
-	return fmt.Sprint(n, " ", many)
-}
-
-func showBytes(n int64) string {
-	size, unit := float64(n)/1e3, 0
-	for ; size >= 1e3 && unit < 3; unit++ {
-		size /= 1e3
-	}
-	return fmt.Sprintf("%.1f %cB", size, "kMGT"[unit])
 }

@@ -19,6 +19,9 @@ followed from the first led to the sending of the second. So they could have com
 Most races are harmless. Those between unlike requests are listed first, and a rerun tells whether one mattered.`,
 		Args: cobra.ExactArgs(2),
 		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
+			if args[0] == "" {
+				return errNoText
+			}
 			a.label(in.Manifest)
 			h, err := in.History(cmd.Context(), inspect.Search{Text: args[0], Progress: a.replayProgress()})
 			if err != nil {
@@ -34,14 +37,16 @@ Most races are harmless. Those between unlike requests are listed first, and a r
 			for i, r := range races {
 				switch {
 				case a.json:
-					err = a.printJSON(r)
+					if err := a.printJSON(r); err != nil {
+						return err
+					}
 				case i == most:
 					fmt.Fprintf(a.stdout, "and %d more\n", len(races)-most)
 				case i < most:
 					a.printRace(r, in.Dir())
 				}
 			}
-			return err
+			return nil
 		}),
 	}
 	cmd.Flags().IntVar(&most, "most", 5, "list at most `N`; --json lists all")

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime/debug"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -34,18 +33,7 @@ To share the work among N machines, run each with its own --part I/N and a --ver
 give the files to "reprise merge". A machine needs only what "reprise pull --part I/N" fetches.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			w, err := window.OpenShare(args[0], options.Part)
-			if err != nil {
-				return err
-			}
-			if options.Part.Of == 0 { // a part checks each chunk as it reads it
-				if err := w.Verify(cmd.Context()); err != nil {
-					return err
-				}
-			}
-			a.label(w.Manifest)
-			options.Progress = a.replayProgress()
-			verdict, err := judge(cmd.Context(), w, options, verdictFile)
+			verdict, err := saving(verdictFile, func() (*replay.Verdict, error) { return a.judge(cmd.Context(), args[0], options) })
 			if err != nil {
 				return err
 			}
@@ -62,21 +50,35 @@ give the files to "reprise merge". A machine needs only what "reprise pull --par
 	return cmd
 }
 
-// judge replays, and leaves the verdict in a file if one is named. If it comes to none, it leaves
-// no file, so that an earlier run's cannot be taken for this one's.
-func judge(ctx context.Context, w *window.Window, o replay.Options, file string) (*replay.Verdict, error) {
+func (a *app) judge(ctx context.Context, dir string, o replay.Options) (*replay.Verdict, error) {
+	w, err := window.OpenShare(dir, o.Part)
+	if err == nil && o.Part.Of == 0 { // a part checks each chunk as it reads it
+		err = w.Verify(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	a.label(w.Manifest)
+	o.Progress = a.replayProgress()
+	return replay.Judge(ctx, w, o)
+}
+
+// saving leaves a verdict in a file, if one is named. If none is come to, it leaves no file, so
+// that an earlier run's cannot be taken for this one's.
+func saving(file string, judge func() (*replay.Verdict, error)) (*replay.Verdict, error) {
 	if file == "" {
-		return replay.Judge(ctx, w, o)
+		return judge()
 	}
 	f, err := os.Create(file)
 	if err != nil {
 		return nil, err
 	}
-	verdict, err := replay.Judge(ctx, w, o)
+	verdict, err := judge()
 	if err == nil {
 		err = json.NewEncoder(f).Encode(verdict)
 	}
-	if err = errors.Join(err, f.Close()); err != nil {
+	err = errors.Join(err, f.Close())
+	if info, _ := os.Lstat(file); err != nil && info != nil && info.Mode().IsRegular() {
 		_ = os.Remove(file) // what is left of it would not merge
 	}
 	return verdict, err
@@ -109,13 +111,6 @@ part is missing, is given twice, or is of another window.`,
 			return a.printReplay(report, err)
 		},
 	}
-}
-
-// replayProgress readies a command for a replay, and returns what says now and then how far it has got.
-func (a *app) replayProgress() func(done, total uint64) {
-	debug.SetGCPercent(25) // the processes need the memory, and the heap is mostly decoded logs, which cost little to mark
-	say := a.progress()
-	return func(done, total uint64) { say("replaying: %d%% of %d events", 100*done/max(total, 1), total) }
 }
 
 func (a *app) printReplay(r *replay.Report, err error) error {

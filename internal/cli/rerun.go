@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"runtime/debug"
@@ -31,7 +30,7 @@ The new window is marked as derived, and every command works on it.`,
 		Args: cobra.ExactArgs(1),
 		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
 			if sameFolder(in.Dir(), dir) {
-				return &exit{code: exitUsage, err: errors.New("the new window must not replace the one that it is made from")}
+				return misuse("the new window must not replace the one that it is made from")
 			}
 			change, err := delaying(in, delays)
 			if err == nil && faults != "" {
@@ -84,7 +83,7 @@ func delaying(in *inspect.Inspector, flags []string) (rerun.Change, error) {
 	for _, flag := range flags {
 		id, by, err := rerun.ParseDelay(flag)
 		if err != nil {
-			return change, &exit{code: exitUsage, err: fmt.Errorf("--delay %w", err)}
+			return change, misuse("--delay %w", err)
 		}
 		delivery, err := in.Delivery(id)
 		if err != nil {

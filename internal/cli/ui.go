@@ -31,7 +31,7 @@ With a config, the page also shows the fleet's recording, and can pull windows f
 					return err
 				}
 			} else if len(args) == 0 {
-				return &exit{code: exitUsage, err: errors.New("name a window, or give --config to see a fleet's recording; `make demo` makes a window to try")}
+				return misuse("name a window, or give --config to see a fleet's recording; `make demo` makes a window to try")
 			}
 			server, err := web.Listen(o)
 			if err != nil {

@@ -15,13 +15,6 @@ import (
 	"reprise.dev/reprise/internal/standin"
 )
 
-// dirFlag adds the flag that every command of the stand-in needs.
-func dirFlag(cmd *cobra.Command, dir *standin.Dir) *cobra.Command {
-	cmd.Flags().StringVar((*string)(dir), "dir", "", "the stand-in's `folder`")
-	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
-	return cmd
-}
-
 func upCommand(a *app) *cobra.Command {
 	var dir standin.Dir
 	var o standin.Options
