@@ -35,18 +35,6 @@ type Request struct {
 	Fetched func(chunks, of int, bytes int64)
 }
 
-// Epochs returns the span to pull for the epoch that a time is in, with so many earlier and later
-// ones, and the number of the last. It runs from just after one round of checkpoints to just after
-// another, so it needs next to no run-up, and holds the checkpoints against which its own are verified.
-func (c *Catalog) Epochs(t int64, earlier, later int) (from, to, last int64) {
-	length := c.settings.CheckpointEvery.Microseconds()
-	const late = 250 * time.Millisecond
-	taken := (c.settings.Stagger()*3/2 + late).Microseconds()
-	nearest := (t - taken) / length
-	last = nearest + int64(later)
-	return (nearest-int64(earlier))*length + taken, (last+1)*length + taken, last
-}
-
 // A Refusal is the error for a span that is not sealed.
 type Refusal struct {
 	seal.Span

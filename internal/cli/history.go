@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -28,8 +27,9 @@ func historyCommand(a *app) *cobra.Command {
 their requests and replies, in an order that respects causes. It comes from a verified replay.
 
 With -o it begins with no window. It pulls the epoch nearest to T, and searches that. If TEXT is not
-there, or is close to one end, it pulls and searches another epoch, and so on. W is left holding
-all that was searched, for "reprise why", "state" and "rerun". Given a window, it widens within that.
+there, or is close to one end, it pulls and searches another epoch, and so on, right up to any
+hole. W is left holding all that was searched, for "reprise why", "state" and "rerun".
+Given a window, it widens within that.
 
 It says just what stretch it searched. It cannot know that TEXT does not appear again long after.`,
 		Args: cobra.RangeArgs(1, 2),
@@ -45,10 +45,7 @@ It says just what stretch it searched. It cannot know that TEXT does not appear 
 				return misuse("give either a window, or --around and a folder to pull into with -o")
 			case cold:
 				return a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
-					p := &puller{app: a, catalog: c, request: r}
-					hunt.Reach = func(earlier, later int) (inspect.Stretch, error) {
-						return p.pull(cmd.Context(), hunt.Around, earlier, later)
-					}
+					hunt.Reach = widening(cmd.Context(), c, &catalog.Widening{Request: a.telling(r), Around: hunt.Around})
 					return a.printHistory(inspect.Trace(cmd.Context(), q, hunt))
 				})(cmd, args)
 			}
@@ -72,36 +69,19 @@ It says just what stretch it searched. It cannot know that TEXT does not appear 
 	return cmd
 }
 
-// A puller pulls wider and wider windows into one folder.
-type puller struct {
-	app     *app
-	catalog *catalog.Catalog
-	request catalog.Request
-	now     int64
-}
-
-func (p *puller) pull(ctx context.Context, around int64, earlier, later int) (inspect.Stretch, error) {
-	var last int64
-	p.request.Span = func(now int64) (from, to int64) {
-		p.now = cmp.Or(p.now, now) // or a search for what is not there would chase the present
-		from, to, last = p.catalog.Epochs(min(around, p.now), earlier, later)
-		return from, min(to, p.now)
-	}
-	if _, _, err := p.app.pull(ctx, p.catalog, p.request); err != nil {
-		return inspect.Stretch{}, err
-	}
-	w, err := window.Open(p.request.Dir)
-	if err != nil {
-		return inspect.Stretch{}, err
-	}
-	// The window has the start of the next epoch, and all of the one before if any process was late.
-	first := int64(0)
-	for _, e := range w.Epochs() {
-		if e.Number <= last-int64(earlier+later) { // or less, where a lost image has joined two
-			first = e.Number
+// widening is a Hunt's Reach into the recording.
+func widening(ctx context.Context, c *catalog.Catalog, wider *catalog.Widening) func(earlier, later int) (inspect.Stretch, error) {
+	return func(earlier, later int) (inspect.Stretch, error) {
+		holds, err := c.Widen(ctx, wider, earlier, later)
+		if err != nil {
+			return inspect.Stretch{}, refused(err)
 		}
+		w, err := window.Open(wider.Dir)
+		if err != nil {
+			return inspect.Stretch{}, err
+		}
+		return inspect.Stretch{In: inspect.New(w), Holds: holds}, nil
 	}
-	return inspect.Stretch{In: inspect.New(w), Holds: func(s *window.Segment) bool { return first <= s.Epoch && s.Epoch <= last }}, nil
 }
 
 func (a *app) printHistory(h *inspect.History, err error) error {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -62,9 +61,9 @@ Such a folder serves only "reprise check" and "reprise replay --part I/N".`,
 			return nil
 		},
 		RunE: a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
-			m, size, err := a.pull(cmd.Context(), c, r)
+			m, size, err := c.Pull(cmd.Context(), a.telling(r))
 			if err != nil {
-				return err
+				return refused(err)
 			}
 			return a.printPulled(r.Dir, m, size)
 		}),
@@ -86,16 +85,12 @@ Such a folder serves only "reprise check" and "reprise replay --part I/N".`,
 	return cmd
 }
 
-// pull says how it is getting on, and puts a refusal in words.
-func (a *app) pull(ctx context.Context, c *catalog.Catalog, r catalog.Request) (*window.Manifest, int64, error) {
+// telling has a pull say how it is getting on.
+func (a *app) telling(r catalog.Request) catalog.Request {
 	say := a.progress()
 	r.Waiting = func(s seal.Span) { say("%s", strings.Join(catalog.Report(s).Reasons(1), "; ")) }
 	r.Fetched = func(chunks, of int, bytes int64) { say("fetched %d of %d chunks, %s", chunks, of, showBytes(bytes)) }
-	m, size, err := c.Pull(ctx, r)
-	if refusal, ok := errors.AsType[*catalog.Refusal](err); ok {
-		err = refused(refusal)
-	}
-	return m, size, err
+	return r
 }
 
 func (a *app) printPulled(dir string, m *window.Manifest, size int64) error {
@@ -124,8 +119,12 @@ func (a *app) printPulled(dir string, m *window.Manifest, size int64) error {
 	return nil
 }
 
-// refused says why a span cannot be had, and what can.
-func refused(r *catalog.Refusal) error {
+// refused says why a span cannot be had, and what can. It leaves any other error as it is.
+func refused(err error) error {
+	r, ok := errors.AsType[*catalog.Refusal](err)
+	if !ok {
+		return err
+	}
 	report := struct {
 		catalog.SpanReport
 		Nearest []catalog.SpanReport `json:"nearest"`
