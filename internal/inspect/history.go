@@ -128,12 +128,13 @@ type trail struct {
 }
 
 // reach changes with every widening that is not past the recording's end. One may bring no new
-// segment and only a longer window, where a lost image has joined epochs.
-func (t *trail) reach() (reach [3]int64) {
+// segment and only a longer window, where a lost image has joined epochs; or only a longer stretch,
+// where none of the chosen processes ran.
+func (t *trail) reach() (reach [5]int64) {
 	if t.in == nil {
 		return reach
 	}
-	return [3]int64{int64(len(t.searched)), t.in.From, t.in.To}
+	return [5]int64{int64(len(t.searched)), t.in.From, t.in.To, t.from, t.to}
 }
 
 // extend searches the segments of a stretch that have not been. If enough is not 0, it stops once

@@ -6,6 +6,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window/windowtest"
 )
 
 func ids(messages []Message) (all []string) {
@@ -96,5 +99,21 @@ func TestRoundsChangeNoAnswer(t *testing.T) {
 	roundEvents = 1
 	if got := ask(); !slices.Equal(got, want) {
 		t.Errorf("an epoch at a time gives %d answers, and all at once %d", len(got), len(want))
+	}
+}
+
+func TestATraceGoesOnPastAnEpochWithNothingChosen(t *testing.T) {
+	b := windowtest.New(t)
+	chosen, other := b.Start("chosen", 1), b.Start("other", 1)
+	chosen.Add(abi.Record{Kind: abi.Exit})
+	for epoch := range int64(3) {
+		b.Now += 1e6
+		other.Checkpoint(2 + epoch)
+	}
+	in := New(b.Window())
+	// This window cannot replay, so a search that comes to the chosen process fails.
+	h, err := Trace(t.Context(), Search{Text: "x", Processes: []string{"chosen"}}, Hunt{Reach: in.Around(in.To), Around: in.To, Within: time.Hour, Gap: time.Hour})
+	if err == nil {
+		t.Errorf("it stopped at %v, and says %q", h.From, h.Unfinished)
 	}
 }
