@@ -140,6 +140,24 @@ func TestPicking(t *testing.T) {
 	}
 }
 
+func TestTheNextLifeCountsOn(t *testing.T) {
+	plan := rules(t, `{kind: clock, process: b, by: 1s, nth: 1}`, `{kind: drop, to: b, nth: 5}`)
+	var counts judge.Counts
+	var lives []string
+	for _, messages := range []int{3, 0, 3, 9} {
+		j := judgeOf("b", plan)
+		j.Resume(&counts)
+		j.Notice(0)
+		lives = append(lives, fmt.Sprint(picks(j, messages), j.Step()/second, j.Counted))
+		if j.Resume(&counts); j.Counted {
+			counts = j.Counts()
+		}
+	}
+	if got, want := fmt.Sprint(lives), "[[] 1 true [] 1 false [2] 1 true [] 1 false]"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
 func TestACrashSparesTheNextLife(t *testing.T) {
 	j := &judge.Judge{Self: *party("b"), Born: 1}
 	j.Load(rules(t, `{kind: crash, process: b}`, `{kind: pause, process: b}`, `{kind: crash, process: b, nth: 1}`))

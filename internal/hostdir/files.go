@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"reprise.dev/reprise/internal/fault"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/shim/abi"
 )
@@ -102,17 +103,21 @@ func isName(name string) bool { return name != "" && name[0] != '.' && !strings.
 // abandoned is the age at which a file that nothing refers to is taken to be of no more use.
 const abandoned = 10 * time.Minute
 
-// Tidy deletes old binaries that are not in use, and the files that someone died while making.
+// Tidy deletes old binaries that are not in use, the counts of faults that must be over, and the
+// files that someone died while making.
 func (d *Dir) Tidy(inUse []string) error {
 	var errs []error
-	for _, folder := range []string{".", processesFolder, binariesFolder} {
+	for _, folder := range []string{".", processesFolder, binariesFolder, countsFolder} {
 		entries, err := os.ReadDir(d.file(folder))
 		errs = append(errs, err)
 		for _, e := range entries {
-			if !e.Type().IsRegular() || isName(e.Name()) && (folder != binariesFolder || slices.Contains(inUse, e.Name())) {
+			kept := abandoned
+			if folder == countsFolder {
+				kept = fault.Longest
+			} else if isName(e.Name()) && (folder != binariesFolder || slices.Contains(inUse, e.Name())) {
 				continue
 			}
-			if info, err := e.Info(); err == nil && time.Since(info.ModTime()) > abandoned {
+			if info, err := e.Info(); err == nil && info.Mode().IsRegular() && time.Since(info.ModTime()) > kept {
 				errs = append(errs, ignoreMissing(os.Remove(d.file(folder, e.Name()))))
 			}
 		}

@@ -37,6 +37,7 @@ const (
 	processesFolder = "processes"
 	binariesFolder  = "binaries"
 	listenersFolder = "listeners"
+	countsFolder    = "counts"
 
 	// Services that run as other users share the folder through its group.
 	folderMode = 0o770 | os.ModeSetgid // so that a service's files take the folder's group
@@ -127,7 +128,7 @@ func (d *Dir) open(c Config) (err error) {
 	if err := ignoreMissing(os.Remove(d.file(unusedFile))); err != nil {
 		return err
 	}
-	for _, folder := range []string{processesFolder, binariesFolder, listenersFolder} {
+	for _, folder := range []string{processesFolder, binariesFolder, listenersFolder, countsFolder} {
 		if err := makeFolder(d.file(folder)); err != nil {
 			return err
 		}

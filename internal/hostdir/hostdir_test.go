@@ -162,12 +162,14 @@ func TestNothingLeadsOutOfTheFolder(t *testing.T) {
 
 func TestTidy(t *testing.T) {
 	d := open(t, t.TempDir())
-	stays := map[string]bool{"binaries/used": true, "binaries/unused": false, "processes/.half": false, "processes/0000000000000001.ring": true}
+	stays := map[string]bool{"binaries/used": true, "binaries/unused": false, "processes/.half": false, "processes/0000000000000001.ring": true,
+		"counts/lately": true, "counts/long-ago": false}
 	for file := range stays {
 		path := filepath.Join(d.Path(), file)
 		ok(t, os.WriteFile(path, nil, 0o600))
 		ok(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
 	}
+	ok(t, os.Chtimes(filepath.Join(d.Path(), "counts/long-ago"), time.Time{}, time.Now().Add(-25*time.Hour)))
 	stays["binaries/new"] = true
 	ok(t, os.WriteFile(filepath.Join(d.Path(), "binaries/new"), nil, 0o600))
 	ok(t, d.Tidy([]string{"used"}))

@@ -245,6 +245,33 @@ func TestAFaultPicksOneCallOfOneMethod(t *testing.T) {
 	}
 }
 
+func TestAnNthFiresOnceThroughARestart(t *testing.T) {
+	t.Parallel()
+	f := witnessed(t)
+	time.Sleep(2 * blur)
+	from, heard := time.Now(), f.listen()
+	f.inject(`{kind: error, to: ledger-1, method: UnaryCall, nth: 3, for: 10m}`)
+	tenCalls := func(t testimony) bool {
+		return len(t.where("msg", "served").where("over", "grpc")) >= 10 && len(t.where("msg", "served").where("over", "^http$")) >= 10
+	}
+	f.sees("the fault fires", heard, func(t testimony) bool { return len(t.calls("reprise")) > 0 })
+	f.sees("ten more calls", f.listen(), tenCalls)
+	f.restart(syscall.SIGKILL, f.node("ledger-1"))
+	f.sees("ten calls in the next life", f.listen(), tenCalls)
+	w := f.pull(since(from))
+	f.down()
+	f.replaysExactly(w, f.services())
+	if fired := f.firings(w.path, "error"); len(fired) != 1 {
+		t.Errorf("live, these fired: %+v", fired)
+	}
+
+	o := f.rerun(w.path, "--faults", f.faultFile(`{kind: delay, to: ledger-1, method: /http, by: 1ms, nth: 3, for: 10m}`))
+	fired := list[firing](f, f.ok("events", o.path, "--kind", "fault"))
+	if fired = slices.DeleteFunc(fired, func(e firing) bool { return !strings.HasPrefix(e.Detail, "delay") }); len(fired) != 1 {
+		t.Errorf("in a rerun, these fired: %+v", fired)
+	}
+}
+
 func TestFaultsExpireWithEveryNodeFrozen(t *testing.T) {
 	t.Parallel()
 	f := witnessed(t)

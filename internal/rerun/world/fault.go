@@ -16,6 +16,7 @@ import (
 // same questions. A process that is in step leaves its log at the first that a fault answers.
 type faults struct {
 	judge    *judge.Judge
+	earlier  *judge.Judge          // that of the life before, if the window has one
 	sentence *abi.Rule             // what it left its log for, until that has fired
 	closed   map[uint64]uint64     // the peers of connections that it has closed
 	slowed   map[int32][]*abi.Rule // for each descriptor, the syncs under way that are slow
@@ -33,14 +34,25 @@ func (w *World) Inject(rules []abi.Rule, processes []*window.Process) {
 	for _, p := range processes {
 		w.parties[uint64(p.ID)] = PartyOf(p)
 	}
+	latest := map[string]*judge.Judge{}
 	for _, p := range w.processes {
 		j := &judge.Judge{Self: *PartyOf(p.Process), Process: uint64(p.Process.ID)}
 		if first := p.Process.Segments[0]; first.First == 0 {
 			j.Born = first.From
 		}
 		if j.Load(rules); !j.Idle() {
-			p.faults = faults{judge: j, closed: map[uint64]uint64{}, slowed: map[int32][]*abi.Rule{}}
+			p.faults = faults{judge: j, earlier: latest[p.Process.Name], closed: map[uint64]uint64{}, slowed: map[int32][]*abi.Rule{}}
+			latest[p.Process.Name] = j
 		}
+	}
+}
+
+// resumeCounts is for a process's first step, which a follower takes between waves, when no other life moves.
+func (p *process) resumeCounts() {
+	if p.earlier != nil {
+		counts := p.earlier.Counts()
+		p.judge.Resume(&counts)
+		p.earlier = nil
 	}
 }
 

@@ -150,7 +150,7 @@ func (p *process) nextAnswer(n int) (*abi.Record, error) {
 // step makes the process's next event.
 func (p *process) step() error {
 	now := p.due
-	if p.left {
+	if p.resumeCounts(); p.left {
 		return p.invent(now)
 	}
 	r, err := p.actor.Peek(0)

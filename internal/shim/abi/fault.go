@@ -28,7 +28,7 @@ type Rule struct {
 	// match a party by any of its names. Service and Cluster narrow To.
 	From, To, Service, Cluster, Method Name
 
-	Nth  uint64 // if not 0, only this match fires; each process counts for itself, from 1
+	Nth  uint64 // if not 0, only this match fires; the lives of each name count together, from 1
 	Odds uint64 // that a match fires, out of Certain
 	Seed uint64
 

@@ -14,6 +14,7 @@ package abi
 //	processes/ID.DRAFT.part  an image that is being copied ahead of its checkpoint; see Draft
 //	binaries/NAME            a copy of a service's binary, as named by Ring.Binary
 //	listeners/NAME           a Listener; hosts that share a network stack share this folder
+//	counts/SUM               how far faults with an nth have counted, for the next process of that name; SUM is the name's CRC
 //
 // Liveness is told by flock. A process locks its ring before the file gets its name, and
 // holds the lock until it dies. The writer of an image locks the part file before the

@@ -19,9 +19,15 @@ type Judge struct {
 	Process uint64
 	Born    int64
 
+	// Counted is set when the Counts change in a way that matters, for whoever saves them to clear.
+	Counted bool
+
 	count int
-	cases [2 * abi.MaxRules]trial // a plan's, and those of the plan before that have yet to end
+	cases [maxTrials]trial
 }
+
+// maxTrials is room for a plan's rules, and for those of the plan before that have yet to end.
+const maxTrials = 2 * abi.MaxRules
 
 type trial struct {
 	abi.Rule
@@ -93,6 +99,7 @@ func (t *trial) inForce(now int64) bool { return t.Start <= now && now < t.Until
 // fires counts a match, and reports whether it is one that the rule picks.
 func (j *Judge) fires(t *trial) bool {
 	t.matches++
+	j.Counted = j.Counted || outlives(&t.Rule) && t.matches <= t.Nth
 	return (t.Nth == 0 || t.Nth == t.matches) && mix(mix(t.Seed^mix(j.Process))+t.matches)%abi.Certain < t.Odds
 }
 

@@ -13,7 +13,8 @@ type faults struct {
 	judge.Judge
 	version uint64
 	plan    abi.Plan
-	crash   bool // once the answer in hand is recorded
+	earlier judge.Counts // as the last process of this name left them
+	crash   bool         // once the answer in hand is recorded
 	note    [judge.MaxNote]byte
 }
 
@@ -25,6 +26,28 @@ func (d *driver) awaitPlans() {
 	f.Self.Cluster = host().Clusters[host().Cluster%abi.MaxClusters]
 	if bell := kernel.Open(d.folder, "bell", kernel.ONonblock); bell >= 0 {
 		d.poller.add(bell, kernel.EpollEvent{Events: kernel.PollIn | kernel.EpollEdge, Source: fromAgent})
+	}
+	if fd := d.openCounts(0); fd >= 0 {
+		kernel.Read(fd, kernel.BytesOf(&f.earlier))
+		kernel.Close(fd)
+	}
+}
+
+func (d *driver) openCounts(flags uintptr) int64 {
+	var name kernel.Text
+	name.Add("counts/")
+	name.AddHex(uint64(kernel.CRC(0, d.faults.Self.Name.Text())), 8)
+	return name.Open(d.folder, flags)
+}
+
+// saveCounts comes before the process has the answer that was counted, so that a fault which it has
+// felt cannot fire in its next life. Once the nth match is past, there is nothing more to save.
+func (d *driver) saveCounts() {
+	counts := d.faults.Counts()
+	d.faults.Counted = false
+	if fd := d.openCounts(kernel.OWriteOnly | kernel.OCreate); fd >= 0 {
+		kernel.WriteAll(fd, kernel.BytesOf(&counts))
+		kernel.Close(fd)
 	}
 }
 
@@ -54,6 +77,7 @@ func (d *driver) loadPlan() {
 	}
 	f.version = version
 	f.Load(f.plan.Rules[:f.plan.Count])
+	f.Resume(&f.earlier)
 	// A partition may have been cleared.
 	for _, number := range d.sockets.held[:d.sockets.heldSize] {
 		d.sockets.all[number].heldTil = 0

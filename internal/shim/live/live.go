@@ -104,6 +104,9 @@ func Answer(c *port.Call) {
 	d.heedPlan()
 	d.keepCheckpoints(c, 0)
 	d.ask(&x)
+	if d.faults.Counted {
+		d.saveCounts()
+	}
 	if !x.recorded {
 		d.record(&x)
 	}
