@@ -1,9 +1,9 @@
 // Package strain judges whether a process has outgrown its one thread, and when it would fit again.
 //
-// A wrong "yes" costs every window that the hole touches, so it takes three signs at once, in
-// every period for as long as the operator says: goroutines queue for the thread, traffic is coming
-// in, and the thread really has a core. A process that is starved, that is starting, or that
-// computes in the background shows at most two. All times are in µs.
+// A wrong "yes" costs every window that the hole touches, so it takes three signs at once, for as
+// long as the operator says: in every period goroutines queue for the thread and traffic is coming
+// in, and over all those periods the thread really has a core. A process that is starved, that is
+// starting, or that computes in the background shows at most two. All times are in µs.
 package strain
 
 const (
@@ -30,6 +30,7 @@ type Gauge struct {
 
 	held     int64 // for how long every period has spoken against the verdict
 	heldRead int64 // the bytes of those periods
+	heldCPU  int64 // and their CPU time
 	tooMuch  int64 // the bytes a second at which it outgrew
 }
 
@@ -55,22 +56,25 @@ func (g *Gauge) Look(now, waiting int64) (judge bool) {
 // Judge ends the period of the last Look. cpu is the CPU time of the one thread, or if the
 // verdict is Spread, of them all.
 func (g *Gauge) Judge(cpu, patience int64) {
-	elapsed := g.looked - g.began
-	against := (cpu-g.cpu)*100 >= fullCore*elapsed
+	elapsed, used := g.looked-g.began, cpu-g.cpu
+	// On any shared machine a neighbour takes the core for a moment, and that must not begin it all again.
+	against := fillsACore(g.heldCPU+used, g.held+elapsed)
 	if g.Spread {
 		// Background work may keep a core busy for ever, so a fall in traffic counts too.
-		against, patience = !against || 2*g.bytes*1e6/elapsed < g.tooMuch, caution*patience
+		against, patience = !fillsACore(used, elapsed) || 2*g.bytes*1e6/elapsed < g.tooMuch, caution*patience
 	}
 	if against && g.cpu != 0 {
-		g.held, g.heldRead = g.held+elapsed, g.heldRead+g.bytes
+		g.held, g.heldRead, g.heldCPU = g.held+elapsed, g.heldRead+g.bytes, g.heldCPU+used
 	} else {
-		g.held, g.heldRead = 0, 0
+		g.held, g.heldRead, g.heldCPU = 0, 0, 0
 	}
 	g.began, g.cpu, g.queued, g.reads, g.bytes = g.looked, cpu, 0, 0, 0
 	if g.held > patience {
 		*g = Gauge{Spread: !g.Spread, began: g.looked, looked: g.looked, tooMuch: g.heldRead * 1000 / (g.held / 1000)}
 	}
 }
+
+func fillsACore(cpu, elapsed int64) bool { return cpu*100 >= fullCore*elapsed }
 
 // Drill stands in for Look and Judge, and turns the verdict over at regular times.
 func (g *Gauge) Drill(now, every int64) {

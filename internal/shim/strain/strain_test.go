@@ -48,3 +48,22 @@ func TestVerdicts(t *testing.T) {
 		}
 	}
 }
+
+// A neighbour takes some of the core in the last quarter of each second.
+func TestAMomentWithoutTheCoreDoesNotCount(t *testing.T) {
+	for left, want := range map[int64]bool{80: true, 50: true, 10: false} {
+		var g Gauge
+		cpu := int64(second)
+		for now := int64(second); now < 60*second && !g.Spread; now += 1000 {
+			if cpu += 990; now%second >= 3*second/4 {
+				cpu -= 990 - 10*left
+			}
+			if g.Read(1000); g.Look(now, 200) {
+				g.Judge(cpu, patience)
+			}
+		}
+		if g.Spread != want {
+			t.Errorf("left with %d%% of its core, Spread is %v", left, g.Spread)
+		}
+	}
+}
