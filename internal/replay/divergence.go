@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"strings"
 	"time"
 
 	"reprise.dev/reprise/internal/format"
@@ -104,8 +103,8 @@ func name(op abi.Op) string {
 	if s, ok := questions[op]; ok {
 		return s
 	}
-	if _, after, ok := strings.Cut(syscalls, fmt.Sprintf(" %d=", op)); ok {
-		return "a call of " + strings.Fields(after)[0]
+	if call := abi.CallName(op); call != "" {
+		return "a call of " + call
 	}
 	return fmt.Sprintf("system call %d", op)
 }
@@ -116,9 +115,3 @@ var questions = map[abi.Op]string{
 	abi.OpInstruction: "a question to the processor", abi.OpExit: "an exit", abi.OpSend: "a message sent",
 	abi.OpDeliver: "a message delivered",
 }
-
-// syscalls names the calls that Go's library makes most.
-const syscalls = ` 0=read 1=write 3=close 5=fstat 8=lseek 9=mmap 17=pread 18=pwrite 19=readv 20=writev 39=getpid` +
-	` 41=socket 42=connect 44=sendto 45=recvfrom 46=sendmsg 47=recvmsg 48=shutdown 49=bind 50=listen 51=getsockname` +
-	` 52=getpeername 54=setsockopt 55=getsockopt 72=fcntl 74=fsync 75=fdatasync 217=getdents 257=openat 262=fstatat` +
-	` 263=unlinkat 264=renameat 288=accept 318=getrandom`

@@ -109,7 +109,7 @@ var programs = []program{
 	{name: "redis", from: borrowed, needs: startRedis},
 
 	{name: "sharedmap", from: plain, hole: "mapping"},
-	{name: "unmodelled", from: plain, hole: "system call " + strconv.Itoa(syscall.SYS_ADJTIMEX)},
+	{name: "unmodelled", from: plain, hole: "system call adjtimex is not modelled"},
 }
 
 func named(name string) program {

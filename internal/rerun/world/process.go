@@ -1,6 +1,7 @@
 package world
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -298,4 +299,4 @@ func (p *process) table() (data []byte) {
 
 func failure(errno unix.Errno) int64 { return -int64(errno) }
 
-func callName(op abi.Op) string { return fmt.Sprint("system call ", op) }
+func callName(op abi.Op) string { return "system call " + cmp.Or(abi.CallName(op), fmt.Sprint(op)) }

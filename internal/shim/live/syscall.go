@@ -173,7 +173,11 @@ func (d *driver) unmodelled(x *exchange) {
 		cause.Add("the process made a mapping that cannot be followed (mmap)")
 	default:
 		cause.Add("system call ")
-		cause.AddDecimal(uint64(c.Op))
+		if name := abi.CallName(c.Op); name != "" {
+			cause.Add(name)
+		} else {
+			cause.AddDecimal(uint64(c.Op))
+		}
 		cause.Add(" is not modelled")
 	}
 	d.lose(&cause)
