@@ -23,7 +23,7 @@ type socket struct {
 	tagged    bool
 	dialled   bool   // this end began the connection
 	dialling  bool   // and the handshake is not over
-	retry     uint16 // the companion's port, if that may be dialled once more
+	mayScout  bool   // if the companion fails, it gets another try
 	scouting  bool   // the listener's own port is being dialled, only to learn when it can be reached
 	connected bool   // the handshake went well
 	port      uint16 // the listener's own, which a companion stands in for
@@ -62,7 +62,7 @@ type sockets struct {
 	free     uint16
 	conns    uint64
 	heldSize int
-	answered [4096]uint32       // the checksums of some addresses whose companions have answered
+	walled   [4096]uint32       // the checksums of some addresses that answer while their companions do not
 	held     [maxSockets]uint16 // those that wait for a time, and not for the kernel
 	all      [maxSockets]socket // 0 is not used
 }

@@ -2,6 +2,7 @@
 //
 //	peer serve NAME TARGET...   answers at each target, as soon as its address is free
 //	peer call NAME TARGET...    calls each in turn, for ever
+//	peer await NAME TARGET      calls it once for each SIGUSR1
 //
 // A target is tcp://HOST:PORT, udp://HOST:PORT, unix://PATH or http://HOST:PORT.
 // On streams the server speaks first.
@@ -14,8 +15,10 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/signal"
 	"regexp"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -32,6 +35,9 @@ func main() {
 	for _, target := range os.Args[3:] {
 		network, address, _ := strings.Cut(target, "://")
 		go func() {
+			if os.Args[1] == "await" {
+				await(network, address)
+			}
 			for ; os.Args[1] == "call"; time.Sleep(10 * time.Millisecond) {
 				call(network, address)
 			}
@@ -42,6 +48,15 @@ func main() {
 	}
 	for {
 		time.Sleep(time.Hour)
+	}
+}
+
+func await(network, address string) {
+	orders := make(chan os.Signal, 1)
+	signal.Notify(orders, syscall.SIGUSR1)
+	log.Info("ready")
+	for range orders {
+		call(network, address)
 	}
 }
 
