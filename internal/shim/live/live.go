@@ -52,10 +52,12 @@ type driver struct {
 	data   [abi.MaxData]byte
 }
 
-// These fail to compile if the driver or the copier outgrows its memory, or a Host or a Ring its page.
+// These fail to compile if the driver, the copier or a worker outgrows its memory, or a Host or a Ring its page.
 const _ = abi.DriverBase + port.Size - port.State - unsafe.Sizeof(driver{})
 
 const _ = netAt - copierAt - unsafe.Sizeof(copier{})
+
+const _ = workerSize - unsafe.Sizeof(worker{})
 
 const _ = abi.HostSize - unsafe.Sizeof(abi.Host{})
 
