@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
@@ -23,7 +24,8 @@ import (
 
 const (
 	listenersPoll = 500 * time.Millisecond
-	// listenersRecheck is how often all is looked at, though nothing seems to have changed.
+	// listenersRecheck is how soon all is looked at again, though nothing seems to have changed. As much
+	// again is added at random, or agents that began together would all take a core at once.
 	listenersRecheck = 10 * time.Second
 	// A listener is spoken of for this long after it was last seen, so that other machines know
 	// of it at once when its service restarts. A notice is repeated this often too.
@@ -60,11 +62,11 @@ type directory struct {
 	posted listeners
 	due    time.Time
 
-	// What the last whole turn went by, and when that was.
+	// What the last whole turn went by, and when the next is due.
 	local   listeners
 	foreign listeners // all that it put in the folder, which need not be read again
 	notices map[string][]byte
-	turned  time.Time
+	recheck time.Time
 }
 
 func (a *agent) spreadListeners(ctx context.Context, dir *hostdir.Dir) {
@@ -83,8 +85,8 @@ func (d *directory) turn(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	recheck := time.Since(d.turned) >= listenersRecheck
-	local, err := d.dir.Listeners(func(name string) bool {
+	recheck := !time.Now().Before(d.recheck)
+	present, err := d.dir.Listeners(func(name string) bool {
 		_, foreign := d.foreign[name]
 		return (!foreign || recheck) && reachable(name)
 	})
@@ -97,25 +99,26 @@ func (d *directory) turn(ctx context.Context) error {
 		return err
 	}
 	// Hosts that share a machine share this folder, and each speaks only for its own.
+	local := maps.Clone(present)
 	maps.DeleteFunc(local, func(_ string, l abi.Listener) bool {
 		return l.Remote != 0 || !slices.Contains(rings, format.ProcessID(l.Process))
 	})
-	if !recheck && maps.Equal(local, d.local) && maps.EqualFunc(notices, d.notices, bytes.Equal) {
-		return nil
+	if !recheck {
+		if maps.Equal(local, d.local) && maps.EqualFunc(notices, d.notices, bytes.Equal) {
+			return nil
+		}
+		if present, err = d.dir.Listeners(reachable); err != nil {
+			return err
+		}
 	}
-	if err := d.wholeTurn(ctx, machine, local, notices); err != nil {
+	if err := d.wholeTurn(ctx, machine, present, local, notices); err != nil {
 		return err
 	}
-	d.local, d.notices, d.turned = local, notices, time.Now()
+	d.local, d.notices, d.recheck = local, notices, time.Now().Add(listenersRecheck+rand.N(listenersRecheck))
 	return nil
 }
 
-func (d *directory) wholeTurn(ctx context.Context, machine []netip.Addr, local listeners, notices map[string][]byte) error {
-	present, err := d.dir.Listeners(reachable)
-	if err != nil {
-		return err
-	}
-
+func (d *directory) wholeTurn(ctx context.Context, machine []netip.Addr, present, local listeners, notices map[string][]byte) error {
 	wanted := listeners{}
 	for _, notice := range notices {
 		var theirs listeners
