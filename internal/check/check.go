@@ -16,13 +16,11 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"runtime"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -154,10 +152,10 @@ func newChecker(w *window.Window) *checker {
 func (c *checker) run(ctx context.Context, slice int64, progress func(done, events uint64)) (total Counts, err error) {
 	for next := c.from; next != math.MaxInt64; {
 		through := next + min(slice, math.MaxInt64-max(next, 0))
-		if err := c.each(ctx, func(sc *scan) error { return sc.advance(through) }); err != nil {
+		if err := parallel.Each(ctx, c.scans, func(sc *scan) error { return sc.advance(through) }); err != nil {
 			return total, err
 		}
-		if err := c.each(ctx, func(sc *scan) error { return c.match(sc, through) }); err != nil {
+		if err := parallel.Each(ctx, c.scans, func(sc *scan) error { return c.match(sc, through) }); err != nil {
 			return total, err
 		}
 		next, total = math.MaxInt64, Counts{}
@@ -170,21 +168,4 @@ func (c *checker) run(ctx context.Context, slice int64, progress func(done, even
 		}
 	}
 	return total, nil
-}
-
-// each runs f on all scans in parallel, and returns the error of the first in order, so that a
-// window always fails in the same way.
-func (c *checker) each(ctx context.Context, f func(*scan) error) error {
-	errs := make([]error, len(c.scans))
-	var taken atomic.Int64
-	var workers sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0), len(c.scans)) {
-		workers.Go(func() {
-			for i := taken.Add(1) - 1; i < int64(len(c.scans)) && ctx.Err() == nil; i = taken.Add(1) - 1 {
-				errs[i] = f(c.scans[i])
-			}
-		})
-	}
-	workers.Wait()
-	return cmp.Or(ctx.Err(), cmp.Or(errs...))
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/parallel"
 )
 
 // Changes is how the things that processes said differ between two runs. Once a change has
@@ -42,7 +43,7 @@ func changes(was, is []inspect.Message) Changes {
 	c.Retimed = len(was) - len(c.Gone)
 
 	pairs = slices.DeleteFunc(pairs, func(a Answer) bool { return exact(&a.Was) == exact(&a.Is) })
-	inParallel(len(pairs), func(i int) { pairs[i] = answer(pairs[i].Was, pairs[i].Is) })
+	parallel.For(len(pairs), func(i int) { pairs[i] = answer(pairs[i].Was, pairs[i].Is) })
 	for _, a := range pairs {
 		if a.WasRest == a.IsRest {
 			c.Retimed++
@@ -125,7 +126,7 @@ func answer(was, is inspect.Message) Answer {
 func cancel(was, is []inspect.Message, key func(*inspect.Message) string) (gone, added []inspect.Message) {
 	keysOf := func(list []inspect.Message) []string {
 		keys := make([]string, len(list))
-		inParallel(len(list), func(i int) { keys[i] = key(&list[i]) })
+		parallel.For(len(list), func(i int) { keys[i] = key(&list[i]) })
 		return keys
 	}
 	without := func(list []inspect.Message, keys, others []string) []inspect.Message {

@@ -6,15 +6,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"runtime"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/rerun"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -55,7 +53,7 @@ func Compare(ctx context.Context, a, b *inspect.Inspector, progress func(done, t
 	// A host's processes share their chunks, which are so unpacked once.
 	slices.SortStableFunc(processes, func(p, q *window.Process) int { return cmp.Compare(p.Host, q.Host) })
 	partings, errs := make([]*Parting, len(processes)), make([]error, len(processes))
-	inParallel(len(processes), func(i int) { partings[i], errs[i] = part(processes[i], a, b, from, to) })
+	parallel.For(len(processes), func(i int) { partings[i], errs[i] = part(processes[i], a, b, from, to) })
 	if err := cmp.Or(errs...); err != nil {
 		return nil, err
 	}
@@ -103,19 +101,6 @@ func hear(ctx context.Context, in *inspect.Inspector, derived *window.Window, q 
 		}
 	}
 	return in.FindIn(ctx, in.Window, q)
-}
-
-func inParallel(n int, do func(i int)) {
-	var next atomic.Int64
-	var wg sync.WaitGroup
-	for range min(n, runtime.GOMAXPROCS(0)) {
-		wg.Go(func() {
-			for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
-				do(i)
-			}
-		})
-	}
-	wg.Wait()
 }
 
 func toOutside(r *abi.Record) bool {

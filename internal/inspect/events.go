@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"reprise.dev/reprise/internal/causal"
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -146,7 +147,7 @@ func (in *Inspector) addTexts(ctx context.Context, texts map[causal.ID]string, r
 	var mu sync.Mutex
 	var failure error
 	segments, speaks := slices.Collect(maps.Keys(r.segments)), map[*window.Segment]bool{}
-	inParallel(len(segments), func(i int) {
+	parallel.For(len(segments), func(i int) {
 		c, found := in.Records(segments[i]), false
 		for !found && c.Next() {
 			found = isWanted(&c.Record)

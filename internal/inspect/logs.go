@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"iter"
 	"maps"
-	"runtime"
 	"slices"
 	"sort"
 	"sync"
@@ -12,6 +11,7 @@ import (
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -114,7 +114,7 @@ func (l *logs) Processes() []uint64 {
 
 func (l *logs) Heard(spans []causal.Span) [][]causal.ID {
 	heard := make([][]causal.ID, len(spans))
-	inParallel(len(spans), func(i int) {
+	parallel.For(len(spans), func(i int) {
 		highest := map[uint64]uint64{}
 		for at := range l.parts(spans[i], false) {
 			if at.Last <= spans[i].Last {
@@ -158,7 +158,7 @@ func (l *logs) Hearing(process uint64, of causal.ID, since int64) causal.Step {
 
 func (l *logs) Last(kind causal.StepKind, spans []causal.Span) []causal.Step {
 	last := make([]causal.Step, len(spans))
-	inParallel(len(spans), func(i int) {
+	parallel.For(len(spans), func(i int) {
 		span := spans[i]
 		for at := range l.parts(span, true) {
 			if kind == causal.Leave && at.Leaves == 0 && !at.isLast() || kind == causal.Return && !l.mayReturn(at, span.Since) {
@@ -185,19 +185,3 @@ func (l *logs) mayReturn(at place, since int64) bool {
 
 // failure returns the first error that made an answer worthless.
 func (l *logs) failure() error { return *cmp.Or(l.err.Load(), new(error)) }
-
-// inParallel calls f with each number below n, on all cores.
-func inParallel(n int, f func(int)) {
-	var taken atomic.Int64
-	work := func() {
-		for i := taken.Add(1) - 1; i < int64(n); i = taken.Add(1) - 1 {
-			f(int(i))
-		}
-	}
-	var others sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0), n) - 1 {
-		others.Go(work)
-	}
-	work()
-	others.Wait()
-}

@@ -9,6 +9,7 @@ import (
 	"sort"
 
 	"reprise.dev/reprise/internal/causal"
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -43,10 +44,10 @@ func (sc *Scan) Records(from, through int64) iter.Seq2[*window.Segment, *abi.Rec
 		}
 		// Ids are random, so in this order few cores wait for the same host's chunk to be unpacked.
 		slices.SortFunc(logs, func(a, b *reading) int { return cmp.Compare(a.process(), b.process()) })
-		inParallel(len(logs), func(i int) { logs[i].step() })
+		parallel.For(len(logs), func(i int) { logs[i].step() })
 		for ahead := int64(firstAhead); len(logs) > 0 && sc.Err == nil; ahead = min(2*ahead, furthestAhead) {
 			now, room := frontier(logs).Time, max(16, min(aheadRecords/len(logs), 4096))
-			inParallel(len(logs), func(i int) { logs[i].fill(now, ahead, room) })
+			parallel.For(len(logs), func(i int) { logs[i].fill(now, ahead, room) })
 			for _, l := range logs {
 				sc.Err = cmp.Or(sc.Err, l.err)
 			}

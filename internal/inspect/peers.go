@@ -7,6 +7,7 @@ import (
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -77,7 +78,7 @@ func (in *Inspector) findEnd(at causal.Stamp, conn uint64) format.ProcessID {
 		return id
 	}
 	readers := in.readers(format.ProcessID(at.Process), at.Time)
-	inParallel(len(readers), func(i int) {
+	parallel.For(len(readers), func(i int) {
 		if uint64(names(uint64(readers[i]), func(p place) bool { return p.hears(at.ID) })) != at.Process {
 			readers[i] = 0
 		}
@@ -95,7 +96,7 @@ func (in *Inspector) listAudiences() (all []audience) {
 	for _, e := range in.Epochs() {
 		a := audience{readers: sync.OnceValue(func() map[format.ProcessID][]format.ProcessID {
 			senders := make([]map[format.ProcessID]bool, len(e.Segments))
-			inParallel(len(e.Segments), func(i int) {
+			parallel.For(len(e.Segments), func(i int) {
 				c, _ := in.Contents(e.Segments[i])
 				senders[i] = map[format.ProcessID]bool{}
 				for _, part := range c.Logs {

@@ -10,6 +10,7 @@ import (
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -44,7 +45,7 @@ func (in *Inspector) Tile(ctx context.Context, from, step int64, budget int) (*T
 	tile := &Tile{Counts: make([][]uint32, len(in.Processes)), Rough: in.eventsBetween(from, to) > float64(budget)}
 	marks, l := make([][]Event, len(in.Processes)), &logs{in: in}
 	apart := step * int64(1+len(in.Processes)/100) // which bounds the marks, however large the fleet
-	inParallel(len(in.Processes), func(i int) {
+	parallel.For(len(in.Processes), func(i int) {
 		row := tileRow{from: from, step: step}
 		p, nextFault := in.Processes[i], from
 		began := int64(0) // the time after which the next part's events are

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -33,15 +34,11 @@ func plan(ctx context.Context, w *window.Window, asked []goal) ([]goal, error) {
 	for round := slices.Clone(all); len(round) > 0; {
 		// A host's processes share their chunks, which are so unpacked once.
 		slices.SortStableFunc(round, func(a, b *scan) int { return strings.Compare(a.segment.Process.Host, b.segment.Process.Host) })
-		// Errors are kept in order, so that the same one is reported every time.
-		if err := forEach(ctx, round, func(s *scan) error { s.err = s.read(w); return nil }); err != nil {
+		if err := parallel.Each(ctx, round, func(s *scan) error { return s.read(w) }); err != nil {
 			return nil, err
 		}
 		var behind []*scan
 		for _, s := range round {
-			if s.err != nil {
-				return nil, s.err
-			}
 			for _, n := range s.needs {
 				sender := scans[n.from]
 				if sender == nil {
@@ -61,7 +58,7 @@ func plan(ctx context.Context, w *window.Window, asked []goal) ([]goal, error) {
 	for _, s := range all {
 		goals = append(goals, s.goal)
 	}
-	return goals, forEach(ctx, goals, func(g goal) error { slices.Sort(g.wanted); return nil })
+	return goals, parallel.Each(ctx, goals, func(g goal) error { slices.Sort(g.wanted); return nil })
 }
 
 // A scan goes through a goal's log for the reads that need another's writes.
@@ -71,7 +68,6 @@ type scan struct {
 	next    uint64 // the first event not yet scanned
 	queued  bool
 	needs   []*need // found in this round
-	err     error
 }
 
 // A need is writes of one segment, once for each read.

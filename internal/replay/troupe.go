@@ -1,17 +1,14 @@
 package replay
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/replay/puppet"
 	"reprise.dev/reprise/internal/window"
 )
@@ -101,9 +98,9 @@ func (s *session) newTroupe(j job, goals []goal, lockstep map[*window.Segment]bo
 func (t *troupe) perform(ctx context.Context) error {
 	t.ctx, t.cancel = context.WithCancelCause(ctx)
 	defer t.cancel(nil)
-	defer func() { _ = forEach(context.Background(), t.lanes, func(l *lane) error { l.close(); return nil }) }()
+	defer parallel.For(len(t.lanes), func(i int) { t.lanes[i].close() })
 	lanes := t.chain()
-	if err := forEach(ctx, lanes, t.start); err != nil {
+	if err := parallel.Each(ctx, lanes, t.start); err != nil {
 		return err
 	}
 	// A lane may be left resting for a reader that has failed, and may itself fail earlier.
@@ -274,16 +271,4 @@ func (t *troupe) report(l *lane) {
 	if l.reported = l.Events; t.options.Progress != nil {
 		t.options.Progress(min(done, t.total), t.total)
 	}
-}
-
-// forEach calls f for each item, on all cores, until one fails.
-func forEach[T any](ctx context.Context, items []T, f func(T) error) error {
-	group, stopped := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, item := range items {
-		if stopped.Err() == nil {
-			group.Go(func() error { return f(item) })
-		}
-	}
-	return cmp.Or(group.Wait(), ctx.Err())
 }

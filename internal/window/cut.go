@@ -1,12 +1,11 @@
 package window
 
 import (
-	"runtime"
+	"context"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/parallel"
 )
 
 // unsettled reports whether a part must be read to know what the window has of it. Summaries tell
@@ -21,20 +20,15 @@ func (m *Manifest) unsettled(s *Segment, i int) bool {
 // cut ends each process at its last event at or before To.
 func (m *Manifest) cut(chunk func(format.Hash) ([]byte, error)) error {
 	logs := &cache{chunk: chunk}
-	var g errgroup.Group
-	g.SetLimit(runtime.GOMAXPROCS(0))
-	for _, p := range m.Processes {
-		g.Go(func() error {
-			for _, s := range p.Segments {
-				if err := m.cutSegment(s, logs); err != nil {
-					return err
-				}
+	err := parallel.Each(context.Background(), m.Processes, func(p *Process) error {
+		for _, s := range p.Segments {
+			if err := m.cutSegment(s, logs); err != nil {
+				return err
 			}
-			p.Segments = slices.DeleteFunc(p.Segments, func(s *Segment) bool { return len(s.Logs) == 0 || s.Last < s.Checkpoint })
-			return nil
-		})
-	}
-	err := g.Wait()
+		}
+		p.Segments = slices.DeleteFunc(p.Segments, func(s *Segment) bool { return len(s.Logs) == 0 || s.Last < s.Checkpoint })
+		return nil
+	})
 	m.Processes = slices.DeleteFunc(m.Processes, func(p *Process) bool { return len(p.Segments) == 0 })
 	m.link()
 	return err

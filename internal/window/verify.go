@@ -1,14 +1,11 @@
 package window
 
 import (
-	"cmp"
 	"context"
-	"runtime"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/parallel"
 )
 
 // A use is what a chunk is for.
@@ -64,31 +61,26 @@ func (w *Window) Measure(ctx context.Context) (Sizes, error) {
 // uses reads every table, and returns the use of each chunk by its number.
 func (w *Window) uses(ctx context.Context) ([]atomic.Uint32, error) {
 	uses := make([]atomic.Uint32, w.packs.Len())
-	g, stopped := errgroup.WithContext(ctx)
-	g.SetLimit(runtime.GOMAXPROCS(0))
-	for _, p := range w.Processes {
-		g.Go(func() (failure error) {
-			mark := func(h *format.Hash, u use) {
-				if n, err := w.packs.Find(*h); err != nil {
-					failure = err
-				} else {
-					uses[n].Store(uint32(u))
-				}
+	return uses, parallel.Each(ctx, w.Processes, func(p *Process) (failure error) {
+		mark := func(h *format.Hash, u use) {
+			if n, err := w.packs.Find(*h); err != nil {
+				failure = err
+			} else {
+				uses[n].Store(uint32(u))
 			}
-			for i := range p.Executable {
-				mark(&p.Executable[i], forBinary)
+		}
+		for i := range p.Executable {
+			mark(&p.Executable[i], forBinary)
+		}
+		for _, s := range p.Segments {
+			if s.table.IsZero() {
+				continue
 			}
-			for _, s := range p.Segments {
-				if s.table.IsZero() || stopped.Err() != nil {
-					continue
-				}
-				c, err := w.Contents(s)
-				if c.eachName(mark); err != nil {
-					return err
-				}
+			c, err := w.Contents(s)
+			if c.eachName(mark); err != nil {
+				return err
 			}
-			return failure
-		})
-	}
-	return uses, cmp.Or(g.Wait(), ctx.Err())
+		}
+		return failure
+	})
 }

@@ -9,13 +9,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/window/packs"
 )
 
@@ -142,17 +140,12 @@ func (w *Writer) store(m *Manifest) (bytes int64, err error) {
 }
 
 func (w *Writer) storeTables(m *Manifest) error {
-	var g errgroup.Group
-	g.SetLimit(runtime.GOMAXPROCS(0))
-	for _, p := range m.Processes {
-		g.Go(func() (err error) {
-			for _, s := range p.Segments {
-				if s.table = (format.Hash{}); s.Logs != nil && err == nil {
-					s.table, err = w.packs.Put(encodeTable(s))
-				}
+	return parallel.Each(context.Background(), m.Processes, func(p *Process) (err error) {
+		for _, s := range p.Segments {
+			if s.table = (format.Hash{}); s.Logs != nil && err == nil {
+				s.table, err = w.packs.Put(encodeTable(s))
 			}
-			return err
-		})
-	}
-	return g.Wait()
+		}
+		return err
+	})
 }
