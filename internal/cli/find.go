@@ -31,7 +31,7 @@ TEXT may also be one of the services' own trace ids, as OpenTelemetry writes the
 			q.From, q.To = times()
 			out, found := bufio.NewWriter(a.stdout), 0
 			lines := json.NewEncoder(out)
-			err := in.FindEach(cmd.Context(), q, func(some []inspect.Message) error {
+			err := in.Find(cmd.Context(), q, func(some []inspect.Message) error {
 				for _, m := range some {
 					if found++; !a.json {
 						printMessage(out, m, q.Text)

@@ -191,9 +191,13 @@ func TestPerfettoHasAnArrowForEachMessage(t *testing.T) {
 
 func TestFindTakesATraceID(t *testing.T) {
 	t.Parallel()
-	found := must(inspect.New(replaytest.Relay(t).Window).Find(t.Context(), inspect.Search{Text: traceOfB}))
-	if len(found) != 8 || !strings.Contains(found[0].Traceparent, traceOfB) {
-		t.Errorf("found %+v, want both ends of two requests and two replies", found)
+	var found []inspect.Message
+	err := inspect.New(replaytest.Relay(t).Window).Find(t.Context(), inspect.Search{Text: traceOfB}, func(some []inspect.Message) error {
+		found = append(found, some...)
+		return nil
+	})
+	if err != nil || len(found) != 8 || !strings.Contains(found[0].Traceparent, traceOfB) {
+		t.Errorf("found %+v, %v; want both ends of two requests and two replies", found, err)
 	}
 }
 

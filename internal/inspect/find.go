@@ -39,15 +39,9 @@ type Message struct {
 	Links
 }
 
-// Find returns the messages and outputs that hold some text, in the stored order. The window
-// stores neither, so it is replayed.
-func (in *Inspector) Find(ctx context.Context, q Search) (found []Message, err error) {
-	err = in.FindEach(ctx, q, func(some []Message) error { found = append(found, some...); return nil })
-	return found, err
-}
-
-// FindEach is Find, for one who wants them as soon as each round of the replay is verified.
-func (in *Inspector) FindEach(ctx context.Context, q Search, each func([]Message) error) error {
+// Find passes on the messages and outputs that hold some text, in the stored order. The window stores
+// neither, so it is replayed, and they come as soon as each round of the replay is verified.
+func (in *Inspector) Find(ctx context.Context, q Search, each func([]Message) error) error {
 	choose, err := in.chooser(q.Processes, q.From, q.To)
 	if err != nil {
 		return err

@@ -23,7 +23,7 @@ func relay(t *testing.T) (in *Inspector, line string) {
 
 func found(t *testing.T, in *Inspector, text string) []Message {
 	t.Helper()
-	messages, err := in.Find(t.Context(), Search{Text: text})
+	messages, err := findAll(t, in, Search{Text: text})
 	if err != nil || len(messages) == 0 {
 		t.Fatalf("finding %q: %d found, %v", text, len(messages), err)
 	}
@@ -76,7 +76,7 @@ func TestFindDecodesAndLinksRPCs(t *testing.T) {
 			t.Errorf("the reply has links %+v, %v", links, err)
 		}
 	}
-	if m, err := in.Find(t.Context(), Search{Text: `"SERVING"`, Decoded: true, Processes: []string{"c"}}); len(m) != 2 {
+	if m, err := findAll(t, in, Search{Text: `"SERVING"`, Decoded: true, Processes: []string{"c"}}); len(m) != 2 {
 		t.Errorf("searching what is decoded found %q, %v", story(m), err)
 	}
 }
@@ -162,4 +162,9 @@ func TestStateIsTheSameFromEveryDirection(t *testing.T) {
 			}
 		}
 	}
+}
+
+func findAll(t *testing.T, in *Inspector, q Search) (all []Message, err error) {
+	err = in.Find(t.Context(), q, func(some []Message) error { all = append(all, some...); return nil })
+	return all, err
 }

@@ -112,15 +112,11 @@ func (in *Inspector) chain(a, b Event, proof []causal.Step) ([]Event, error) {
 
 // messages turns deliveries into steps that hear their sends.
 func messages(records iter.Seq2[*window.Segment, *abi.Record]) iter.Seq[causal.Step] {
-	type key struct {
-		conn, stream uint64
-		reply        bool
-	}
 	return func(yield func(causal.Step) bool) {
-		inFlight := map[key]causal.ID{}
+		inFlight := map[end]causal.ID{}
 		for s, r := range records {
 			step := causal.Step{Stamp: stamp(s, r), Kind: causal.Hear, From: causal.ID{Process: r.Peer, Seq: r.Sent}}
-			k, known := key{r.Conn, r.Stream, r.Flags&abi.Reply != 0}, r.Flags&abi.Tagged != 0
+			k, known := end{conn: r.Conn, stream: r.Stream, reply: r.Flags&abi.Reply != 0}, r.Flags&abi.Tagged != 0
 			switch r.Kind {
 			case abi.Send:
 				if r.Conn != 0 {

@@ -7,6 +7,7 @@ import (
 	"compress/gzip"
 	"encoding/json"
 	"io"
+	"iter"
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -63,7 +64,7 @@ func Scan(executable []byte) *Schema {
 }
 
 // after yields the place just past each occurrence of text.
-func after(b []byte, text string) func(func(int) bool) {
+func after(b []byte, text string) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		for at := 0; ; {
 			i := bytes.Index(b[at:], []byte(text))
