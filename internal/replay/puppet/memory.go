@@ -6,9 +6,8 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strconv"
-	"strings"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"reprise.dev/reprise/internal/shim/abi"
@@ -85,7 +84,11 @@ func (p *Puppet) used() (used []abi.Span, err error) {
 	if err != nil {
 		return nil, err
 	}
-	maps, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", p.pid))
+	proc, err := procfs.NewProc(p.pid)
+	if err != nil {
+		return nil, err
+	}
+	maps, err := proc.ProcMaps()
 	if err != nil {
 		return nil, err
 	}
@@ -95,18 +98,14 @@ func (p *Puppet) used() (used []abi.Span, err error) {
 	}
 	defer pagemap.Close()
 
-	for line := range strings.Lines(string(maps)) {
-		fields := strings.Fields(line) // start-end, permissions, offset, device, inode
-		if len(fields) < 5 || fields[1][0] != 'r' {
+	for _, m := range maps {
+		if !m.Perms.Read {
 			continue
 		}
-		first, last, _ := strings.Cut(fields[0], "-")
-		start, _ := strconv.ParseUint(first, 16, 64)
-		end, _ := strconv.ParseUint(last, 16, 64)
 		for _, e := range extents {
-			switch s := (abi.Span{Start: max(start, e.Start), End: min(end, e.End)}); {
+			switch s := (abi.Span{Start: max(uint64(m.StartAddr), e.Start), End: min(uint64(m.EndAddr), e.End)}); {
 			case s.Start >= s.End:
-			case fields[4] != "0": // a page of a file has its bytes before it is touched
+			case m.Inode != 0: // a page of a file has its bytes before it is touched
 				used = append(used, s)
 			default:
 				if used, err = appendTouched(used, pagemap, s); err != nil {

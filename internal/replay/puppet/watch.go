@@ -1,11 +1,10 @@
 package puppet
 
 import (
-	"bytes"
 	"fmt"
-	"os"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"reprise.dev/reprise/internal/shim/abi"
@@ -33,14 +32,23 @@ func (p *Puppet) watch() error {
 	if used-p.stillSince > p.Patience {
 		return &Failure{"the process spun, and never asked its next question"}
 	}
-	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", p.pid)) // if it is gone, the tape will say so
-	if bytes.HasPrefix(stat[bytes.LastIndexByte(stat, ')')+1:], []byte(" S")) {
+	if p.sleeps() {
 		p.asleep += tick
 	}
 	if p.asleep > p.Patience {
 		return &Failure{"the process slept, and never asked its next question"}
 	}
 	return nil
+}
+
+// sleeps is false of a process that is gone, of which the tape will tell.
+func (p *Puppet) sleeps() bool {
+	proc, err := procfs.NewProc(p.pid)
+	if err != nil {
+		return false
+	}
+	stat, err := proc.Stat()
+	return err == nil && stat.State == "S"
 }
 
 // CPU is the processor time that the process has used.
