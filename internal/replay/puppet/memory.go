@@ -114,7 +114,8 @@ func (p *Puppet) used() (used []abi.Span, err error) {
 			}
 		}
 	}
-	return used, nil
+	_, err = p.Extents() // one that was killed meanwhile has no maps, and must not pass for all zeros
+	return used, err
 }
 
 // appendTouched adds the pages of s that are in memory or in swap.
