@@ -206,6 +206,9 @@ func (a *agent) collect(ctx context.Context, c *collect.Collector) error {
 		mended := time.AfterFunc(3*a.Config.CutEvery, func() { a.troubles.note("collecting", nil) })
 		err := c.Run(running)
 		mended.Stop()
+		if errors.Is(err, hostdir.ErrDeleted) {
+			return err
+		}
 		if errors.Is(err, pack.ErrSync) {
 			return fmt.Errorf("%w; start the agent again, on another disk if this recurs", err)
 		}

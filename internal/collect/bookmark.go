@@ -11,6 +11,7 @@ type bookmark struct {
 	Promised int64
 	Flushed  bool   // the sink has committed something
 	Lost     string // for the next summary
+	Orphan   string // if not empty, why nothing can be promised; see disown
 	Marks    map[format.ProcessID]mark
 }
 
@@ -84,6 +85,11 @@ func (c *Collector) resume() error {
 		}
 	case c.saved.aheadOf(last):
 		c.saved.Lost = lostSpool
+	}
+	if c.config.Joined == 0 && c.saved.Orphan == "" {
+		if c.saved.Orphan, err = c.findOrphan(); err != nil {
+			return err
+		}
 	}
 	return c.save(c.saved)
 }

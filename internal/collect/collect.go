@@ -159,10 +159,16 @@ func (c *Collector) removeImages(id format.ProcessID) error {
 
 // Flush commits all that has happened on the host until now, and promises so. If it fails, nothing
 // is lost, and the next flush does its work.
-func (c *Collector) Flush(ctx context.Context) error {
+func (c *Collector) Flush(ctx context.Context) (err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	f := flush{Collector: c, time: max(c.dir.Now(), c.saved.Promised), marks: maps.Clone(c.saved.Marks)}
+	f := flush{Collector: c, marks: maps.Clone(c.saved.Marks)}
+	if c.saved.Orphan != "" { // before the time is read, so that one which has gone was gone by then
+		if f.orphan, err = c.findOrphan(); err != nil {
+			return err
+		}
+	}
+	f.time = max(c.dir.Now(), c.saved.Promised)
 	return f.run(ctx)
 }
 

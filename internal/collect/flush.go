@@ -16,8 +16,9 @@ import (
 // that fails is simply dropped.
 type flush struct {
 	*Collector
-	time   int64 // what is to be promised
-	latest int64 // no event in the views can rightly be stamped later
+	orphan string // what findOrphan said as the flush began
+	time   int64  // what is to be promised
+	latest int64  // no event in the views can rightly be stamped later
 	marks  map[format.ProcessID]mark
 	views  map[format.ProcessID]view
 
@@ -188,11 +189,12 @@ func (f *flush) commit(ctx context.Context, through int64) error {
 			s.Reports = append(s.Reports, f.report(id))
 		}
 	}
+	orphan := f.disown(s)
 	if err := f.sink.Commit(ctx, s); err != nil {
 		return err
 	}
 	clear(f.runs)
-	if err := f.save(bookmark{Promised: through, Flushed: true, Marks: maps.Clone(f.marks)}); err != nil {
+	if err := f.save(bookmark{Promised: through, Flushed: true, Orphan: orphan, Marks: maps.Clone(f.marks)}); err != nil {
 		return err
 	}
 	return f.free()

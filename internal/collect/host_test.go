@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -37,6 +38,7 @@ type host struct {
 	dir       *hostdir.Dir
 	collector *collect.Collector
 	joined    int64
+	secret    uint64
 	maxLog    int // if not 0, it replaces the usual bound
 
 	mu        sync.Mutex
@@ -46,7 +48,7 @@ type host struct {
 }
 
 func newHost(t *testing.T) *host {
-	h := &host{t: t, chunks: map[format.Hash][]byte{}}
+	h := &host{t: t, secret: rand.Uint64(), chunks: map[format.Hash][]byte{}}
 	h.open(t.TempDir())
 	h.joined = h.dir.Now()
 	h.restart(nil)
@@ -60,7 +62,7 @@ func (h *host) open(path string) {
 		ok(h.t, h.dir.Close())
 	}
 	var err error
-	h.dir, err = hostdir.Open(path, hostdir.Config{Name: "host", RingSize: abi.MinRingSize})
+	h.dir, err = hostdir.Open(path, hostdir.Config{Name: "host", Secret: h.secret, RingSize: abi.MinRingSize})
 	ok(h.t, err)
 }
 

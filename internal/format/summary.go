@@ -11,7 +11,7 @@ import "reprise.dev/reprise/internal/shim/abi"
 //
 // A host that is killed as it flushes says some things twice. So promises and runs may overlap
 // earlier ones, and an image may be reported again. An event is the same wherever it appears,
-// and an image that any summary reports as stored is stored.
+// but for the doubt of abi.Unmade, and an image that any summary reports as stored is stored.
 type Summary struct {
 	Host    string
 	Cluster string

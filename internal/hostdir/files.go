@@ -1,6 +1,7 @@
 package hostdir
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -49,7 +50,7 @@ func (d *Dir) List() (rings []format.ProcessID, checkpoints []Checkpoint, err er
 			checkpoints = append(checkpoints, Checkpoint{Process: id, Seq: seq})
 		}
 	}
-	return rings, checkpoints, err
+	return rings, checkpoints, cmp.Or(d.intact(), err)
 }
 
 var (

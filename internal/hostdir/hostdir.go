@@ -89,6 +89,8 @@ type Dir struct {
 	page []byte
 	host *abi.Host // in page
 
+	pageFile fs.FileInfo
+
 	monotonic func() int64
 
 	listed   []os.DirEntry // the listeners folder
@@ -146,6 +148,10 @@ func (d *Dir) open(c Config) (err error) {
 		h := (*abi.Host)(unsafe.Pointer(&page[0]))
 		h.Magic, h.ClockOffset = abi.HostMagic, cmp.Or(c.ClockOffset, time.Now().UnixMicro()-d.monotonic())
 		configure(h, c)
+		// A bookmark that has outlived its page would hide whatever else went with that.
+		if err := ignoreMissing(os.Remove(d.file(bookmarkFile))); err != nil {
+			return err
+		}
 		if err := replace(d.file(hostFile), page); err != nil {
 			return err
 		}
@@ -157,6 +163,9 @@ func (d *Dir) open(c Config) (err error) {
 		return err
 	}
 	defer f.Close()
+	if d.pageFile, err = f.Stat(); err != nil {
+		return err
+	}
 	if d.page, err = unix.Mmap(int(f.Fd()), 0, abi.HostSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
 		return err
 	}
@@ -168,6 +177,7 @@ func (d *Dir) open(c Config) (err error) {
 func configure(h *abi.Host, c Config) {
 	atomic.StoreUint64(&h.Secret, c.Secret)
 	atomic.StoreUint64(&h.ID, HostID(c.Name))
+	atomic.StoreInt64(&h.Claim, claimOf(c))
 	atomic.StoreUint64(&h.Cluster, c.Cluster)
 	atomic.StoreInt64(&h.MaxAhead, c.MaxAhead.Microseconds())
 	atomic.StoreInt64(&h.Epoch, c.Epoch.Microseconds())

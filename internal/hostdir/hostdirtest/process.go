@@ -216,8 +216,18 @@ func (p *Process) Exit(code int) abi.Record {
 	return p.Add(abi.Record{Kind: abi.Exit, Op: abi.OpExit, Result: int64(code)})
 }
 
+// Claim takes the lock that shows the process to be alive even if its ring is deleted. The whole
+// machine sees it, so no other test's host may have the same name and secret.
+func (p *Process) Claim() {
+	claim := unix.Flock_t{Type: unix.F_RDLCK, Start: p.host.Claim, Len: abi.ClaimLength(p.Header.Pid, uint64(p.ID))}
+	p.must(unix.FcntlFlock(p.file.Fd(), unix.F_OFD_SETLK, &claim))
+}
+
 // Kill is death without a word.
-func (p *Process) Kill() { p.unlock(p.file) }
+func (p *Process) Kill() {
+	p.must(unix.FcntlFlock(p.file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK}))
+	p.unlock(p.file)
+}
 
 // RingFile returns the path of the process's ring.
 func (p *Process) RingFile() string { return p.path("ring") }

@@ -20,6 +20,8 @@ package abi
 // holds the lock until it dies. The writer of an image locks the part file before the
 // Checkpoint record exists; so no image, with neither its part nor a draft locked, is a lost checkpoint.
 // That writer also copies the binary, if the folder lacks it, before it names the image.
+// A process also locks a range of its ring that says whose it is (see Host.Claim). The kernel lists
+// that lock even if the ring is deleted, so an agent knows when it cannot speak for the whole host.
 // Files whose names begin with a dot are still being made.
 
 // The environment of a service. The shim removes these, so that children do not inherit them.
@@ -103,7 +105,14 @@ type Host struct {
 	// Network is the inode of the agent's NetworkFile, or 0 if unknown. Listeners speak of that network
 	// namespace, so to a process in another, such as a pod's, every peer is outside.
 	Network uint64
+
+	// Claim is where the range begins on which each process holds a read lock, of the sort that belongs
+	// to its open ring. It is this host's alone. ClaimLength gives the rest.
+	Claim int64
 }
+
+// ClaimLength returns the length of a process's claim, which is all that there is room to say of it.
+func ClaimLength(pid, process uint64) int64 { return int64(pid<<32 | uint64(uint32(process))) }
 
 // NetworkFile stands for the network namespace of whoever looks at it.
 const NetworkFile = "/proc/self/ns/net"

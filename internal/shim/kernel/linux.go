@@ -128,6 +128,7 @@ const (
 	FDupFD        = 0
 	FGetFlags     = 3
 	FSetFlags     = 4
+	FOpenSetLock  = 37 // F_OFD_SETLK
 	FDupFDCloexec = 1030
 
 	LockShared    = 1
@@ -244,4 +245,11 @@ func Option(fd int64, level, name uintptr) int64 {
 // SetOption sets an integer option of a socket.
 func SetOption(fd int64, level, name uintptr, value int32) {
 	Call(SysSetsockopt, uintptr(fd), level, name, Addr(&value), 4, 0)
+}
+
+// A ReadLock is a struct flock for a shared lock on a range of a file.
+type ReadLock struct {
+	_             [2]int16 // F_RDLCK and SEEK_SET are both 0
+	Start, Length int64
+	_             int32
 }

@@ -64,6 +64,8 @@ func (l *log) create(folder int64, setup *port.Setup) bool {
 	r := ring()
 	r.Magic, r.Size, r.Features = abi.RingMagic, l.size, l.features
 	l.label(r, setup)
+	claim := kernel.ReadLock{Start: host().Claim, Length: abi.ClaimLength(r.Pid, l.process)}
+	kernel.Call3(kernel.SysFcntl, fd, kernel.FOpenSetLock, kernel.Addr(&claim)) // it matters only if the ring is deleted
 	return true
 }
 
