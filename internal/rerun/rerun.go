@@ -208,7 +208,7 @@ func derive(w *window.Window, actors []*actor, until int64) (_ *window.Manifest,
 		played[a.life.Process] = append(played[a.life.Process], a)
 	}
 	for _, p := range w.Processes {
-		derived := &window.Process{Process: p.Process, Executable: p.Executable}
+		derived := &window.Process{Process: p.Process, Executable: p.Executable, Vanished: p.Vanished}
 		for _, s := range p.Segments {
 			if s.From > until || len(played[p]) > 0 && s == played[p][0].life.Segments[0] {
 				break

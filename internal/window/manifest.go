@@ -35,6 +35,10 @@ type Process struct {
 	format.Process
 	Executable []format.Hash `json:"executable"` // the pieces of its binary
 	Segments   []*Segment    `json:"-"`          // in order
+
+	// Vanished is set if the log stops short of the cut with no Exit, and the process is not known to
+	// have been idle: its host was lost, say. It is the last time at which the log is all that it did.
+	Vanished int64 `json:"vanished,omitempty"`
 }
 
 // A Segment is a checkpoint and the events after it, up to the next checkpoint, hole or exit,

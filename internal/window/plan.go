@@ -35,7 +35,10 @@ func Plan(summaries []*format.Summary, span Span) *Manifest {
 	var planning sync.WaitGroup
 	for i, h := range all {
 		planners[i] = planner{history: h, span: span, manifest: new(Manifest), process: &Process{Process: h.Process}}
-		planning.Go(planners[i].plan)
+		planning.Go(func() {
+			planners[i].plan()
+			planners[i].noteVanishing()
+		})
 	}
 	planning.Wait()
 	var continued []continuation
@@ -62,6 +65,9 @@ type history struct {
 	latest *format.Report // the one that knows of the most events
 	heard  int64          // the Time of its summary
 	lost   string         // why its host lost summaries, if it said so
+
+	// quiet has, for each event that a report awaited, a time through which it had not happened.
+	quiet map[uint64]int64
 }
 
 type storedRun struct {
@@ -78,13 +84,16 @@ func histories(summaries []*format.Summary) []*history {
 			r := &s.Reports[i]
 			h := byID[r.ID]
 			if h == nil {
-				h = &history{Process: r.Process, images: map[uint64]format.Image{}, latest: r, heard: s.Time}
+				h = &history{Process: r.Process, images: map[uint64]format.Image{}, latest: r, heard: s.Time, quiet: map[uint64]int64{}}
 				byID[r.ID], all = h, append(all, h)
 			}
 			if cmp.Or(cmp.Compare(r.Next, h.latest.Next), cmp.Compare(s.Time, h.heard)) > 0 {
 				h.latest, h.heard = r, s.Time
 			}
 			h.lost = max(h.lost, s.Lost)
+			if r.Gap == nil {
+				h.quiet[r.Next] = max(h.quiet[r.Next], s.Time)
+			}
 			for j := range r.Runs {
 				h.runs = append(h.runs, storedRun{Run: &r.Runs[j], chunk: s.Log})
 			}
@@ -147,6 +156,28 @@ func (p *planner) plan() {
 	}
 	if gap := p.latest.Gap; gap != nil {
 		p.hole(format.Hole{First: gap.First, Last: gap.First, From: gap.From, To: max(gap.From, p.heard), Cause: gap.Cause})
+	}
+}
+
+// noteVanishing tells a process that was idle after its last segment from one that was lost.
+// Their logs look alike. The difference is whether the host went on promising that there was no more.
+func (p *planner) noteVanishing() {
+	if len(p.process.Segments) == 0 {
+		return
+	}
+	last := p.process.Segments[len(p.process.Segments)-1]
+	next := last.Last + 1
+	if p.latest.Exited && p.latest.Next == next {
+		return
+	}
+	known := max(last.To, p.quiet[next])
+	if i := slices.IndexFunc(p.runs, func(r storedRun) bool { return r.First == next }); i >= 0 {
+		known = max(known, p.runs[i].From-1)
+	} else if gap := p.latest.Gap; gap != nil && gap.First == next {
+		known = max(known, gap.From-1)
+	}
+	if known < p.span.To {
+		p.process.Vanished = known
 	}
 }
 

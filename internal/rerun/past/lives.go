@@ -3,7 +3,7 @@ package past
 import (
 	"fmt"
 	"math"
-	"slices"
+	"time"
 
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -21,8 +21,12 @@ func Lives(w *window.Window, from, until int64) ([]*Life, error) {
 			if s.Epoch < first || s.From > until {
 				continue
 			}
-			if vanishes(w, s) || life != nil && life.Segments[len(life.Segments)-1].Next != s {
+			if vanishes(s, from) || life != nil && life.Segments[len(life.Segments)-1].Next != s {
 				return nil, fmt.Errorf("the change is too soon after a hole: some events of %s are lost; choose an event an epoch later", p.Name)
+			}
+			if vanishes(s, until) {
+				return nil, fmt.Errorf("nothing is known of %s from %v after the change, when %s fell silent; end the rerun before then with --for, or choose an event an epoch later",
+					p.Name, time.Duration(p.Vanished-from)*time.Microsecond, p.Host)
 			}
 			if life == nil {
 				life = &Life{Process: p}
@@ -43,7 +47,7 @@ func firstEpoch(w *window.Window, from int64) int64 {
 		for _, p := range w.Processes {
 			begun := false
 			for _, s := range p.Segments {
-				begun = begun || s.Epoch >= first || s.To >= from || s.Next != nil && s.Next.From > from || s.Next == nil && !exits(w, s) && !vanishes(w, s)
+				begun = begun || s.Epoch >= first || s.To >= from || s.Next != nil && s.Next.From > from || s.Next == nil && !exits(w, s) && !vanishes(s, from)
 				if begun && s.Epoch < first {
 					first, lowered = s.Epoch, true
 				}
@@ -59,11 +63,9 @@ func exits(w *window.Window, s *window.Segment) bool {
 	return c.Next() && c.Record.Kind == abi.Exit || s != s.Process.Segments[len(s.Process.Segments)-1]
 }
 
-// vanishes reports whether a process died with its host after s, before the window. Its log has no
-// exit then, and only a later life of its name tells it from one that is idle. A rerun that took it
-// for idle would bring it back to life.
-func vanishes(w *window.Window, s *window.Segment) bool {
-	return s.Next == nil && s.To < w.From && !exits(w, s) && slices.ContainsFunc(w.Processes, func(p *window.Process) bool {
-		return p.Name == s.Process.Name && p.Segments[0].From > s.To
-	})
+// vanishes reports whether nothing is known of a process after s, from before a time. Its log has
+// no exit then, and a rerun that took it for idle would bring it back to life.
+func vanishes(s *window.Segment, before int64) bool {
+	p := s.Process
+	return p.Vanished != 0 && p.Vanished < before && s == p.Segments[len(p.Segments)-1]
 }

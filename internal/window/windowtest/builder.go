@@ -50,6 +50,7 @@ type Process struct {
 	position format.Position
 	runs     []format.Run
 	images   []format.Image
+	vanished bool
 }
 
 // Start adds a process, with its Start and its first checkpoint.
@@ -109,6 +110,13 @@ func (p *Process) Hole(events uint64, cause string) abi.Record {
 	return p.Add(abi.Record{Kind: abi.Hole, Sent: next, Seq: next + events - 1, Result: p.b.Now + 1, Data: []byte(cause)})
 }
 
+// Vanish flushes, and leaves p out of all later summaries, as if its host had been lost.
+func (p *Process) Vanish() {
+	p.b.t.Helper()
+	p.b.Flush()
+	p.vanished = true
+}
+
 // A Message is a write that is yet to be read.
 type Message struct {
 	Write    abi.Record
@@ -161,6 +169,9 @@ func (b *Builder) Flush() {
 		must(b.t, err)
 	}
 	for _, p := range b.processes {
+		if p.vanished {
+			continue
+		}
 		s.Reports = append(s.Reports, format.Report{
 			Process: p.Process, Runs: p.runs, Next: p.position.Next, Exited: p.position.Exited, Images: p.images,
 		})
