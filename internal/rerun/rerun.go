@@ -54,10 +54,17 @@ func (c *Change) AddDelay(p *window.Process, delivery *abi.Record, by time.Durat
 	c.Label += fmt.Sprintf("%v delayed by %v", p.Event(delivery.Seq), by)
 }
 
+// isNone reports whether c leaves every process in step, so that the model answers nothing.
+func (c *Change) isNone() bool {
+	return len(c.Faults) == 0 && !slices.ContainsFunc(c.Delays, func(d world.Delay) bool { return d.By > 0 })
+}
+
 // Options adjust a rerun.
 type Options struct {
 	For      time.Duration           // how long to follow the change; by default, to the window's end
 	Progress func(done, total int64) // in µs of the run; may be nil
+
+	AcceptOverload bool // go on, however long the recording is overloaded for
 }
 
 // A Report is what came of a rerun.
@@ -66,8 +73,12 @@ type Report struct {
 	From            time.Time       `json:"from"`
 	To              time.Time       `json:"to"`
 	FirstDifference *format.EventID `json:"first_difference"`
+	Overload        *past.Overload  `json:"overload,omitempty"`
 	*world.Outcome
 }
+
+// tooLong is the shortest overload that is refused. A machine that is merely busy has none, or a second's.
+const tooLong = 3 * time.Second
 
 // lifeMemory is what a process costs a rerun beyond what it costs a replay: its past, and its new log.
 const lifeMemory = 1 << 20
@@ -87,6 +98,14 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 	lives, err := study(w, change.At, until)
 	if err != nil {
 		return nil, err
+	}
+	var overload *past.Overload
+	if !change.isNone() {
+		overload = past.LongestOverload(lives, change.At, until)
+	}
+	if overload != nil && overload.For >= tooLong && !o.AcceptOverload {
+		return nil, fmt.Errorf("the recording is overloaded: %v. Timeouts and races would come out otherwise whatever the change. "+
+			"Choose a calmer time, or end the rerun sooner with --for, or give `reprise rerun` --accept-overload to go on regardless", overload)
 	}
 	stage, err := replay.NewStage(w)
 	if err != nil {
@@ -119,6 +138,9 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 		return nil, err
 	}
 	m.Derived = fmt.Sprintf("%s, in window %.12s", change.Label, w.Hash)
+	if overload != nil {
+		m.Derived += fmt.Sprintf("; that was overloaded, so WHAT DIFFERS MAY BE NO EFFECT OF THE CHANGE (%v)", overload)
+	}
 	if w.Derived != "" {
 		m.Derived += "; which is " + w.Derived
 	}
@@ -128,7 +150,7 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 	if _, err := writer.Finish(m); err != nil {
 		return nil, err
 	}
-	report := &Report{Derived: m.Derived, From: window.Time(m.From), To: window.Time(m.To), Outcome: outcome}
+	report := &Report{Derived: m.Derived, From: window.Time(m.From), To: window.Time(m.To), Overload: overload, Outcome: outcome}
 	if len(outcome.Departures) > 0 {
 		report.FirstDifference = &outcome.Departures[0].Event
 		_ = fork.keep(ctx, w, dir) // diff does without

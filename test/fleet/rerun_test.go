@@ -333,6 +333,35 @@ func TestRerunAcrossKillsAndACut(t *testing.T) {
 	f.replayExcerpts(f.rerun(w.path, "--delay="+late.ID+"=20ms", "--for=3s"))
 }
 
+// A process that is stopped nine tenths of the time is one that has a tenth of a core, on any machine.
+func TestARerunOfAnOverloadIsRefused(t *testing.T) {
+	t.Parallel()
+	f := larkspur(t, 12)
+	finish := f.load()
+	time.Sleep(epoch)
+	began, pricing := time.Now(), f.node("pricing-us-1")
+	for range 12 {
+		f.signal(syscall.SIGSTOP, pricing)
+		time.Sleep(450 * time.Millisecond)
+		f.signal(syscall.SIGCONT, pricing)
+		time.Sleep(10 * time.Millisecond)
+	}
+	w := f.pull(since(began))
+	finish(true)
+	f.down()
+
+	all := list[message](f, f.ok("events", w.path, "--kind", "deliver", "--process", "booking-us-1"))
+	delay := "--delay=" + all[slices.IndexFunc(all, func(m message) bool { return m.Time.After(began) })].ID
+	if a := f.exits(1, "rerun", w.path, delay+"=1us", "-o", f.path("never")); !strings.Contains(a.stderr, "overloaded: pricing-us-1") {
+		t.Errorf("the refusal does not name the overload: %v", a)
+	}
+	f.ok("rerun", w.path, delay+"=0s", "-o", f.path("same"))
+	o := f.rerun(w.path, delay+"=1us", "--accept-overload")
+	if a := f.ok("diff", w.path, o.path); !strings.Contains(a.stdout, "NO EFFECT OF THE CHANGE") {
+		t.Errorf("diff blames the change: %.500s", a.stdout)
+	}
+}
+
 // replayExcerpts insists that a rerun's excerpts are sound, since diff would quietly do without them.
 func (f *fleet) replayExcerpts(o outcome) {
 	excerpts, _ := filepath.Glob(o.path + "/cache/excerpts-*/*") // the pattern is good

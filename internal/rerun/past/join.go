@@ -21,8 +21,12 @@ func (c *course) join(lives []*Life) {
 		for _, r := range o.receipts {
 			c.match(o, r)
 		}
+		c.findStalls(o)
 		o.receipts = nil
 		o.Trips.Sort()
+	}
+	for _, l := range lives {
+		l.Tempo.settle()
 	}
 	joinQuiet(all)
 
@@ -53,6 +57,18 @@ func (c *course) match(o *Opening, r receipt) {
 		w.To, w.ReadAt = o, r.time
 		o.Trips = append(o.Trips, Trip{w.Time, r.time - w.Time})
 		pair(o, w.From)
+	}
+}
+
+// findStalls finds the waits that a reader slept on in, though a write had come. Only a write
+// from its own cluster shows that: one from another may have been held up by a link.
+func (c *course) findStalls(o *Opening) {
+	quickest := o.Trips.quickest()
+	for _, r := range o.receipts {
+		sender := c.lives[r.sender]
+		if w := sender.Writes[r.write]; w.From != nil && sender.Process.Cluster == o.Life.Process.Cluster {
+			o.Life.Tempo.overslept(r.wait, w.Time+quickest)
+		}
 	}
 }
 

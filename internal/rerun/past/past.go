@@ -30,7 +30,7 @@ type Life struct {
 	// LastFault is the last event that is an injected fault, or 0.
 	LastFault uint64
 
-	Pace      int64 // the usual time from one event to the next, in µs
+	Tempo     Tempo
 	HighestFD int32
 
 	readers   map[uint64][]*Opening // the other ends of its streams, by their Conn
@@ -122,6 +122,7 @@ type step struct {
 type receipt struct {
 	sender, write uint64
 	time          int64
+	wait          Stall // the reader's last before it
 }
 
 // A Trip is when some bytes were sent, and how long they took to be read.
@@ -133,6 +134,14 @@ type Trips []Trip
 // Sort puts them in order of time.
 func (t Trips) Sort() {
 	slices.SortFunc(t, func(a, b Trip) int { return cmp.Or(cmp.Compare(a.Sent, b.Sent), cmp.Compare(a.Latency, b.Latency)) })
+}
+
+// quickest is the least latency, or 0 if there is none.
+func (t Trips) quickest() int64 {
+	if len(t) == 0 {
+		return 0
+	}
+	return slices.MinFunc(t, func(a, b Trip) int { return cmp.Compare(a.Latency, b.Latency) }).Latency
 }
 
 // Nearest is the one of sorted trips that began nearest to a time. It reports false if there are none.

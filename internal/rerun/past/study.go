@@ -59,13 +59,13 @@ type student struct {
 	closedAt map[int32]uint64
 	pending  map[int64]abi.Record
 	last     abi.Record
-	busy     struct{ time, events int64 }
+	wait     Stall // its last, whether or not it had work then
 }
 
 func (l *Life) study(w *window.Window, course *course) error {
 	l.Writes, l.Asks = map[uint64]*Write{}, map[uint64]*Exchange{}
 	l.answers, l.durations = map[question][]abi.Record{}, map[abi.Op][]int64{}
-	l.readers = map[uint64][]*Opening{}
+	l.readers, l.Tempo.from = map[uint64][]*Opening{}, course.from
 	st := student{Life: l, course: course, open: map[int32]*Opening{}, closedAt: map[int32]uint64{}, pending: map[int64]abi.Record{}}
 	for _, s := range l.Segments {
 		c := w.Records(s)
@@ -79,7 +79,6 @@ func (l *Life) study(w *window.Window, course *course) error {
 			return err
 		}
 	}
-	l.Pace = max(1, st.busy.time/max(st.busy.events, 1))
 	for _, d := range l.durations {
 		slices.Sort(d)
 	}
@@ -87,10 +86,11 @@ func (l *Life) study(w *window.Window, course *course) error {
 }
 
 func (st *student) read(r *abi.Record) {
-	const longestStep = 500 // µs; anything longer is the host's doing, and not the process's
-	if st.last.Time != 0 && r.Op != abi.OpWait && r.Op != abi.OpPreempt && r.Kind != abi.Checkpoint {
-		st.busy.time += min(r.Time-st.last.Time, longestStep)
-		st.busy.events++
+	if st.last.Time != 0 {
+		st.Tempo.step(st.last.Time, r, st.until)
+	}
+	if r.Op == abi.OpWait {
+		st.wait = Stall{st.last.Time, r.Time}
 	}
 	switch r.Kind {
 	case abi.Checkpoint:
@@ -293,7 +293,7 @@ func (st *student) receive(o *Opening, r *abi.Record) {
 	default:
 		return
 	}
-	o.receipts = append(o.receipts, receipt{r.Peer, r.Sent, r.Time})
+	o.receipts = append(o.receipts, receipt{r.Peer, r.Sent, r.Time, st.wait})
 	o.settled = o.Type == abi.Stream && o.Conn != 0
 }
 

@@ -45,6 +45,9 @@ type handle struct {
 
 func inheritFile(p *process, o *past.Opening) *handle {
 	f := &file{name: "a file that was open before the window", size: o.Size, under: o.Size}
+	if o.Size < 0 { // as it may be at a rerun's checkpoint
+		f.under = never
+	}
 	return &handle{file: f, owner: p, recorded: o, offset: o.Offset, appending: o.Traits&abi.IsAppending != 0}
 }
 

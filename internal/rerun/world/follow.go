@@ -46,7 +46,7 @@ func (p *process) follow(recorded *abi.Record) error {
 	}
 	checks := uint64(0)
 	if next == nil {
-		checks = sliceChecks
+		checks = past.SliceChecks
 	} else if next.Op == abi.OpPreempt {
 		checks = next.Checks
 	}
@@ -73,7 +73,7 @@ func (p *process) delay(delivery *abi.Record, d Delay) error {
 			s.postpone(delivery, r.Time+d.By.Microseconds())
 		}
 	}
-	return p.happen(&r, nil, sliceChecks)
+	return p.happen(&r, nil, past.SliceChecks)
 }
 
 // objection says why the world does not bear out a recorded event, if it does not.

@@ -1,6 +1,7 @@
 package world
 
 import (
+	"cmp"
 	"encoding/binary"
 	"hash/crc32"
 	"math/rand/v2"
@@ -14,7 +15,7 @@ import (
 
 // dueFor is when a process that has left its log gets the answer to q, or meets a fate.
 func (p *process) dueFor(q *Question) int64 {
-	soonest := p.last.Time + p.Pace
+	soonest := p.last.Time + p.pace
 	if waits(q) {
 		for _, s := range p.sockets {
 			s.paused = false
@@ -22,7 +23,7 @@ func (p *process) dueFor(q *Question) int64 {
 	}
 	switch q.Op {
 	case abi.OpPreempt:
-		return p.last.Time + max(p.Pace, int64(q.Checks*sliceTime/sliceChecks))
+		return p.last.Time + max(p.pace, past.Computing(q.Checks))
 	case abi.OpWait:
 	default:
 		return soonest
@@ -60,13 +61,16 @@ func (p *process) readClocks() error {
 	if len(p.fates) > 0 {
 		limit = min(limit, p.fates[0].Time)
 	}
+	if stall, ok := p.Tempo.NextStall(p.last.Time); ok {
+		limit = min(limit, stall.From)
+	}
 	clocks := p.clocks[:0]
-	for now := p.last.Time + p.Pace; now < limit && len(clocks) < cap(clocks); now += p.Pace {
+	for now := p.last.Time + p.pace; now < limit && len(clocks) < cap(clocks); now += p.pace {
 		r := p.blank(now)
 		r.Kind, r.Op, r.Seq = abi.Clock, abi.OpClock, p.seq+uint64(len(clocks))
 		clocks = append(clocks, r)
 	}
-	n, err := p.actor.Offer(clocks, sliceChecks)
+	n, err := p.actor.Offer(clocks, past.SliceChecks)
 	if n > 0 {
 		p.pass(&clocks[n-1])
 		p.running = false
@@ -85,6 +89,9 @@ func (p *process) invent(now int64) error {
 	if err != nil {
 		return err
 	}
+	if stall, ok := p.Tempo.NextStall(now - 1); ok && stall.To == now && now-max(stall.From, p.last.Time) >= longWait {
+		p.assume("its host", "it stood still for 0.1 s or more just when it had in the recording, whatever the cause was")
+	}
 	p.last.Time = now
 	r := p.blank(now)
 
@@ -99,7 +106,7 @@ func (p *process) invent(now int64) error {
 		case abi.Signal:
 			r.Op, r.Checks = q.Op, preemptedAfter(q)
 		}
-		return p.happen(&r, nil, sliceChecks)
+		return p.happen(&r, nil, past.SliceChecks)
 	}
 
 	r.Kind, r.Op, r.FD, r.Stream, r.Offset, r.Digest = abi.Syscall, q.Op, q.FD, q.Stream, q.Offset, q.Digest
@@ -114,7 +121,7 @@ func (p *process) invent(now int64) error {
 			r.Digest = crc32.Checksum(q.Input(0)[:r.Result], castagnoli)
 		}
 	}
-	return p.happen(&r, payload, sliceChecks)
+	return p.happen(&r, payload, past.SliceChecks)
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -262,7 +269,7 @@ func (p *process) wakeups(now int64) (data []byte) {
 			ready = append(ready, s)
 		}
 	}
-	slices.SortStableFunc(ready, func(a, b *socket) int { return int(min(max(a.nextWakeup()-b.nextWakeup(), -1), 1)) })
+	slices.SortStableFunc(ready, func(a, b *socket) int { return cmp.Compare(a.nextWakeup(), b.nextWakeup()) })
 	for _, s := range ready {
 		if !full() {
 			wake(int64(s.fd), s.wake(now))

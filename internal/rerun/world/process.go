@@ -33,6 +33,7 @@ type process struct {
 	turnEnd
 
 	left       bool
+	pace       int64 // after leaving: the time from its last event to its next, unless it waits
 	lookedAt   int64 // after leaving: when it last looked for input
 	running    bool  // it has had an answer, and its next question is not yet known
 	leftAt     uint64
@@ -58,16 +59,9 @@ type descriptor any
 // A job is a blocking call under way.
 type job struct{ number, done int64 }
 
-const (
-	// A process that has left its log is preempted after a fixed number of checks, and that is
-	// taken to last one slice, as it about does live.
-	sliceChecks = 2048
-	sliceTime   = 300
-
-	// Its checkpoints are put off to a multiple of this time. A wave waits for its slowest turn, so
-	// many images had better be written in one wave than one in each of many.
-	checkpointTick = 200_000
-)
+// The checkpoints of a process that has left its log are put off to a multiple of this time. A wave
+// waits for its slowest turn, so many images had better be written in one wave than one in each of many.
+const checkpointTick = 200_000
 
 func newProcess(w *World, index int, life *past.Life, actor Actor) *process {
 	p := &process{
@@ -101,7 +95,10 @@ func (p *process) plan() error {
 		}
 		due, asked = p.dueFor(q), q.Op == abi.OpWait
 		if until := p.pausedUntil(); until > p.last.Time {
-			due, asked = max(until, p.last.Time+p.Pace), false
+			due, asked = max(until, p.last.Time+p.pace), false
+		}
+		if stall, ok := p.Tempo.NextStall(due); ok && stall.From < due {
+			due = stall.To
 		}
 	default:
 		next, err := p.actor.Peek(0)
@@ -201,7 +198,8 @@ func (p *process) leave(now int64, why string) {
 	}
 	p.errand(now, func() { p.world.network.withdraw(p, now) })
 	// The wait that it is in began before now, but nothing may come of it any earlier.
-	p.last.Time = max(p.last.Time, now-p.Pace)
+	p.pace = p.Tempo.Pace(now)
+	p.last.Time = max(p.last.Time, now-p.pace)
 }
 
 func (p *process) happen(r *abi.Record, payload []byte, checks uint64) error {
@@ -212,6 +210,9 @@ func (p *process) happen(r *abi.Record, payload []byte, checks uint64) error {
 // pass moves the process past an event.
 func (p *process) pass(r *abi.Record) {
 	p.seq, p.last, p.dead, p.running = r.Seq+1, *r, r.Kind == abi.Exit, true
+	if p.left {
+		p.pace = p.Tempo.Pace(r.Time)
+	}
 	if isAnswer(r) || p.toldAt == 0 {
 		p.toldAt = r.Mono
 	}

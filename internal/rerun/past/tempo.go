@@ -1,0 +1,104 @@
+package past
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// A Tempo is how fast a process went, and when it did not go at all. That is mostly its host's
+// doing, so a rerun holds the process to it, whatever it is then working on.
+type Tempo struct {
+	usual  effort
+	from   int64
+	beats  []effort // from then on
+	stalls []Stall  // in order
+}
+
+// An effort is some steps, and the time that they took.
+type effort struct{ time, steps int64 }
+
+// A Stall is a time in which a process had work, and made no event.
+type Stall struct{ From, To int64 }
+
+// All times here are in µs.
+const (
+	// A process that has left its log is preempted after a fixed number of checks, and that is
+	// taken to last one slice, as it about does live.
+	SliceChecks = 2048
+	sliceTime   = 300
+
+	beat        = 100_000 // how long one pace holds
+	longestStep = 500     // the rest of a longer one is a stall
+)
+
+// Computing is how long a process is taken to compute for so many preemption checks.
+func Computing(checks uint64) int64 { return int64(checks * sliceTime / SliceChecks) }
+
+// Pace is the time from one event to the next, at about a time.
+func (t *Tempo) Pace(at int64) int64 {
+	const (
+		few     = 16 // steps, which say less of a beat than the whole life does
+		slowest = 4  // times the usual pace; beyond that is a goroutine that computes beside the others
+	)
+	usual := max(1, t.usual.time/max(t.usual.steps, 1))
+	if i := (at - t.from) / beat; at >= t.from && i < int64(len(t.beats)) {
+		steps := t.beats[i].steps + few
+		return min(max(1, (t.beats[i].time+few*usual+steps/2)/steps), slowest*usual)
+	}
+	return usual
+}
+
+// NextStall is the first that is not over by a time. It reports false if there is none.
+func (t *Tempo) NextStall(at int64) (Stall, bool) {
+	i := sort.Search(len(t.stalls), func(i int) bool { return t.stalls[i].To > at })
+	if i == len(t.stalls) {
+		return Stall{}, false
+	}
+	return t.stalls[i], true
+}
+
+// step notes how long it took from one event to the next, r, unless the process was waiting.
+// Only what is before until is kept in detail.
+func (t *Tempo) step(since int64, r *abi.Record, until int64) {
+	if r.Op == abi.OpWait || r.Kind == abi.Checkpoint || r.Kind == abi.Exit {
+		return
+	}
+	took := effort{time: max(0, r.Time-since-Computing(r.Checks))}
+	if r.Op != abi.OpPreempt { // a rerun makes few of those, so their time goes to the other steps
+		took.steps = 1
+		t.usual.add(effort{min(took.time, longestStep), 1})
+	}
+	if r.Time < t.from || since > until {
+		return
+	}
+	if took.time > 2*longestStep {
+		t.stalls = append(t.stalls, Stall{r.Time - took.time + longestStep, r.Time})
+		took.time = longestStep
+	}
+	if r.Time <= until {
+		i := int((r.Time - t.from) / beat)
+		t.beats = reaching(t.beats, i)
+		t.beats[i].add(took)
+	}
+}
+
+// reaching lengthens s, if need be, so that it has an element i.
+func reaching[T any](s []T, i int) []T { return append(s, make([]T, max(0, i+1-len(s)))...) }
+
+func (e *effort) add(more effort) { e.time, e.steps = e.time+more.time, e.steps+more.steps }
+
+// overslept notes that a wait went on after some input had come.
+func (t *Tempo) overslept(wait Stall, came int64) {
+	if wait.From = max(wait.From, came); wait.To-wait.From > 2*longestStep {
+		t.stalls = append(t.stalls, wait)
+	}
+}
+
+// settle puts the stalls in order, and keeps for each wait the earliest input's.
+func (t *Tempo) settle() {
+	slices.SortFunc(t.stalls, func(a, b Stall) int { return cmp.Or(cmp.Compare(a.To, b.To), cmp.Compare(a.From, b.From)) })
+	t.stalls = slices.CompactFunc(t.stalls, func(a, b Stall) bool { return a.To == b.To })
+}
