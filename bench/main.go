@@ -9,6 +9,7 @@
 //	go run ./bench replay       a window's replay, against what it cost live
 //	go run ./bench hosts        how the seal's lag and the cost of recording grow with the number of hosts
 //	go run ./bench wait         how long an engineer waits for a history, a pull, a check and the rest
+//	go run ./bench overload     what a rerun of a fleet with too few cores changes by itself
 //	go run ./bench ui           the page of `reprise ui` on a window of 2,400 processes, in Chromium
 //	go run ./bench scale-record, scale-replay, scale-wait, scale-report
 //	                            the whole fleet on real machines; docs/full-scale.md says how
@@ -48,6 +49,7 @@ var benchmarks = map[string]benchmark{
 	"hosts":        hostsBenchmark,
 	"latency":      latencyBenchmark,
 	"outgrow":      outgrowBenchmark,
+	"overload":     overloadBenchmark,
 	"programs":     programsBenchmark,
 	"replay":       replayBenchmark,
 	"scale-record": scaleRecordBenchmark,
