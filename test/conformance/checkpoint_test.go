@@ -2,10 +2,13 @@ package conformance
 
 import (
 	bytewise "encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -62,15 +65,20 @@ func (r *recording) files(pattern string) []string {
 	return found
 }
 
+// ring reads the header of the one process's.
+func (r *recording) ring() (ring abi.Ring) {
+	f, err := os.Open(r.files("*.ring")[0])
+	must(r.t, err)
+	defer f.Close()
+	must(r.t, bytewise.Read(f, bytewise.LittleEndian, &ring))
+	return ring
+}
+
 // awaitVitals waits until the one process says of itself what is wanted.
 func (r *recording) awaitVitals(want func(abi.Vitals) bool) abi.Vitals {
 	r.t.Helper()
 	for start := time.Now(); ; time.Sleep(time.Millisecond) {
-		var ring abi.Ring
-		f, err := os.Open(r.files("*.ring")[0])
-		must(r.t, err)
-		must(r.t, bytewise.Read(f, bytewise.LittleEndian, &ring))
-		must(r.t, f.Close())
+		ring := r.ring()
 		if want(ring.Vitals) {
 			return ring.Vitals
 		}
@@ -114,6 +122,37 @@ func TestALargeHeapRecoversFromAHole(t *testing.T) {
 	r.awaitCheckpoints(2)
 	r.end("largeheap", syscall.SIGTERM)
 	r.recoversFromHole(r.finish(), "largeheap", "is not modelled")
+}
+
+// The writer is held where it copies the binary, by the lock that another process of it would hold.
+func TestTheFirstImageOutlivesItsWriter(t *testing.T) {
+	t.Parallel()
+	var copied string
+	t.Run("to learn the copy's name", func(t *testing.T) {
+		r := startEndless(t, "timers", allowed)
+		ring := r.ring()
+		copied = unix.ByteSliceToString(ring.Binary[:])
+	})
+
+	r := record(t, usual)
+	lock, err := os.Create(filepath.Join(r.host, "binaries", "."+copied))
+	must(t, err)
+	defer lock.Close()
+	must(t, unix.Flock(int(lock.Fd()), unix.LOCK_EX))
+	r.start("timers", plain.shimmed.path(t), "timers")
+	var stat unix.Stat_t
+	must(t, unix.Fstat(int(lock.Fd()), &stat))
+	waiter := regexp.MustCompile(fmt.Sprintf(`-> FLOCK +\w+ +WRITE (\d+) %02x:%02x:%d `, unix.Major(stat.Dev), unix.Minor(stat.Dev), stat.Ino))
+	var found []string
+	for start := time.Now(); found == nil; time.Sleep(time.Millisecond) {
+		if found = waiter.FindStringSubmatch(read(t, "/proc/locks")); time.Since(start) > patience {
+			t.Fatal("no writer waits for the lock")
+		}
+	}
+	writer, err := strconv.Atoi(found[1])
+	must(t, errors.Join(err, syscall.Kill(writer, syscall.SIGKILL), unix.Flock(int(lock.Fd()), unix.LOCK_UN)))
+	r.wait(0)
+	r.replays(r.finish(), "timers")
 }
 
 // awaitDraft waits until a copier is well into its work.

@@ -21,21 +21,47 @@ func (d *driver) forkCheckpoint(c *port.Call, size, began int64) {
 	kernel.Call3(kernel.SysFlock, uintptr(fd), kernel.LockExclusive, 0)
 
 	// The fork comes before the record. A kill aborts a fork, and a first checkpoint that was
-	// recorded and never written would be a hole. The child has no exit signal, so the service's
-	// own SIGCHLD and wait never see it.
+	// recorded and never written would be a hole.
+	first := !k.taken
 	if fd >= 0 {
-		stood := standBack()
-		pid := kernel.Call3(kernel.SysClone, 0, 0, 0)
-		if pid == 0 {
-			d.writeImage(fd, seq)
-		}
-		stepForward(stood)
-		kernel.Close(fd)
-		k.writer, k.askedAt = max(pid, 0), d.clock.mono
+		d.forkWriter(fd, seq)
 	}
 	d.commitCheckpoint(c, seq, descriptors)
 	ring().Image = max(ring().Image, size)
 	d.stalled(abi.ByCheckpoint, began)
+	if first {
+		d.awaitFirstImage(fd, seq)
+	}
+	kernel.Close(fd)
+}
+
+// forkWriter starts a child that has no exit signal, so the service's own SIGCHLD and wait never see it.
+func (d *driver) forkWriter(fd int64, seq uint64) {
+	stood := standBack()
+	pid := kernel.Call3(kernel.SysClone, 0, 0, 0)
+	if pid == 0 {
+		d.writeImage(fd, seq)
+	}
+	stepForward(stood)
+	d.checkpoints.writer, d.checkpoints.askedAt = max(pid, 0), d.clock.mono
+}
+
+// awaitFirstImage holds a starting process until its first image is written, since no other can
+// stand in for that one. While memory has not changed, a writer that is killed can be replaced; and
+// while the part file is open here, its lock keeps the agent from calling the image lost.
+func (d *driver) awaitFirstImage(fd int64, seq uint64) {
+	const patience, poll = 2_000_000, 500 // in µs
+	k, part := &d.checkpoints, d.imageName(seq, ".part")
+	for end := d.clock.mono + patience; k.writer != 0 && d.clock.mono < end; d.clock.read() {
+		kernel.Sleep(poll)
+		// A writer that ends by itself takes the part file with it, whether it fails or not.
+		if d.askWriter(); k.writer == 0 && part.Exists(d.folder) {
+			kernel.Call3(kernel.SysFtruncate, uintptr(fd), 0, 0)
+			kernel.Call3(kernel.SysLseek, uintptr(fd), 0, 0)
+			d.forkWriter(fd, seq)
+		}
+	}
+	d.clock.startSlice()
 }
 
 // writeImage is the whole life of a checkpoint's child, whose memory is the frozen copy.
