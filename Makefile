@@ -1,7 +1,7 @@
 # Every folder with Go code of its own module; test programs and pinned tools are not among them.
 MODULES := $(patsubst %/go.mod,%,$(shell find . -name go.mod -not -path '*/testdata/*' -not -path './tools/*' | sort))
 
-# Three tests make network namespaces or a setgid binary, and run only for root.
+# A few tests make network namespaces or a setgid binary, and run only for root.
 ROOT := $(if $(filter 0,$(shell id -u)),root)
 
 export CGO_ENABLED := 0

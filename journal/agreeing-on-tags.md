@@ -30,8 +30,12 @@ A stale entry costs a companion one round trip, and costs every other scheme a w
   that is starting holds its first `listen` at a new address for 1.5 s, if the fleet has more than one machine. Clients are refused meanwhile, and retry.
   A listener opened later in a process's life does not wait, since that would stall live traffic.
 - A client gives up on a companion after 3 s, in case a firewall swallows it. On real machines that made every dial that was under way when a cut healed land on the
-  service's own port, untagged for life: a third of the HTTP calls, 15 s after two cuts. Now a companion that has answered this process before gets one more try, once the
-  own port answers. The server sees one connection that is reset at once. Never giving up on such a companion would be simpler, but a new firewall rule would then cut the service off.
+  service's own port, untagged for life: a third of the HTTP calls, 15 s after two cuts. Now the companion gets one more try, once the
+  own port answers. The server sees one connection that is reset at once. Never giving up on a companion would be simpler, but a new firewall rule would then cut the service off.
+- At first only a companion that had answered this process before got that try, so that a firewall would cost nothing more. That left out a first dial during a cut, and a dial whose server
+  came back between the companion's refusal and the own port's answer. Since the companion opens first, an own port that answers is always reason to try again; so the memory is now the other way
+  round, of addresses whose second try failed. The price is behind a firewall: a process's first dial to each address waits for the companion twice, and not once.
+  `TestADialKeepsItsTagsThroughTrouble` has a caller for each case, in network namespaces. With no second try all four end up outside; with the first rule, three; now only the one behind the firewall.
 - Over a Unix socket the directory is always exact, so the client just binds its end to a marked name, which `accept` shows.
 - A datagram has no handshake to fall back on, so it is tagged only where the directory is exact: on the same machine. **UDP between
   machines is treated as outside.** It replays exactly, its payloads are kept, and `why` says `unknown` across it.
@@ -43,5 +47,8 @@ A stale entry costs a companion one round trip, and costs every other scheme a w
 
 A service with an epoll loop of its own would never hear of staged bytes or of the companion, so it gets no tags. A listener with
 `SO_REUSEPORT` gets none either, since its port may be shared with anything. A tagged connection handed to a child process shows that
-child the tags. A listener that is copied and then meets a fork stops inviting tags, since the child may be the one to accept; one
-that is sent to another process over a Unix socket is not noticed, and recorded clients wait on its companion until the sender closes it.
+child the tags. A listener that is copied and then meets a fork stops inviting tags, since the child may be the one to accept; so does one
+that is sent to another process over a Unix socket.
+
+A client that gets in before its host has heard of the listener is outside for that connection's life: one that was opened late in a process's life, or for the first time during a cut.
+Looking again when the handshake ends would help only if the news had won that race, and was not built.

@@ -25,6 +25,10 @@ direction of a connection. A datagram, which has a hello of its own, carries the
 
 The price is that `nth` counts in each process. One count for a fleet would need a round trip on the path of a message.
 
+It once counted in each *life*, so an error aimed at a ledger's third call came again after every restart. Sparing later lives, as a crash does, would have needed no
+state, but then a restart before the nth call would mean that it never fires. So the counts pass from life to life. Live they are a small file in the host folder, named for the process,
+read at its start and written before the process has each answer that was counted, up to the nth. In a rerun a life takes them from the one before as it starts.
+
 The matcher is one package that neither allocates nor stores a pointer, so the live driver and the rerun's world call the same code.
 A process keeps only the rules that could fire in it. With none, a question costs two comparisons. With one, matching three globs
 takes 177 ns a message (`BenchmarkArrival`). Probability is a hash of the seed, the process and the count, so a rerun repeats.

@@ -55,6 +55,10 @@ A write is recorded before it is made, since recording after would lose what oth
 
 Testing it found a process killed between its start and its first checkpoint. It had done nothing, and yet it was a hole that broke its window.
 
+Killing only the child that wrote that first image was a hole too, of 185 ms, since no earlier checkpoint can stand in for it. Now a starting process waits for the image, and forks again if the
+writer dies: its memory has not changed, so the new image is the same. The wait is for 2 s at most, since the writer may be behind a frozen process that is copying the same binary; writing the image with no child could not have been
+bounded so. If the process and its writer are killed together in those first moments, there is still a hole.
+
 ## A replay's memory
 
 An honest process maps gigabytes that it never touches, so a limit on addresses will not do, and a limit for each process does not bound their sum. A control group

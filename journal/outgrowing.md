@@ -35,14 +35,14 @@ gather the process first, and the first and last keep it gathered for good. So a
 
 ## When
 
-A false alarm costs every window that its hole touches, for the whole fleet. So `shim/strain` wants three signs at once, in every quarter
-of a second for `outgrow_after` (3 s; `0s` turns it off, and `reprise record` has it off unless asked):
+A false alarm costs every window that its hole touches, for the whole fleet. So `shim/strain` wants three signs at once, the first two in every quarter
+of a second, for `outgrow_after` (3 s; `0s` turns it off, and `reprise record` has it off unless asked):
 
 | Sign | What it rules out |
 |---|---|
 | Eight goroutines, on average, want the thread. One that has had 100 turns without blocking is not counted. | Background work that lets traffic through |
 | Sockets are being read | Starting up, and batch jobs |
-| The thread has had 85% of a core | A busy machine, where more threads would not help |
+| The thread has had 85% of a core, over the whole stretch | A busy machine, where more threads would not help |
 
 Why not sooner than 3 s? A backlog that drains, after a pause or a cut link, shows all three signs for as long as it lasts. A process that
 uses a tenth of its core needs about 3 s for what piled up in 30 s. That is arithmetic, and the default has not been tuned by experiment.
@@ -51,6 +51,22 @@ It gathers when, for three times as long, it has used under 85% of a core or its
 test is for a process whose background work never ends.
 
 The signs miss a closed loop of fewer than eight callers, and a fixed pool of workers that never finds its queue empty. Both stay recorded, and slow.
+
+## On a busy machine
+
+Beside a storm of faults, an overworked witness stayed on one core for a minute in two tries of three. We guessed that it was simply short of a core, and that was half right. The rule then
+asked for 85% in *every* quarter of a second. A trace of the gauge, with the kernel's `schedstat`, showed threads that had 87% on average and still never had thirteen good quarters in a row:
+a neighbour that took 40 ms of one undid them all. Now the 85% is of the whole stretch so far.
+
+`TestOutgrowingACore` beside `TestStorm`, on two virtual machines of 8 cores, with each rule on each machine once. The times are from the first queue to taking all cores, in seconds; the test gives up at a minute.
+
+| The overworked thread ran, and waited for a core | 85% in every quarter | 85% over the stretch |
+|---|---|---|
+| 87% and 10 to 12% | 15.0, 3.8, never | 7.5, 5.3, 4.0 |
+| 80% and 18% | never, never, never | 10.8, 9.8, 33.6 |
+| 65 to 72% and 26 to 32%: two storms, and a load average of 30 (one try each) | never | never |
+
+The last row is meant. That machine has no core to give, and a hole would buy the process only a larger share of its neighbours' time.
 
 ## What it gives
 
