@@ -118,10 +118,12 @@ func (b *latencyBench) serve(ctx context.Context, f *figures, s scenario, record
 	if err != nil {
 		return latency{}, err
 	}
-	for cause := range abi.StallCauses {
-		f.add(fmt.Sprintf("%s: stalls over 2 ms, by a %v", s.name, cause), float64(after.Stalls[cause].Over-before.Stalls[cause].Over))
+	if after.Checkpoints > 0 { // the baseline counts none of these
+		for cause := range abi.StallCauses {
+			f.add(fmt.Sprintf("%s: stalls over 2 ms, by a %v", s.name, cause), float64(after.Stalls[cause].Over-before.Stalls[cause].Over))
+		}
+		f.add(s.name+": checkpoints taken", float64(after.Checkpoints-before.Checkpoints))
 	}
-	f.add(s.name+": checkpoints taken", float64(after.Checkpoints-before.Checkpoints))
 	exact, err := d.exact(ctx, from, from.Add(length))
 	f.add(s.name+": sealed and replayed", exact).AtLeast = 1
 	return seen.Latency, err

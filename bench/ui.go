@@ -89,8 +89,12 @@ func (b *uiBench) open(ctx context.Context, f *figures) (err error) {
 		return time.Since(began).Seconds()
 	}
 	page.Go(url)
-	f.add("lanes and holes, s", painted(".toolbar", "processes"))
-	f.add("first screen, with all traffic, s", painted(".caption", "Zoom in")).AtMost = 2
+	lanes, whole := painted(".toolbar", "processes"), painted(".caption", "Zoom in")
+	if err != nil {
+		return err // a page that has failed is very quick
+	}
+	f.add("lanes and holes, s", lanes)
+	f.add("first screen, with all traffic, s", whole).AtMost = 2
 	if b.picture != "" {
 		if err := os.WriteFile(b.picture, page.Screenshot("light"), 0o644); err != nil {
 			return err
