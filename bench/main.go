@@ -132,5 +132,5 @@ func (in invocation) run(ctx context.Context, programs string, f *figures) error
 	if err != nil {
 		return err
 	}
-	return in.measure(ctx, r, f)
+	return f.addStolen(func() error { return in.measure(ctx, r, f) })
 }

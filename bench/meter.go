@@ -51,7 +51,6 @@ func (f *fleet) meter(ctx context.Context, figs *figures, prefix string, until t
 		}
 	}
 	after, err := machineCPU()
-	busy := func(c procfs.CPUStat) float64 { return c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ }
 	figs.add(prefix+"the machine's CPU, cores", (busy(after)-busy(before))/seconds)
 	figs.add(prefix+"stolen from it, cores", (after.Steal-before.Steal)/seconds)
 	return err
@@ -67,6 +66,8 @@ func privateMemory(pid int) float64 {
 	return float64(status.RssAnon) / 1e6
 }
 
+func busy(c procfs.CPUStat) float64 { return c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ }
+
 func machineCPU() (procfs.CPUStat, error) {
 	fs, err := procfs.NewDefaultFS()
 	if err != nil {
@@ -74,6 +75,23 @@ func machineCPU() (procfs.CPUStat, error) {
 	}
 	stat, err := fs.Stat()
 	return stat.CPUTotal, err
+}
+
+// addStolen adds how noisy the machine is while work runs: the time that its cores wait for their
+// host's, as a share of the time that they want. Work that adds no figure of its own gets none.
+func (fs *figures) addStolen(work func() error) error {
+	before, err := machineCPU()
+	if err != nil {
+		return err
+	}
+	if err := work(); err != nil || len(fs.all) == 0 {
+		return err
+	}
+	after, err := machineCPU()
+	if stolen := after.Steal - before.Steal; err == nil {
+		fs.add("CPU stolen by the host, %", 100*stolen/max(stolen+busy(after)-busy(before), clockTick.Seconds()))
+	}
+	return err
 }
 
 // memoryDuring is the most that the machine's available memory falls while work runs, in MB.
