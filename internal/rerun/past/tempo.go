@@ -92,7 +92,8 @@ func (e *effort) add(more effort) { e.time, e.steps = e.time+more.time, e.steps+
 
 // overslept notes that a wait went on after some input had come.
 func (t *Tempo) overslept(wait Stall, came int64) {
-	if wait.From = max(wait.From, came); wait.To-wait.From > 2*longestStep {
+	const longestWaking = 20_000 // less is left to the messages' latencies, which hold it already
+	if wait.From = max(wait.From, came); wait.To-wait.From > longestWaking {
 		t.stalls = append(t.stalls, wait)
 	}
 }
