@@ -82,3 +82,8 @@ func (run *Run) hear(r *abi.Record) {
 		h.LastNeeded = max(h.LastNeeded, r.Sent)
 	}
 }
+
+// IsAnswer reports whether an event answers a question, or only marks a place in the log.
+func IsAnswer(r *abi.Record) bool {
+	return r.Kind != abi.Start && r.Kind != abi.Checkpoint && r.Kind != abi.Hole && (r.Kind != abi.Exit || r.Op == abi.OpExit)
+}

@@ -3,13 +3,9 @@ package replay
 import (
 	"slices"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/shim/abi"
 )
-
-// isAnswer reports whether an event answers a question, or only marks a place in the log.
-func isAnswer(r *abi.Record) bool {
-	return r.Kind != abi.Start && r.Kind != abi.Checkpoint && r.Kind != abi.Hole && (r.Kind != abi.Exit || r.Op == abi.OpExit)
-}
 
 // needsWrite reports whether an event's payload must come from the replay of its sender.
 func needsWrite(r *abi.Record) bool {
@@ -30,7 +26,7 @@ func answer(event *abi.Record, payload []byte, next *abi.Record, scratch *[]byte
 	switch {
 	case next.Op == abi.OpPreempt, next.Kind == abi.Checkpoint:
 		r.Checks = next.Checks
-	case next.Kind == 0, !isAnswer(next):
+	case next.Kind == 0, !format.IsAnswer(next):
 		r.Checks = 1 // the log ends here, and a busy goroutine would never ask another question
 	default:
 		r.Checks = 0

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/replay/puppet"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -193,7 +194,7 @@ func (l *lane) play(w *worker, confirm bool) error {
 
 // queue puts an event on the tape, if it is an answer.
 func (l *lane) queue(s *step, next *abi.Record, w *worker) {
-	if !isAnswer(&s.Record) {
+	if !format.IsAnswer(&s.Record) {
 		return
 	}
 	l.ask(&s.Record)

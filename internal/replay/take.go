@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/replay/puppet"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -234,7 +235,7 @@ func (t *take) play(ctx context.Context, r *runner, to, size int, shown func(*ab
 // feed gives a runner the answers before a line, and waits until it has followed them.
 func (t *take) feed(ctx context.Context, r *runner, to int, shown func(*abi.Record) error) error {
 	for i := r.at; i < to; i++ {
-		if l := &t.script[i]; isAnswer(&l.Record) {
+		if l := &t.script[i]; format.IsAnswer(&l.Record) {
 			a := answer(&l.Record, l.bytes, &t.script[i+1].Record, &t.scratch)
 			if shown != nil {
 				a.Flags |= abi.ShowParts

@@ -5,10 +5,10 @@ import (
 	"context"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/rerun/world"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -20,7 +20,8 @@ import (
 // To see what came of a change, both runs must be replayed, and most of that would be the run-up
 // twice more. So a rerun leaves an EXCERPT of each in its cache: a window that begins at the fork.
 // There each process's last event gives its place to a checkpoint, so that all later events keep
-// their numbers, and the rest of its life is one segment of one epoch. Excerpts only save time, so if they cannot be written they are done without.
+// their numbers, and the rest of its life is one segment of one epoch. Excerpts only save time, so if
+// they cannot be written they are done without.
 type fork struct {
 	at       int64
 	draft    string         // the folder of the excerpts, until the derived window has a hash
@@ -52,7 +53,7 @@ func (f *fork) take(ctx context.Context, actors []*actor, inFlight map[world.Wri
 	if err != nil {
 		return
 	}
-	err = inParallel(slices.Values(actors), func(a *actor) error {
+	err = parallel.Each(ctx, actors, func(a *actor) error {
 		next, err := a.Peek(0)
 		if err != nil || len(a.log.segments) == 0 || next == nil && a.life.Ends {
 			return err
@@ -104,7 +105,7 @@ func (f *fork) write(ctx context.Context, writer *window.Writer, until int64, w 
 	for _, p := range w.Processes {
 		m.Processes = append(m.Processes, &window.Process{Process: p.Process, Executable: p.Executable})
 	}
-	err := inParallel(slices.Values(m.Processes), func(p *window.Process) error {
+	err := parallel.Each(ctx, m.Processes, func(p *window.Process) error {
 		l := &log{ctx: ctx, writer: writer, process: p}
 		for _, s := range w.Process(p.ID).Segments {
 			if err := f.copy(l, w, s, until); err != nil {

@@ -6,18 +6,15 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"iter"
 	"maps"
 	"os"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/replay/sandbox"
 	"reprise.dev/reprise/internal/rerun/past"
@@ -218,7 +215,7 @@ func simulate(ctx context.Context, w *window.Window, actors []*actor, change Cha
 	if crew.dismiss(); err != nil {
 		return nil, err
 	}
-	return outcome, inParallel(slices.Values(actors), func(a *actor) error { return cmp.Or(a.finish(), a.log.flush()) })
+	return outcome, parallel.Each(ctx, actors, func(a *actor) error { return cmp.Or(a.finish(), a.log.flush()) })
 }
 
 // derive returns the new window's manifest: the segments from before the simulation began as
@@ -252,7 +249,7 @@ func derive(w *window.Window, actors []*actor, until int64) (_ *window.Manifest,
 
 // copyChunks gives the new window its own copy of what it shares with the old.
 func copyChunks(ctx context.Context, w *window.Window, m *window.Manifest, writer *window.Writer) error {
-	return inParallel(maps.Keys(m.Chunks()), func(h format.Hash) error {
+	return parallel.Each(ctx, slices.Collect(maps.Keys(m.Chunks())), func(h format.Hash) error {
 		if !w.Has(h) {
 			return nil
 		}
@@ -260,18 +257,6 @@ func copyChunks(ctx context.Context, w *window.Window, m *window.Manifest, write
 		if err == nil {
 			_, err = writer.Put(ctx, chunk)
 		}
-		return cmp.Or(err, ctx.Err())
+		return err
 	})
-}
-
-func inParallel[T any](all iter.Seq[T], do func(T) error) error {
-	g, failed := errgroup.WithContext(context.Background())
-	g.SetLimit(runtime.GOMAXPROCS(0))
-	for each := range all {
-		if failed.Err() != nil {
-			break
-		}
-		g.Go(func() error { return do(each) })
-	}
-	return g.Wait()
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"net/netip"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -157,9 +158,9 @@ func AddrPort(raw []byte) (netip.AddrPort, bool) {
 // Sockaddr lays out an internet address for a socket of a family.
 func Sockaddr(family uint16, ap netip.AddrPort) []byte {
 	raw := binary.BigEndian.AppendUint16([]byte{byte(family), 0}, ap.Port())
-	if ip := ap.Addr().As16(); family == unix.AF_INET {
-		return append(append(raw, ip[12:]...), make([]byte, 8)...)
-	} else {
-		return append(append(append(raw, 0, 0, 0, 0), ip[:]...), 0, 0, 0, 0)
+	ip := ap.Addr().As16()
+	if family == unix.AF_INET {
+		return slices.Concat(raw, ip[12:], make([]byte, 8))
 	}
+	return slices.Concat(raw, make([]byte, 4), ip[:], make([]byte, 4))
 }

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/rerun/past"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -132,14 +133,10 @@ func (p *process) notify(at int64, recorded bool) {
 	}
 }
 
-func isAnswer(r *abi.Record) bool {
-	return r.Kind != abi.Start && r.Kind != abi.Checkpoint && r.Kind != abi.Hole && (r.Kind != abi.Exit || r.Op == abi.OpExit)
-}
-
 // nextAnswer is the first recorded answer that is at least n ahead, or nil.
 func (p *process) nextAnswer(n int) (*abi.Record, error) {
 	for ; ; n++ {
-		if r, err := p.actor.Peek(n); r == nil || isAnswer(r) {
+		if r, err := p.actor.Peek(n); r == nil || format.IsAnswer(r) {
 			return r, err
 		}
 	}
@@ -213,7 +210,7 @@ func (p *process) pass(r *abi.Record) {
 	if p.left {
 		p.pace = p.Tempo.Pace(r.Time)
 	}
-	if isAnswer(r) || p.toldAt == 0 {
+	if format.IsAnswer(r) || p.toldAt == 0 {
 		p.toldAt = r.Mono
 	}
 	if p.dead {
