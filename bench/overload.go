@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"log"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -79,6 +80,20 @@ func (r *rig) recordOnOneCore(ctx context.Context, f *figures, processes int, sh
 	return err
 }
 
+// insist asks for a rerun, and again if the recording is refused as overloaded. Earlier versions lack the flag.
+func (r *rig) insist(ctx context.Context, f *figures, answer any, args ...string) (result, error) {
+	const flag = "--accept-overload"
+	res, err := r.ask(ctx, answer, args...)
+	refused := 0.0
+	if err != nil && strings.Contains(err.Error(), flag) {
+		log.Print(err)
+		refused = 1
+		res, err = r.ask(ctx, answer, append(args, flag)...)
+	}
+	f.add("reruns refused as overloaded", refused)
+	return res, err
+}
+
 var doubleBooking = regexp.MustCompile(`DOUBLE BOOKING" shipment=(\S+)`)
 
 // nudge reruns a window for 8 s, with a negligible change at a time.
@@ -87,14 +102,9 @@ func (r *rig) nudge(ctx context.Context, f *figures, dir string, at time.Time) e
 	if err != nil || len(events) == 0 {
 		return errors.Join(err, fmt.Errorf("no message is delivered after %v", at))
 	}
-	derived, refused := filepath.Join(r.dir, "derived"), 0.0
+	derived := filepath.Join(r.dir, "derived")
 	defer os.RemoveAll(derived)
-	rerun := []string{"rerun", dir, "--delay", events[0].ID + "=1us", "--for", "8s", "-o", derived}
-	if _, err = r.ask(ctx, nil, rerun...); err != nil && strings.Contains(err.Error(), "--accept-overload") {
-		refused = 1
-		_, err = r.ask(ctx, nil, append(rerun, "--accept-overload")...)
-	}
-	if err != nil {
+	if _, err := r.insist(ctx, f, nil, "rerun", dir, "--delay", events[0].ID+"=1us", "--for", "8s", "-o", derived); err != nil {
 		return err
 	}
 	type message struct {
@@ -131,7 +141,6 @@ func (r *rig) nudge(ctx context.Context, f *figures, dir string, at time.Time) e
 			flipped++
 		}
 	}
-	f.add("refused", refused)
 	f.add("replies in both runs", float64(len(shifts)))
 	f.add("replies only in the recording", float64(len(diff.Replies.Gone)))
 	f.add("replies only in the rerun", float64(len(diff.Replies.New)))
