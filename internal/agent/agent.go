@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -65,6 +66,9 @@ type agent struct {
 	sink     *sink
 	troubles troubles
 
+	pageClock atomic.Pointer[pageClock]
+	opened    chan struct{} // closed once there is a pageClock
+
 	lost       string        // a loss that the next summary to be shipped must own up to
 	doubting   time.Time     // since when a majority has lacked a chunk that was shipped
 	chunksLost chan struct{} // tells the collector that what it stored before cannot be relied on
@@ -81,7 +85,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	}
 	defer fleet.Close()
 	o.FS = cmp.Or(o.FS, vfs.Default)
-	a := &agent{Options: o, cluster: fleet.Cluster(o.Cluster), troubles: troubles{log: o.Log}, chunksLost: make(chan struct{}, 1)}
+	a := &agent{Options: o, cluster: fleet.Cluster(o.Cluster), troubles: troubles{log: o.Log}, chunksLost: make(chan struct{}, 1), opened: make(chan struct{})}
 	if err := pack.MakeFolder(a.FS, o.Dir); err != nil {
 		return err
 	}
@@ -161,6 +165,7 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 	}
 	defer dir.Close()
 	a.tendPage(dir)
+	close(a.opened)
 	defer together(ctx,
 		a.stayOnRoster,
 		func(ctx context.Context) { every(ctx, config.LinksPoll, func() { a.tendPage(dir) }) },
@@ -176,7 +181,7 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 	})
 	for ; ctx.Err() == nil; joined = 0 {
 		c, err := collect.New(dir, a.sink, collect.Config{
-			Host: a.Host, Cluster: a.Cluster, Every: a.Config.CutEvery, Last: a.sink.last(), Joined: joined,
+			Host: a.Host, Cluster: a.Cluster, Every: a.Config.CutEvery, Last: a.sink.last(), Joined: joined, Heard: a.clock.Heard,
 		})
 		if err != nil {
 			return err

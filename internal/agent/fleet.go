@@ -112,6 +112,7 @@ func (a *agent) watchBoard(ctx context.Context) {
 // to tell them comes the same way: as a notice on the board, copied to the page here.
 func (a *agent) tendPage(dir *hostdir.Dir) {
 	dir.SetClockOffset(a.clock.Offset())
+	a.pageClock.Store(&pageClock{now: dir.Now(), setBack: dir.SetBack()})
 	dir.SetWallSkew(a.WallSkew)
 	var fenced []uint64
 	for _, host := range a.fenced() {

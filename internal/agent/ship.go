@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/agent/spool"
+	"reprise.dev/reprise/internal/fleettime"
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/hostdir"
 	"reprise.dev/reprise/internal/recorder/api"
 	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/recorder/pack"
@@ -91,6 +93,10 @@ func (a *agent) sendPieces(ctx context.Context, batch []*spool.Entry) (int, erro
 // sendSummaries stores summaries in order, each only once every chunk that it names is seen on a
 // quorum. So a host's latest summary on a quorum vouches for all that the host said before it.
 func (a *agent) sendSummaries(ctx context.Context, batch []*spool.Entry) (int, error) {
+	distrusted, err := a.checkClock(ctx)
+	if err != nil {
+		return 0, err
+	}
 	var summaries []*format.Summary // nil for one that cannot be read
 	var named []api.ID
 	for i, e := range batch {
@@ -121,9 +127,12 @@ func (a *agent) sendSummaries(ctx context.Context, batch []*spool.Entry) (int, e
 		if s == nil || batch[i].AfterDamage {
 			lost = lostToDamage
 		}
+		if s != nil && s.Since <= distrusted {
+			lost = format.ClockAhead
+		}
 		if s != nil && missing[s.Log] {
 			lost = lostChunk
-		} else if s != nil {
+		} else if s != nil && s.Time > distrusted {
 			s.Lost, lost = cmp.Or(s.Lost, lost), ""
 			items = append(items, summaryItem(without(s, missing)))
 		}
@@ -139,6 +148,27 @@ func (a *agent) sendSummaries(ctx context.Context, batch []*spool.Entry) (int, e
 		}
 	}
 	return len(summaries), nil
+}
+
+// A pageClock is a reading of the clock that the host's services go by.
+type pageClock struct{ now, setBack int64 }
+
+// checkClock fails while the host's clock is far ahead, and then returns the last promise that was
+// made before it was set back, or 0. A clock that runs fast while the host is cut off fills the spool
+// with stamps that are out of order, and nothing says when that began.
+func (a *agent) checkClock(ctx context.Context) (distrusted int64, err error) {
+	select {
+	case <-a.opened:
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+	page := a.pageClock.Load()
+	if least := page.now - hostdir.FarStep - fleettime.MaxAhead.Microseconds(); least > a.clock.Heard() {
+		if now, err := a.cluster.Now(ctx); err != nil || least > now {
+			return 0, cmp.Or(err, errors.New("the host's clock is far ahead; it is set back once a majority of the recorders say so"))
+		}
+	}
+	return page.setBack, nil
 }
 
 // readSummary returns nil for a summary that is damaged.

@@ -12,7 +12,12 @@ type bookmark struct {
 	Flushed  bool   // the sink has committed something
 	Lost     string // for the next summary
 	Orphan   string // if not empty, why nothing can be promised; see disown
-	Marks    map[format.ProcessID]mark
+
+	Clock   int64 // the host's, at the last flush
+	SetBack int64 // the folder's, as far as the marks allow for it
+	Doubted int64 // if not 0, a tag came from the far future, and no recorder has been heard since this time
+
+	Marks map[format.ProcessID]mark
 }
 
 // A mark is how far one process has been committed.
@@ -27,6 +32,10 @@ type mark struct {
 	Damaged bool         // the ring is of no more use, so the Gap lasts until the process dies
 	Unborn  bool         // the process died before its first event, and so did nothing
 	Died    int64        // when it was first found dead with its Gap open
+
+	Wary   int64  // as in its ring
+	Astray int64  // if not 0, its host's clock was set back, and its records are passed over from this time
+	Passed uint64 // the first event after those that were
 
 	TagBytes, TaggedWrites uint64 // the ring's counts, as far as they were reported
 }
@@ -66,7 +75,7 @@ func (c *Collector) resume() error {
 	last := c.config.Last
 	switch {
 	case json.Unmarshal(stored, &c.saved) != nil || c.saved.Marks == nil:
-		c.saved = bookmark{Promised: c.config.Joined, Marks: map[format.ProcessID]mark{}}
+		c.saved = bookmark{Promised: c.config.Joined, SetBack: c.dir.SetBack(), Marks: map[format.ProcessID]mark{}}
 		if last != nil || c.config.Joined == 0 {
 			c.saved.Promised, c.saved.Lost = c.dir.Now(), lostFolder
 		}

@@ -39,6 +39,9 @@ type Config struct {
 	// Joined, if not 0, says that the host is new, and ran no recorded process between that time
 	// and the making of its folder. Without it, a host with no past says that its past is lost.
 	Joined int64
+
+	// Heard returns the time that the recorders last told, or 0. It is nil if the host is the whole fleet.
+	Heard func() int64
 }
 
 const (
@@ -229,7 +232,7 @@ func (c *Collector) free() error {
 	}
 	for _, cp := range checkpoints {
 		m, known := c.saved.Marks[cp.Process]
-		if known && cp.Seq < m.Next && !slices.Contains(m.Pending, cp.Seq) || !known && !slices.Contains(rings, cp.Process) {
+		if known && !slices.Contains(m.Pending, cp.Seq) && c.spent(cp, &m) || !known && !slices.Contains(rings, cp.Process) {
 			errs = append(errs, c.dir.RemoveImage(cp))
 		}
 	}
@@ -237,6 +240,19 @@ func (c *Collector) free() error {
 		errs = append(errs, c.dir.Tidy(binaries))
 	}
 	return errors.Join(errs...)
+}
+
+// spent reports whether a checkpoint that is not pending is of no more use to anyone. One that was
+// passed over may still be being written.
+func (c *Collector) spent(cp hostdir.Checkpoint, m *mark) bool {
+	if cp.Seq >= m.Passed {
+		return cp.Seq < m.Next
+	}
+	image, err := c.dir.OpenImage(cp)
+	if err == nil {
+		_ = image.Close() // nothing was written
+	}
+	return !errors.Is(err, hostdir.ErrImagePending)
 }
 
 // Close stops the collector, without a flush. It leaves the folder and the sink open.

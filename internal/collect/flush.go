@@ -19,8 +19,13 @@ type flush struct {
 	orphan string // what findOrphan said as the flush began
 	time   int64  // what is to be promised
 	latest int64  // no event in the views can rightly be stamped later
-	marks  map[format.ProcessID]mark
-	views  map[format.ProcessID]view
+	now    int64  // the host's clock, once the views were taken
+	heard  int64  // and the recorders'
+
+	setBack, doubted int64 // as in the bookmark
+
+	marks map[format.ProcessID]mark
+	views map[format.ProcessID]view
 
 	log  format.LogWriter
 	runs map[format.ProcessID][]format.Run
@@ -38,7 +43,7 @@ func (f *flush) run(ctx context.Context) error {
 	}
 	for _, id := range slices.Sorted(maps.Keys(f.marks)) {
 		for f.read(id) {
-			if err := f.commit(ctx, f.saved.Promised); err != nil {
+			if err := f.commit(ctx, f.backlog()); err != nil {
 				return err
 			}
 		}
@@ -49,11 +54,14 @@ func (f *flush) run(ctx context.Context) error {
 	if err := f.images.work(ctx, f.marks); err != nil {
 		return err
 	}
-	return f.commit(ctx, f.time)
+	return f.commit(ctx, f.promise())
 }
 
 // look raises the floors, and notes how far each ring must be read to keep the promise.
 func (f *flush) look() error {
+	if err := f.believe(f.time); err != nil {
+		return err
+	}
 	f.dir.RaiseFloor(f.time)
 	if err := f.openRings(); err != nil {
 		return err
@@ -70,8 +78,7 @@ func (f *flush) look() error {
 			f.marks[id] = mark{Process: ring.Process}
 		}
 	}
-	f.latest = max(f.dir.Now(), f.time) + f.dir.MaxAhead()*abi.LongestWait/2
-	return nil
+	return f.readClock()
 }
 
 // maxSeq leaves room after any event for those that the collector adds.
@@ -90,6 +97,8 @@ func (f *flush) read(id format.ProcessID) (full bool) {
 			return false
 		case r.Seq > maxSeq:
 			refused = errors.New("its ring holds an event with an impossible number")
+		case m.Astray != 0:
+			refused = f.passOver(&m, r)
 		case r.Time > f.latest:
 			refused = errors.New("its clock is far ahead of the fleet's")
 		default:
@@ -128,7 +137,9 @@ func (f *flush) settle(id format.ProcessID) error {
 	if m.Exited || m.Unborn {
 		return nil
 	}
-	if !m.Damaged {
+	if m.Astray != 0 {
+		m.Gap = m.strayed()
+	} else if !m.Damaged {
 		m.Gap = nil
 		if v.Gap != nil && v.Gap.First >= m.Next {
 			m.Gap = &format.Hole{First: m.Next, From: v.Gap.From, Cause: v.Gap.Cause}
@@ -154,6 +165,9 @@ func (f *flush) settle(id format.ProcessID) error {
 			}
 		}
 		end.Time = max(end.Time, gap.From, m.Died)
+		if m.Astray == 0 { // the effects of a tag from the future outlive its reader
+			end.Time = max(end.Time, min(v.Wary, m.Died+f.dir.MaxAhead()*abi.LongestWait))
+		}
 		hole := end
 		hole.Kind, hole.Sent, hole.Result, hole.Data = abi.Hole, m.Next, gap.From, []byte(gap.Cause)
 		if err := f.add(&m, &hole); err != nil {
@@ -168,16 +182,15 @@ func (f *flush) settle(id format.ProcessID) error {
 // unrecorded, so the hole lasts until now. That goes in the bookmark before it is said, so that a
 // collector which says it again says the same.
 func (f *flush) noteDeath(m *mark) error {
-	m.Died = f.dir.Now()
+	m.Died = f.now
 	saved := f.saved.Marks[m.Process.ID]
 	saved.Process, saved.Died = m.Process, m.Died
 	f.saved.Marks[m.Process.ID] = saved
 	return f.save(f.saved)
 }
 
-// commit hands the sink what has been read, with a promise up to a time.
-func (f *flush) commit(ctx context.Context, through int64) error {
-	s := &format.Summary{Host: f.config.Host, Cluster: f.config.Cluster, Since: f.saved.Promised, Time: through, Lost: f.saved.Lost}
+// commit hands the sink what has been read, in a summary that has only its promise so far.
+func (f *flush) commit(ctx context.Context, s *format.Summary) error {
 	if chunk := f.log.Finish(); chunk != nil {
 		var err error
 		if s.Log, err = f.sink.Put(ctx, chunk); err != nil {
@@ -194,7 +207,8 @@ func (f *flush) commit(ctx context.Context, through int64) error {
 		return err
 	}
 	clear(f.runs)
-	if err := f.save(bookmark{Promised: through, Flushed: true, Orphan: orphan, Marks: maps.Clone(f.marks)}); err != nil {
+	b := bookmark{Promised: s.Time, Flushed: true, Orphan: orphan, Clock: f.now, SetBack: f.setBack, Doubted: f.doubted, Marks: maps.Clone(f.marks)}
+	if err := f.save(b); err != nil {
 		return err
 	}
 	return f.free()

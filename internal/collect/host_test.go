@@ -39,7 +39,8 @@ type host struct {
 	collector *collect.Collector
 	joined    int64
 	secret    uint64
-	maxLog    int // if not 0, it replaces the usual bound
+	heard     func() int64 // nil if there are no recorders
+	maxLog    int          // if not 0, it replaces the usual bound
 
 	mu        sync.Mutex
 	chunks    map[format.Hash][]byte
@@ -68,7 +69,7 @@ func (h *host) open(path string) {
 
 // restart replaces the collector with one that is told of the given last summary.
 func (h *host) restart(last *format.Summary) {
-	config := collect.Config{Host: "host", Cluster: "cluster", Last: last}
+	config := collect.Config{Host: "host", Cluster: "cluster", Last: last, Heard: h.heard}
 	if h.collector == nil {
 		config.Joined = h.joined
 	} else {

@@ -40,6 +40,7 @@ type Clock struct {
 	Config
 	offset atomic.Int64
 	latest atomic.Int64
+	heard  atomic.Int64
 	known  chan struct{}
 
 	mu        sync.Mutex
@@ -60,24 +61,33 @@ func (c *Clock) Known() <-chan struct{} { return c.known }
 // Offset turns CLOCK_MONOTONIC into the fleet's time, in µs. It is 0 until Known.
 func (c *Clock) Offset() int64 { return c.offset.Load() }
 
-// Now returns the fleet's time in µs, which never falls. It is 0 until Known.
+// Now returns the fleet's time in µs, or 0 until Known. It never falls, unless the node is an agent
+// that finds itself more than MaxAhead ahead.
 func (c *Clock) Now() int64 {
-	offset := c.Offset()
-	for offset != 0 {
+	for c.Offset() != 0 {
 		latest := c.latest.Load()
-		if now := max(latest, c.Monotonic()+offset); c.latest.CompareAndSwap(latest, now) {
+		if now := max(latest, c.Monotonic()+c.Offset()); c.latest.CompareAndSwap(latest, now) {
 			return now
 		}
 	}
 	return 0
 }
 
+// Heard returns the fleet's time as the recorders last told it, or 0. It owes nothing to this
+// machine's clock, and stands still while none of them answers.
+func (c *Clock) Heard() int64 { return c.heard.Load() }
+
 // Wall reads the node's wall clock, in µs.
 func (c *Clock) Wall() int64 { return time.Now().Add(c.WallSkew).UnixMicro() }
 
 func (c *Clock) set(offset int64) {
-	if offset != 0 && c.offset.Swap(offset) == 0 {
+	if offset == 0 {
+		return
+	}
+	if old := c.offset.Swap(offset); old == 0 {
 		close(c.known)
+	} else if old-offset > leap {
+		c.latest.Store(0)
 	}
 }
 
@@ -123,15 +133,23 @@ func (c *Clock) save(offset int64) error {
 	return os.Rename(c.File+".new", c.File)
 }
 
+// view forgets the samples that are stale, and notes what the rest have told.
 func (c *Clock) view() view {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := c.Monotonic()
 	v := view{peers: len(c.Sources), votes: c.Recorder, wall: c.Wall() - now}
+	var told []int64
 	for i := range c.histories {
 		if c.histories[i] = c.histories[i].since(now); len(c.histories[i]) > 0 {
 			v.heard = append(v.heard, c.histories[i].best())
+			if last := c.histories[i][len(c.histories[i])-1]; last.Told != 0 {
+				told = append(told, last.Told)
+			}
 		}
+	}
+	if len(told) > 0 {
+		c.heard.Store(median(told))
 	}
 	return v
 }

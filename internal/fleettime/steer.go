@@ -3,8 +3,9 @@
 //
 // Recorders agree among themselves, across clusters, and agents follow their own cluster's
 // recorders. Wall clocks say only roughly where the agreement should lie, by their median, so one
-// that is wild moves nothing. No answer depends on any of this: hybrid logical clocks keep order
-// whatever the offsets are. Close agreement only keeps stamps near the truth, and cuts prompt.
+// that is wild moves nothing. Hybrid logical clocks keep order while clocks are within MaxAhead
+// of each other, and beyond that the time is a hole. Closer agreement only keeps stamps near the
+// truth, and cuts prompt.
 package fleettime
 
 import (
@@ -26,7 +27,7 @@ const (
 	// longestWay is the most that an answer is taken to have spent on its way back, in µs. A longer
 	// call was held up, in a direction that cannot be known: either end may have been frozen. So
 	// no sample is ahead by more than this, which is less than a leap. One that is behind is
-	// harmless, since a clock never steps back.
+	// harmless, since no call lasts as long as MaxAhead, and a clock steps back for nothing less.
 	longestWay = 200_000
 	// fresh is how long a sample counts, in µs.
 	fresh = 8_000_000
@@ -38,18 +39,19 @@ const (
 	foundAfter = 5 * time.Second
 )
 
-// A sample is one reading of a recorder's clocks. All but At and Trip are offsets from our
+// A sample is one reading of a recorder's clocks. Fleet and Wall are offsets from our
 // monotonic clock, on the assumption that the reading was made halfway through the round trip.
 type sample struct {
 	At, Trip int64
 	Fleet    int64 // 0 if the recorder does not know
 	Wall     int64
+	Told     int64 // the fleet's time, as the recorder told it
 }
 
 // newSample makes a sample from a reading that was asked for and received at two monotonic times.
 func newSample(asked, received, fleet, wall int64) sample {
 	middle := received - min((received-asked)/2, longestWay)
-	s := sample{At: received, Trip: received - asked, Wall: wall - middle}
+	s := sample{At: received, Trip: received - asked, Wall: wall - middle, Told: fleet}
 	if fleet != 0 {
 		s.Fleet = fleet - middle
 	}
@@ -101,6 +103,11 @@ func (v view) walls() []int64 {
 	return offsets
 }
 
+// belie reports whether a majority of all that are asked have an offset below this one.
+func (v view) belie(offset int64) bool {
+	return 2*len(slices.DeleteFunc(v.fleets(), func(fleet int64) bool { return fleet >= offset })) > v.peers
+}
+
 // begin chooses a first offset after some wait, or 0 if it is too soon. Where the fleet has a time,
 // that is it; but a node goes on from the offset that it saved, if that is near, or if nobody says
 // otherwise. Failing both, recorders found a time on the wall clocks of all of them, or in the end
@@ -137,7 +144,7 @@ func (v view) steer(offset, elapsed int64) int64 {
 		return offset
 	}
 	agreed := median(fleets)
-	if agreed-offset > leap {
+	if agreed-offset > leap || !v.votes && v.belie(offset-MaxAhead.Microseconds()) {
 		return agreed
 	}
 	change := toward(agreed, slewPPM)

@@ -179,3 +179,13 @@ func TestAnAgentIgnoresItsWallClockAndRemembersTheTime(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAgentStepsBackOnlyOnAMajoritysWord(t *testing.T) {
+	const ahead = epoch + 60e6
+	for heard, steps := range []bool{false, false, true, true} {
+		v := view{peers: 3, heard: slices.Repeat([]sample{{Fleet: epoch}}, heard)}
+		if got := v.steer(ahead, 100_000); (got == epoch) != steps {
+			t.Errorf("with %d recorders heard, it moved by %d", heard, got-ahead)
+		}
+	}
+}

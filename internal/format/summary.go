@@ -27,6 +27,12 @@ type Summary struct {
 	Reports []Report // in order of process id
 }
 
+// The causes of the holes that a host's clock makes.
+const (
+	ClockAhead  = "the host's clock was far ahead of the fleet's"
+	ClockBehind = "the host's clock was far behind the fleet's"
+)
+
 // A Report is what a summary says of one process. A process has a report in every summary from
 // the one with its first event until a promise has covered its exit and none of its images is Pending.
 type Report struct {

@@ -225,8 +225,25 @@ func (d *Dir) Now() int64 { return d.monotonic() + d.ClockOffset() }
 // that is the wall clock.
 func (d *Dir) ClockOffset() int64 { return atomic.LoadInt64(&d.host.ClockOffset) }
 
-// SetClockOffset changes what ClockOffset returns.
-func (d *Dir) SetClockOffset(offset int64) { atomic.StoreInt64(&d.host.ClockOffset, offset) }
+// FarStep is how far a host's clock may step, in µs, with no more said. It is well within
+// abi.LongestWait, up to which a process that hears a tag from the future sees to order by itself.
+const FarStep = 10_000_000
+
+// SetClockOffset changes what ClockOffset returns, and leaves a note of a far step.
+func (d *Dir) SetClockOffset(offset int64) {
+	if step := offset - d.ClockOffset(); step < -FarStep {
+		atomic.StoreInt64(&d.host.SetBack, max(atomic.LoadInt64(&d.host.Floor), d.SetBack()+1))
+	} else if step > FarStep {
+		atomic.StoreInt64(&d.host.Leapt, d.Now()+step)
+	}
+	atomic.StoreInt64(&d.host.ClockOffset, offset)
+}
+
+// SetBack changes when the clock takes a far step back, to a time that no earlier promise is beyond.
+func (d *Dir) SetBack() int64 { return atomic.LoadInt64(&d.host.SetBack) }
+
+// Leapt returns the time to which the clock last took a far step forward, or 0.
+func (d *Dir) Leapt() int64 { return atomic.LoadInt64(&d.host.Leapt) }
 
 // MaxAhead is how far ahead of the fleet's time a tag may be, in µs.
 func (d *Dir) MaxAhead() int64 { return atomic.LoadInt64(&d.host.MaxAhead) }

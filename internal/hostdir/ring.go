@@ -120,6 +120,10 @@ type State struct {
 	// Making is the number of a write whose bytes may not have left, or 0. Those before it have.
 	Making uint64
 
+	// These are as in abi.Ring.
+	Wary, SetBack int64
+	Rewound       uint64
+
 	TagBytes, TaggedWrites uint64
 	Vitals                 abi.Vitals // each word is whole, but they may be of different instants
 }
@@ -135,6 +139,8 @@ func (r *Ring) State() (s State) {
 		// Commit has room for only the low bits of the head, which is never far beyond the tail.
 		s.Head = s.Tail + (atomic.LoadUint64(&h.Commit)>>abi.TurnBits-s.Tail)<<abi.TurnBits>>abi.TurnBits
 		s.Making = atomic.LoadUint64(&h.Making) // after the head, since it is set before the commit
+		s.SetBack = atomic.LoadInt64(&h.SetBack)
+		s.Wary, s.Rewound = atomic.LoadInt64(&h.Wary), atomic.LoadUint64(&h.Rewound)
 		s.TagBytes, s.TaggedWrites = atomic.LoadUint64(&h.TagBytes), atomic.LoadUint64(&h.TaggedWrites)
 		s.Vitals = h.Vitals
 	})

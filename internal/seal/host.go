@@ -92,6 +92,9 @@ func (v *Verdict) tile(h *host) {
 					Hole:    format.Hole{From: covered + 1, To: s.Since, Cause: loss.Lost},
 				}}
 			}
+			if o.disorders() { // even a partial window would hold its events, out of order
+				v.block(covered+1, s.Since, o)
+			}
 			v.blockUnlessFenced(h, covered+1, s.Since, o)
 		}
 		covered = max(covered, s.Time)

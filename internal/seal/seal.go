@@ -6,7 +6,8 @@
 //   - every cluster has closed its roster through that instant;
 //   - every host on a roster has promised that its summaries hold all its events up to then;
 //   - no process was in a hole, and no log lacks an event;
-//   - every segment with events around then can be replayed, and so can all that it needs.
+//   - every segment with events around then can be replayed, and so can all that it needs;
+//   - none of those ran while a wrong clock could stamp an effect before its cause.
 //
 // A segment needs the segments whose writes it read without keeping them. If its image is not
 // stored it also needs the segment before it, which a replay then runs on from.

@@ -4,10 +4,12 @@ import (
 	"container/heap"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/shim/abi"
 )
 
 // linger is how long a segment that cannot be replayed stays in the way after each of its runs.
@@ -76,7 +78,11 @@ func (v *Verdict) findSegments(l *log) {
 // the time that they ran for.
 func (v *Verdict) spoil() {
 	settled := int64(never) // every host has accounted for the time before this
+	var disorder []obstacle
 	for _, o := range v.obstacles {
+		if o.disorders() {
+			disorder = append(disorder, o)
+		}
 		if o.state == Open && !o.earlier {
 			settled = min(settled, o.from)
 		}
@@ -90,6 +96,7 @@ func (v *Verdict) spoil() {
 				v.checkLog(s)
 				v.checkStart(s)
 				v.checkHeard(s, settled)
+				v.checkOrder(s, disorder)
 			}
 		})
 	}
@@ -197,6 +204,20 @@ func (v *Verdict) checkHeard(s *segment, settled int64) {
 	}
 }
 
+// disorders reports whether any event in o's time, whoever's it is, may be stamped before a cause.
+func (o *obstacle) disorders() bool {
+	return o.hole.Cause == format.ClockBehind || strings.HasPrefix(o.hole.Cause, abi.FarTag)
+}
+
+// checkOrder keeps such events out of the run-up of any later window.
+func (v *Verdict) checkOrder(s *segment, disorder []obstacle) {
+	for _, o := range disorder {
+		if i := slices.IndexFunc(s.runs, func(r run) bool { return r.To >= o.from }); i >= 0 && s.runs[i].From <= o.to {
+			v.lacks(s, max(s.runs[i].From, o.from), o)
+		}
+	}
+}
+
 // need notes a need, unless it is known already. Runs are taken in order, so the first is the earliest.
 func (s *segment) need(of *segment, since int64, sure bool) {
 	if of == s || slices.ContainsFunc(s.needs, func(n need) bool { return n.of == of && (n.sure || !sure) }) {
@@ -263,6 +284,8 @@ func (s *segment) explain(state State, root obstacle, extent format.Hole) obstac
 	}
 	own := owner.ID == s.log.ID && root.hole.From == never
 	switch extent.Cause = root.hole.Cause; {
+	case root.disorders():
+		extent.Cause = fmt.Sprintf("they may be stamped before their causes, since on %s %s", owner.Host, root.hole.Cause)
 	case root.hole.From != never:
 		extent.Cause = fmt.Sprintf("they depend on events of %s, from %d on, that are lost: %s", owner.Name, root.hole.First, root.hole.Cause)
 	case !own:

@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"fmt"
 	"math"
 	"net"
 	"os"
@@ -15,27 +16,31 @@ import (
 	"reprise.dev/reprise/internal/shim/tag"
 )
 
+// maxAhead is short, to be quick.
+const maxAhead = 100 * time.Millisecond
+
+// forgeTags records a server, and returns what sends it a tag with any time, and awaits the answer.
 // The forger knows the fleet's secret, as every recorded service does.
-func TestAForgedTagMakesOnlyAShortHole(t *testing.T) {
+func forgeTags(t *testing.T) (r *recording, forge func(when int64)) {
 	t.Parallel()
 	p := named("udp")
 	p.from.build(t)
-	r := record(t, pace{length: time.Hour, epoch: usual.epoch})
+	r = record(t, pace{length: time.Hour, epoch: usual.epoch})
 	file, err := os.OpenFile(filepath.Join(r.host, "host"), os.O_RDWR, 0)
 	must(t, err)
 	defer file.Close()
 	page, err := syscall.Mmap(int(file.Fd()), 0, int(unsafe.Sizeof(abi.Host{})), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
 	must(t, err)
-	defer func() { must(t, syscall.Munmap(page)) }()
+	t.Cleanup(func() { must(t, syscall.Munmap(page)) })
 	host := (*abi.Host)(unsafe.Pointer(&page[0]))
-	host.MaxAhead = 100_000 // µs, to be quick
+	host.MaxAhead = maxAhead.Microseconds()
 	p.launch(r.stage, "")
 	r.awaitLines("server", 1)
 
 	forger, err := net.Dial("udp", read(t, r.in("work/address")))
 	must(t, err)
-	defer forger.Close()
-	for _, when := range []int64{time.Now().AddDate(1, 0, 0).UnixMicro(), math.MaxInt64} {
+	t.Cleanup(func() { must(t, forger.Close()) })
+	return r, func(when int64) {
 		b := make([]byte, tag.Overhead+1)
 		n := (&tag.Hello{Secret: host.Secret, Process: 7}).Put(b)
 		n += (&tag.Tag{Size: 1, Seq: 1, Time: when}).Put(b[n:], &tag.Tag{})
@@ -45,6 +50,12 @@ func TestAForgedTagMakesOnlyAShortHole(t *testing.T) {
 		_, err = forger.Read(b)
 		must(t, err)
 	}
+}
+
+func TestAForgedTagMakesOnlyAShortHole(t *testing.T) {
+	r, forge := forgeTags(t)
+	forge(time.Now().AddDate(1, 0, 0).UnixMicro())
+	forge(math.MaxInt64)
 	time.Sleep(3 * time.Second)
 	r.awaitLines("server", 100)
 	for _, c := range r.processes {
@@ -60,5 +71,34 @@ func TestAForgedTagMakesOnlyAShortHole(t *testing.T) {
 		if segments := w.Process(h.ID).Segments; !strings.Contains(h.Cause, "future") || segments[len(segments)-1].First <= h.Last {
 			t.Errorf("nothing was recorded after this: %v", h)
 		}
+	}
+}
+
+// A checkpoint that was being copied ahead when such a tag came once ended the hole at once.
+func TestACheckpointUnderWayCutsNoHoleShort(t *testing.T) {
+	const longest = abi.LongestWait * maxAhead
+	r, forge := forgeTags(t)
+	drafts := filepath.Join(r.host, "processes", fmt.Sprint("*.", uint64(abi.Draft), ".part"))
+	for range 6 {
+		for began := time.Now(); time.Since(began) < 2*usual.epoch; {
+			if found, _ := filepath.Glob(drafts); len(found) > 0 { // the pattern is sound
+				break
+			}
+		}
+		forge(math.MaxInt64)
+		time.Sleep(2 * longest)
+	}
+	for _, c := range r.processes {
+		must(t, c.Process.Kill())
+	}
+	r.wait(-int(syscall.SIGKILL))
+	w := r.finish()
+	for _, h := range w.Holes {
+		if lasted := h.To.Sub(h.From); lasted < longest-time.Millisecond && h.To.UnixMicro() < w.To {
+			t.Errorf("this lasted only %v: %v", lasted, h)
+		}
+	}
+	if len(w.Holes) == 0 {
+		t.Error("there is no hole")
 	}
 }

@@ -10,5 +10,6 @@
 //	go test ./test/simulation                              some seeds for each core
 //	go test ./test/simulation -seeds 50000 -first 10000    a soak
 //	go test ./test/simulation -run Story -seed 17 -v       one seed, and its story
+//	go test ./test/simulation -run Astray                  longer seeds, in which a host's clock is far out
 //	go test ./test/simulation -run Planted -tags planted   proof that it can fail
 package simulation

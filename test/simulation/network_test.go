@@ -94,8 +94,8 @@ func (w *world) carry(from, to *node, dice dice) bool {
 		}
 		var cut, lost bool
 		w.locked(func() {
-			delay = max(time.Until(w.cuts[[2]*node{from, to}]), time.Until(from.pausedUntil), time.Until(to.pausedUntil), 0)
-			cut = time.Until(w.cuts[[2]*node{from, to}]) > 0
+			delay = max(time.Until(w.cutUntil(from, to)), time.Until(from.pausedUntil), time.Until(to.pausedUntil), 0)
+			cut = time.Until(w.cutUntil(from, to)) > 0
 			lost = time.Now().Before(w.lossEnds) && dice.chance(w.loss)
 		})
 		if lost || cut && dice.chance(0.5) {

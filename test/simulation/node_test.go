@@ -121,7 +121,7 @@ func (n *node) clock(boot int) func() int64 {
 	base := 1 + n.world.dice("uptime", n.name, strconv.Itoa(boot)).Int64N(1e12)
 	return func() int64 {
 		passed := time.Since(n.world.began).Microseconds()
-		return base + passed + passed*n.drift/1e6
+		return base + passed + passed*n.drift/1e6 + n.strayed().Microseconds()
 	}
 }
 

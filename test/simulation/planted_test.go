@@ -8,12 +8,14 @@ import (
 	"testing"
 )
 
-// Each of these bugs, planted in the product, must fail some seed with the complaint that is given.
-// They quote the product's code, and each costs a build, so they are not part of every run.
-var planted = map[string]struct {
+// A bug, planted in the product, must fail some seed with the complaint that is given. Each quotes
+// the product's code, and costs a build, so they are not part of every run.
+type bug struct {
 	complaint string
 	edits     []edit
-}{
+}
+
+var planted = map[string]bug{
 	"a recorder never syncs": {"", []edit{
 		{"recorder/disk/disk.go", "\tif err := d.packs.Sync(); err != nil {\n\t\treturn err\n\t}\n\tif err := batch.Commit", "\tif err := batch.Commit"},
 	}},
@@ -73,12 +75,38 @@ var planted = map[string]struct {
 	}},
 }
 
-func TestPlantedBugsAreCaught(t *testing.T) {
+// These show only when a host goes astray.
+var plantedInClocks = map[string]bug{
+	"a clock that has jumped is believed": {"", []edit{
+		{"collect/clock.go", "\t\treturn errUnconfirmed\n", ""},
+	}},
+	"what was stamped ahead is taken once the clock is set back": {"", []edit{
+		{"collect/clock.go", "cmp.Or(m.Astray, promised+1)", "cmp.Or(m.Astray, 0*promised)"},
+	}},
+	"what a fast clock spooled is shipped": {"", []edit{
+		{"agent/ship.go", "return page.setBack, nil", "return 0, nil"},
+	}},
+	"a host that was behind promises that time": {"before one of its causes", []edit{
+		{"collect/clock.go", "case f.doubted == 0:", "case true:"},
+	}},
+	"a run-up may be out of order": {"before one of its causes", []edit{
+		{"seal/segment.go", "\t\t\t\tv.checkOrder(s, disorder)\n", ""},
+	}},
+	"a clock never steps back": {"not resumed", []edit{
+		{"fleettime/steer.go", "!v.votes && v.belie(", "false && v.belie("},
+	}},
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) { catch(t, planted, *first) }
+
+func TestPlantedBugsInClocksAreCaught(t *testing.T) { catch(t, plantedInClocks, firstAstray+*first) }
+
+func catch(t *testing.T, bugs map[string]bug, first int) {
 	seeds := make([]int, 4000)
 	for i := range seeds {
-		seeds[i] = *first + i
+		seeds[i] = first + i
 	}
-	for name, bug := range planted {
+	for name, bug := range bugs {
 		t.Run(name, func(t *testing.T) {
 			ctx, caught := context.WithCancel(t.Context())
 			defer caught()

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"reprise.dev/reprise/internal/fleettime"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/hostdir/hostdirtest"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -31,10 +32,13 @@ type process struct {
 	inbox  []message
 	lost   []abi.Record      // the events that fell in its holes
 	images map[uint64][]byte // by checkpoint
+	truths map[uint64]truth  // of all that others could see
+	after  int64             // as in a truth, for its next event
 
 	epoch, due int64 // the one that it is in, and the next for which it owes a checkpoint
 	writing    *hostdirtest.Image
 	losing     bool
+	retry      int64 // if not 0, its hole lasts until this time, because of a clock
 }
 
 // A message is a write, and what its tag says.
@@ -42,6 +46,7 @@ type message struct {
 	from  format.ProcessID
 	write abi.Record
 	epoch int64
+	after int64 // as in a truth, for its read
 	due   time.Time
 }
 
@@ -50,7 +55,7 @@ func (h *host) keepRunning(name string) {
 	w := h.world
 	dice := w.dice("service", name)
 	for lives := 0; sleep(w.ctx, dice.upTo(time.Second)); lives++ {
-		p := &process{name: name, host: h, dice: w.dice("process", name, strconv.Itoa(lives)), images: map[uint64][]byte{}, epoch: noEpoch}
+		p := &process{name: name, host: h, dice: w.dice("process", name, strconv.Itoa(lives)), images: map[uint64][]byte{}, truths: map[uint64]truth{}, epoch: noEpoch}
 		p.ctx, p.stop = context.WithCancel(w.ctx)
 		w.locked(func() {
 			if h.opened == h.boot+1 {
@@ -113,10 +118,15 @@ func (p *process) event(r abi.Record) abi.Record {
 func (p *process) act() (commit func()) {
 	w, dice := p.host.world, p.dice
 	trouble := func(chance float64) bool { return w.stormy() && dice.chance(chance) }
+	waiting := len(p.inbox) > 0 && !time.Now().Before(p.inbox[0].due)
 	switch {
-	case p.losing && (!w.stormy() || dice.chance(0.1)):
+	case p.writing == nil && p.Rewind():
+		p.losing, p.epoch, p.retry = true, noEpoch, 1
+	case p.retry > p.Now() || waiting && p.writing == nil && p.fromTheFuture(p.inbox[0]):
+		p.hearInHole()
+	case p.retry != 0 || p.losing && (!w.stormy() || dice.chance(0.1)):
 		w.tell("%s ends its hole at %s", p.name, w.show(p.Recover().Time))
-		p.losing = false
+		p.losing, p.retry = false, 0
 		p.checkpoint()
 	case p.losing || w.harsh && p.writing == nil && trouble(0.004):
 		p.lose()
@@ -130,13 +140,13 @@ func (p *process) act() (commit func()) {
 	case p.writing == nil && p.Stamp(abi.Record{}).Time/epoch.Microseconds() >= p.due:
 		p.checkpoint()
 	case p.writing == nil && trouble(0.003):
-		p.Exit(0)
+		p.note(p.Exit(0), time.Now())
 		p.stop()
-	case len(p.inbox) > 0 && !time.Now().Before(p.inbox[0].due):
+	case waiting && !p.fromTheFuture(p.inbox[0]):
 		return p.read()
 	default:
-		write := p.Stamp(p.event(abi.Record{Kind: abi.Write, FD: 3, Result: 8, Digest: dice.Uint32()}))
-		return func() { p.send(write.Commit()) }
+		write := p.stamp(abi.Record{Kind: abi.Write, FD: 3, Result: 8, Digest: dice.Uint32()})
+		return func() { p.send(write()) }
 	}
 	return nil
 }
@@ -165,7 +175,7 @@ func (p *process) lose() {
 		w.counts["holes"]++
 	}
 	p.losing, p.epoch, p.lost = true, noEpoch, append(p.lost, write)
-	p.send(write)
+	p.send(p.note(write, time.Now()))
 }
 
 // scribble spoils whatever the agent has yet to read.
@@ -182,7 +192,14 @@ func (p *process) scribble() {
 
 func (p *process) send(write abi.Record) {
 	to := pick(p.dice, p.host.world.living...)
-	to.inbox = append(to.inbox, message{from: p.ID, write: write, epoch: p.epoch, due: time.Now().Add(p.dice.upTo(50 * time.Millisecond))})
+	if p.host.world.keptApart(p.host, to.host) {
+		to = p
+	}
+	after := p.after
+	if !p.truths[write.Seq].far(write.Time) {
+		after = max(after, write.Time)
+	}
+	to.inbox = append(to.inbox, message{from: p.ID, write: write, epoch: p.epoch, after: after, due: time.Now().Add(p.dice.upTo(50 * time.Millisecond))})
 }
 
 func (p *process) read() (commit func()) {
@@ -192,6 +209,41 @@ func (p *process) read() (commit func()) {
 	if m.epoch != p.epoch || m.epoch == noEpoch {
 		r.Flags, r.Data = r.Flags|abi.Kept, fmt.Appendf(nil, "%08x", m.write.Digest)
 	}
-	read := p.Stamp(p.event(r))
-	return func() { read.Commit() }
+	read := p.stamp(r)
+	p.after = max(p.after, m.after)
+	return func() { read() }
+}
+
+// stamp stamps an event now, and returns what commits it, which may stamp it again.
+func (p *process) stamp(r abi.Record) (commit func() abi.Record) {
+	stamped, when := p.Stamp(p.event(r)), time.Now()
+	return func() abi.Record {
+		if mono := stamped.Mono; stamped.Commit().Mono != mono {
+			when = time.Now()
+		}
+		return p.note(stamped.Record, when)
+	}
+}
+
+func (p *process) note(r abi.Record, when time.Time) abi.Record {
+	p.truths[r.Seq] = truth{when: when.UnixMicro(), after: p.after}
+	return r
+}
+
+func (p *process) fromTheFuture(m message) bool {
+	return m.write.Time >= p.Stamp(abi.Record{}).Time && m.write.Time-p.Now() > fleettime.MaxAhead.Microseconds()
+}
+
+// hearInHole reads all that has come, and answers. A tag from the future makes the hole, or draws it out.
+func (p *process) hearInHole() {
+	for _, m := range p.inbox {
+		if p.after = max(p.after, m.after); p.fromTheFuture(m) {
+			p.retry = max(p.retry, min(m.write.Time, p.Now()+longestHole.Microseconds())+1)
+			p.HearFar(p.retry)
+		} else {
+			p.Follow(m.write.Time)
+		}
+	}
+	p.inbox = nil
+	p.lose()
 }

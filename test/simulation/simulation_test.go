@@ -52,6 +52,10 @@ func TestSeeds(t *testing.T) {
 			all = append(all, seed)
 		}
 	}
+	runSeeds(t, all)
+}
+
+func runSeeds(t *testing.T, all []int) {
 	counts := map[string]int{}
 	runEach(t.Context(), build(t), all, func(seed int, output string, err error) {
 		if err != nil {

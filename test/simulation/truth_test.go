@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 
+	"reprise.dev/reprise/internal/fleettime"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/hostdir/hostdirtest"
 	"reprise.dev/reprise/internal/inspect"
@@ -28,6 +29,12 @@ func (w *world) eachEvent(from, to int64, visit func(p *process, r abi.Record, l
 	for _, id := range slices.Sorted(maps.Keys(w.processes)) {
 		p := w.processes[id]
 		for i, r := range slices.Concat(p.Logged, p.lost) {
+			// What is stamped ahead and given up is missed when it happened, give or take the
+			// clocks' skew, and as far as a host may be ahead and yet be believed.
+			from, to := from, to
+			if t, known := p.truths[r.Seq]; known && r.Time-t.when > fleettime.MaxAhead.Microseconds() {
+				r.Time, from, to = t.when, from+3e5, to-16e6
+			}
 			if r.Time < from || r.Time > to || r.Kind == abi.Start || r.Kind == abi.Checkpoint {
 				continue
 			}
@@ -103,8 +110,9 @@ func (w *world) verify(dir string) error {
 		p := w.processes[e.Process.ID]
 		write, holdsWrite := held[event{format.ProcessID(e.Peer), e.Sent}]
 		_, holdsLast := held[event{p.ID, e.Seq - 1}]
-		problem := ""
+		problem := w.misplaced(p, e.Record)
 		switch {
+		case problem != "":
 		case !p.did(e.Record):
 			problem = "never happened"
 		case e.Seq > e.Checkpoint && !holdsLast:

@@ -33,6 +33,9 @@ type world struct {
 
 	// A harsh world loses data for good, and so has holes. Any other must seal all of its time.
 	harsh bool
+	storm time.Duration
+
+	astray *straying // nil in most worlds
 
 	clusters []*cluster
 	hosts    []*host
@@ -43,14 +46,15 @@ type world struct {
 	tasks sync.WaitGroup
 
 	// mu guards all that changes in the world and its parts. Nobody sleeps while holding it.
-	mu        sync.Mutex
-	cuts      map[[2]*node]time.Time // until when nothing passes from one node to another
-	loss      float64                // the share of messages that are lost, until lossEnds
-	lossEnds  time.Time
-	processes map[format.ProcessID]*process // all that ever lived
-	living    []*process
-	story     strings.Builder
-	counts    map[string]int // how often each thing of note has happened
+	mu           sync.Mutex
+	astrayCutOff bool                   // the host that is astray can reach no recorder
+	cuts         map[[2]*node]time.Time // until when nothing passes from one node to another
+	loss         float64                // the share of messages that are lost, until lossEnds
+	lossEnds     time.Time
+	processes    map[format.ProcessID]*process // all that ever lived
+	living       []*process
+	story        strings.Builder
+	counts       map[string]int // how often each thing of note has happened
 }
 
 // A cluster is three recorders, and their etcd.
@@ -67,7 +71,7 @@ func newWorld(ctx context.Context, t *testing.T, seed uint64, keys config.Keys) 
 	must(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(folder) })
 	w := &world{
-		t: t, seed: seed, folder: folder, began: time.Now(), ctx: ctx,
+		t: t, seed: seed, folder: folder, began: time.Now(), storm: storm, ctx: ctx,
 		nodes: map[string]*node{}, cuts: map[[2]*node]time.Time{}, processes: map[format.ProcessID]*process{}, counts: map[string]int{},
 	}
 	dice := w.dice("world")
@@ -100,6 +104,9 @@ func newWorld(ctx context.Context, t *testing.T, seed uint64, keys config.Keys) 
 	if wild := w.dice("wild clock"); wild.chance(0.2) {
 		pick(wild, anyHost, anyRecorder)(w, wild).skew = pick(wild, -time.Hour, time.Hour)
 	}
+	if seed >= firstAstray {
+		w.goAstray()
+	}
 	w.operator = w.newNode("operator", w.clusters[0], config.RoleClient)
 	return w
 }
@@ -120,7 +127,7 @@ func (w *world) start() {
 }
 
 // calm is when the last fault has healed.
-func (w *world) calm() time.Time { return w.began.Add(storm) }
+func (w *world) calm() time.Time { return w.began.Add(w.storm) }
 
 func (w *world) stormy() bool { return time.Now().Before(w.calm()) }
 

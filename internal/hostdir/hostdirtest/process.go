@@ -67,6 +67,7 @@ func BornAs(t testing.TB, dir, name string, id format.ProcessID, monotonic func(
 	p.must(p.file.Truncate(int64(abi.RingHeader + size)))
 	p.Header = (*abi.Ring)(p.share(p.file, abi.RingHeader))
 	*p.Header = abi.Ring{Magic: abi.RingMagic, Process: uint64(p.ID), Size: size, Pid: uint64(os.Getpid()), Features: abi.Baseline}
+	p.Header.SetBack = atomic.LoadInt64(&p.host.SetBack)
 	boot, err := hostdir.BootID()
 	p.must(err)
 	copy(p.Header.Boot[:], boot)
@@ -154,6 +155,33 @@ func (p *Process) Lose(events uint64, cause string) {
 		done = atomic.CompareAndSwapUint64(&p.Header.Commit, s.commit, s.commit&^turns|(s.commit+1)&turns)
 	}
 	p.next += events
+}
+
+// Now is the fleet's time, as the host has it.
+func (p *Process) Now() int64 { return p.monotonic() + atomic.LoadInt64(&p.host.ClockOffset) }
+
+// HearFar loses the read of a tag that is too far in the future, in a hole that is to last until a time.
+func (p *Process) HearFar(until int64) {
+	p.Lose(1, abi.FarTag)
+	p.Header.LostCause = [128]byte{}
+	copy(p.Header.LostCause[:], abi.FarTag)
+	atomic.StoreInt64(&p.Header.Wary, until)
+}
+
+// Follow moves the process's clock past a tag's time, as a read does even when it is lost.
+func (p *Process) Follow(tag int64) { p.time = max(p.time, tag+1) }
+
+// Rewind opens a gap and lets stamps fall, if the host's clock has been set back since it last did.
+func (p *Process) Rewind() (did bool) {
+	setBack := atomic.LoadInt64(&p.host.SetBack)
+	if setBack == p.Header.SetBack {
+		return false
+	}
+	p.Lose(0, "the host's clock was set back")
+	p.time = 0
+	atomic.StoreUint64(&p.Header.Rewound, p.next)
+	atomic.StoreInt64(&p.Header.SetBack, setBack)
+	return true
 }
 
 // Recover commits the Hole that ends a gap. A Checkpoint or an Exit should follow.

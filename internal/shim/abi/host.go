@@ -109,6 +109,10 @@ type Host struct {
 	// Claim is where the range begins on which each process holds a read lock, of the sort that belongs
 	// to its open ring. It is this host's alone. ClaimLength gives the rest.
 	Claim int64
+
+	// When ClockOffset takes a far step back, SetBack rises, to Floor at least; and when it takes one
+	// forward, Leapt is the time that it comes to. Each is written before its step.
+	SetBack, Leapt int64
 }
 
 // ClaimLength returns the length of a process's claim, which is all that there is room to say of it.
@@ -172,6 +176,13 @@ type Ring struct {
 	Making uint64
 	Files  [2]OutputFile // stdout and stderr
 
+	// Wary is the time until which a tag that was more than MaxAhead ahead keeps the process in a hole.
+	Wary int64
+	// Stamps fall only when the Host's SetBack changes. The process then makes a hole, and notes in
+	// Rewound the first event that is stamped afresh, and after that, the SetBack that it has heeded.
+	Rewound uint64
+	SetBack int64
+
 	// Measurements, for the agent to export.
 	TagBytes     uint64 // bytes that tags added to what was sent
 	TaggedWrites uint64
@@ -221,3 +232,6 @@ type Listener struct {
 // that is further ahead is forged, or else its sender is in a hole too: an agent puts any process
 // in one that stamps half as far ahead.
 const LongestWait = 6
+
+// FarTag begins the cause of every hole in which such a tag came.
+const FarTag = "a tag came from too far in the future"

@@ -59,6 +59,9 @@ func (d *driver) keepCheckpoints(c *port.Call, idleUntil int64) {
 	if !d.begun {
 		return
 	}
+	if setBack := load(&host().SetBack); setBack != ring().SetBack {
+		d.rewind(setBack)
+	}
 	if k.copying {
 		d.tendCopier(c, idleUntil)
 	}
@@ -89,6 +92,18 @@ func (d *driver) keepCheckpoints(c *port.Call, idleUntil int64) {
 	default:
 		d.putOff(abi.Untracked)
 	}
+}
+
+// rewind lets stamps fall, once the agent has set back a clock that was far ahead. Otherwise they
+// would stay ahead, and each write would put its reader in a hole.
+func (d *driver) rewind(setBack int64) {
+	var cause kernel.Text
+	cause.Add("the host's clock was set back")
+	d.lose(&cause)
+	ring().Wary = min(ring().Wary, d.clock.fleet()+abi.LongestWait*host().MaxAhead)
+	d.log.time, d.checkpoints.retry = 0, ring().Wary
+	ring().Rewound = d.log.seq
+	ring().SetBack = setBack
 }
 
 // resident is how many bytes of the process's own memory exist.

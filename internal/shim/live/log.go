@@ -62,7 +62,7 @@ func (l *log) create(folder int64, setup *port.Setup) bool {
 	kernel.Call3(kernel.SysMadvise, ringAt, abi.RingHeader+2*size, kernel.MadvDontFork)
 
 	r := ring()
-	r.Magic, r.Size, r.Features = abi.RingMagic, l.size, l.features
+	r.Magic, r.Size, r.Features, r.SetBack = abi.RingMagic, l.size, l.features, load(&host().SetBack)
 	l.label(r, setup)
 	claim := kernel.ReadLock{Start: host().Claim, Length: abi.ClaimLength(r.Pid, l.process)}
 	kernel.Call3(kernel.SysFcntl, fd, kernel.FOpenSetLock, kernel.Addr(&claim)) // it matters only if the ring is deleted
@@ -180,9 +180,9 @@ func (l *log) lose(cause []byte, now int64) {
 		return
 	}
 	l.lost, l.lostFrom = true, l.seq
-	clear(l.cause[copy(l.cause[:len(l.cause)-1], cause):])
+	l.blame(cause)
 	r := ring()
-	r.LostFrom, r.LostCause = l.lostFrom, l.cause
+	r.LostFrom = l.lostFrom
 	for {
 		before := l.stamp(now)
 		l.lostAt, r.LostSince = l.time, l.time
@@ -190,6 +190,12 @@ func (l *log) lose(cause []byte, now int64) {
 			return
 		}
 	}
+}
+
+// blame sets the cause of the hole.
+func (l *log) blame(cause []byte) {
+	clear(l.cause[copy(l.cause[:len(l.cause)-1], cause):])
+	ring().LostCause = l.cause
 }
 
 // endHole records the open hole. The caller has made room for it, and a checkpoint or the exit

@@ -255,13 +255,16 @@ func (d *driver) hear(r *abi.Record, from *tag.Hello, t *tag.Tag) {
 	}
 	if t.Time >= d.log.time && t.Time-d.clock.fleet() > host().MaxAhead {
 		var cause kernel.Text
-		cause.Add("a tag came from too far in the future; the clock of process ")
+		cause.Add(abi.FarTag + "; the clock of process ")
 		cause.AddHex(from.Process, 16)
-		cause.Add(" is wrong")
+		cause.Add(" is wrong, or this one's")
 		d.lose(&cause)
+		d.log.blame(cause.Bytes()) // if it was in a hole already
 		// Whatever we do from now on may be an effect of that write, so the hole lasts until its time;
 		// but a forgery may not stop the recording for long.
 		d.checkpoints.retry = max(d.checkpoints.retry, min(t.Time, d.clock.fleet()+abi.LongestWait*host().MaxAhead)+1)
+		ring().Wary = d.checkpoints.retry
+		d.abandonCopier() // its checkpoint would end the hole
 		return
 	}
 	d.log.time = max(d.log.time, t.Time+1)

@@ -113,7 +113,8 @@ func (d *driver) begin() {
 // exit records the last event, and ends the process as the runtime asked.
 func (d *driver) exit(x *exchange) {
 	d.sockets.drain(&d.clock)
-	if d.log.lost && d.log.room(abi.RingBlock/2) {
+	// A hole that must outlast the process is left for the agent to end.
+	if d.log.lost && ring().Wary <= d.clock.fleet() && d.log.room(abi.RingBlock/2) {
 		d.endHole()
 	}
 	code := int64(x.call.Args[0])
