@@ -353,3 +353,26 @@ func TestPowerFailureWhileDroppingAPackLosesNoSurvivor(t *testing.T) {
 		shut(t, d)
 	}
 }
+
+// Some damage to an index shows only once it is in use. The index is then thrown away, and a power
+// failure that brought it back would take the disk out of service again, every time.
+func TestAnIndexThatWasThrownAwayStaysAway(t *testing.T) {
+	memory, it := vfs.NewCrashableMem(), packtest.Item("", 0, 100)
+	d := open(t, memory, "/disk")
+	store(t, d, it)
+	if err := d.index.Flush(); err != nil {
+		t.Fatal(err)
+	}
+	_ = d.check(pebble.ErrCorruption) // as a compaction would report it
+	shut(t, d)
+
+	crashed := memory.CrashClone(vfs.CrashCloneCfg{})
+	if left, _ := crashed.List("/disk/index"); len(left) > 0 { // with no folder, there is nothing to list
+		t.Errorf("the damaged index is back: %v", left)
+	}
+	d = open(t, crashed, "/disk")
+	defer shut(t, d)
+	if err := holds(d, it); err != nil {
+		t.Error(err)
+	}
+}
