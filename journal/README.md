@@ -54,3 +54,4 @@ For what was built, see [the architecture](../ARCHITECTURE.md). A test fails if 
 - [checking.md](checking.md): a truth that Reprise had no hand in, and the bugs that it showed.
 - [hardening.md](hardening.md): a majority that forgets, forged tags, and a replay's memory.
 - [last-write.md](last-write.md): whether a process that was killed as it printed had printed.
+- [deleted-folder.md](deleted-folder.md): a service that outlives its ring, and the seal that left it out.

@@ -52,9 +52,11 @@ type Options struct {
 	WallSkew time.Duration
 	Links    string // the path of a links file
 
-	// Only a simulation sets these, in place of the machine's disk and its monotonic clock, in µs.
+	// Only a simulation sets these, in place of the machine's disk, its monotonic clock in µs, and
+	// its list of locks.
 	FS        vfs.FS
 	Monotonic func() int64
+	Locks     string
 }
 
 type agent struct {
@@ -250,7 +252,8 @@ func (a *agent) openHostDir() (*hostdir.Dir, error) {
 	return hostdir.Open(a.HostDir, hostdir.Config{
 		Name: a.Host, Secret: secret, Cluster: uint64(place), Clusters: clusters, ClockOffset: a.clock.Offset(),
 		Epoch: a.Config.CheckpointEvery, Stagger: a.Config.Stagger(), MaxAhead: fleettime.MaxAhead,
-		RingSize: uint64(a.Config.RingSize), Spread: timeToSpread(a.Config), OutgrowAfter: a.Config.OutgrowAfter, Monotonic: a.Monotonic,
+		RingSize: uint64(a.Config.RingSize), Spread: timeToSpread(a.Config), OutgrowAfter: a.Config.OutgrowAfter,
+		Monotonic: a.Monotonic, Locks: a.Locks,
 		FirstPort: uint64(a.Config.CompanionPorts.First), LastPort: uint64(a.Config.CompanionPorts.Last),
 	})
 }

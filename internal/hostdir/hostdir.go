@@ -61,6 +61,8 @@ type Config struct {
 
 	// Monotonic, if not nil, stands in for CLOCK_MONOTONIC, in µs.
 	Monotonic func() int64
+	// Locks, if set, stands in for /proc/locks, which can take tens of milliseconds to read.
+	Locks string
 }
 
 func (c Config) withDefaults() Config {
@@ -69,6 +71,7 @@ func (c Config) withDefaults() Config {
 	c.MaxAhead = cmp.Or(c.MaxAhead, fleettime.MaxAhead)
 	c.RingSize = cmp.Or(c.RingSize, 64<<20)
 	c.FirstPort, c.LastPort = cmp.Or(c.FirstPort, 61000), cmp.Or(c.LastPort, 65535) // above the kernel's own range
+	c.Locks = cmp.Or(c.Locks, "/proc/locks")
 	if c.Monotonic == nil {
 		c.Monotonic = fleettime.Monotonic
 	}
@@ -92,6 +95,7 @@ type Dir struct {
 	pageFile fs.FileInfo
 
 	monotonic func() int64
+	locks     string
 
 	listed   []os.DirEntry // the listeners folder
 	listedAt time.Time     // its time of change then
@@ -110,7 +114,7 @@ func Open(path string, c Config) (*Dir, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Dir{path: path, boot: boot, monotonic: c.Monotonic}
+	d := &Dir{path: path, boot: boot, monotonic: c.Monotonic, locks: c.Locks}
 	if err := d.open(c); err != nil {
 		return nil, errors.Join(fmt.Errorf("host folder %s: %w", path, err), d.Close())
 	}

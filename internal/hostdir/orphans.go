@@ -61,7 +61,7 @@ func (d *Dir) Orphan() (pid int, err error) {
 // claims returns the length of each claim of this host's. The kernel shows locks of that sort to
 // every user, and in every namespace, as "1: OFDLCK ADVISORY READ -1 DEVICE:INODE FIRST LAST".
 func (d *Dir) claims() (lengths []int64, err error) {
-	locks, err := os.ReadFile("/proc/locks")
+	locks, err := os.ReadFile(d.locks)
 	claim := atomic.LoadInt64(&d.host.Claim)
 	first := fmt.Sprintf(" %d ", claim)
 	for line := range strings.Lines(string(locks)) {

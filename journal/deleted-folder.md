@@ -1,0 +1,32 @@
+# A host folder that is deleted under its services
+
+## The problem
+
+A host promises that it ran no process but those that it reports, and the agent learns of processes by listing their rings. The outside check deleted a host folder
+while a service that had just started lived on. The service went on writing to its unlinked ring, and on talking to others; the next agent found an empty folder, said that
+its past was lost, and promised the future. Four seconds were sealed without that service, and `check` passed. We had taken a lost folder to mean a restarted machine.
+
+## Options
+
+Only the last was built.
+
+| Option | Against it |
+|---|---|
+| The seal refuses a read from a process that no host reports | A process that talks only to the outside is still left out. |
+| The shim notices that its ring has no name, and leaves a marker | Either a system call for each event, or a time in which it has not yet noticed. It must also write in a folder that someone is deleting. |
+| The agent looks for deleted rings in `/proc/*/maps` | It may not read those of other users, nor see other pods. |
+| **Each process holds a lock that names its host, and the agent reads `/proc/locks`** | A read took 30 to 40 ms at a load of 60 on 32 cores, and the list is not a snapshot. |
+
+The lock is one that belongs to an open file, since the kernel lists that sort in every namespace. Its range begins at a hash of the fleet's secret and the host's name, and its length
+holds the pid and half of the process's id. A lock with no ring is an orphan. While one lives, the host's summaries still carry everyone else's events, but promise nothing and name it,
+so the time is broken and not merely open. The list is read when an agent starts, and then only while there is an orphan; an empty answer is believed the third time.
+An agent that sees its own page go stops, since rings that it never saw may have gone too.
+
+## What went wrong
+
+Tests that restart an agent thousands of times paid for those reads: the collector's took 30 to 43 s in place of 8. They are now given an empty list.
+
+## What is not caught
+
+A service that runs as stock Go because it found no agent has no page to learn the range from, so its marker can be deleted unnoticed. So can the ring alone, and not the page, of a process
+that no agent has yet seen, if it dies before an agent next starts. And a sandbox with no `/proc/locks` shows no orphans.
