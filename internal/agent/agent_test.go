@@ -20,6 +20,7 @@ import (
 	"reprise.dev/reprise/internal/cli"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/hostdir/hostdirtest"
+	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/recorder/recordertest"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -33,15 +34,6 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
-var check, eventually = recordertest.Check, recordertest.Eventually
-
 // A node is an agent or a recorder, in a process of its own.
 type node struct {
 	t            *testing.T
@@ -51,19 +43,19 @@ type node struct {
 }
 
 func (n *node) start() *node {
-	check(n.t, os.RemoveAll(filepath.Join(n.dir, "ready")))
+	must.Do(n.t, os.RemoveAll(filepath.Join(n.dir, "ready")))
 	n.cmd = exec.Command(os.Args[0], n.args...)
 	n.cmd.Stderr, n.cmd.SysProcAttr = n.t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	check(n.t, n.cmd.Start())
+	must.Do(n.t, n.cmd.Start())
 	return n
 }
 
 func (n *node) awaitReady() *node {
-	eventually(n.t, "starting", func() error { _, err := os.Stat(filepath.Join(n.dir, "ready")); return err })
+	must.Eventually(n.t, "starting", func() error { _, err := os.Stat(filepath.Join(n.dir, "ready")); return err })
 	return n
 }
 
-func (n *node) signal(s syscall.Signal) { check(n.t, n.cmd.Process.Signal(s)) }
+func (n *node) signal(s syscall.Signal) { must.Do(n.t, n.cmd.Process.Signal(s)) }
 
 func (n *node) kill() *node {
 	if n.cmd != nil {
@@ -88,7 +80,7 @@ func start(t *testing.T, clusters ...string) *fleet {
 	t.Parallel()
 	f := &fleet{Fleet: recordertest.New(t, clusters...), t: t}
 	f.Config.CutEvery, f.Config.CheckpointEvery = 100*time.Millisecond, time.Second
-	check(t, f.Config.Save(f.Path))
+	must.Do(t, f.Config.Save(f.Path))
 	for _, cluster := range f.Config.Clusters {
 		for _, r := range cluster.Recorders {
 			f.recorders = append(f.recorders, f.node(r.Name, "recorder", "--name", r.Name).start())
@@ -116,7 +108,7 @@ func (f *fleet) summaries() (all []*format.Summary, err error) {
 	listing, err := f.us.List(f.t.Context(), client.TopicSummaries, 0, math.MaxInt64)
 	for _, e := range listing.Entries {
 		if len(e.Disks) >= f.us.Quorum() {
-			all = append(all, must(format.ParseSummary(e.Summary)))
+			all = append(all, must.Get(format.ParseSummary(e.Summary)))
 		}
 	}
 	return all, err
@@ -178,7 +170,7 @@ func (f *fleet) compare(s *service, summary *format.Summary, events, images map[
 		if err != nil {
 			return err
 		}
-		records := must(format.ParseLog(chunk)).Records(s.ID)
+		records := must.Get(format.ParseLog(chunk)).Records(s.ID)
 		for r := new(abi.Record); records.Next(r); events[r.Seq] = true {
 			if live := s.Logged[r.Seq]; r.Time != live.Time || r.Result != live.Result || !bytes.Equal(r.Data, live.Data) {
 				f.t.Fatalf("stored %+v for %+v", r, live)
@@ -224,11 +216,11 @@ func TestNothingIsLostAsNodesAreKilledAndFrozen(t *testing.T) {
 		}
 		moment()
 	}
-	eventually(t, "shipping", func() error { return f.stored(s) })
+	must.Eventually(t, "shipping", func() error { return f.stored(s) })
 	if ahead := time.Until(time.UnixMicro(s.Logged[len(s.Logged)-1].Time)); ahead > time.Minute {
 		t.Errorf("the host's wall clock dragged its stamps %v ahead", ahead)
 	}
-	eventually(t, "the roster, after all that", func() error { _, err := f.us.Join(t.Context(), "another"); return err })
+	must.Eventually(t, "the roster, after all that", func() error { _, err := f.us.Join(t.Context(), "another"); return err })
 }
 
 func TestShippingGoesOnPastAFrozenRecorder(t *testing.T) {
@@ -236,20 +228,20 @@ func TestShippingGoesOnPastAFrozenRecorder(t *testing.T) {
 	s := newService(t, f.agent("host", "us"))
 	f.recorders[0].signal(syscall.SIGSTOP)
 	s.work(2 * time.Second)
-	eventually(t, "shipping", func() error { return f.stored(s) })
+	must.Eventually(t, "shipping", func() error { return f.stored(s) })
 }
 
 func TestAKnownHostRecordsWithEveryRecorderDown(t *testing.T) {
 	f := start(t, "us")
 	agent := f.agent("host", "us")
 	s := newService(t, agent)
-	eventually(t, "shipping", func() error { return f.stored(s) })
+	must.Eventually(t, "shipping", func() error { return f.stored(s) })
 	for _, r := range f.recorders {
 		r.kill()
 	}
 	agent.kill().start().awaitReady()
 	s.work(time.Second)
-	eventually(t, "emptying the ring", func() error {
+	must.Eventually(t, "emptying the ring", func() error {
 		if s.Header.Tail == 0 {
 			return errors.New("nothing was freed")
 		}
@@ -257,11 +249,11 @@ func TestAKnownHostRecordsWithEveryRecorderDown(t *testing.T) {
 	})
 
 	// One comes back empty and one not at all, which leaves a quorum of disks and none for etcd.
-	check(t, os.RemoveAll(f.recorders[0].dir))
+	must.Do(t, os.RemoveAll(f.recorders[0].dir))
 	f.recorders[0].start()
 	f.recorders[1].start()
 	agent.kill().start()
-	eventually(t, "shipping", func() error { return f.stored(s) })
+	must.Eventually(t, "shipping", func() error { return f.stored(s) })
 }
 
 func TestAnAgentThatIsStoppedShipsWhatItHas(t *testing.T) {
@@ -271,23 +263,23 @@ func TestAnAgentThatIsStoppedShipsWhatItHas(t *testing.T) {
 	s.work(200 * time.Millisecond)
 	s.checkpoint()
 	agent.signal(syscall.SIGTERM)
-	check(t, agent.cmd.Wait())
+	must.Do(t, agent.cmd.Wait())
 	agent.cmd = nil
-	eventually(t, "shipping", func() error { return f.stored(s) })
+	must.Eventually(t, "shipping", func() error { return f.stored(s) })
 }
 
 func TestALossIsOwnedUpTo(t *testing.T) {
 	for name, harm := range map[string]func(t *testing.T, agent *node){
-		"the spool is lost": func(t *testing.T, agent *node) { check(t, os.RemoveAll(agent.dir)) },
+		"the spool is lost": func(t *testing.T, agent *node) { must.Do(t, os.RemoveAll(agent.dir)) },
 		"the host is lost": func(t *testing.T, agent *node) {
-			check(t, errors.Join(os.RemoveAll(agent.dir), os.RemoveAll(agent.hostDir)))
+			must.Do(t, errors.Join(os.RemoveAll(agent.dir), os.RemoveAll(agent.hostDir)))
 		},
 		"the spool is damaged": func(t *testing.T, agent *node) {
-			for _, path := range must(filepath.Glob(agent.dir + "/spool/*")) {
-				file := must(os.OpenFile(path, os.O_WRONLY, 0))
-				size := must(file.Seek(0, io.SeekEnd))
-				must(file.WriteAt(make([]byte, size/4), size/2))
-				check(t, file.Close())
+			for _, path := range must.Get(filepath.Glob(agent.dir + "/spool/*")) {
+				file := must.Get(os.OpenFile(path, os.O_WRONLY, 0))
+				size := must.Get(file.Seek(0, io.SeekEnd))
+				must.Get(file.WriteAt(make([]byte, size/4), size/2))
+				must.Do(t, file.Close())
 			}
 		},
 	} {
@@ -306,7 +298,7 @@ func TestALossIsOwnedUpTo(t *testing.T) {
 				r.start()
 			}
 			agent.start()
-			eventually(t, "a summary that tells of the loss", func() error {
+			must.Eventually(t, "a summary that tells of the loss", func() error {
 				summaries, _ := f.summaries()
 				if !slices.ContainsFunc(summaries, func(s *format.Summary) bool { return s.Lost != "" }) {
 					return fmt.Errorf("none among %d", len(summaries))
@@ -325,7 +317,7 @@ func TestALossIsOwnedUpTo(t *testing.T) {
 func TestACheckpointThatIsPutOffIsReported(t *testing.T) {
 	f := start(t, "us")
 	newService(t, f.agent("host", "us")).Header.Delayed = abi.Untracked
-	eventually(t, "hearing of it", func() error {
+	must.Eventually(t, "hearing of it", func() error {
 		health := f.us.Health(t.Context())[0].GetAgents()
 		if len(health) == 0 || !strings.Contains(health[0].GetProblem(), "by service because "+abi.Untracked.String()) {
 			return fmt.Errorf("the recorder has heard %v", health)

@@ -13,6 +13,7 @@ import (
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/hostdir"
 	"reprise.dev/reprise/internal/hostdir/hostdirtest"
+	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
@@ -27,12 +28,12 @@ func read[T any](path string) (v T, err error) {
 func TestNewsCrossesClusters(t *testing.T) {
 	f := start(t, "us", "eu")
 	links := f.Dir("links.json")
-	check(t, config.Links{}.Save(links))
+	must.Do(t, config.Links{}.Save(links))
 	here, there := f.agent("here", "us"), f.agent("there", "eu", "--links", links)
 	awaitPage := func(what string, holds func(abi.Host) bool) {
 		t.Helper()
-		eventually(t, what, func() error {
-			if page := must(read[abi.Host](filepath.Join(there.hostDir, "host"))); !holds(page) {
+		must.Eventually(t, what, func() error {
+			if page := must.Get(read[abi.Host](filepath.Join(there.hostDir, "host"))); !holds(page) {
 				return fmt.Errorf("links %v, fenced %v", page.Links[:2], page.Fenced[:2])
 			}
 			return nil
@@ -47,12 +48,12 @@ func TestNewsCrossesClusters(t *testing.T) {
 		if name == neighbours {
 			l.Process++
 		}
-		file := must(os.Create(filepath.Join(here.hostDir, "listeners", name)))
+		file := must.Get(os.Create(filepath.Join(here.hostDir, "listeners", name)))
 		defer file.Close()
-		check(t, binary.Write(file, binary.LittleEndian, l))
-		check(t, syscall.Flock(int(file.Fd()), syscall.LOCK_EX))
+		must.Do(t, binary.Write(file, binary.LittleEndian, l))
+		must.Do(t, syscall.Flock(int(file.Fd()), syscall.LOCK_EX))
 	}
-	eventually(t, "a listener on another machine", func() error {
+	must.Eventually(t, "a listener on another machine", func() error {
 		l, err := read[abi.Listener](filepath.Join(there.hostDir, "listeners", public))
 		if err == nil && (l.Companion != 61007 || l.Remote == 0) {
 			t.Fatalf("heard of %+v", l)
@@ -65,11 +66,11 @@ func TestNewsCrossesClusters(t *testing.T) {
 		}
 	}
 
-	check(t, config.Links{{From: "us", To: "eu", Delay: 40 * time.Millisecond}}.Save(links))
+	must.Do(t, config.Links{{From: "us", To: "eu", Delay: 40 * time.Millisecond}}.Save(links))
 	awaitPage("a link", func(h abi.Host) bool { return h.Links[0].Delay == 40_000 })
 
 	here.signal(syscall.SIGSTOP)
-	eventually(t, "fencing", func() error { _, err := f.us.Fence(t.Context(), "here", 1); return err })
+	must.Eventually(t, "fencing", func() error { _, err := f.us.Fence(t.Context(), "here", 1); return err })
 	awaitPage("a fence", func(h abi.Host) bool { return h.Fenced[0] == hostdir.HostID("here") })
 	here.signal(syscall.SIGCONT)
 	awaitPage("the host's return", func(h abi.Host) bool { return h.Fenced[0] == 0 })

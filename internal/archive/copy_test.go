@@ -12,18 +12,12 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/recorder/recordertest"
 	"reprise.dev/reprise/internal/roster"
 	"reprise.dev/reprise/internal/seal"
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 // A history is two hosts' summaries on real recorders, and an archive of them.
 type history struct {
@@ -42,7 +36,7 @@ func newHistory(t *testing.T) *history {
 	h := &history{T: t, fleet: recordertest.Start(t, "us")}
 	h.live = seal.Manifest{Cluster: "us", Stored: map[string]int64{}, Roster: roster.Roster{}.Join("a", began-1).Join("b", began-1).Close(began + 60*minute)}
 	h.copier = &Copier{
-		Archive: must(Open("mem://", h.fleet.Dial(config.RoleRecorder).Cluster("us"))), Log: slog.New(slog.DiscardHandler),
+		Archive: must.Get(Open("mem://", h.fleet.Dial(config.RoleRecorder).Cluster("us"))), Log: slog.New(slog.DiscardHandler),
 		Latest: func(context.Context, *client.Cluster) (seal.Manifest, error) { return h.live, nil },
 	}
 	h.reader = &Archive{h.fleet.Dial(config.RoleClient).Cluster("us"), h.copier.bucket}
@@ -67,14 +61,14 @@ func (h *history) promise(host string, lengths ...int64) {
 func (h *history) copyUntil(done func(Mark) bool) Mark {
 	ctx := h.Context()
 	for deadline := time.Now().Add(2 * time.Minute); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		must(h.copier.Turn(ctx, must(h.copier.Mark(ctx))))
-		mark := must(h.reader.Mark(ctx))
+		must.Get(h.copier.Turn(ctx, must.Get(h.copier.Mark(ctx))))
+		mark := must.Get(h.reader.Mark(ctx))
 		for i, s := range h.summaries {
 			if !seal.Vouches(mark.Manifest.Stored[s.Host], s) && s.Since >= mark.Through {
 				continue
 			}
 			found := false
-			for _, it := range must(h.reader.Summaries(ctx, s.Time, s.Time)) {
+			for _, it := range must.Get(h.reader.Summaries(ctx, s.Time, s.Time)) {
 				found = found || bytes.Equal(it.Summary, s.Encode())
 			}
 			if log, err := h.reader.Get(ctx, s.Log); !found || string(log) != fmt.Sprint("log ", i) {

@@ -15,6 +15,7 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/recorder/api"
 	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/recorder/recordertest"
@@ -43,7 +44,7 @@ func newPast(t *testing.T) past {
 	f := recordertest.Start(t, "us")
 	f.Config.CheckpointEvery = time.Minute
 	c, err := Open(f.Config)
-	check(t, err)
+	must.Do(t, err)
 	t.Cleanup(c.Close)
 	p := past{c, f, time.Now().UnixMicro() - 121*minute}
 
@@ -74,20 +75,13 @@ func newPast(t *testing.T) past {
 			flush(to)
 		}
 	}
-	check(t, f.DialInsider().Cluster("us").Put(t.Context(), items...))
+	must.Do(t, f.DialInsider().Cluster("us").Put(t.Context(), items...))
 	text := seal.Manifest{
 		Cluster: "us", Stored: map[string]int64{"h": promised},
 		Roster: roster.Roster{Through: promised, Members: []roster.Member{{Host: "h", Since: p.began}}},
 	}.Encode()
-	check(t, f.Dial(config.RoleRecorder).Cluster("us").Put(t.Context(), client.Item{ID: format.Sum(text), Topic: client.TopicManifests, Time: promised, Summary: text}))
+	must.Do(t, f.Dial(config.RoleRecorder).Cluster("us").Put(t.Context(), client.Item{ID: format.Sum(text), Topic: client.TopicManifests, Time: promised, Summary: text}))
 	return p
-}
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func TestReadsAsMuchAsASpanNeedsAndNoMore(t *testing.T) {
@@ -107,9 +101,9 @@ func TestReadsAsMuchAsASpanNeedsAndNoMore(t *testing.T) {
 		{"after it", 91.2, 92, seal.Sealed, 40},
 	} {
 		v, err := p.look(t.Context())
-		check(t, err)
+		must.Do(t, err)
 		verdict, err := p.judge(t.Context(), v, p.at(c.from), p.at(c.to))
-		check(t, err)
+		must.Do(t, err)
 		span := verdict.Span(p.at(c.from), p.at(c.to))
 		if span.State != c.state || len(p.parsed) > c.most {
 			t.Errorf("%s: read %d summaries, and found %+v", c.name, len(p.parsed), span)
@@ -118,7 +112,7 @@ func TestReadsAsMuchAsASpanNeedsAndNoMore(t *testing.T) {
 			t.Errorf("%s: the window would be empty", c.name)
 		}
 		verdict, err = p.glance(t.Context(), v, span.From, span.To)
-		check(t, err)
+		must.Do(t, err)
 		if glanced := verdict.Span(span.From, span.To); glanced.State != c.state {
 			t.Errorf("%s: a glance found %+v", c.name, glanced)
 		}
@@ -129,14 +123,14 @@ func TestSpansAreTheSameFromStoredSeals(t *testing.T) {
 	p := newPast(t)
 	for _, round := range []string{"from the evidence", "from the seals"} {
 		spans, err := p.Spans(t.Context(), 24*time.Hour)
-		check(t, err)
+		must.Do(t, err)
 		want := []seal.Span{{From: p.began + 1}, {From: p.at(90) + 1, State: seal.Broken}, {From: p.at(91) + 2}, {From: p.at(120) + 1, State: seal.Open}}
 		if !slices.EqualFunc(spans, want, func(a, b seal.Span) bool { return a.From == b.From && a.State == b.State }) {
 			t.Fatalf("%s: got %+v\nwant %+v", round, spans, want)
 		}
 	}
 	status, err := p.Status(t.Context())
-	check(t, err)
+	must.Do(t, err)
 	if status.SealedThrough != p.at(120) || !slices.ContainsFunc(status.Unsealed.Waits, func(w seal.Wait) bool { return w.Host == "h" }) {
 		t.Errorf("status is %+v", status)
 	}
@@ -168,7 +162,7 @@ func TestPullThatFailsLeavesNothing(t *testing.T) {
 func TestOneRecorderIsReadWhileTheOthersAreSilent(t *testing.T) {
 	t.Parallel()
 	p := newPast(t)
-	recordertest.Eventually(t, "a whole copy", func() error {
+	must.Eventually(t, "a whole copy", func() error {
 		for topic, n := range map[string]int{client.TopicManifests: 1, client.TopicSummaries: 1190} {
 			listing, err := p.fleet.Clusters[0].Recorders[2].List(t.Context(), &api.ListRequest{Topic: topic, To: math.MaxInt64, Brief: true})
 			if len(listing.GetLabels()) < n {
@@ -180,15 +174,15 @@ func TestOneRecorderIsReadWhileTheOthersAreSilent(t *testing.T) {
 	for _, r := range p.recorders.Config.Clusters[0].Recorders[:2] {
 		p.recorders.Stop(r.Name)
 		silent, err := net.Listen("tcp", r.Address)
-		check(t, err)
+		must.Do(t, err)
 		defer silent.Close()
 	}
 	p.fleet.Close()
 
 	v, err := p.look(t.Context())
-	check(t, err)
+	must.Do(t, err)
 	verdict, err := p.judge(t.Context(), v, p.at(5.2), p.at(5.3))
-	check(t, err)
+	must.Do(t, err)
 	if span := verdict.Span(p.at(5.2), p.at(5.3)); span.State != seal.Sealed {
 		t.Errorf("found %+v", span)
 	}
@@ -215,9 +209,9 @@ func TestPullReplacesOnlyWhatCanBeHadAgain(t *testing.T) {
 			Version: format.Version, From: p.at(c.from), To: p.at(c.to), Derived: c.derived,
 			Processes: []*window.Process{{Process: format.Process{ID: c.process}}},
 		})
-		check(t, err)
-		check(t, os.WriteFile(filepath.Join(dir, "manifest.json"), text, 0o600))
-		check(t, os.WriteFile(filepath.Join(dir, "manifest.b3"), fmt.Appendln(nil, format.Sum(text)), 0o600))
+		must.Do(t, err)
+		must.Do(t, os.WriteFile(filepath.Join(dir, "manifest.json"), text, 0o600))
+		must.Do(t, os.WriteFile(filepath.Join(dir, "manifest.b3"), fmt.Appendln(nil, format.Sum(text)), 0o600))
 		// There are no chunks, so a pull that is let through fails for want of them.
 		_, _, err = p.Pull(t.Context(), Request{Dir: dir, Span: func(int64) (int64, int64) { return p.at(5.2), p.at(6.2) }})
 		if errors.Is(err, client.ErrAbsent) != c.replaced || strings.Contains(fmt.Sprint(err), "the only copy") == c.replaced {

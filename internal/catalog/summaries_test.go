@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/recorder/api"
 	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/recorder/recordertest"
@@ -16,14 +17,14 @@ func TestListingHasWhatItsSenderLacks(t *testing.T) {
 	f := recordertest.Start(t, "us")
 	cluster := f.DialInsider().Cluster("us")
 	c, err := Open(f.Config)
-	check(t, err)
+	must.Do(t, err)
 	defer c.Close()
 	for i, holder := range cluster.Recorders { // repair takes half a second to spread each
 		text := (&format.Summary{Host: "h", Cluster: "us", Time: int64(i + 1)}).Encode()
 		item, err := cluster.Wrap(client.Item{ID: format.Sum(text), Topic: client.TopicSummaries, Time: int64(i + 1), Summary: text})
-		check(t, err)
+		must.Do(t, err)
 		_, err = holder.Put(t.Context(), &api.PutRequest{Items: []*api.Item{item}})
-		check(t, err)
+		must.Do(t, err)
 		v := &view{manifests: []seal.Manifest{{Stored: map[string]int64{"h": 9}}}, failures: []error{nil}, copies: []Copied{{}}}
 		c.listed = seal.Stretch{}
 		for _, listing := range []string{"first", "repeated"} {
@@ -46,11 +47,11 @@ func TestClusterThatFallsSilentIsGivenUpOn(t *testing.T) {
 	f := recordertest.New(t, "us")
 	f.Config.Network = blackHole{}
 	c, err := Open(f.Config)
-	check(t, err)
+	must.Do(t, err)
 	defer c.Close()
 	v := &view{manifests: []seal.Manifest{{Stored: map[string]int64{"h": 9}}}, failures: []error{nil}, copies: []Copied{{}}}
 	_, err = c.summaries(t.Context(), v, 1, 9)
-	check(t, err)
+	must.Do(t, err)
 	if got, want := v.failures[0], errSilent(c.fleet.Clusters[0]); got == nil || got.Error() != want.Error() {
 		t.Errorf("the cluster failed with %v", got)
 	}

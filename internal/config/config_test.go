@@ -15,6 +15,8 @@ import (
 
 	"filippo.io/age"
 	"github.com/google/go-cmp/cmp"
+
+	"reprise.dev/reprise/internal/must"
 )
 
 const sample = `checkpoint_every: 5s
@@ -38,15 +40,8 @@ func load(t testing.TB, text string) (*Config, error) {
 	return Load(path)
 }
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func TestSavedConfigLoadsTheSame(t *testing.T) {
-	c := must(load(t, sample))
+	c := must.Get(load(t, sample))
 	if c.CheckpointEvery != 5*time.Second || c.RingSize != 8<<20 || c.CompanionPorts.First != 61000 {
 		t.Errorf("settings and defaults: %+v", c.Recording)
 	}
@@ -58,7 +53,7 @@ func TestSavedConfigLoadsTheSame(t *testing.T) {
 	if err := c.Save(path); err != nil {
 		t.Fatal(err)
 	}
-	if diff := cmp.Diff(c, must(Load(path))); diff != "" {
+	if diff := cmp.Diff(c, must.Get(Load(path))); diff != "" {
 		t.Error(diff)
 	}
 }
@@ -105,19 +100,19 @@ func newKeys(t *testing.T) Keys {
 
 func TestKeysAreNeverOverwritten(t *testing.T) {
 	k := newKeys(t)
-	secret, hashKey := must(k.Secret()), must(k.HashKey())
-	if k.Generate() == nil || must(k.Secret()) != secret || must(k.HashKey()) != hashKey {
+	secret, hashKey := must.Get(k.Secret()), must.Get(k.HashKey())
+	if k.Generate() == nil || must.Get(k.Secret()) != secret || must.Get(k.HashKey()) != hashKey {
 		t.Error("a second Generate was not refused")
 	}
-	if other := newKeys(t); must(other.Secret()) == secret || must(other.HashKey()) == hashKey {
+	if other := newKeys(t); must.Get(other.Secret()) == secret || must.Get(other.HashKey()) == hashKey {
 		t.Error("two fleets share a secret")
 	}
 }
 
 func TestIdentityOpensWhatRecipientCloses(t *testing.T) {
 	k := newKeys(t)
-	closed := must(age.EncryptReader(strings.NewReader("cargo"), must(k.Recipient())))
-	if got := must(io.ReadAll(must(age.Decrypt(closed, must(k.Identity()))))); string(got) != "cargo" {
+	closed := must.Get(age.EncryptReader(strings.NewReader("cargo"), must.Get(k.Recipient())))
+	if got := must.Get(io.ReadAll(must.Get(age.Decrypt(closed, must.Get(k.Identity()))))); string(got) != "cargo" {
 		t.Errorf("got %q", got)
 	}
 }
@@ -128,28 +123,28 @@ func TestRecorderAdmitsOnlyItsFleet(t *testing.T) {
 		a, b := net.Pipe()
 		defer a.Close()
 		go func() { _, _ = io.Copy(io.Discard, tls.Client(b, client)); _, _ = io.Copy(io.Discard, b) }()
-		server := tls.Server(a, must(k.ServerTLS()))
+		server := tls.Server(a, must.Get(k.ServerTLS()))
 		if server.Handshake() != nil {
 			return ""
 		}
 		return CallerOf(new(server.ConnectionState())).Role
 	}
 	for _, role := range sharedRoles {
-		if got := admitted(must(k.ClientTLS(role))); got != role {
+		if got := admitted(must.Get(k.ClientTLS(role))); got != role {
 			t.Errorf("%s was admitted as %q", role, got)
 		}
 	}
-	stranger := must(k.AgentTLS("host"))
+	stranger := must.Get(k.AgentTLS("host"))
 	if got := admitted(stranger); got != RoleAgent {
 		t.Errorf("an agent was admitted as %q", got)
 	}
-	issuer := must(tls.LoadX509KeyPair(k.path(issuerFile), k.path(issuerFile)))
-	usurper := must(holder{issuer.Leaf, issuer.PrivateKey.(crypto.Signer)}.sign(template(string(RoleRecorder))))
+	issuer := must.Get(tls.LoadX509KeyPair(k.path(issuerFile), k.path(issuerFile)))
+	usurper := must.Get(holder{issuer.Leaf, issuer.PrivateKey.(crypto.Signer)}.sign(template(string(RoleRecorder))))
 	stranger.Certificates = []tls.Certificate{{Certificate: [][]byte{usurper.cert.Raw, issuer.Leaf.Raw}, PrivateKey: usurper.key}}
 	if got := admitted(stranger); got != "" {
 		t.Errorf("the issuer of hosts made a %q", got)
 	}
-	stranger.Certificates = must(newKeys(t).AgentTLS("host")).Certificates
+	stranger.Certificates = must.Get(newKeys(t).AgentTLS("host")).Certificates
 	if got := admitted(stranger); got != "" {
 		t.Errorf("another fleet's agent was admitted as %q", got)
 	}
@@ -168,12 +163,12 @@ func TestAHostNeedsItsOwnFile(t *testing.T) {
 }
 
 func TestCutIsOneWayAndExpires(t *testing.T) {
-	c, now := must(load(t, sample)), time.Now()
+	c, now := must.Get(load(t, sample)), time.Now()
 	path := filepath.Join(t.TempDir(), "links.json")
 	if err := (Links{{From: "us", To: "eu", Delay: 40 * time.Millisecond, Cut: true, Until: now.Add(time.Second)}}).Save(path); err != nil {
 		t.Fatal(err)
 	}
-	links := must(ReadLinks(path))
+	links := must.Get(ReadLinks(path))
 	if l := links.Into(c, "eu", now)[0]; l.Delay != 40_000 || l.Cut == 0 {
 		t.Errorf("us to eu: %+v", l)
 	}

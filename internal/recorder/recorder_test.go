@@ -14,20 +14,12 @@ import (
 	"lukechampine.com/blake3"
 
 	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/recorder/api"
 	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/recorder/recordertest"
 	"reprise.dev/reprise/internal/roster"
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
-var check, eventually = recordertest.Check, recordertest.Eventually
 
 // put stores n items, at times from first on.
 func put(t *testing.T, c *client.Cluster, first, n int) (items []client.Item) {
@@ -36,14 +28,14 @@ func put(t *testing.T, c *client.Cluster, first, n int) (items []client.Item) {
 		body := bytes.Repeat(fmt.Appendf(nil, "secret cargo %d;", i), 1+rand.IntN(500))
 		items = append(items, client.Item{ID: blake3.Sum256(body), Topic: "t", Time: int64(i), Summary: fmt.Append(nil, i), Body: body})
 	}
-	check(t, c.Put(t.Context(), items...))
+	must.Do(t, c.Put(t.Context(), items...))
 	return items
 }
 
 // awaitWhole waits until every recorder, asked alone, hands over a sound copy of every item.
 func awaitWhole(t *testing.T, c *client.Cluster, items []client.Item) {
 	t.Helper()
-	eventually(t, "three sound copies", func() error {
+	must.Eventually(t, "three sound copies", func() error {
 		for _, r := range c.Recorders {
 			for _, it := range items {
 				got, err := r.Get(t.Context(), &api.GetRequest{Id: it.ID[:]})
@@ -67,25 +59,25 @@ func TestItemsAreFoundByIDAndByTime(t *testing.T) {
 	items := put(t, c, 0, 50)
 	awaitWhole(t, c, items)
 	for _, it := range items {
-		if got := must(c.Get(t.Context(), it.ID)); !bytes.Equal(got, it.Body) {
+		if got := must.Get(c.Get(t.Context(), it.ID)); !bytes.Equal(got, it.Body) {
 			t.Fatalf("item %d came back changed", it.Time)
 		}
 	}
-	listing := must(c.List(t.Context(), "t", 10, 19))
+	listing := must.Get(c.List(t.Context(), "t", 10, 19))
 	if len(listing.Entries) != 10 || listing.Entries[0].Time != 10 || string(listing.Entries[9].Summary) != "19" {
 		t.Errorf("listed %+v", listing)
 	}
-	if last := must(c.Last(t.Context(), "t", 30, 2)).Entries; len(last) != 2 || last[1].Time != 30 || len(last[1].Disks) < 2 {
+	if last := must.Get(c.Last(t.Context(), "t", 30, 2)).Entries; len(last) != 2 || last[1].Time != 30 || len(last[1].Disks) < 2 {
 		t.Errorf("the last two are %+v", last)
 	}
-	eventually(t, "an item that was never stored", func() error {
+	must.Eventually(t, "an item that was never stored", func() error {
 		if _, err := c.Get(t.Context(), client.ID{1}); !errors.Is(err, client.ErrAbsent) {
 			return fmt.Errorf("got %w", err)
 		}
 		return nil
 	})
-	for _, path := range must(filepath.Glob(filepath.Join(f.Dir("us-1"), "packs", "*"))) {
-		if bytes.Contains(must(os.ReadFile(path)), []byte("secret cargo")) {
+	for _, path := range must.Get(filepath.Glob(filepath.Join(f.Dir("us-1"), "packs", "*"))) {
+		if bytes.Contains(must.Get(os.ReadFile(path)), []byte("secret cargo")) {
 			t.Errorf("%s holds a body in the clear", path)
 		}
 	}
@@ -98,7 +90,7 @@ func TestRecordersRefuseWhatTheyShould(t *testing.T) {
 		"a changed summary": func(it *api.Item) { it.Label.Summary = []byte("forged") },
 		"no label":          func(it *api.Item) { it.Label = nil },
 	} {
-		it := must(c.Wrap(client.Item{ID: client.ID{1}, Body: []byte("x")}))
+		it := must.Get(c.Wrap(client.Item{ID: client.ID{1}, Body: []byte("x")}))
 		spoil(it)
 		if _, err := c.Recorders[0].Put(t.Context(), &api.PutRequest{Items: []*api.Item{it}}); err == nil {
 			t.Errorf("an item with %s was taken", name)
@@ -123,7 +115,7 @@ func TestOneDiskIsNoQuorum(t *testing.T) {
 	}
 
 	// Nor is one disk that answers under two names.
-	check(t, os.WriteFile(filepath.Join(f.Dir("us-2"), "identity"), must(os.ReadFile(filepath.Join(f.Dir("us-3"), "identity"))), 0o600))
+	must.Do(t, os.WriteFile(filepath.Join(f.Dir("us-2"), "identity"), must.Get(os.ReadFile(filepath.Join(f.Dir("us-3"), "identity"))), 0o600))
 	f.Start("us-2")
 	f.AwaitReady()
 	if err := c.Put(t.Context(), client.Item{ID: client.ID{2}}); !errors.Is(err, client.ErrNoQuorum) {
@@ -133,22 +125,22 @@ func TestOneDiskIsNoQuorum(t *testing.T) {
 
 func TestThreeCopiesComeBack(t *testing.T) {
 	flip := func(t *testing.T, pattern string) {
-		for _, path := range must(filepath.Glob(pattern)) {
-			b := must(os.ReadFile(path))
+		for _, path := range must.Get(filepath.Glob(pattern)) {
+			b := must.Get(os.ReadFile(path))
 			for i := 7; i < len(b); i += 1 + rand.IntN(len(b)/4+1) {
 				b[i] ^= 0x10
 			}
-			check(t, os.WriteFile(path, b, 0o600))
+			must.Do(t, os.WriteFile(path, b, 0o600))
 		}
 	}
 	for name, harm := range map[string]func(t *testing.T, dir, old string){
 		"restarted":     func(*testing.T, string, string) {},
-		"emptied":       func(t *testing.T, dir, _ string) { check(t, os.RemoveAll(dir)) },
-		"rolled back":   func(t *testing.T, dir, old string) { check(t, errors.Join(os.RemoveAll(dir), os.Rename(old, dir))) },
+		"emptied":       func(t *testing.T, dir, _ string) { must.Do(t, os.RemoveAll(dir)) },
+		"rolled back":   func(t *testing.T, dir, old string) { must.Do(t, errors.Join(os.RemoveAll(dir), os.Rename(old, dir))) },
 		"packs flipped": func(t *testing.T, dir, _ string) { flip(t, dir+"/packs/*") },
 		"index flipped": func(t *testing.T, dir, _ string) { flip(t, dir+"/index/*") },
 		"etcd flipped":  func(t *testing.T, dir, _ string) { flip(t, dir+"/etcd/member/*/*") },
-		"packs lost":    func(t *testing.T, dir, _ string) { check(t, os.RemoveAll(dir+"/packs")) },
+		"packs lost":    func(t *testing.T, dir, _ string) { must.Do(t, os.RemoveAll(dir+"/packs")) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, c := start(t)
@@ -156,7 +148,7 @@ func TestThreeCopiesComeBack(t *testing.T) {
 			awaitWhole(t, c, items)
 			dir, old := f.Dir("us-2"), f.Dir("old")
 			f.Stop("us-2")
-			check(t, os.CopyFS(old, os.DirFS(dir)))
+			must.Do(t, os.CopyFS(old, os.DirFS(dir)))
 			f.Start("us-2")
 			f.AwaitReady()
 			items = append(items, put(t, c, 30, 30)...)
@@ -182,13 +174,13 @@ func TestARecorderThatMayHaveLostDataSaysUnknown(t *testing.T) {
 	lost := put(t, c, 0, 1)[0]
 	f.Stop("us-1")
 	f.Stop("us-2")
-	check(t, os.RemoveAll(f.Dir("us-2")))
+	must.Do(t, os.RemoveAll(f.Dir("us-2")))
 	f.Start("us-2")
 	f.Start("us-3")
 
 	two := f.DialInsider().Cluster("us")
 	two.Recorders = two.Recorders[1:]
-	eventually(t, "an answer", func() error {
+	must.Eventually(t, "an answer", func() error {
 		_, err := two.Get(t.Context(), lost.ID)
 		if errors.Is(err, client.ErrAbsent) {
 			t.Fatal("an item that was saved is said to be absent")
@@ -197,7 +189,7 @@ func TestARecorderThatMayHaveLostDataSaysUnknown(t *testing.T) {
 		}
 		return err
 	})
-	if listing := must(c.List(t.Context(), "t", 0, 1)); listing.Complete {
+	if listing := must.Get(c.List(t.Context(), "t", 0, 1)); listing.Complete {
 		t.Errorf("a listing without the item is said to be complete: %+v", listing)
 	}
 	f.Start("us-1")
@@ -212,7 +204,7 @@ func TestAFollowerMissesNothingLate(t *testing.T) {
 	var times []int64
 	await := func(n int) {
 		for len(times) < n {
-			for _, e := range must(follower.Next(t.Context())) {
+			for _, e := range must.Get(follower.Next(t.Context())) {
 				if !slices.Contains(times, e.Time) {
 					times = append(times, e.Time)
 				}
@@ -221,7 +213,7 @@ func TestAFollowerMissesNothingLate(t *testing.T) {
 	}
 	await(5)
 	f.Stop("us-1")
-	check(t, os.RemoveAll(f.Dir("us-1")))
+	must.Do(t, os.RemoveAll(f.Dir("us-1")))
 	f.Start("us-1")
 	f.AwaitReady()
 	f.Stop("us-2")
@@ -235,7 +227,7 @@ func TestAFollowerMissesNothingLate(t *testing.T) {
 
 func join(t *testing.T, c *client.Cluster, host string) (r roster.Roster) {
 	t.Helper()
-	eventually(t, "joining", func() (err error) {
+	must.Eventually(t, "joining", func() (err error) {
 		r, err = c.Join(t.Context(), host)
 		return err
 	})
@@ -245,22 +237,22 @@ func join(t *testing.T, c *client.Cluster, host string) (r roster.Roster) {
 func TestTheRosterOutlivesEtcd(t *testing.T) {
 	f, c := start(t)
 	join(t, c, "a")
-	through := must(c.Now(t.Context())) + 4e6
-	eventually(t, "closing", func() error { _, err := c.Roster(t.Context(), through); return err })
+	through := must.Get(c.Now(t.Context())) + 4e6
+	must.Eventually(t, "closing", func() error { _, err := c.Roster(t.Context(), through); return err })
 	if _, err := c.Roster(t.Context(), math.MaxInt64); err == nil {
 		t.Error("the roster was closed for ever")
 	}
 
 	// Two disks are emptied, and the third has only the copy that was stored as data.
-	eventually(t, "the third copy", func() error {
-		if e := must(c.Last(t.Context(), client.TopicRosters, math.MaxInt64, 1)).Entries; len(e[0].Disks) < 3 {
+	must.Eventually(t, "the third copy", func() error {
+		if e := must.Get(c.Last(t.Context(), client.TopicRosters, math.MaxInt64, 1)).Entries; len(e[0].Disks) < 3 {
 			return errors.New("not yet")
 		}
 		return nil
 	})
 	for _, name := range []string{"us-1", "us-2"} {
 		f.Stop(name)
-		check(t, os.RemoveAll(f.Dir(name)))
+		must.Do(t, os.RemoveAll(f.Dir(name)))
 	}
 	f.Start("us-1")
 	f.Start("us-2")

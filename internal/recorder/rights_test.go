@@ -12,6 +12,7 @@ import (
 	"reprise.dev/reprise/internal/audit"
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/recorder/api"
 	"reprise.dev/reprise/internal/recorder/client"
 )
@@ -33,7 +34,7 @@ func TestRightsAreSeparate(t *testing.T) {
 	data, ctx, signer := put(t, insider, 0, 1)[0], t.Context(), f.Dial(config.RoleRecorder).Cluster("us")
 	type try func(*client.Cluster) error
 	store := func(it client.Item) try {
-		return func(c *client.Cluster) error { return c.PutWrapped(ctx, must(signer.Wrap(it))) }
+		return func(c *client.Cluster) error { return c.PutWrapped(ctx, must.Get(signer.Wrap(it))) }
 	}
 	post := func(n *api.Notice) try { return func(c *client.Cluster) error { return c.Post(ctx, n) } }
 	squatter := note("seals")
@@ -79,7 +80,7 @@ func TestRightsAreSeparate(t *testing.T) {
 		for _, role := range []config.Role{config.RoleAgent, config.RoleClient, config.RoleInjector, config.RoleRecorder} {
 			c := f.Dial(role).Cluster("us")
 			if strings.Contains(right.roles, string(role)) {
-				eventually(t, string(role)+" may "+what, func() error { return right.try(c) })
+				must.Eventually(t, string(role)+" may "+what, func() error { return right.try(c) })
 			} else if err := right.try(c); err == nil || !strings.Contains(err.Error(), "permission_denied") {
 				t.Errorf("%s may not %s, and got: %v", role, what, err)
 			}
@@ -94,22 +95,22 @@ func TestWithoutAQuorumOnlyFaultsAreRefused(t *testing.T) {
 	f.Stop("us-1")
 	f.Stop("us-2")
 	injector := f.Dial(config.RoleInjector).Cluster("us")
-	if err := injector.Post(t.Context(), bulletin(orders)); err == nil || len(must(injector.Notices(t.Context()))) > 0 {
+	if err := injector.Post(t.Context(), bulletin(orders)); err == nil || len(must.Get(injector.Notices(t.Context()))) > 0 {
 		t.Errorf("faults were posted with no quorum to log them: %v", err)
 	}
-	check(t, injector.Post(t.Context(), bulletin(allClear)))
-	must(f.Dial(config.RoleClient).Cluster("us").Get(t.Context(), data[0].ID))
+	must.Do(t, injector.Post(t.Context(), bulletin(allClear)))
+	must.Get(f.Dial(config.RoleClient).Cluster("us").Get(t.Context(), data[0].ID))
 
 	// The entries reach the others, and outlive the one disk that they were on.
 	f.Start("us-1")
 	f.Start("us-2")
-	stored := must(insider.List(t.Context(), client.TopicAudit, 0, time.Now().Add(time.Hour).UnixMicro()))
+	stored := must.Get(insider.List(t.Context(), client.TopicAudit, 0, time.Now().Add(time.Hour).UnixMicro()))
 	for _, e := range stored.Entries {
 		awaitWhole(t, insider, []client.Item{{ID: e.ID}})
 	}
 	f.Stop("us-3")
 	entries, _, err := audit.Read(t.Context(), insider, time.Hour)
-	check(t, err)
+	must.Do(t, err)
 	for who, action := range map[string]audit.Action{"injector": audit.Clear, "client": audit.Pull} {
 		if !slices.ContainsFunc(entries, func(e audit.Entry) bool { return e.Who == who && e.Action == action }) {
 			t.Errorf("no %s by %s in %+v", action, who, entries)
@@ -121,26 +122,26 @@ func TestWithoutAQuorumOnlyFaultsAreRefused(t *testing.T) {
 func TestOnlyARecorderCanSignAManifest(t *testing.T) {
 	f, c := start(t)
 	foreign := config.Keys(filepath.Join(t.TempDir(), "keys"))
-	check(t, foreign.Generate())
+	must.Do(t, foreign.Generate())
 	signedWith := func(keys config.Keys, role config.Role) *api.Item {
 		cfg := *f.Config
 		cfg.Keys = config.Keys(t.TempDir())
-		check(t, os.CopyFS(string(cfg.Keys), os.DirFS(string(f.Config.Keys))))
+		must.Do(t, os.CopyFS(string(cfg.Keys), os.DirFS(string(f.Config.Keys))))
 		_, cert, key := keys.TLSFiles(role)
 		if role == config.RoleAgent {
-			check(t, keys.Issue("host"))
+			must.Do(t, keys.Issue("host"))
 			cert, key = keys.HostFile("host"), keys.HostFile("host")
 		}
 		_, asCert, asKey := cfg.Keys.TLSFiles(config.RoleRecorder)
-		check(t, os.WriteFile(asCert, must(os.ReadFile(cert)), 0o600))
-		check(t, os.WriteFile(asKey, must(os.ReadFile(key)), 0o600))
-		return must(must(client.Dial(&cfg, config.RoleRecorder, "us")).Cluster("us").Wrap(note("manifests")))
+		must.Do(t, os.WriteFile(asCert, must.Get(os.ReadFile(cert)), 0o600))
+		must.Do(t, os.WriteFile(asKey, must.Get(os.ReadFile(key)), 0o600))
+		return must.Get(must.Get(client.Dial(&cfg, config.RoleRecorder, "us")).Cluster("us").Wrap(note("manifests")))
 	}
-	check(t, c.Verify(signedWith(f.Config.Keys, config.RoleRecorder)))
+	must.Do(t, c.Verify(signedWith(f.Config.Keys, config.RoleRecorder)))
 
 	unsigned, borrowed := signedWith(f.Config.Keys, config.RoleRecorder), signedWith(f.Config.Keys, config.RoleRecorder)
 	unsigned.Label.Signature, unsigned.Label.Signer = nil, nil
-	borrowed.Label.Signature = must(f.Dial(config.RoleRecorder).Cluster("us").Wrap(note("audit"))).Label.Signature
+	borrowed.Label.Signature = must.Get(f.Dial(config.RoleRecorder).Cluster("us").Wrap(note("audit"))).Label.Signature
 	for how, forged := range map[string]*api.Item{
 		"by nobody":                     unsigned,
 		"by an agent":                   signedWith(f.Config.Keys, config.RoleAgent),

@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 
 	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/recorder/recordertest"
 	"reprise.dev/reprise/internal/roster"
@@ -84,13 +85,13 @@ func TestAMemberIsRolledBackAsAnotherDies(t *testing.T) {
 		t.Run(names[i]+" survives", func(t *testing.T) {
 			f, c := start(t)
 			dir, old := filepath.Join(f.Dir(rolledBack), "etcd"), f.Dir("old")
-			check(t, os.CopyFS(old, os.DirFS(dir)))
+			must.Do(t, os.CopyFS(old, os.DirFS(dir)))
 			for n := range 10 {
 				join(t, c, fmt.Sprint("host", n))
 			}
 			f.Stop(rolledBack)
 			f.Stop(dead)
-			check(t, errors.Join(os.RemoveAll(dir), os.Rename(old, dir)))
+			must.Do(t, errors.Join(os.RemoveAll(dir), os.Rename(old, dir)))
 			f.Start(rolledBack)
 			f.AwaitReady()
 			if r := join(t, c, "last"); len(r.Members) != 11 {
@@ -108,14 +109,14 @@ func TestAForgetfulMajorityClosesNoRoster(t *testing.T) {
 			f, c := start(t)
 			join(t, c, "first")
 			f.StopAll()
-			check(t, os.CopyFS(f.Dir("old"), os.DirFS(f.Dir("us-2"))))
+			must.Do(t, os.CopyFS(f.Dir("old"), os.DirFS(f.Dir("us-2"))))
 			f.Start("us-1")
 			f.Start("us-2")
 			join(t, c, "second") // a mere restart does not need the third
 			f.StopAll()
-			check(t, errors.Join(os.RemoveAll(f.Dir("us-2")), os.Rename(f.Dir("old"), f.Dir("us-2"))))
+			must.Do(t, errors.Join(os.RemoveAll(f.Dir("us-2")), os.Rename(f.Dir("old"), f.Dir("us-2"))))
 			if rebooted {
-				check(t, os.Remove(filepath.Join(f.Dir("run"), "us-2.roster")))
+				must.Do(t, os.Remove(filepath.Join(f.Dir("run"), "us-2.roster")))
 			}
 
 			f.Start("us-2")
@@ -142,7 +143,7 @@ func TestTheOperatorsEtcdServesInstead(t *testing.T) {
 	c.AdvertiseClientUrls = c.ListenClientUrls
 	authority, certificate, key := f.Config.Keys.TLSFiles(config.RoleRecorder)
 	c.ClientTLSInfo = transport.TLSInfo{TrustedCAFile: authority, CertFile: certificate, KeyFile: key, ClientCertAuth: true}
-	operators := must(embed.StartEtcd(c))
+	operators := must.Get(embed.StartEtcd(c))
 	defer operators.Close()
 
 	f.Config.Clusters[0].Etcd = []string{"https://" + operators.Clients[0].Addr().String()}

@@ -11,6 +11,7 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/recorder/recordertest"
 	"reprise.dev/reprise/internal/retention"
@@ -53,10 +54,10 @@ func newPast(t *testing.T, cutEvery time.Duration) *past {
 		items := []client.Item{log}
 		if ago == 0 || ago == len(p.days)-1 {
 			s.Reports = []format.Report{{Images: []format.Image{{Binary: []format.Hash{p.binary.ID}}}}}
-			check(t, p.c.Put(t.Context(), p.binary))
+			must.Do(t, p.c.Put(t.Context(), p.binary))
 		}
 		p.days[ago] = append(items, client.Item{ID: format.Sum(s.Encode()), Topic: client.TopicSummaries, Time: at, Summary: s.Encode()})
-		check(t, p.c.Put(t.Context(), p.days[ago]...))
+		must.Do(t, p.c.Put(t.Context(), p.days[ago]...))
 		awaitWhole(t, p.c, p.days[ago])
 	}
 	return p
@@ -76,7 +77,7 @@ func (p *past) awaitOnly(days ...int) {
 	for _, ago := range days {
 		kept, gone[ago] = append(kept, p.days[ago]...), nil
 	}
-	eventually(p.t, "expiry", func() error {
+	must.Eventually(p.t, "expiry", func() error {
 		for ago, items := range gone {
 			for _, it := range items {
 				if _, err := p.c.Get(p.t.Context(), it.ID); !errors.Is(err, client.ErrAbsent) {
@@ -87,7 +88,7 @@ func (p *past) awaitOnly(days ...int) {
 		return nil
 	})
 	awaitWhole(p.t, p.c, kept)
-	if listed := must(p.c.List(p.t.Context(), client.TopicSummaries, 0, math.MaxInt64)).Entries; len(listed) != len(days) {
+	if listed := must.Get(p.c.List(p.t.Context(), client.TopicSummaries, 0, math.MaxInt64)).Entries; len(listed) != len(days) {
 		p.t.Errorf("%d summaries are listed", len(listed))
 	}
 }
@@ -97,13 +98,13 @@ func TestWhatHasExpiredGoesUnlessItIsPinnedOrNeeded(t *testing.T) {
 	pin := func(name string, ago int64) error {
 		return retention.Add(t.Context(), p.c, name, p.now-ago*day-1e6, p.now-ago*day+1e6)
 	}
-	check(t, errors.Join(pin("incident", 6), pin("incident", 6), pin("older", 9), pin("older still", 8)))
+	must.Do(t, errors.Join(pin("incident", 6), pin("incident", 6), pin("older", 9), pin("older still", 8)))
 	if pin("incident", 5) == nil {
 		t.Error("one name pins two windows")
 	}
-	must(retention.Remove(t.Context(), p.c, "older"))
-	must(retention.Remove(t.Context(), p.c, "older still"))
-	check(t, pin("next day", 7))
+	must.Get(retention.Remove(t.Context(), p.c, "older"))
+	must.Get(retention.Remove(t.Context(), p.c, "older still"))
+	must.Do(t, pin("next day", 7))
 	p.restart(84*time.Hour, 0)
 	p.awaitOnly(0, 1, 2, 3, 6, 7)
 	if pin("too late", 4) == nil {
@@ -112,7 +113,7 @@ func TestWhatHasExpiredGoesUnlessItIsPinnedOrNeeded(t *testing.T) {
 
 	// A disk that is replaced gets all of that, and nothing that has gone.
 	p.f.Stop("us-2")
-	check(t, os.RemoveAll(p.f.Dir("us-2")))
+	must.Do(t, os.RemoveAll(p.f.Dir("us-2")))
 	p.f.Start("us-2")
 	p.awaitOnly(0, 1, 2, 3, 6, 7)
 }
@@ -121,7 +122,7 @@ func TestTheOldestGoWhenRoomIsShort(t *testing.T) {
 	p := newPast(t, often)
 	p.restart(100*24*time.Hour, 450*config.KiB) // room for four days, and not for five
 	p.awaitOnly(0, 1, 2, 3)
-	if k := must(retention.Read(t.Context(), p.c)); k.Horizon <= p.now-4*day || k.Horizon > p.now-3*day {
+	if k := must.Get(retention.Read(t.Context(), p.c)); k.Horizon <= p.now-4*day || k.Horizon > p.now-3*day {
 		t.Errorf("the horizon is %v ago", time.Duration(p.now-k.Horizon)*time.Microsecond)
 	}
 }
@@ -130,7 +131,7 @@ func TestTheOldestGoWhenRoomIsShort(t *testing.T) {
 // do, since none sweeps until the horizon is stored. Its chunks must not then pass for new ones.
 func TestWhatExpiredBeforeItWasReadGoesToo(t *testing.T) {
 	p := newPast(t, time.Hour)
-	eventually(t, "moving the horizon", func() error { _, err := retention.Advance(t.Context(), p.c, p.now-7*day/2); return err })
+	must.Eventually(t, "moving the horizon", func() error { _, err := retention.Advance(t.Context(), p.c, p.now-7*day/2); return err })
 	p.f.StopAll()
 	p.f.Config.CutEvery = often
 	p.f.StartAll()
@@ -149,13 +150,13 @@ func TestWhatIsOverdueGoesWhateverElseItsPackHolds(t *testing.T) {
 	const latest, overdue, pinned = 0, 1, 2
 	ago := [...]time.Duration{latest: 0, overdue: kept + kept/16, pinned: 3 * kept}
 	at := func(i int) int64 { return p.now - ago[i].Microseconds() }
-	check(t, retention.Add(t.Context(), p.c, "incident", at(pinned)-1, at(pinned)))
-	check(t, p.c.Put(t.Context(), p.binary)) // whose summary is still on its way
+	must.Do(t, retention.Add(t.Context(), p.c, "incident", at(pinned)-1, at(pinned)))
+	must.Do(t, p.c.Put(t.Context(), p.binary)) // whose summary is still on its way
 	for _, i := range []int{pinned, latest, overdue} {
 		log := chunk([...]int{latest: 100_000, overdue: 100, pinned: 200_000}[i])
 		s := &format.Summary{Host: "host", Since: at(i) - 1, Time: at(i), Log: log.ID}
 		p.days[i] = []client.Item{log, {ID: format.Sum(s.Encode()), Topic: client.TopicSummaries, Time: s.Time, Summary: s.Encode()}}
-		check(t, p.c.Put(t.Context(), p.days[i]...))
+		must.Do(t, p.c.Put(t.Context(), p.days[i]...))
 	}
 	p.awaitOnly(latest, pinned)
 }

@@ -10,23 +10,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/recorder/api"
 	"reprise.dev/reprise/internal/recorder/pack/packtest"
 )
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // shipOne ships the oldest entry of a lane, if it has any.
 func shipOne(t *testing.T, s *Spool, lane Lane) (shipped []*Entry) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	batch, _ := s.Next(ctx, lane, 1)
-	check(t, s.Shipped(batch))
+	must.Do(t, s.Shipped(batch))
 	return batch
 }
 
@@ -37,7 +31,7 @@ func TestPowerFailureLosesNothingCommitted(t *testing.T) {
 		owed, committed := map[api.ID]bool{}, int64(0)
 		for range 4 {
 			s, latest, err := Open(memory, "/agent/spool", 400_000)
-			check(t, err)
+			must.Do(t, err)
 			if latest.GetTime() != committed {
 				t.Fatalf("seed %d: the latest summary is %d, not %d", seed, latest.GetTime(), committed)
 			}
@@ -61,7 +55,7 @@ func TestPowerFailureLosesNothingCommitted(t *testing.T) {
 					committed++
 					it = packtest.Item("s", committed, 0)
 				}
-				check(t, s.Add(t.Context(), lane, it))
+				must.Do(t, s.Add(t.Context(), lane, it))
 				if uncommitted[api.ID(it.Label.Id)] = true; lane == Summaries {
 					for id := range uncommitted {
 						owed[id] = true
@@ -77,7 +71,7 @@ func TestAFullSpoolHoldsBackPiecesFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const limit = 100_000
 		s, _, err := Open(vfs.NewMem(), "/spool", limit)
-		check(t, err)
+		must.Do(t, err)
 		fill := func(lane Lane) (added int) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 			defer cancel()

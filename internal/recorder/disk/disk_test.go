@@ -16,17 +16,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/recorder/api"
 	"reprise.dev/reprise/internal/recorder/pack"
 	"reprise.dev/reprise/internal/recorder/pack/packtest"
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 func open(t testing.TB, fsys vfs.FS, path string) *Disk {
 	t.Helper()
@@ -122,7 +116,7 @@ func TestPowerFailureLosesNothingAcknowledged(t *testing.T) {
 func TestWhatAKilledWriterLeftIsSyncedBeforeItCounts(t *testing.T) {
 	memory := vfs.NewCrashableMem()
 	it := packtest.Item("t", 0, 100)
-	must(must(pack.Open(memory, "/disk/packs")).Append(it))
+	must.Get(must.Get(pack.Open(memory, "/disk/packs")).Append(it))
 	d := open(t, memory, "/disk")
 	defer shut(t, d)
 	if err := holds(d, it); err != nil {
@@ -149,7 +143,7 @@ func TestAFailedSyncTakesTheDiskOutAndAFailedWriteDoesNot(t *testing.T) {
 		store(t, d, packtest.Item("", 0, 10))
 		failing.Store(kind)
 		it := packtest.Item("", 0, 10)
-		if d.Put(it) == nil || must(d.Has(api.ID(it.Label.Id))) {
+		if d.Put(it) == nil || must.Get(d.Has(api.ID(it.Label.Id))) {
 			t.Fatalf("an item was taken though %v failed", kind)
 		}
 		failing.Store(errorfs.OpKind(-1))
@@ -189,8 +183,8 @@ func TestDamageCostsOnlyWhatItTouches(t *testing.T) {
 		items := []*api.Item{packtest.Item("t", 1, 500), packtest.Item("t", 2, 500), packtest.Item("t", 3, 500)}
 		store(t, d, items...)
 		shut(t, d)
-		path := must(filepath.Glob(dir + "/packs/*"))[0]
-		text := must(os.ReadFile(path))
+		path := must.Get(filepath.Glob(dir + "/packs/*"))[0]
+		text := must.Get(os.ReadFile(path))
 		text[len(text)/2] ^= 1
 		err := os.WriteFile(path, text, 0o600)
 		if !keepIndex {
@@ -204,21 +198,21 @@ func TestDamageCostsOnlyWhatItTouches(t *testing.T) {
 		if err := errors.Join(holds(d, items[0]), holds(d, items[2])); err != nil {
 			t.Errorf("its neighbours: %v", err)
 		}
-		if holds(d, items[1]) == nil || must(d.Has(api.ID(items[1].Label.Id))) {
+		if holds(d, items[1]) == nil || must.Get(d.Has(api.ID(items[1].Label.Id))) {
 			t.Error("the damaged item still counts")
 		}
-		if listed := must(d.List(&api.ListRequest{Topic: "t", To: 9})).Labels; len(listed) != 2 {
+		if listed := must.Get(d.List(&api.ListRequest{Topic: "t", To: 9})).Labels; len(listed) != 2 {
 			t.Errorf("listed %d", len(listed))
 		}
-		if wanted := must(d.Wanted(9)); keepIndex && len(wanted) != 1 {
+		if wanted := must.Get(d.Wanted(9)); keepIndex && len(wanted) != 1 {
 			t.Errorf("wanted %d", len(wanted))
 		}
 		store(t, d, items[1])
-		if err := holds(d, items[1]); err != nil || len(must(d.Wanted(9))) != 0 {
+		if err := holds(d, items[1]); err != nil || len(must.Get(d.Wanted(9))) != 0 {
 			t.Errorf("after repair: %v", err)
 		}
 		shut(t, d)
-		if !bytes.Equal(must(os.ReadFile(path)), text) {
+		if !bytes.Equal(must.Get(os.ReadFile(path)), text) {
 			t.Error("the damaged pack was changed")
 		}
 	}
@@ -232,14 +226,14 @@ func TestAnIndexWithADamagedManifestIsBuiltAgain(t *testing.T) {
 		store(t, d, packtest.Item("", 0, 100))
 		shut(t, d)
 	}
-	path := must(pebble.Peek("/disk/index", memory)).ManifestFilename
-	for offset := range must(memory.Stat(path)).Size() {
+	path := must.Get(pebble.Peek("/disk/index", memory)).ManifestFilename
+	for offset := range must.Get(memory.Stat(path)).Size() {
 		damaged := memory.CrashClone(vfs.CrashCloneCfg{})
-		f, b := must(damaged.OpenReadWrite(path, vfs.WriteCategoryUnspecified)), []byte{0}
-		must(f.ReadAt(b, offset))
-		must(f.WriteAt([]byte{b[0] ^ 1<<(offset%8)}, offset))
+		f, b := must.Get(damaged.OpenReadWrite(path, vfs.WriteCategoryUnspecified)), []byte{0}
+		must.Get(f.ReadAt(b, offset))
+		must.Get(f.WriteAt([]byte{b[0] ^ 1<<(offset%8)}, offset))
 		var said bytes.Buffer
-		shut(t, must(Open(damaged, "/disk", slog.New(slog.NewTextHandler(&said, nil)))))
+		shut(t, must.Get(Open(damaged, "/disk", slog.New(slog.NewTextHandler(&said, nil)))))
 		if !bytes.Contains(said.Bytes(), []byte("building the index again")) {
 			t.Errorf("the index was believed with damage at byte %d of its manifest", offset)
 		}
@@ -257,7 +251,7 @@ func TestPagesMissNothingAndRepeatNothing(t *testing.T) {
 
 	listed, fed := map[string]int{}, map[string]int{}
 	for r := (&api.ListRequest{Topic: "t", From: math.MinInt64, To: math.MaxInt64}); ; {
-		page := must(d.List(r))
+		page := must.Get(d.List(r))
 		for _, l := range page.Labels {
 			listed[string(l.Id)]++
 			r.From, r.After = l.Time, l.Id
@@ -268,7 +262,7 @@ func TestPagesMissNothingAndRepeatNothing(t *testing.T) {
 	}
 	r := &api.FeedRequest{Topic: "t"}
 	for more := true; more; {
-		page := must(d.Feed(r))
+		page := must.Get(d.Feed(r))
 		for _, l := range page.Labels {
 			fed[string(l.Id)]++
 		}
@@ -280,7 +274,7 @@ func TestPagesMissNothingAndRepeatNothing(t *testing.T) {
 		}
 	}
 	r.After.Id = items[0].Label.Id
-	if !must(d.Feed(r)).Lost {
+	if !must.Get(d.Feed(r)).Lost {
 		t.Error("a cursor from another history was honoured")
 	}
 }
@@ -332,7 +326,7 @@ func TestPowerFailureWhileDroppingAPackLosesNoSurvivor(t *testing.T) {
 			}
 			return nil
 		})), "/disk")
-		must(d.Has(api.ID(doomed.Label.Id)))
+		must.Get(d.Has(api.ID(doomed.Label.Id)))
 		if step == 1 && !errors.Is(d.Drop(number, []*api.Label{doomed.Label}), ErrInUse) {
 			t.Fatal("an item was dropped just after a writer was told that it was there")
 		}

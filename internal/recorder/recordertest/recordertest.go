@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/recorder"
 	"reprise.dev/reprise/internal/recorder/client"
 )
@@ -46,8 +47,8 @@ func New(t testing.TB, clusters ...string) *Fleet {
 		c.Clusters = append(c.Clusters, cluster)
 	}
 	f := &Fleet{Config: c, Path: filepath.Join(dir, "config.yaml"), t: t, running: map[string]*node{}}
-	Check(f.t, c.Keys.Generate())
-	Check(f.t, c.Save(f.Path))
+	must.Do(f.t, c.Keys.Generate())
+	must.Do(f.t, c.Save(f.Path))
 	t.Cleanup(f.StopAll)
 	return f
 }
@@ -130,7 +131,7 @@ func (f *Fleet) Dial(role config.Role) *client.Fleet {
 
 func (f *Fleet) dialled(fleet *client.Fleet, err error) *client.Fleet {
 	f.t.Helper()
-	Check(f.t, err)
+	must.Do(f.t, err)
 	f.t.Cleanup(fleet.Close)
 	return fleet
 }
@@ -142,29 +143,9 @@ func (f *Fleet) DialInsider() *client.Fleet {
 	insider, keys := *f, f.t.TempDir()
 	insider.Config = new(*f.Config)
 	insider.Config.Keys = config.Keys(keys)
-	Check(f.t, os.CopyFS(keys, os.DirFS(string(f.Config.Keys))))
+	must.Do(f.t, os.CopyFS(keys, os.DirFS(string(f.Config.Keys))))
 	for _, file := range []string{".crt", ".key"} {
-		Check(f.t, os.Rename(filepath.Join(keys, "recorder"+file), filepath.Join(keys, "client"+file)))
+		must.Do(f.t, os.Rename(filepath.Join(keys, "recorder"+file), filepath.Join(keys, "client"+file)))
 	}
 	return insider.Dial(config.RoleClient)
-}
-
-// Check ends the test if there is an error.
-func Check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-// Eventually tries something until it succeeds, for longer than any healing takes.
-func Eventually(t testing.TB, what string, try func() error) {
-	t.Helper()
-	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(50 * time.Millisecond) {
-		if err := try(); err == nil {
-			return
-		} else if time.Now().After(deadline) {
-			t.Fatalf("%s: %v", what, err)
-		}
-	}
 }
