@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -275,13 +277,14 @@ func killAndReplay(t *testing.T, p program, within time.Duration) {
 	p.launch(r.stage, "")
 	roles := p.roles()
 	rand.Shuffle(len(roles), func(i, j int) { roles[i], roles[j] = roles[j], roles[i] })
-	var lived time.Duration
+	var slept, lived time.Duration // the longest life leaves out waits for a core, which are the machine's doing
 	for _, role := range roles {
 		after := rand.N(within)
-		lived += after
+		slept += after
 		t.Logf("killing %s after %v", role, after)
 		time.Sleep(after)
 		_ = r.processes[role].Process.Kill() // it may have missed its peer, and gone
+		lived = max(lived, slept-waitedForACore(t, r.processes[role].Process.Pid))
 		_ = r.processes[role].Wait()
 	}
 	again := map[string]replayed{}
@@ -298,6 +301,15 @@ func killAndReplay(t *testing.T, p program, within time.Duration) {
 		}
 		requireKilledOutput(t, live, again[role])
 	}
+}
+
+// waitedForACore waits for a child to die, and says for how long it was ready to run and could not.
+func waitedForACore(t *testing.T, pid int) (waited time.Duration) {
+	for unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WEXITED|unix.WNOWAIT, nil) == unix.EINTR {
+	}
+	_, err := fmt.Sscan(read(t, fmt.Sprintf("/proc/%d/schedstat", pid)), new(int64), &waited)
+	must(t, err)
+	return waited
 }
 
 // Most of these kills fall between the record of a line and the end of its write: some before the
