@@ -14,7 +14,8 @@ A step back began again at the checkpoint. The aims are 5 s and 200 ms at 2,400 
 
 The first question costs a whole epoch and not half of one, but the search that finds an event has usually paid for it already.
 The files can be made again, so one that is damaged is ignored, and none is written to a disk that is nearly full.
-If an epoch diverges, an event whose own past is exact can still be reached the old way.
+If an epoch diverges, an event whose own past is exact can still be reached the old way. It is shown with a `doubt`, since memory can differ before any event does;
+and only a segment that was verified is remembered, so that the second look has the warning too.
 
 ## Going back
 

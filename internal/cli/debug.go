@@ -41,7 +41,9 @@ With --listen, an editor attaches instead, over DAP; so can 'dlv connect'. See d
 				return err
 			}
 			a.label(in.Manifest)
-			printMessage(a.stderr, state.Event, "")
+			if printMessage(a.stderr, state.Event, ""); state.Doubt != "" {
+				fmt.Fprintln(a.stderr, state.Doubt)
+			}
 			if listen != "" {
 				return debug.Serve(cmd.Context(), target, listen, a.announceDebugger)
 			}

@@ -95,6 +95,9 @@ func atEvent(run func(*cobra.Command, *inspect.Inspector, *inspect.Stepper, *ins
 func (a *app) printState(s *inspect.State) {
 	printMessage(a.stdout, s.Event, "")
 	fmt.Fprintln(a.stdout, "    state", s.Digest)
+	if s.Doubt != "" {
+		fmt.Fprintln(a.stdout, "   ", s.Doubt)
+	}
 }
 
 func (a *app) printValue(v core.Value) {

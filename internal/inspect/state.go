@@ -3,6 +3,7 @@ package inspect
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"reprise.dev/reprise/internal/causal"
@@ -27,6 +28,8 @@ type Stepper struct {
 type State struct {
 	Event  Message     `json:"event"`
 	Digest format.Hash `json:"state_digest"`
+	// Doubt, if set, says why the memory may not be what it was live.
+	Doubt string `json:"doubt,omitempty"`
 }
 
 // NewStepper returns a Stepper that is nowhere yet. It must be closed.
@@ -49,6 +52,9 @@ func (st *Stepper) Go(ctx context.Context, id format.EventID) (*State, error) {
 	state := new(State)
 	if state.Event, err = st.in.message(moment.Segment, &moment.Record, moment.Bytes); err != nil {
 		return nil, err
+	}
+	if d := moment.Doubt; d != nil {
+		state.Doubt = fmt.Sprintf("The replay of this epoch diverges at %v, so this memory may not be what it was live.", d.Event)
 	}
 	if moment.Diverges {
 		state.Event.Body, state.Event.Text = nil, nil

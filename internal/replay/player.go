@@ -37,8 +37,12 @@ type Moment struct {
 	Record   abi.Record
 	Bytes    []byte // as for an Observer, with the parts of a message's body that follow soon
 	Diverges bool   // the replay leaves the recording at this very event, which so has no Bytes
-	Puppet   *puppet.Puppet
-	Binary   *puppet.Binary
+	// Doubt, if set, is why the segment was not verified to its end. Every event so far has
+	// matched, but memory can differ from the live process's for a while before that shows.
+	Doubt *Divergence
+
+	Puppet *puppet.Puppet
+	Binary *puppet.Binary
 }
 
 // Seek goes to an event.
@@ -119,6 +123,11 @@ func (p *Player) regenerate(ctx context.Context, t *take, event uint64) error {
 	o := p.session.options
 	o.Only, o.Observe, o.Remember = func(s *window.Segment) bool { return s.Epoch == segment.Epoch }, gather, true
 	_, err := Run(ctx, w, o)
+	if d, diverged := errors.AsType[*Divergence](err); diverged {
+		if _, passed := inputs.Load(w, segment); !passed {
+			t.doubt = d
+		}
+	}
 	if t.known > segment.Last || ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -134,19 +143,24 @@ func (p *Player) regenerate(ctx context.Context, t *take, event uint64) error {
 	return nil
 }
 
-// remembering returns an Observer that stores inputs, and then calls another if there is one.
-func remembering(keeper *inputs.Keeper, next Observer) Observer {
-	return func(s *window.Segment, r *abi.Record, bytes []byte) error {
+// remembering adds the storing of inputs to an Observer, which may be nil, and to the end of a job.
+// Only a segment that passes is remembered, so that every look at another finds out what is wrong.
+func remembering(keeper *inputs.Keeper, next Observer, verify func(*lane) error) (Observer, func(*lane) error) {
+	observe := func(s *window.Segment, r *abi.Record, bytes []byte) error {
 		if needsWrite(r) {
 			keeper.Add(s, bytes)
-		}
-		if r.Seq == s.Last {
-			keeper.Finish(s)
 		}
 		if next == nil {
 			return nil
 		}
 		return next(s, r, bytes)
+	}
+	return observe, func(l *lane) error {
+		err := verify(l)
+		if err == nil && l.observer != nil { // a second attempt is not observed
+			keeper.Finish(l.segment)
+		}
+		return err
 	}
 }
 

@@ -76,10 +76,11 @@ func Judge(ctx context.Context, w *window.Window, o Options) (*Verdict, error) {
 		return nil, err
 	}
 	defer s.Close()
+	end := s.verify
 	if o.Remember {
 		keeper := inputs.NewKeeper(w)
 		defer keeper.Close()
-		o.Observe = remembering(keeper, o.Observe)
+		o.Observe, end = remembering(keeper, o.Observe, end)
 	}
 
 	w.CacheLogs(logMemory)
@@ -113,7 +114,7 @@ func Judge(ctx context.Context, w *window.Window, o Options) (*Verdict, error) {
 			if moot {
 				return nil
 			}
-			err := s.run(ctx, job{goals: goals, end: s.verify, begin: func(l *lane) {
+			err := s.run(ctx, job{goals: goals, end: end, begin: func(l *lane) {
 				l.outcome = &outcome{observer: o.Observe, parts: o.Parts, logging: logs != nil}
 				mu.Lock()
 				defer mu.Unlock()

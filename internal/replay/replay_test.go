@@ -172,6 +172,21 @@ func TestADifferenceInMemoryAloneIsNamed(t *testing.T) {
 	}
 }
 
+func TestEveryLookAtMemoryThatGoesWrongIsWarned(t *testing.T) {
+	w := replaytest.Relay(t).Window
+	wrong := poked(t, w, w.Processes[2].Segments[1], "main.unused", []byte{1})
+	s := wrong.Processes[2].Segments[0]
+	for look, in := range []*window.Window{wrong, wrong, w} {
+		player, err := NewPlayer(in, Options{})
+		must(t, err)
+		defer player.Close()
+		at, err := player.Seek(t.Context(), s.Process.Event(s.Last))
+		if must(t, err); (at.Doubt != nil) != (in == wrong) {
+			t.Errorf("look %d has the doubt %v", look, at.Doubt)
+		}
+	}
+}
+
 func TestADeliveryWithoutItsSendIsDamage(t *testing.T) {
 	w := replaytest.Relay(t).Window
 	s, read := find(t, w, 0, 3, needsWrite)

@@ -38,6 +38,7 @@ type take struct {
 	inputs []byte // the payloads of the unkept reads that are not yet in the script
 	stops  error  // why there are inputs only for the events before known, if that is so
 	known  uint64
+	doubt  *Divergence // as in a Moment
 
 	script []line
 	marks  []mark // in order
@@ -104,7 +105,7 @@ func (t *take) seek(ctx context.Context, at int) (*Moment, error) {
 	if err := t.play(ctx, &t.actor, at, batch, nil); err != nil {
 		return nil, err
 	}
-	moment := &Moment{Segment: t.segment, Record: event.Record, Puppet: t.actor.Puppet}
+	moment := &Moment{Segment: t.segment, Record: event.Record, Doubt: t.doubt, Puppet: t.actor.Puppet}
 	if moment.Diverges = at == ahead || t.diverged != nil && t.diverged.Event.Seq == event.Seq; !moment.Diverges {
 		moment.Bytes = event.bytes
 	}

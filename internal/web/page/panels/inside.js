@@ -36,7 +36,8 @@ export function insidePanel(e, r, signal) {
     const [first, ...rest] = (await ask('stacks', at, options)).filter(g => !g.runtime || g.state === 'running');
     const others = h('details', h('summary', count(rest.length, 'other goroutine')));
     others.addEventListener('toggle', () => others.append(...rest.map(g => goroutine(g, false))), {once: true});
-    fill(stacks, first && goroutine(first, true), others);
+    const {doubt} = await ask('state', at, options);
+    fill(stacks, doubt && h('p.complaint', doubt), first && goroutine(first, true), others);
   }, briefly);
 
   function goroutine(g, open) {
