@@ -59,8 +59,12 @@ func (r *recorder) sweep(ctx context.Context) {
 }
 
 func (s *sweeper) turn(ctx context.Context) error {
-	// A disk that lacks some summary cannot know what is needed.
+	// One recorder whose clock had jumped would otherwise give up every window of its cluster.
 	now := s.clock.Now()
+	if len(s.peers) > 0 {
+		now = min(now, s.clock.Heard())
+	}
+	// A disk that lacks some summary cannot know what is needed.
 	if now == 0 || !s.current() {
 		return nil
 	}

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/fleettime"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/recorder/client"
@@ -159,4 +161,18 @@ func TestWhatIsOverdueGoesWhateverElseItsPackHolds(t *testing.T) {
 		must.Do(t, p.c.Put(t.Context(), p.days[i]...))
 	}
 	p.awaitOnly(latest, pinned)
+}
+
+func TestARecorderWhoseClockJumpsDeletesNothingEarly(t *testing.T) {
+	p := newPast(t, often)
+	var jump atomic.Int64
+	p.f.Monotonic = map[string]func() int64{"us-1": func() int64 { return fleettime.Monotonic() + jump.Load() }}
+	p.restart(84*time.Hour, 0)
+	p.awaitOnly(0, 1, 2, 3)
+	jump.Store(365 * day)
+	time.Sleep(2 * time.Second) // several sweeps
+	if k := must(retention.Read(t.Context(), p.c)); k.Horizon > p.now-3*day {
+		t.Fatalf("the horizon is %v from now", time.Duration(k.Horizon-p.now)*time.Microsecond)
+	}
+	p.awaitOnly(0, 1, 2, 3)
 }

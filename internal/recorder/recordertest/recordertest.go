@@ -21,6 +21,8 @@ import (
 type Fleet struct {
 	Config *config.Config
 	Path   string // of the config file
+	// Monotonic may hold a clock for a recorder to use, from when it is next started.
+	Monotonic map[string]func() int64
 
 	t       testing.TB
 	running map[string]*node
@@ -87,10 +89,11 @@ func (f *Fleet) Start(name string) {
 	ctx, stop := context.WithCancel(context.Background())
 	n := &node{stop, make(chan struct{}), make(chan struct{})}
 	f.running[name] = n
+	monotonic := f.Monotonic[name]
 	go func() {
 		defer close(n.done)
 		log := slog.New(slog.NewTextHandler(f.t.Output(), nil)).With("recorder", name)
-		o := recorder.Options{Config: f.Config, Name: name, Dir: f.Dir(name), RunDir: f.Dir("run"), Log: log}
+		o := recorder.Options{Config: f.Config, Name: name, Dir: f.Dir(name), RunDir: f.Dir("run"), Log: log, Monotonic: monotonic}
 		o.Serve = func(context.Context, *client.Fleet, *client.Cluster, int) { close(n.ready) }
 		if err := recorder.Run(ctx, o); err != nil {
 			f.t.Errorf("recorder %s: %v", name, err)
