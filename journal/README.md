@@ -52,6 +52,7 @@ For what was built, see [the architecture](../ARCHITECTURE.md). A test fails if 
 - [workload.md](workload.md): Larkspur, and keeping it from flattering the recorder.
 - [standin.md](standin.md): three clusters on one machine, without root.
 - [checking.md](checking.md): a truth that Reprise had no hand in, and the bugs that it showed.
+- [wild-clocks.md](wild-clocks.md): a whole host that is far ahead of the fleet's time, or behind it.
 - [hardening.md](hardening.md): a majority that forgets, forged tags, and a replay's memory.
 - [last-write.md](last-write.md): whether a process that was killed as it printed had printed.
 - [deleted-folder.md](deleted-folder.md): a service that outlives its ring, and the seal that left it out.

@@ -4,7 +4,7 @@ Figures are from a shared, busy machine (load average 25 to 100), or from the si
 
 ## The problem
 
-Order never depends on clocks: a hybrid logical clock is right whatever the physical time under it. But three things do. A clock that runs ahead
+A hybrid logical clock keeps order whatever the physical time under it, as long as readers follow their tags ([wild-clocks.md](wild-clocks.md) is about when they do not). But three things depend on that time. A clock that runs ahead
 drags everyone who hears from it. A cut seals only when the slowest host's clock has passed it. And an engineer asks for a window by the time
 on the wall. We are to expect 200 ms of skew between wall clocks, steps, and one clock that is wild.
 
@@ -43,7 +43,7 @@ half of any asymmetry becomes error, as with NTP. We have not measured that.
 A recorder that had heard from nobody for 5 s founded the fleet's time on its own wall clock, and those that started later adopted it. So the one
 wild clock had only to start first. Now founding takes three wall clocks, or two that agree within 5 s, or all that there are.
 
-The saved offset had no checksum, since it was "only a hint". It was believed at once, and a clock never steps back, so it was no hint at all. An outside
+The saved offset had no checksum, since it was "only a hint". It was believed at once, and no clock then stepped back, so it was no hint at all. An outside
 test flipped one bit of it, which put a host 13 minutes ahead; its tags then made holes all over the fleet, and nothing healed. Now it has a checksum, and a node that starts
 listens for half a second and takes the recorders' time if that is far from its own. The same question, asked of our other files, found that the roster in etcd had no checksum either.
 
@@ -53,5 +53,5 @@ Both bugs were in the steps, and none in the slewing that the simulation covers.
 
 ## What remains
 
-- The page that services read holds an offset and no rate, so slowing a clock is a step back of at most 110 µs, ten times a second. Stamps and promises never fall, since each is also at least the last.
+- The page that services read holds an offset and no rate, so slowing a clock is a step back of at most 110 µs, ten times a second. Stamps and promises do not fall for that, since each is also at least the last.
 - If most recorders' wall clocks are wrong when a fleet is founded, so is its time, and it is put right at only 9 s a day.

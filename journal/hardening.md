@@ -24,7 +24,7 @@ nothing. Any other neither resumes its etcd nor counts towards a listing of rost
 snapshot *with* its memory defeats this.
 
 The stricter rule uncovered another bug (seed 45 of the simulation). A recorder threw a damaged index away without syncing the folder, so each crash brought
-it back. Its peers used to carry on without it, and nobody noticed. Seed 1187 showed a second: Pebble takes a flipped bit in its manifest for a torn write, opens
+it back. Its peers used to carry on without it, and nobody noticed. `TestAnIndexThatWasThrownAwayStaysAway` fails without the sync. Seed 1187 showed a second: Pebble takes a flipped bit in its manifest for a torn write, opens
 with part of it, and panics in a later compaction. The manifest is now read strictly first, and the index rebuilt if that fails.
 
 `TestPeerKilledBehindACutCausesNoStorm` passed with its fix taken out, since a cut both ways holds a reply only by chance. With a cut one way, it failed three times
@@ -46,7 +46,7 @@ certificate and a signature in every one, and a check of each in every pull; we 
 | **A hole until the tag's time, or for 30 s** | A forger who keeps on keeps the process in a hole. |
 
 The delivery is in the hole, and so is never stamped. What is left is a tag that is honest and more than 30 s ahead, whose effects could outlast the hole. If the sender
-is wrong, its agent puts it in a hole on finding a stamp 15 s ahead. If a whole host, agent and all, stays over 30 s out for over 30 s, an effect can still be sealed before its cause.
+is wrong, its agent puts it in a hole on finding a stamp 15 s ahead. [wild-clocks.md](wild-clocks.md) deals with a whole host that is wrong, agent and all.
 
 ## The last write of a killed process
 

@@ -50,7 +50,7 @@ Message digests are sums, and a divergence carries its place in the stored order
 verdict removes its file, lest an earlier run's be merged in its place.
 
 What limits this is a lost image, which joins two epochs into one that cannot be divided. It happened to 4 of 600 processes in one overloaded run, and
-doubled the replay's memory. A process's second segment now waits for its first, so joined epochs take the memory of one.
+doubled the replay's memory. Why is not known. An image that an overloaded agent had yet to report would look the same, since a seal does not wait for one that it can do without. A process's second segment now waits for its first, so joined epochs take the memory of one.
 
 ## Output
 

@@ -24,6 +24,7 @@ emptied; TCP and TLS. Host folders are real files in `/dev/shm`.
 **Not simulated:** slow disks, and a pause of a node's timers, since time in a bubble stops while anyone waits for a mutex: a pause holds
 the node's messages. A kill keeps unsynced bytes as if they were synced. No agent dies between moving its bookmark and freeing a ring.
 Only one recorder of a cluster has its disk harmed. Runs are too short for retention, and have no archive.
+Seeds from 1,000,000 on are longer, and [put one host's clock far out](wild-clocks.md).
 
 ## One seed, one run
 

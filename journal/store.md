@@ -99,13 +99,18 @@ Deleting the oldest pack is wrong, since a binary that was stored a month ago is
 | Mark from all kept summaries at each sweep | Time and memory grow with what is kept. |
 | **Note, for each chunk, the latest time that needs it** | One index write for each mention. Taking a maximum twice is harmless. |
 
-A pack is dropped once half of it has expired, and the rest is copied forward. The same pass is an audit: a chunk that a summary names and the disk lacks is fetched.
+A pack is dropped once half of it has expired, or some of it is overdue, and the rest is copied forward. The same pass is an audit: a chunk that a summary names and the disk lacks is fetched.
 
 There are two races. An agent may have just been told that a chunk is here; so whatever was asked after lately stays. And a pin may race with deletion; so each side
 writes to a quorum and then reads what the other wrote. Deleting is the one thing that does not carry on without a missing recorder's word, since it cannot be undone.
 
 With `keep_for: 1m`, the run-up cut to 24 s for the trial, and those 115 faults, each recorder levelled off at about 430 MB while taking 1.5 MB/s. That is twice what was needed, or so:
 packs go whole, and a recorder that keeps restarting seldom sweeps. A window pinned five minutes earlier, and the last 50 s, both replayed exactly.
+
+At first only the half counted, and only in a finished pack. An outside test gave recorders 20 minutes to delete something after a pin, and three took 13 s more. The code had no bound at all: a quiet
+cluster never finishes its pack, and a pack that is mostly pinned is never half expired. Finishing packs by age would have mended only the first. Now whatever has been expired for a sixteenth of the time that it was kept
+takes its pack with it, even the open one. That copies a survivor about 16 times at worst, and only on a recorder so quiet that one pack spans all that it keeps. A chunk that no summary names yet had been dated by its pack's birth, on the wall clock,
+which would now have deleted new ones; it is dated by the pack's last write.
 
 A recorder once skipped the summaries that a peer had already expired, so their chunks had no date and passed for new. It stayed over its budget, and moved
 the horizon again and again: its peers kept two days where four would fit. `TestTheOldestGoWhenRoomIsShort` showed it, though only now and then; `TestWhatExpiredBeforeItWasReadGoesToo` always does.
