@@ -63,3 +63,7 @@ network carries every byte only from those in flight at the change. A delay of z
 - Empty datagrams had no tag, so they looked like the outside's, and arrived twice: once from the log and once from their sender.
 - `diff` first listed every differing line. After any change nearly every line differs, by its timestamp. It now counts those, and
   pairs each client's two replies, the most different first.
+- A process that died with its host woke up, since its log looks like an idle one's. Our first fix took a later life of the same name for proof of death, which
+  missed one that was never started again. The logs cannot tell, but the summaries can: an idle process's host goes on promising that there is no more. A window now notes when that
+  stopped (`vanished`, in its manifest). A rerun leaves such a process out, or refuses if it needs that epoch. To kill it at that time instead would have invented a fact, and resets that nobody saw: an absent host may only be cut off.
+- A rerun's own checkpoint may not know the size of an open file. A rerun of that rerun then read the file as zeros, or panicked. It was found by reading.
