@@ -54,7 +54,7 @@ time out is then chance. The price is that a calm fleet's replies, which were 0.
 | Option | Why not, or why |
 |---|---|
 | A line among the assumptions | What we had. Nobody reads it before believing a cure. |
-| A control: subtract what a negligible change also alters | Not built. Two negligible changes alter different things (45 and 136 new replies, in one window), so the rest would still be blamed on the change, and with more authority. It doubles the wait. |
+| A control: subtract what a negligible change also alters | Not built. Where outcomes are chance, two runs should not be expected to alter the same ones, so the rest would still be blamed on the change, and with more authority. It doubles the wait. |
 | Simulate the host's cores | Not built. The logs lack the other users of a core, and which processes share one. |
 | **Refuse** | Chosen, with `--accept-overload` to go on. |
 
@@ -71,7 +71,7 @@ which every command prints. A single stall of over 2 s is a pause, and does not 
 
 ## Wrong guesses
 
-- That stalls were the missing part. They took a third off the median. The rest was pace: a saturated process is preempted, and polls, far more often than a rerun's is, and that time was in no average.
+- That stalls were the missing part. They took a third off the median. The rest was pace, probably because a saturated process is preempted, and polls, so often (1,315 times in 5 s live, and once in the rerun), and that time was in no average.
 - That with stalls the recorded latencies could go, as counting a wait twice. It was the worst design of all.
 - That they never do count it twice. With every wait of over 1 ms as a stall, the calm fleet's p90 was 2.3 ms, and at three times the load 12.8. Only those of over 20 ms count now.
 - That messages which wait long are the sign of an overload. With 447 requests unanswered, 1% had waited 0.1 s. The queue was inside one gateway, and in front of it.
