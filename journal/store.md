@@ -110,7 +110,7 @@ packs go whole, and a recorder that keeps restarting seldom sweeps. A window pin
 At first only the half counted, and only in a finished pack. An outside test gave recorders 20 minutes to delete something after a pin, and three took 13 s more. The code had no bound at all: a quiet
 cluster never finishes its pack, and a pack that is mostly pinned is never half expired. Finishing packs by age would have mended only the first. Now whatever has been expired for a sixteenth of the time that it was kept
 takes its pack with it, even the open one. That copies a survivor about 16 times at worst, and only on a recorder so quiet that one pack spans all that it keeps. A chunk that no summary names yet had been dated by its pack's birth, on the wall clock,
-which would now have deleted new ones; it is dated by the pack's last write.
+which would now have deleted new ones; it is dated by the pack's last write. The same test, with the same seed, then passed on a busy machine, and ended four minutes before its deadline.
 
 A recorder once skipped the summaries that a peer had already expired, so their chunks had no date and passed for new. It stayed over its budget, and moved
 the horizon again and again: its peers kept two days where four would fit. `TestTheOldestGoWhenRoomIsShort` showed it, though only now and then; `TestWhatExpiredBeforeItWasReadGoesToo` always does.
