@@ -171,7 +171,7 @@ func TestARecorderWhoseClockJumpsDeletesNothingEarly(t *testing.T) {
 	p.awaitOnly(0, 1, 2, 3)
 	jump.Store(365 * day)
 	time.Sleep(2 * time.Second) // several sweeps
-	if k := must(retention.Read(t.Context(), p.c)); k.Horizon > p.now-3*day {
+	if k := must.Get(retention.Read(t.Context(), p.c)); k.Horizon > p.now-3*day {
 		t.Fatalf("the horizon is %v from now", time.Duration(k.Horizon-p.now)*time.Microsecond)
 	}
 	p.awaitOnly(0, 1, 2, 3)
