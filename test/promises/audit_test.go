@@ -92,11 +92,11 @@ func (f *fleet) audit(w window, c *client, further ...func(window, *client, repl
 		f.Errorf("FALSE SEAL: %v does not pass its own check: %v", w, o)
 	}
 	r := f.replayTwice(w)
-	replayed := r.said
-	if replayed == nil {
+	if r.said == nil {
 		return nil
 	}
-	live, found := f.readTruth(), extent{}
+	live, found, outputs := f.readTruth(), extent{}, f.outputsOf(w)
+	replayed := f.settleDoubts(w, live, r, outputs)
 	for name := range live {
 		if first, last, any := f.checkTestimony(w, name, live[name], replayed[name]); any {
 			found[name] = [2]int{first, last}
@@ -105,7 +105,7 @@ func (f *fleet) audit(w window, c *client, further ...func(window, *client, repl
 	if c != nil {
 		f.checkCalls(w, c, replayed)
 	}
-	f.checkOrder(w, live, replayed)
+	f.checkOrder(w, live, replayed, outputs)
 	for _, check := range further {
 		check(w, c, r)
 	}
@@ -115,11 +115,14 @@ func (f *fleet) audit(w window, c *client, further ...func(window, *client, repl
 // A report is the answer of `reprise replay`.
 type report struct {
 	Deliveries int
-	Processes  []struct {
-		Name     string
-		Messages string `json:"message_digest"`
-		State    string `json:"state_digest"`
-	}
+	Processes  []processReport
+}
+
+type processReport struct {
+	Name        string
+	Messages    string `json:"message_digest"`
+	State       string `json:"state_digest"`
+	Unconfirmed struct{ Event, Text string }
 }
 
 // A replay is a report, and what the witnesses printed.
@@ -161,6 +164,41 @@ func (f *fleet) replayTwice(w window) replay {
 	}
 	f.count("deliveries", both[0].Deliveries)
 	return both[0]
+}
+
+// settleDoubts returns what a replay printed, with those lines put back that it only quoted as
+// unconfirmed, and that were printed live after all. No line may be doubted that another followed.
+func (f *fleet) settleDoubts(w window, live map[string]*testimony, r replay, outputs []event) map[string]*testimony {
+	settled := maps.Clone(r.said)
+	for _, e := range outputs {
+		name := e.said.Name
+		_, printed := live[name].place[e.said.ID]
+		if !printed && !e.Unconfirmed {
+			f.Errorf("FALSE STORY: %s of %v is not marked as unconfirmed, and was never printed live: %s", e.ID, w, e.Text)
+		}
+		if !e.Unconfirmed || e.RunUp {
+			continue
+		}
+		f.count(map[bool]string{true: "doubted lines that were printed", false: "doubted lines that were not"}[printed], 1)
+		if !slices.ContainsFunc(r.Processes, func(p processReport) bool { return p.Unconfirmed.Event == e.ID && p.Unconfirmed.Text == e.Text }) {
+			f.Errorf("UNEXPLAINED: the replay of %v does not quote %s, which is unconfirmed", w, e.ID)
+		}
+		t := settled[name]
+		at := slices.IndexFunc(t.facts, func(said fact.Fact) bool {
+			return said.Life > e.said.Life || said.Life == e.said.Life && said.N >= e.said.N
+		})
+		if at < 0 {
+			at = len(t.facts)
+		} else if t.facts[at].Life == e.said.Life {
+			f.Errorf("FALSE STORY: the replay of %v doubts %v, and yet prints %v", w, e.said.ID, t.facts[at].ID)
+			continue
+		}
+		if printed {
+			settled[name] = &testimony{place: map[fact.ID]int{}}
+			settled[name].add(f, bytes.Join(slices.Insert(slices.Clone(t.lines), at, []byte(e.Text)), nil))
+		}
+	}
+	return settled
 }
 
 // checkTestimony checks that a replay prints just what a witness printed live in a window's time:

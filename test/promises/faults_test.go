@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"encoding/binary"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
@@ -213,14 +214,47 @@ func fillDisk(d time.Duration, nodes ...node) {
 
 // meddle has strace delay or fail some of a node's system calls.
 func (f *fleet) meddle(d time.Duration, n node, calls, how string) {
-	cmd := exec.Command("strace", "-f", "-o", os.DevNull, "-p", strconv.Itoa(n.Pid), "-e", "trace="+calls, "-e", "inject="+calls+":"+how)
+	defer f.trace(n, calls, how)()
+	time.Sleep(d)
+}
+
+func (f *fleet) trace(n node, calls, how string, flags ...string) (release func()) {
+	cmd := exec.Command("strace", append(flags, "-f", "-o", os.DevNull, "-p", strconv.Itoa(n.Pid), "-e", "trace="+calls, "-e", "inject="+calls+":"+how)...)
 	if err := cmd.Start(); err != nil {
 		f.Error(err)
-		return
+		return func() {}
 	}
-	time.Sleep(d)
-	_ = cmd.Process.Signal(syscall.SIGTERM)
-	_ = cmd.Wait() // it ends by that signal, or with its victim
+	return func() {
+		_ = cmd.Process.Signal(syscall.SIGTERM)
+		_ = cmd.Wait() // it ends by that signal, or with its victim
+	}
+}
+
+// shiftTime moves a running agent's reading of the fleet's time, wherever in its memory that is kept.
+// Only an offset from the monotonic clock is so close to the time of the machine's start.
+func (f *fleet) shiftTime(agent node, by time.Duration) {
+	freeze(agent)
+	defer signal(syscall.SIGCONT, agent)
+	regions, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", agent.Pid))
+	must(f.T, err)
+	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", agent.Pid), os.O_RDWR, 0)
+	must(f.T, err)
+	defer memory.Close()
+	for region := range strings.Lines(string(regions)) {
+		var from, to int64
+		if _, err := fmt.Sscanf(region, "%x-%x rw-p", &from, &to); err != nil {
+			continue
+		}
+		words := make([]byte, to-from)
+		_, _ = memory.ReadAt(words, from) // what cannot be read holds no clock
+		for at := 0; at < len(words); at += 8 {
+			if word := int64(binary.LittleEndian.Uint64(words[at:])); word > boot-1e6 && word < boot+1e6 {
+				_, err := memory.WriteAt(binary.LittleEndian.AppendUint64(nil, uint64(word+by.Microseconds())), from+int64(at))
+				must(f.T, err)
+				f.count("clock words shifted", 1)
+			}
+		}
+	}
 }
 
 // reboot takes a host down with all that it held in memory, and perhaps with its disk.

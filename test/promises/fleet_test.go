@@ -46,6 +46,7 @@ type fleet struct {
 	began     time.Time
 	windows   atomic.Int64 // how many have been pulled
 	truth     truth
+	lost      map[string]time.Time // when witnesses were lost for good
 
 	mu    sync.Mutex
 	diary []string // the faults, for whoever must explain a failure
@@ -66,11 +67,6 @@ type node struct {
 // The heavy witnesses have large heaps.
 func up(t *testing.T, witnesses []string, settings object, heavy ...string) *fleet {
 	t.Parallel()
-	return upAlone(t, witnesses, settings, heavy...)
-}
-
-// upAlone is up, for a test that no other may run beside.
-func upAlone(t *testing.T, witnesses []string, settings object, heavy ...string) *fleet {
 	f := newFleet(t)
 	f.config = filepath.Join(f.standIn(), "config.yaml")
 	subnet := fmt.Sprintf("127.%d.%d.", 16+rand.N(48), rand.N(256))
@@ -88,7 +84,8 @@ func upAlone(t *testing.T, witnesses []string, settings object, heavy ...string)
 		if slices.Contains(forking, name) {
 			env["REPRISE_FORK"] = "1"
 		}
-		command := []string{program, name, f.address(name).String()}
+		must(t, os.Symlink(program, f.program(name)))
+		command := []string{f.program(name), name, f.address(name).String()}
 		if slices.Contains(heavy, name) {
 			command = slices.Insert(command, 1, "-heap", fmt.Sprint(largeHeap()))
 		}
@@ -118,7 +115,7 @@ func largeHeap() int {
 }
 
 func newFleet(t *testing.T) *fleet {
-	f := &fleet{T: t, dir: folder(t), addresses: map[string]netip.AddrPort{}, outputs: map[string]string{}, tally: map[string]int{}}
+	f := &fleet{T: t, dir: folder(t), addresses: map[string]netip.AddrPort{}, outputs: map[string]string{}, tally: map[string]int{}, lost: map[string]time.Time{}}
 	t.Cleanup(func() {
 		f.Logf("seed %d: %v", *seed, f.tally)
 		if f.Failed() {
@@ -141,6 +138,9 @@ func (f *fleet) down() {
 }
 
 func (f *fleet) standIn() string { return filepath.Join(f.dir, "fleet") }
+
+// program is a link of a witness's own, without which it cannot be started again.
+func (f *fleet) program(witness string) string { return filepath.Join(f.dir, witness) }
 
 func (f *fleet) address(witness string) netip.AddrPort { return f.addresses[witness] }
 

@@ -131,15 +131,5 @@ func TestTagFromTheFuture(t *testing.T) {
 	must(t, err)
 	signal(syscall.SIGCONT, agent)
 	time.Sleep(10 * time.Second)
-
-	// The fleet's time is far from the true time here, so only the order is judged.
-	for _, s := range f.awaitSealing() {
-		if s.State != "sealed" {
-			f.checkRefusal(s)
-		} else if w, o := f.pull(s); o.code != 0 {
-			t.Errorf("LOST: %v", o)
-		} else if replayed := f.replayTwice(w).said; replayed != nil {
-			f.checkOrder(w, f.readTruth(), replayed)
-		}
-	}
+	f.auditOrder(f.awaitSealing())
 }

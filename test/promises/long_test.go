@@ -34,7 +34,7 @@ func TestStormOnLargeHeaps(t *testing.T) {
 func TestOutgrowingACore(t *testing.T) {
 	onlyIfLong(t, "it needs idle cores")
 	const victim = "us-2a"
-	f := upAlone(t, recorded, nil, victim) // one that is ever short of its core does not take more
+	f := up(t, recorded, nil, victim)
 	c, w := f.load(recorded), f.watch()
 	time.Sleep(epoch)
 	pid := f.node(victim).Pid

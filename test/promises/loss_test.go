@@ -55,6 +55,13 @@ func checkLoss(t *testing.T, host string, lost func(node) bool) {
 	} else {
 		f.audit(got, c)
 	}
+	if *long > 0 {
+		for _, n := range f.nodes(func(n node) bool { return n.Kind == "service" && n.Host == host }) {
+			f.lost[n.Name] = lostAt
+		}
+		f.rerunFrom(partial, c, "--accept-absent", host)
+		clear(f.lost)
+	}
 
 	f.note("bring back", host)
 	signal(syscall.SIGCONT, f.nodes(lost)...)

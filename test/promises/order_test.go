@@ -10,29 +10,49 @@ import (
 )
 
 // questions is how many times `reprise why` is asked about each window.
-const questions = 9
+const questions = 12
 
 // An event is a line of `reprise events`, with the fact that it printed.
 type event struct {
 	ID, Process, Kind, Text string
 	Time                    time.Time
 	RunUp                   bool `json:"run_up"`
+	Unconfirmed             bool
 	said                    fact.Fact
 }
 
-// checkOrder checks the stored order, and the cut, against the witnesses' own vector clocks.
-func (f *fleet) checkOrder(w window, live, replayed map[string]*testimony) {
+// outputsOf lists the facts that a window says were printed, in its stored order.
+func (f *fleet) outputsOf(w window) (outputs []event) {
 	o := run("events", w.dir, "--kind", "output")
 	if o.code != 0 {
 		f.Errorf("NOT EXACT: %v", o)
-		return
+		return nil
 	}
-	var events []event
-	place := map[fact.ID]int{}
 	for _, e := range list[event](f.T, o) {
 		if json.Unmarshal([]byte(e.Text), &e.said) == nil { // or else it is on stderr
-			place[e.said.ID], events = len(events), append(events, e)
+			outputs = append(outputs, e)
 		}
+	}
+	return outputs
+}
+
+// causes are the latest facts of each witness that came before an event.
+func (e event) causes() (causes []fact.ID) {
+	for name, known := range e.said.Clock {
+		cause := fact.ID{Name: name, Life: known[0], N: known[1]}
+		if name == e.said.Name {
+			cause.N--
+		}
+		causes = append(causes, cause)
+	}
+	return causes
+}
+
+// checkOrder checks the stored order, and the cut, against the witnesses' own vector clocks.
+func (f *fleet) checkOrder(w window, live, replayed map[string]*testimony, events []event) {
+	place := map[fact.ID]int{}
+	for i, e := range events {
+		place[e.said.ID] = i
 	}
 	for name, t := range replayed {
 		if i := slices.IndexFunc(t.facts, func(said fact.Fact) bool { _, listed := place[said.ID]; return !listed }); i >= 0 {
@@ -40,11 +60,8 @@ func (f *fleet) checkOrder(w window, live, replayed map[string]*testimony) {
 		}
 	}
 	for i, e := range events {
-		for name, known := range e.said.Clock {
-			cause := fact.ID{Name: name, Life: known[0], N: known[1]}
-			if name == e.said.Name {
-				cause.N--
-			}
+		for _, cause := range e.causes() {
+			name := cause.Name
 			if at, listed := place[cause]; listed && (at > i || events[at].Time.After(e.Time)) {
 				f.Errorf("INVERSION: in %v, %s (%v) is before its cause %s (%v)", w, e.ID, e.said.ID, events[at].ID, cause)
 				return
@@ -57,7 +74,34 @@ func (f *fleet) checkOrder(w window, live, replayed map[string]*testimony) {
 			}
 		}
 	}
-	f.checkWhy(w, slices.DeleteFunc(events, func(e event) bool { return e.RunUp }), live)
+	f.checkWhy(w, slices.DeleteFunc(slices.Clone(events), func(e event) bool { return e.RunUp || e.Unconfirmed }), live)
+}
+
+// auditOrder is the audit for when some host's time is far from the true time, so that only the
+// order can be judged: within each sealed span, and from one to another.
+func (f *fleet) auditOrder(spans []span) {
+	sealed := map[fact.ID]event{}
+	for _, s := range spans {
+		if f.count("ms "+s.State, int(s.length().Milliseconds())); s.State != "sealed" {
+			f.checkRefusal(s)
+		} else if w, o := f.pull(s); o.code != 0 {
+			f.Errorf("LOST: %v", o)
+		} else if r := f.replayTwice(w); r.said != nil {
+			live, outputs := f.readTruth(), f.outputsOf(w)
+			f.checkOrder(w, live, f.settleDoubts(w, live, r, outputs), outputs)
+			for _, e := range outputs {
+				sealed[e.said.ID] = e
+			}
+		}
+	}
+	for _, e := range sealed {
+		for _, id := range e.causes() {
+			if cause, found := sealed[id]; found && cause.Time.After(e.Time) {
+				f.Errorf("INVERSION: %s (%v) is sealed at %s, and its cause %s (%v) at %s", e.ID, e.said.ID, show(e.Time), cause.ID, id, show(cause.Time))
+				return
+			}
+		}
+	}
 }
 
 // checkWhy asks about pairs of events that are close in time, where a mistake is likeliest.
@@ -75,10 +119,15 @@ func (f *fleet) checkWhy(w window, events []event, live map[string]*testimony) {
 	viaClient := func(a, b event) bool {
 		return a.said.Did == "answered" && b.said.Did == "got" && !strings.Contains(a.said.Message+b.said.Message, ">") && sooner(a, b)
 	}
+	// One message joins these, whether or not it had a tag.
+	direct := func(a, b event) bool {
+		return a.said.Did == "sent" && b.said.Did == "got" && a.said.Message == b.said.Message
+	}
 	sorts := []func(a, b event) bool{
 		func(a, b event) bool { return b.said.Clock.Knows(a.said.ID) },
 		func(a, b event) bool { return !b.said.Clock.Knows(a.said.ID) },
 		viaClient,
+		direct,
 	}
 	dice := f.dice(w.dir[len(f.dir):])
 	for asked, tries := 0, 0; asked < questions && tries < 100*len(events); tries++ {
@@ -97,7 +146,7 @@ func (f *fleet) checkWhy(w window, events []event, live map[string]*testimony) {
 			f.Errorf("INVERSION: %v", o)
 		case got.Relation == "before" && (sooner(b, a) || len(got.Chain) < 2 || got.Chain[0].ID != a.ID || got.Chain[len(got.Chain)-1].ID != b.ID):
 			f.Errorf("FALSE STORY: %v is no cause of %v by this chain: %v", a.said.ID, b.said.ID, o)
-		case got.Relation == "concurrent" && (carried || viaClient(a, b)):
+		case got.Relation == "concurrent" && (carried || viaClient(a, b) || direct(a, b)):
 			f.Errorf("DENIED: %v may be a cause of %v: %v", a.said.ID, b.said.ID, o)
 		case got.Relation != "before" && carried && len(w.Absent) == 0:
 			f.Errorf("DENIED: recorded messages carried %v to %v: %v", a.said.ID, b.said.ID, o)

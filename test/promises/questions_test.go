@@ -9,8 +9,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"reprise.dev/promises/fact"
 )
 
 // All that an engineer can ask of a window must agree with what happened. Midway the fleet stops,
@@ -78,14 +76,17 @@ func (f *fleet) checkSearches(w window, c *client, _ replay) {
 
 	dir := f.newWindow()
 	defer os.RemoveAll(dir)
+	defer os.RemoveAll(dir + ".quick")
 	around := slices.MinFunc([]time.Time{made.due.Add(time.Second), w.To}, time.Time.Compare)
-	o = f.ask("history", made.id, "--around", around.Format(time.RFC3339Nano), "-o", dir)
-	// It pulls whole epochs, and may be refused one that has a hole somewhere else in it.
-	if o.code == refused && f.hasGap(one[span](f.T, o)) {
-		f.count("histories refused", 1)
-		return
+	for _, where := range [][]string{{"history", "-o", dir}, {"history", "-o", dir + ".quick", "--quick"}, {"history", w.dir}} {
+		o = f.ask(append(where, made.id, "--around", around.Format(time.RFC3339Nano))...)
+		// It pulls whole epochs, and may be refused one that has a hole somewhere else in it.
+		if near := (span{From: around.Add(-2 * epoch), To: around.Add(2 * epoch)}); o.code == refused && f.hasGap(near) && f.hasGap(one[span](f.T, o)) {
+			f.count("histories refused", 1)
+		} else {
+			f.checkFindings(made, one[struct{ Events []finding }](f.T, o).Events, o)
+		}
 	}
-	f.checkFindings(made, one[struct{ Events []finding }](f.T, o).Events, o)
 }
 
 // checkFindings wants every line that was printed about a call, and a message for each that tells of one.
@@ -164,70 +165,6 @@ func (f *fleet) checkMask(w window, c *client, _ replay) {
 		if len(made.padding) >= 20 && bytes.Contains(masked, []byte(made.padding[:20])) {
 			f.Errorf("LEAK: a masked export of %v has the padding of %s", w, made.id)
 			return
-		}
-	}
-}
-
-// checkReruns makes a message late by nothing, which must change nothing; and then by enough for
-// its receiver to notice, which must give a window that replays and does not pass for the truth.
-func (f *fleet) checkReruns(w window, c *client, truth replay) {
-	made, any := f.story(w, c, "rerun")
-	if !any {
-		return
-	}
-	found := list[finding](f.T, run("find", w.dir, made.id))
-	first := slices.IndexFunc(found, func(e finding) bool { return e.Kind == "deliver" })
-	if first < 0 {
-		f.Errorf("MISSED: %s is never delivered in %v", made.id, w)
-		return
-	}
-	for _, delay := range []time.Duration{0, margin / 2} {
-		again := window{w.span, f.newWindow()}
-		o := run("rerun", w.dir, "--delay", fmt.Sprint(found[first].ID, "=", delay), "-o", again.dir)
-		recently := span{From: made.due.Add(-10 * epoch), To: made.due} // a pause draws an epoch out
-		if strings.Contains(o.stderr, "too soon after a hole") && f.hasGap(recently) {
-			f.count("reruns refused", 1)
-			return
-		}
-		got := one[struct {
-			Derived string
-			First   *string `json:"first_difference"`
-		}](f.T, o)
-		f.count("reruns", 1)
-		if o.code != 0 || got.Derived == "" || (got.First == nil) != (delay == 0) {
-			f.Errorf("FALSE RERUN: %v", o)
-		} else if o := run("check", again.dir); o.code != 0 {
-			f.Errorf("FALSE RERUN: %v", o)
-		} else if r := f.replayTwice(again); r.saysAs(truth) != (delay == 0) {
-			f.Errorf("FALSE RERUN: with %s late by %v, the lines of %v are the same: %v", found[first].ID, delay, w, delay != 0)
-		} else if delay > 0 && r.said != nil {
-			f.checkTheDeadStayDead(r, truth)
-			f.checkLateness(made, delay, r)
-		}
-		os.RemoveAll(again.dir)
-		os.RemoveAll(again.dir + ".logs")
-	}
-}
-
-// checkLateness wants a rerun's first witness to get a call later than it did live, by its own clock.
-func (f *fleet) checkLateness(made call, delay time.Duration, r replay) {
-	live := made.trail[0]
-	facts := r.said[live.Name].facts
-	i := slices.IndexFunc(facts, func(said fact.Fact) bool { return said.Message == made.id })
-	if i >= 0 && wall(facts[i].At).Sub(wall(live.At)) < delay/2 {
-		f.Errorf("FALSE RERUN: %s is to be late by %v, yet %v is at %s, and was at %s", made.id, delay, facts[i].ID, show(wall(facts[i].At)), show(wall(live.At)))
-	}
-}
-
-// checkTheDeadStayDead wants no line in a rerun from a life that was over before the window.
-func (f *fleet) checkTheDeadStayDead(r, truth replay) {
-	for name, t := range truth.said {
-		if len(t.facts) == 0 {
-			continue
-		}
-		facts := r.said[name].facts
-		if i := slices.IndexFunc(facts, func(said fact.Fact) bool { return said.Life < t.facts[0].Life }); i >= 0 {
-			f.Errorf("FALSE RERUN: it prints %v, though that life had ended before %v", facts[i].ID, t.facts[0].ID)
 		}
 	}
 }

@@ -208,7 +208,7 @@ func (f *fleet) auditAll(spans []span, w *watch, c *client) {
 		sealed = append(sealed, pieces)
 		for i, part := range parts {
 			var further []func(window, *client, replay)
-			if pulled++; *long > 0 && pulled%6 == 2 {
+			if pulled++; *long > 0 && pulled%4 == 2 {
 				further = f.everything()
 			}
 			begin(func() {
