@@ -81,18 +81,32 @@ func (f *fleet) keepDead(d time.Duration, chosen func(node) bool) {
 }
 
 // checkpointer waits for a witness to fork, and returns the process that is writing its image.
-func checkpointer(n node) (writer node) {
+func checkpointer(n node) node { return awaitChild(n.Pid, nil) }
+
+// awaitChild waits for a process to have a child that is not among some. If none comes, the result is not Running.
+func awaitChild(parent int, known []node) node {
 	for end := time.Now().Add(2 * epoch); time.Now().Before(end); time.Sleep(500 * time.Microsecond) {
-		lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", n.Pid))
+		lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", parent))
 		for _, path := range lists {
 			children, _ := os.ReadFile(path)
-			if _, err := fmt.Sscan(string(children), &writer.Pid); err == nil {
-				writer.Running = true
-				return writer
+			for _, child := range strings.Fields(string(children)) {
+				if pid, _ := strconv.Atoi(child); !slices.ContainsFunc(known, func(n node) bool { return n.Pid == pid }) {
+					return node{Pid: pid, Running: true}
+				}
 			}
 		}
 	}
-	return writer
+	return node{}
+}
+
+// statusOf reads a number from a process's status.
+func (f *fleet) statusOf(n node, field string) (number int) {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.Pid))
+	must(f.T, err)
+	_, rest, _ := strings.Cut(string(status), field+":")
+	_, err = fmt.Sscan(rest, &number)
+	must(f.T, err)
+	return number
 }
 
 // forker is the witness of n's cluster that forks.
@@ -265,13 +279,17 @@ func (f *fleet) reboot(host string, loseDisk bool) {
 	if loseDisk {
 		f.empty(agent.DataDir)
 	}
+	emptyHostFolder(agent)
+	signal(syscall.SIGKILL, nodes...)
+}
+
+func emptyHostFolder(agent node) {
 	entries, _ := os.ReadDir(agent.HostDir)
 	for _, e := range entries {
 		if e.Type()&fs.ModeSymlink == 0 { // the stand-in's link is the network, not the host
 			os.RemoveAll(filepath.Join(agent.HostDir, e.Name()))
 		}
 	}
-	signal(syscall.SIGKILL, nodes...)
 }
 
 func (f *fleet) agentOf(host string) string {

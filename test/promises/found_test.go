@@ -133,3 +133,47 @@ func TestTagFromTheFuture(t *testing.T) {
 	time.Sleep(10 * time.Second)
 	f.auditOrder(f.awaitSealing())
 }
+
+// A service whose host folder was deleted under it once ran on, unknown to the next agent, and
+// windows were sealed without it.
+func TestHostFolderIsDeleted(t *testing.T) {
+	const victim = "us-2a"
+	f := up(t, recorded, nil)
+	c, w := f.load(recorded), f.watch()
+	time.Sleep(epoch)
+	agent := f.node(f.agentOf(hostOf(victim)))
+	f.note("delete the host folder, and kill only the agent", agent.Host)
+	freeze(agent)
+	emptyHostFolder(agent)
+	signal(syscall.SIGKILL, agent)
+	time.Sleep(3 * epoch)
+	f.note("kill service", victim)
+	signal(syscall.SIGKILL, f.node(victim))
+	f.auditAll(f.awaitSealing(), w, c)
+}
+
+// A process's first checkpoint has none before it to fall back on. Losing its writer once made a hole.
+func TestFirstCheckpointIsKilled(t *testing.T) {
+	const victim = "eu-1b"
+	f := up(t, recorded, nil)
+	c, w := f.load(recorded), f.watch()
+	time.Sleep(epoch)
+	for tries, struck := 0, 0; struck < 2; tries++ {
+		if tries == 20 {
+			t.Fatal("NO FAULT: no first checkpoint's writer was ever found")
+		}
+		old, all := f.alive(victim), f.nodes(func(node) bool { return true })
+		supervisor := f.statusOf(old, "PPid")
+		signal(syscall.SIGKILL, old)
+		if born := awaitChild(supervisor, all); born.Running {
+			began := now()
+			if writer := checkpointer(born); writer.Running && now().Sub(began) < epoch/10 {
+				f.note("kill first checkpoint", victim)
+				signal(syscall.SIGKILL, writer)
+				struck++
+			}
+		}
+		time.Sleep(epoch / 3)
+	}
+	f.auditAll(f.awaitWhole(), w, c)
+}

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -50,7 +49,7 @@ func TestServicesOutliveTheRecording(t *testing.T) {
 		t.Logf("%-11s recorded: %s; stock: %s", phase.name, latencies(c.between(during)), latencies(beside.between(during)))
 
 		for i, n := range services {
-			own, shared := residentBytes(t, n), folderBytes(n.HostDir)
+			own, shared := f.statusOf(n, "RssAnon")<<10, folderBytes(n.HostDir)
 			if len(healthy) == i {
 				healthy = append(healthy, own)
 			}
@@ -81,17 +80,6 @@ func TestServicesOutliveTheRecording(t *testing.T) {
 		}
 	}
 	f.auditAll(spans, w, c)
-}
-
-// residentBytes is the memory that a process has to itself.
-func residentBytes(t *testing.T, n node) int {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.Pid))
-	must(t, err)
-	_, rest, _ := strings.Cut(string(status), "RssAnon:")
-	var kB int
-	_, err = fmt.Sscan(rest, &kB)
-	must(t, err)
-	return kB << 10
 }
 
 func folderBytes(dir string) (total int) {

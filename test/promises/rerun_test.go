@@ -104,16 +104,19 @@ func (f *fleet) checkDiff(w, again window, truth, r replay) {
 	}
 }
 
-// A host restarts, and one of its witnesses never does. Nothing marks the end of that one's log.
+// A host restarts, and its witness never does. Nothing marks the end of that one's log. All that it
+// sent had been stored, and epochs are long, so the next windows have it in their run-up.
 func TestLostProcessStaysDead(t *testing.T) {
-	const victim = "eu-1b"
-	f := up(t, recorded, nil)
+	const victim = "us-2a"
+	f := up(t, recorded, object{"checkpoint_every": "10m"})
 	c, w := f.load(recorded), f.watch()
 	time.Sleep(epoch + upTo(f.dice("loss"), epoch))
 	f.note("reboot host, and never start", victim)
 	must(t, os.Remove(f.program(victim)))
-	f.reboot(hostOf(victim), false)
+	freeze(f.node(victim))
 	f.lost[victim] = now()
+	f.awaitWhole()
+	f.reboot(hostOf(victim), false)
 	time.Sleep(3 * epoch)
 	spans := f.awaitSealing()
 	f.auditAll(spans, w, c)
