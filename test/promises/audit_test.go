@@ -24,6 +24,8 @@ type testimony struct {
 	place map[fact.ID]int
 }
 
+func newTestimony() *testimony { return &testimony{place: map[fact.ID]int{}} }
+
 // add takes in the whole lines of a text, and returns their length.
 func (t *testimony) add(f *fleet, text []byte) (taken int) {
 	for line := range bytes.Lines(text[:bytes.LastIndexByte(text, '\n')+1]) {
@@ -65,7 +67,7 @@ func (f *fleet) readTruth() map[string]*testimony {
 	}
 	for name, path := range f.outputs {
 		if f.truth.of[name] == nil {
-			f.truth.of[name] = &testimony{place: map[fact.ID]int{}}
+			f.truth.of[name] = newTestimony()
 		}
 		text, err := os.ReadFile(path)
 		must(f.T, err)
@@ -135,15 +137,13 @@ func (r replay) saysAs(other replay) bool {
 	return maps.EqualFunc(r.said, other.said, func(a, b *testimony) bool { return slices.EqualFunc(a.lines, b.lines, bytes.Equal) })
 }
 
-// readLogs reads what some replays printed, one after another.
-func (f *fleet) readLogs(dirs ...string) map[string]*testimony {
+// readLogs reads what a replay printed.
+func (f *fleet) readLogs(dir string) map[string]*testimony {
 	said := map[string]*testimony{}
 	for _, name := range recorded {
-		said[name] = &testimony{place: map[fact.ID]int{}}
-		for _, dir := range dirs {
-			text, _ := os.ReadFile(filepath.Join(dir, name+".out")) // one that is missing says nothing
-			said[name].add(f, text)
-		}
+		said[name] = newTestimony()
+		text, _ := os.ReadFile(filepath.Join(dir, name+".out")) // one that is missing says nothing
+		said[name].add(f, text)
 	}
 	return said
 }
@@ -194,7 +194,7 @@ func (f *fleet) settleDoubts(w window, live map[string]*testimony, r replay, out
 			continue
 		}
 		if printed {
-			settled[name] = &testimony{place: map[fact.ID]int{}}
+			settled[name] = newTestimony()
 			settled[name].add(f, bytes.Join(slices.Insert(slices.Clone(t.lines), at, []byte(e.Text)), nil))
 		}
 	}

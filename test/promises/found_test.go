@@ -144,6 +144,9 @@ func TestHostFolderIsDeleted(t *testing.T) {
 	agent := f.node(f.agentOf(hostOf(victim)))
 	f.note("delete the host folder, and kill only the agent", agent.Host)
 	freeze(agent)
+	signal(syscall.SIGKILL, f.node(victim)) // so that no agent ever hears of its next life
+	time.Sleep(epoch)
+	f.alive(victim)
 	emptyHostFolder(agent)
 	signal(syscall.SIGKILL, agent)
 	time.Sleep(3 * epoch)

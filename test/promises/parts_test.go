@@ -1,12 +1,15 @@
 package promises
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
 	"time"
+
+	"reprise.dev/promises/fact"
 )
 
 // checkParts pulls and replays a window in parts. Together they must be the whole, and fewer must not pass for it.
@@ -35,7 +38,7 @@ func (f *fleet) checkParts(w window, _ *client, whole replay) {
 	}
 	f.count("merges", 1)
 	o := run(append([]string{"merge"}, verdicts...)...)
-	if merged := (replay{one[report](f.T, o), f.readLogs(logs...)}); o.code != 0 || !reflect.DeepEqual(merged.report, whole.report) {
+	if merged := (replay{one[report](f.T, o), f.mergeLogs(logs)}); o.code != 0 || !reflect.DeepEqual(merged.report, whole.report) {
 		f.Errorf("NOT EXACT: the parts of %v do not merge to %v: %v", w, whole.report, o)
 	} else if !merged.saysAs(whole) {
 		f.Errorf("NOT EXACT: the parts of %v print other lines than the whole", w)
@@ -45,6 +48,32 @@ func (f *fleet) checkParts(w window, _ *client, whole replay) {
 			f.Errorf("PASSED OFF: a part is missing: %v", o)
 		}
 	}
+}
+
+// mergeLogs joins what some parts printed. Each must be in order, but one may hold lines from both
+// before and after another's, where a lost image has tied a late epoch to an early one.
+func (f *fleet) mergeLogs(dirs []string) map[string]*testimony {
+	byTime := func(a, b fact.Fact) int { return cmp.Or(cmp.Compare(a.Life, b.Life), cmp.Compare(a.N, b.N)) }
+	all := map[string][]fact.Fact{}
+	lines := map[fact.ID][]byte{}
+	for _, dir := range dirs {
+		for name, t := range f.readLogs(dir) {
+			if all[name] = append(all[name], t.facts...); !slices.IsSortedFunc(t.facts, byTime) {
+				f.Errorf("FALSE STORY: the lines of %s in %s are out of order", name, dir)
+			}
+			for i, said := range t.facts {
+				lines[said.ID] = t.lines[i]
+			}
+		}
+	}
+	merged := map[string]*testimony{}
+	for name, facts := range all {
+		merged[name] = newTestimony()
+		for _, said := range slices.SortedFunc(slices.Values(facts), byTime) {
+			merged[name].add(f, lines[said.ID])
+		}
+	}
+	return merged
 }
 
 // checkInterruptedPull pulls half of a window, and then widens it. Each pull is killed again and
