@@ -56,8 +56,7 @@ func checkWildHost(t *testing.T, by time.Duration) {
 	onlyIfLong(t, "it writes to an agent's memory")
 	const wild = "ap-1a"
 	f := up(t, recorded, nil)
-	others := slices.DeleteFunc(slices.Clone(recorded), func(name string) bool { return name == wild })
-	c := f.load(others)
+	c := f.load(allBut(wild))
 	time.Sleep(2 * epoch)
 	var recorders []node
 	if by < 0 { // one that is behind would catch up as soon as it heard them

@@ -32,6 +32,10 @@ var (
 
 func hostOf(witness string) string { return witness[:len(witness)-1] }
 
+func allBut(witness string) []string {
+	return slices.DeleteFunc(slices.Clone(recorded), func(name string) bool { return name == witness })
+}
+
 type object = map[string]any
 
 // A fleet is running witnesses, agents and recorders.
@@ -64,7 +68,7 @@ type node struct {
 }
 
 // up starts three clusters, with some witnesses, and with settings that override the usual ones.
-// The heavy witnesses have large heaps.
+// The heavy witnesses have large heaps. A setting that is named for a witness is its environment.
 func up(t *testing.T, witnesses []string, settings object, heavy ...string) *fleet {
 	t.Parallel()
 	f := newFleet(t)
@@ -81,6 +85,10 @@ func up(t *testing.T, witnesses []string, settings object, heavy ...string) *fle
 			program = recordedWitness
 		}
 		env := object{}
+		if own, ok := settings[name].(object); ok {
+			env = own
+			delete(settings, name)
+		}
 		if slices.Contains(forking, name) {
 			env["REPRISE_FORK"] = "1"
 		}

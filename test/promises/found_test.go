@@ -139,7 +139,7 @@ func TestTagFromTheFuture(t *testing.T) {
 func TestHostFolderIsDeleted(t *testing.T) {
 	const victim = "us-2a"
 	f := up(t, recorded, nil)
-	c, w := f.load(recorded), f.watch()
+	c, w := f.load(allBut(victim)), f.watch() // so that nobody else needs its events
 	time.Sleep(epoch)
 	agent := f.node(f.agentOf(hostOf(victim)))
 	f.note("delete the host folder, and kill only the agent", agent.Host)

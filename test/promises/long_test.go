@@ -29,6 +29,17 @@ func TestStormOnLargeHeaps(t *testing.T) {
 	f.auditAll(f.awaitWhole(), w, c)
 }
 
+// Here Reprise injects faults of its own besides. Two witnesses keep all their payloads, and one
+// is too large to fork in time, so that its checkpoints are put off.
+func TestStormWithOtherSettings(t *testing.T) {
+	onlyIfLong(t, "its replays are slow")
+	keeps := func() object { return object{"REPRISE_KEEP_PAYLOADS": "1"} }
+	f := up(t, recorded, object{"us-1a": keeps(), "ap-1a": keeps()}, "eu-1b")
+	c, w := f.load(recorded), f.watch()
+	storm{fleet: f, client: c, injects: true}.blow()
+	f.auditAll(f.awaitWhole(), w, c)
+}
+
 // A witness is given more work than one core can do. It must go on answering rightly, the time that
 // it spends on all cores must be refused for that reason, and afterwards it must be recorded again.
 func TestOutgrowingACore(t *testing.T) {

@@ -16,6 +16,8 @@ type storm struct {
 	client *client
 	// harsh allows the faults that lose events. Without it, every instant must come to be sealed.
 	harsh bool
+	// injects adds the faults of `reprise fault`.
+	injects bool
 }
 
 // A deck is faults by name. Each is handed its victim, and the time that it may last.
@@ -53,6 +55,9 @@ func (s storm) blow() {
 			func(n node) bool { return n.Kind == "recorder" && n.Cluster == cluster }, func() { s.awaitRecorders(cluster) })
 	}
 	lane("links", s.networkFaults(longestCut), 2*longestCut/3, longest, func(n node) bool { return n.Kind == "agent" }, func() {})
+	if s.injects {
+		lane("injector", s.injectedFaults(), 2*time.Second, longest/2, func(n node) bool { return n.Kind == "service" }, func() {})
+	}
 	lanes.Wait()
 	s.note("calm")
 }
@@ -169,4 +174,23 @@ func (s storm) networkFaults(longestCut time.Duration) deck {
 			s.client.rate.Store(usualRate)
 		},
 	}
+}
+
+func (s storm) injectedFaults() deck {
+	faults := deck{}
+	for kind, fields := range map[string]object{
+		"delay": {"by": "150ms", "probability": 0.5}, "drop": {"probability": 0.2}, "duplicate": {"probability": 0.5}, "error": {"probability": 0.3},
+		"reset": {"probability": 0.2}, "partition": {}, "crash": {"nth": 7}, "pause": {"by": "1s"}, "clock": {"by": "-1h"},
+	} {
+		faults["inject "+kind] = func(_ *rand.Rand, n node, d time.Duration) {
+			fault := object{"kind": kind, "process": n.Name, "for": d.Round(time.Millisecond).String()}
+			maps.Copy(fault, fields)
+			// It is refused while too few recorders can log it.
+			if o := s.ask("fault", "apply", s.write("faults.yaml", object{"faults": []object{fault}})); o.code == 0 {
+				s.count("faults injected", 1)
+			}
+			time.Sleep(d)
+		}
+	}
+	return faults
 }
