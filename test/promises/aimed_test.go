@@ -85,6 +85,7 @@ func checkWildHost(t *testing.T, by time.Duration) {
 
 // A fault for the nth message fires once, however often its process and that one's agent are started again.
 func TestNthFiresOnce(t *testing.T) {
+	onlyIfLong(t, "Reprise's own tests cover it")
 	const victim = "us-2a"
 	f := up(t, recorded, nil)
 	c, w := f.load(recorded, "http", "grpc"), f.watch()

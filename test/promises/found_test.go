@@ -157,6 +157,7 @@ func TestHostFolderIsDeleted(t *testing.T) {
 
 // A process's first checkpoint has none before it to fall back on. Losing its writer once made a hole.
 func TestFirstCheckpointIsKilled(t *testing.T) {
+	onlyIfLong(t, "Reprise's own tests cover it")
 	const victim = "eu-1b"
 	f := up(t, recorded, nil)
 	c, w := f.load(recorded), f.watch()

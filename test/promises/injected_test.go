@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -81,4 +82,32 @@ func TestInjectedFaultsReproduce(t *testing.T) {
 	}
 	f.count("fault events", len(fired))
 	f.auditAll(spans, w, c)
+}
+
+// A disk fault fails writes while it is in force, and only then. Its window replays like any other.
+func TestDiskFaultReproduces(t *testing.T) {
+	onlyIfLong(t, "Reprise's own tests cover it")
+	const victim = "us-2a"
+	f := up(t, recorded, nil)
+	c, w := f.load(recorded), f.watch()
+	time.Sleep(epoch)
+	fault := object{"kind": "disk", "process": victim, "error": "ENOSPC", "for": "5m"}
+	for _, step := range []struct {
+		command []string
+		fails   bool
+	}{
+		{[]string{"fault", "list"}, false},
+		{[]string{"fault", "apply", f.write("faults.yaml", object{"faults": []object{fault}})}, true},
+		{[]string{"fault", "clear"}, false},
+	} {
+		if o := f.ask(step.command...); o.code != 0 {
+			t.Fatal(o)
+		}
+		time.Sleep(epoch)
+		_, err := post(http.DefaultClient, fact.Message{ID: "after-" + step.command[1], Save: true, Route: []fact.Hop{{Witness: f.address(victim)}}})
+		if step.fails != (err != nil) || err != nil && !strings.Contains(err.Error(), "no space") {
+			t.Errorf("WRONG FAULT: after %v, a write gives %v", step.command, err)
+		}
+	}
+	f.auditAll(f.awaitWhole(), w, c)
 }

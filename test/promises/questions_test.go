@@ -116,6 +116,7 @@ func (f *fleet) checkFindings(made call, found []finding, o outcome) {
 			kind := map[string]string{"got": "deliver", "heard": "deliver", "sent": "send", "answered": "send"}[said.Did]
 			if messages[name+" "+kind]--; messages[name+" "+kind] < 0 {
 				f.Errorf("MISSED: %v %s %s, and no such message is listed: %v", said.ID, said.Did, said.Message, o)
+				return
 			}
 		}
 	}

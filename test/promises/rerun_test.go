@@ -107,6 +107,7 @@ func (f *fleet) checkDiff(w, again window, truth, r replay) {
 // A host restarts, and its witness never does. Nothing marks the end of that one's log. All that it
 // sent had been stored, and epochs are long, so the next windows have it in their run-up.
 func TestLostProcessStaysDead(t *testing.T) {
+	onlyIfLong(t, "its reruns are slow")
 	const victim = "us-2a"
 	f := up(t, recorded, object{"checkpoint_every": "10m"})
 	c, w := f.load(recorded), f.watch()

@@ -58,6 +58,7 @@ type Message struct {
 	Clock   Clock  `json:"clock,omitempty"`
 	Rounds  int    `json:"rounds,omitempty"` // of Toil, which the answer has in Result
 	Result  uint64 `json:"result,omitempty"`
+	Save    bool   `json:"save,omitempty"` // its ID, in a file of that name
 
 	// An answer has the facts that each witness printed as it got the request and as it answered.
 	Trail  []Fact `json:"trail,omitempty"`

@@ -102,6 +102,11 @@ func (w *witness) handle(request *fact.Message) *fact.Message {
 	if answer.ID = request.ID; request.Rounds > 0 {
 		answer.Result = fact.Toil(request.ID, request.Rounds)
 	}
+	if request.Save {
+		if err := os.WriteFile(request.ID, []byte(request.ID), 0o644); err != nil {
+			answer.Failed = err.Error()
+		}
+	}
 	answered := w.note("answered", answer)
 	answer.Clock, got.Clock, answered.Clock = answered.Clock, nil, nil
 	answer.Trail = append(append([]fact.Fact{got}, answer.Trail...), answered)
