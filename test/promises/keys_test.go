@@ -49,7 +49,7 @@ func TestKeysGuardTheRecording(t *testing.T) {
 		t.Fatal(o)
 	}
 	pull := func() []string { return append([]string{"pull", "-o", f.newWindow()}, sealed.flags()...) }
-	apply := []string{"fault", "apply", f.write("faults.yaml", object{"faults": []object{{"kind": "crash"}}})}
+	apply := []string{"fault", "apply", f.write("faults.yaml", object{"faults": []object{{"kind": "delay", "to": "*", "by": "1ms"}}})}
 	// Each attempt has all of the fleet's keys, but for a role's or a file, in whose place it has another.
 	for _, attempt := range []struct {
 		command     []string
@@ -83,7 +83,10 @@ func TestKeysGuardTheRecording(t *testing.T) {
 	if o := run(append(command, "--config", f.configWith(dir))...); o.code != 0 || !holds(command[2]) {
 		t.Errorf("LOST: the window lacks the request: %v", o)
 	}
-	if o := f.ask("fault", "apply", f.write("faults.yaml", object{"faults": []object{{"kind": "delay", "by": "1ms"}}})); o.code != 0 {
+	if o := f.ask("fault", "list"); o.code != 0 || bytes.Contains(o.stdout, []byte("delay")) {
+		t.Errorf("WRONG FAULT: one that was refused is in force: %v", o)
+	}
+	if o := f.ask(apply...); o.code != 0 {
 		t.Fatal(o)
 	}
 	type entry struct{ Who, Action string }
@@ -91,11 +94,6 @@ func TestKeysGuardTheRecording(t *testing.T) {
 	for _, who := range []string{"client", "injector"} {
 		if !slices.ContainsFunc(logged, func(e entry) bool { return strings.HasPrefix(e.Who, who) }) {
 			t.Errorf("MISSED: the audit log has nothing of the %s: %v", who, logged)
-		}
-	}
-	for name, live := range f.readTruth() {
-		if live.facts[0].Life != live.facts[len(live.facts)-1].Life {
-			t.Errorf("HARM: %s crashed, by a fault that was refused", name)
 		}
 	}
 }
