@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"reprise.dev/promises/fact"
@@ -264,6 +265,11 @@ func (f *fleet) checkCalls(w window, c *client, replayed map[string]*testimony) 
 		}
 		f.count("calls", 1)
 		for _, told := range made.trail {
+			// A datagram that is late for one call may reach another's socket, which has its port by then.
+			if made.datagrams && !strings.HasPrefix(told.Message, made.id) && wall(told.At).Before(w.inner().From) {
+				f.count("stray datagrams", 1)
+				continue
+			}
 			t := replayed[told.Name]
 			if t == nil || slices.Contains(w.Absent, hostOf(told.Name)) {
 				continue

@@ -22,6 +22,7 @@ const usualRate = 30
 type call struct {
 	id        string
 	padding   string
+	datagrams bool // some hop is by UDP
 	due, done time.Time
 	trail     []fact.Fact
 	err       error
@@ -57,6 +58,7 @@ func (f *fleet) load(witnesses []string, protocols ...string) *client {
 				request.Route = append(request.Route, hop)
 			}
 			made := call{id: request.ID, padding: request.Padding, due: due}
+			made.datagrams = slices.ContainsFunc(request.Route[1:], func(h fact.Hop) bool { return h.Via == "udp" })
 			waiting.Go(func() {
 				made.trail, made.err = post(web, request)
 				made.done = now()

@@ -47,7 +47,7 @@ func (f *fleet) checkReruns(w window, c *client, truth replay) {
 		} else if delay > 0 && r.said != nil {
 			f.checkTheDeadStayDead(w, r, truth)
 			f.checkDiff(w, again, truth, r)
-			f.checkLateness(made, delay, r)
+			f.checkLateness(made, found[first:], delay, r)
 		}
 		os.RemoveAll(again.dir)
 		os.RemoveAll(again.dir + ".logs")
@@ -55,11 +55,13 @@ func (f *fleet) checkReruns(w window, c *client, truth replay) {
 }
 
 // checkLateness wants a rerun's first witness to get a call later than it did live, by its own clock.
-func (f *fleet) checkLateness(made call, delay time.Duration, r replay) {
+// The time that it spent in a backlog, between its delivery and its first line, may be saved.
+func (f *fleet) checkLateness(made call, found []finding, delay time.Duration, r replay) {
 	live := made.trail[0]
+	queued := found[slices.IndexFunc(found, func(e finding) bool { return e.Kind == "output" })].Time.Sub(found[0].Time)
 	facts := r.said[live.Name].facts
 	i := slices.IndexFunc(facts, func(said fact.Fact) bool { return said.Message == made.id })
-	if i >= 0 && wall(facts[i].At).Sub(wall(live.At)) < delay/2 {
+	if i >= 0 && wall(facts[i].At).Sub(wall(live.At))+queued < delay/2 {
 		f.Errorf("FALSE RERUN: %s is to be late by %v, yet %v is at %s, and was at %s", made.id, delay, facts[i].ID, show(wall(facts[i].At)), show(wall(live.At)))
 	}
 }
