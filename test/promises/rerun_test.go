@@ -27,7 +27,12 @@ func (f *fleet) checkReruns(w window, c *client, truth replay) {
 	}
 	for _, delay := range []time.Duration{0, margin / 2} {
 		again := window{w.span, f.newWindow()}
-		o := run("rerun", w.dir, "--delay", fmt.Sprint(found[first].ID, "=", delay), "-o", again.dir)
+		command := []string{"rerun", w.dir, "--delay", fmt.Sprint(found[first].ID, "=", delay), "-o", again.dir}
+		o := run(command...)
+		if o.code != 0 && strings.Contains(o.stderr, "--accept-overload") { // all that is checked here must hold even so
+			f.count("reruns of an overload", 1)
+			o = run(append(command, "--accept-overload")...)
+		}
 		recently := span{From: made.due.Add(-10 * epoch), To: made.due} // a pause draws an epoch out
 		if strings.Contains(o.stderr, "too soon after a hole") && f.hasGap(recently) {
 			f.count("reruns refused", 1)
