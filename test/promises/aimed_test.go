@@ -42,7 +42,7 @@ func TestKilledAsItPrints(t *testing.T) {
 		}
 	}
 	f.auditAll(f.awaitWhole(), w, c)
-	if f.tally["doubted lines that were not"] == 0 {
+	if f.counted("doubted lines that were not") == 0 {
 		t.Error("NO FAULT: no witness died between a line's record and its writing")
 	}
 }

@@ -199,6 +199,12 @@ func (f *fleet) count(what string, n int) {
 	f.tally[what] += n
 }
 
+func (f *fleet) counted(what string) int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.tally[what]
+}
+
 // background calls work until stop is called, which waits for it.
 func background(work func(stopped <-chan struct{})) (stop func()) {
 	stopped := make(chan struct{})

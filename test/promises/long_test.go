@@ -42,6 +42,7 @@ func TestStormWithOtherSettings(t *testing.T) {
 
 // A witness is given more work than one core can do. It must go on answering rightly, the time that
 // it spends on all cores must be refused for that reason, and afterwards it must be recorded again.
+// Only one that is short of its core, by the kernel's count, may stay on it.
 func TestOutgrowingACore(t *testing.T) {
 	onlyIfLong(t, "it needs idle cores")
 	const victim = "us-2a"
@@ -73,12 +74,22 @@ func TestOutgrowingACore(t *testing.T) {
 		outgrew := func(s span) bool {
 			return s.To.After(began) && slices.ContainsFunc(s.Holes, func(h hole) bool { return h.Process == victim && strings.Contains(h.Cause, "outgrew") })
 		}
-		if !within(time.Minute, func() bool { return slices.ContainsFunc(f.spans(), outgrew) }) {
-			t.Errorf("NO FAULT: %s stays on one core, or has none to itself: %v", victim, f.spans())
+		var most float64
+		measure := background(func(stopped <-chan struct{}) { most = largestShare(pid, 4*time.Second, stopped) })
+		grew := within(time.Minute, func() bool { return slices.ContainsFunc(f.spans(), outgrew) })
+		if measure(); grew {
+			f.count("outgrown", 1)
+		} else if most >= 0.85 {
+			t.Errorf("NO FAULT: %s stays on one core, of which it had %.0f%%: %v", victim, 100*most, f.spans())
+		} else {
+			t.Logf("%s stayed on one core, of which it never had more than %.0f%%", victim, 100*most)
 		}
 		time.Sleep(epoch)
 		stop()
 		spans = f.awaitSealing()
+	}
+	if f.counted("outgrown") == 0 {
+		t.Errorf("NO FAULT: %s never had a core to itself", victim)
 	}
 	f.count("answers checked", int(sent.Load()))
 	if n := f.node(victim); n.Pid != pid {
@@ -86,6 +97,22 @@ func TestOutgrowingACore(t *testing.T) {
 		t.Errorf("HARM: %s died: %.1500s", victim, complaints)
 	}
 	f.auditAll(spans, w, c)
+}
+
+// largestShare watches a process's first thread, and returns the most of a core that it had over any stretch.
+func largestShare(pid int, stretch time.Duration, stopped <-chan struct{}) (most float64) {
+	const steps = 8
+	var ran, at []time.Duration
+	for began := time.Now(); sleep(stretch/steps, stopped); {
+		var sofar time.Duration
+		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/schedstat", pid)) // its death is reported elsewhere
+		_, _ = fmt.Sscan(string(stat), &sofar)
+		ran, at = append(ran, sofar), append(at, time.Since(began))
+		if i := len(ran) - 1; i >= steps {
+			most = max(most, float64(ran[i]-ran[i-steps])/float64(at[i]-at[i-steps]))
+		}
+	}
+	return most
 }
 
 // A pinned window outlives all around it, and what has expired is refused.
