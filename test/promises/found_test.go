@@ -162,7 +162,7 @@ func TestFirstCheckpointIsKilled(t *testing.T) {
 	f := up(t, recorded, nil)
 	c, w := f.load(recorded), f.watch()
 	time.Sleep(epoch)
-	for tries, struck := 0, 0; struck < 2; tries++ {
+	for tries, struck := 0, 0; struck < 4; tries++ {
 		if tries == 20 {
 			t.Fatal("NO FAULT: no first checkpoint's writer was ever found")
 		}
@@ -173,7 +173,7 @@ func TestFirstCheckpointIsKilled(t *testing.T) {
 			began := now()
 			if writer := checkpointer(born); writer.Running && now().Sub(began) < epoch/10 {
 				f.note("kill first checkpoint", victim)
-				signal(syscall.SIGKILL, writer)
+				signal(syscall.SIGKILL, []node{writer, born}[:1+struck%2]...) // every other time, its process too
 				struck++
 			}
 		}
