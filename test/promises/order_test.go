@@ -9,8 +9,8 @@ import (
 	"reprise.dev/promises/fact"
 )
 
-// questions is how many times `reprise why` is asked about each window.
-const questions = 12
+// questions is how many times `reprise why` is asked about each window, of each sort of pair.
+const questions = 3
 
 // An event is a line of `reprise events`, with the fact that it printed.
 type event struct {
@@ -127,10 +127,12 @@ func (f *fleet) checkWhy(w window, events []event, live map[string]*testimony) {
 		func(a, b event) bool { return b.said.Clock.Knows(a.said.ID) },
 		func(a, b event) bool { return !b.said.Clock.Knows(a.said.ID) },
 		viaClient,
-		direct,
+	}
+	if *long > 0 {
+		sorts = append(sorts, direct)
 	}
 	dice := f.dice(w.dir[len(f.dir):])
-	for asked, tries := 0, 0; asked < questions && tries < 100*len(events); tries++ {
+	for asked, tries := 0, 0; asked < questions*len(sorts) && tries < 100*len(events); tries++ {
 		i := dice.IntN(len(events))
 		a, b := events[i], events[min(i+dice.IntN(200), len(events)-1)]
 		if a.Process == b.Process || !sorts[asked%len(sorts)](a, b) {

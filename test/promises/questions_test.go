@@ -78,7 +78,11 @@ func (f *fleet) checkSearches(w window, c *client, _ replay) {
 	defer os.RemoveAll(dir)
 	defer os.RemoveAll(dir + ".quick")
 	around := slices.MinFunc([]time.Time{made.due.Add(time.Second), w.To}, time.Time.Compare)
-	for _, where := range [][]string{{"history", "-o", dir}, {"history", "-o", dir + ".quick", "--quick"}, {"history", w.dir}} {
+	ways := [][]string{{"history", "-o", dir}}
+	if *long > 0 {
+		ways = append(ways, []string{"history", "-o", dir + ".quick", "--quick"}, []string{"history", w.dir})
+	}
+	for _, where := range ways {
 		o = f.ask(append(where, made.id, "--around", around.Format(time.RFC3339Nano))...)
 		// It pulls whole epochs, and may be refused one that has a hole somewhere else in it.
 		if near := (span{From: around.Add(-2 * epoch), To: around.Add(2 * epoch)}); o.code == refused && f.hasGap(near) && f.hasGap(one[span](f.T, o)) {

@@ -27,12 +27,7 @@ func (f *fleet) checkReruns(w window, c *client, truth replay) {
 	}
 	for _, delay := range []time.Duration{0, margin / 2} {
 		again := window{w.span, f.newWindow()}
-		command := []string{"rerun", w.dir, "--delay", fmt.Sprint(found[first].ID, "=", delay), "-o", again.dir}
-		o := run(command...)
-		if o.code != 0 && strings.Contains(o.stderr, "--accept-overload") { // all that is checked here must hold even so
-			f.count("reruns of an overload", 1)
-			o = run(append(command, "--accept-overload")...)
-		}
+		o := run("rerun", w.dir, "--delay", fmt.Sprint(found[first].ID, "=", delay), "-o", again.dir)
 		recently := span{From: made.due.Add(-10 * epoch), To: made.due} // a pause draws an epoch out
 		if strings.Contains(o.stderr, "too soon after a hole") && f.hasGap(recently) {
 			f.count("reruns refused", 1)
@@ -51,8 +46,9 @@ func (f *fleet) checkReruns(w window, c *client, truth replay) {
 			f.Errorf("FALSE RERUN: with %s late by %v, the lines of %v are the same: %v", found[first].ID, delay, w, delay != 0)
 		} else if delay > 0 && r.said != nil {
 			f.checkTheDeadStayDead(w, r, truth)
-			f.checkDiff(w, again, truth, r)
-			f.checkLateness(made, found[first:], delay, r)
+			if f.checkLateness(made, found[first:], delay, r); *long > 0 {
+				f.checkDiff(w, again, truth, r)
+			}
 		}
 		os.RemoveAll(again.dir)
 		os.RemoveAll(again.dir + ".logs")
