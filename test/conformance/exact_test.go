@@ -111,7 +111,7 @@ var programs = []program{
 	{name: "redis", from: borrowed, needs: startRedis},
 
 	{name: "sharedmap", from: plain, hole: "mapping"},
-	{name: "unmodelled", from: plain, hole: "system call adjtimex is not modelled"},
+	{name: "unmodelled", from: plain, hole: "system call sched_rr_get_interval is not modelled"},
 }
 
 func named(name string) program {

@@ -51,6 +51,7 @@ const (
 	statfs   = 120
 	rusage   = 144
 	timespec = 16
+	timex    = 208
 	rlimit   = 16
 	fdSet    = 128
 )
@@ -272,6 +273,10 @@ func modelOf(c *Call) model {
 		return with(0, out(0, timespec), out(1, 8))
 	case kernel.SysClockGettime, 229: // clock_getres
 		return with(0, out(1, timespec))
+	case 159: // adjtimex
+		return with(0, inOut(0, timex))
+	case 305: // clock_adjtime
+		return with(0, inOut(1, timex))
 
 	// Children.
 	case kernel.SysClone:

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -193,11 +194,14 @@ func sharedMapping(ctx context.Context) {
 
 // unmodelledCall makes a system call that hardly any service does.
 func unmodelledCall(ctx context.Context) {
-	midway(ctx, func() {
-		var clock unix.Timex
-		Must(unix.Adjtimex(&clock))
-		Assert(clock.Time.Sec > 0, "adjtimex told nothing")
-	})
+	midway(ctx, askTimeSlice)
+}
+
+// askTimeSlice makes a call that has no model, and checks that its answer reached memory all the same.
+func askTimeSlice() {
+	slice := unix.Timespec{Sec: -1}
+	_, _, errno := unix.Syscall(unix.SYS_SCHED_RR_GET_INTERVAL, 0, uintptr(unsafe.Pointer(&slice)), 0)
+	Assert(errno == 0 && slice.Sec >= 0, "sched_rr_get_interval told nothing: %v", errno)
 }
 
 // midway prints all along, and does one thing after a second.

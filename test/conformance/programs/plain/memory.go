@@ -170,7 +170,7 @@ func largeHeap(ctx context.Context) {
 		switch {
 		case len(asked) > 0:
 			<-asked
-			Must(syscall.Adjtimex(new(syscall.Timex)))
+			askTimeSlice()
 		case i%60 == 0:
 			debug.FreeOSMemory()
 		case i%20 == 0:

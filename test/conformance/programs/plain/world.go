@@ -74,6 +74,11 @@ func clocks(ctx context.Context) {
 			Check(unix.ClockGettime(id, &t))
 			fmt.Print(" ", t.Nano())
 		}
+		var drift, again unix.Timex
+		Must(unix.Adjtimex(&drift))
+		Must(unix.ClockAdjtime(unix.CLOCK_REALTIME, &again))
+		Assert(drift.Time.Sec > 0 && again.Time.Sec > 0, "adjtimex told nothing")
+		fmt.Print(" ", drift, again)
 		var usage syscall.Rusage
 		Check(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 		var ticks syscall.Tms
