@@ -58,6 +58,15 @@ Still holes, on purpose: shared mappings that are writable or not locked, `mrema
 own, and any `ioctl` or `prctl` that is not listed in `port/commands.go`. Each lets memory change unseen, could hinder the driver, or has a shape that we do not know. The first matters most: a service
 on Badger cannot be replayed at all.
 
+A later trial, as a new user and with other programs, showed that the list had not been enough.
+
+| Program | Before | After |
+|---|---|---|
+| CoreDNS; Gin on modernc's SQLite, with its default journal | exact | |
+| Three Alertmanagers that gossip, under `reprise up`, with kills and a cut link | exact | |
+| node_exporter | A hole at every scrape: `adjtimex`, the very call that our tests had chosen as one that no service makes | exact; its optional `ethtool` collector needs an `ioctl` that is not listed |
+| Mailpit; the Gin service in WAL mode | One hole for its whole life: SQLite keeps the WAL's index in a shared mapping | exact only with WAL off (Mailpit) or with `locking_mode=EXCLUSIVE` (Gin), which keeps the index on the heap |
+
 ## The soak
 
 Each round records one of the 21 racy programs for a second, with a checkpoint every 200 ms, and replays it. The machine had 32 cores and was shared and busy.
