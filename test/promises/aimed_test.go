@@ -47,19 +47,21 @@ func TestKilledAsItPrints(t *testing.T) {
 	}
 }
 
-func TestHostFarAhead(t *testing.T)  { checkWildHost(t, 50*time.Second) }
-func TestHostFarBehind(t *testing.T) { checkWildHost(t, -50*time.Second) }
+func TestHostFarAhead(t *testing.T)         { checkWildHost(t, 50*time.Second, false) }
+func TestHostFarAheadAndAlone(t *testing.T) { checkWildHost(t, 50*time.Second, true) }
+func TestHostFarBehind(t *testing.T)        { checkWildHost(t, -50*time.Second, true) }
 
 // checkWildHost puts a whole host, agent and all, far from the fleet's time for a long while.
 // Messages pass each way early on, and then no more, so that any hole which they make can end.
-func checkWildHost(t *testing.T, by time.Duration) {
+// One that is alone has no recorder to tell it the time.
+func checkWildHost(t *testing.T, by time.Duration, alone bool) {
 	onlyIfLong(t, "it writes to an agent's memory")
 	const wild = "ap-1a"
 	f := up(t, recorded, nil)
 	c := f.load(allBut(wild))
 	time.Sleep(2 * epoch)
 	var recorders []node
-	if by < 0 { // one that is behind would catch up as soon as it heard them
+	if alone {
 		recorders = f.nodes(func(n node) bool { return n.Kind == "recorder" && n.Cluster == "ap" })
 	}
 	freeze(recorders...)
@@ -73,7 +75,7 @@ func checkWildHost(t *testing.T, by time.Duration) {
 	time.Sleep(45 * time.Second)
 	f.note("bring back")
 	signal(syscall.SIGCONT, recorders...)
-	if by > 0 { // a clock never steps back, so its agent is started again
+	if by > 0 {
 		signal(syscall.SIGKILL, f.node(f.agentOf(hostOf(wild))))
 		time.Sleep(by) // for the fleet's time to pass all that the host has stamped
 	}
