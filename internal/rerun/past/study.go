@@ -168,6 +168,9 @@ func (st *student) opening(r *abi.Record) *Opening {
 	return st.add(r.FD, abi.Device, &abi.Record{Seq: st.closedAt[r.FD], Time: r.Time})
 }
 
+// IsOpen reports whether a call opens a file.
+func IsOpen(op abi.Op) bool { return op == unix.SYS_OPENAT || op == unix.SYS_OPEN }
+
 // IsRead reports whether a call reads a payload from a descriptor.
 func IsRead(op abi.Op) bool {
 	return slices.Contains([]abi.Op{unix.SYS_READ, unix.SYS_READV, unix.SYS_RECVFROM, unix.SYS_RECVMSG, unix.SYS_PREAD64, unix.SYS_PREADV}, op)
@@ -260,7 +263,7 @@ func (st *student) syscall(r *abi.Record) {
 			o.Stat, _, _ = abi.NextPiece(own(r).Data)
 		}
 	case r.Op < abi.OpClock:
-		if r.Op == unix.SYS_OPENAT && ok {
+		if IsOpen(r.Op) && ok {
 			st.add(int32(r.Result), abi.File, r).OpenDigest = r.Digest
 		}
 		q := question{r.Op, r.Digest}

@@ -51,6 +51,30 @@ func inheritFile(p *process, o *past.Opening) *handle {
 	return &handle{file: f, owner: p, recorded: o, offset: o.Offset, appending: o.Traits&abi.IsAppending != 0}
 }
 
+// atForm restates a call on a path as the newer call that also takes a folder. Go's library makes
+// only those, but code that was translated from C, such as modernc's SQLite, makes the old ones.
+func atForm(q *Question) *Question {
+	const here = 1<<64 + unix.AT_FDCWD
+	op, args := q.Op, [6]uint64{here, q.Args[0], q.Args[1], q.Args[2]}
+	switch op {
+	case unix.SYS_OPEN:
+		op = unix.SYS_OPENAT
+	case unix.SYS_STAT, unix.SYS_LSTAT:
+		op = unix.SYS_NEWFSTATAT
+	case unix.SYS_UNLINK, unix.SYS_RMDIR:
+		op = unix.SYS_UNLINKAT
+	case unix.SYS_MKDIR:
+		op = unix.SYS_MKDIRAT
+	case unix.SYS_RENAME:
+		op, args = unix.SYS_RENAMEAT, [6]uint64{here, q.Args[0], here, q.Args[1]}
+	default:
+		return q
+	}
+	at := *q
+	at.Op, at.Args = op, args
+	return &at
+}
+
 // pathOf is the question's i-th path, given the argument that says which folder it is in.
 func (p *process) pathOf(q *Question, i, folderArg int) string {
 	name, _, _ := bytes.Cut(q.Input(i), []byte{0})
@@ -150,7 +174,8 @@ func (f *file) known() bool { return f != nil && f.under == 0 }
 
 // pathCall answers q if it is about a path.
 func (p *process) pathCall(q *Question, r *abi.Record) bool {
-	switch q.Op {
+	asked := q.Op
+	switch q = atForm(q); q.Op {
 	case unix.SYS_OPENAT, unix.SYS_NEWFSTATAT, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_UNLINKAT, unix.SYS_MKDIRAT:
 	default:
 		return false
@@ -162,7 +187,7 @@ func (p *process) pathCall(q *Question, r *abi.Record) bool {
 	f := p.disk.files[name]
 	creates := q.Op == unix.SYS_MKDIRAT || q.Op == unix.SYS_OPENAT && q.Args[2]&unix.O_CREAT != 0
 	exclusive := q.Op == unix.SYS_MKDIRAT || creates && q.Args[2]&unix.O_EXCL != 0
-	recorded, ok := p.Answer(q.Op, q.Digest, r.Time)
+	recorded, ok := p.Answer(asked, q.Digest, r.Time)
 
 	switch {
 	case f != nil && f.gone && !creates:

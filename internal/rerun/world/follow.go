@@ -116,8 +116,8 @@ func (p *process) apply(r *abi.Record, q *Question) []byte {
 		s := p.socketOpenedBy(r)
 		s.family, s.kind = uint16(q.Args[0]), socketType(q.Args[1])
 		p.bind(int32(r.Result), s)
-	case r.Op == unix.SYS_OPENAT && ok:
-		p.bind(int32(r.Result), p.openFile(q, p.opened[r.Seq]))
+	case past.IsOpen(r.Op) && ok:
+		p.bind(int32(r.Result), p.openFile(atForm(q), p.opened[r.Seq]))
 	case r.Op == unix.SYS_CLOSE:
 		p.close(r.FD)
 	case q != nil && duplicates(q):
@@ -125,7 +125,7 @@ func (p *process) apply(r *abi.Record, q *Question) []byte {
 			p.close(int32(r.Result))
 			p.bind(int32(r.Result), d)
 		}
-	case q != nil && p.changePath(q, ok):
+	case q != nil && p.changePath(atForm(q), ok):
 	default:
 		switch d := p.descriptors[r.FD].(type) {
 		case *socket:
