@@ -30,7 +30,6 @@ type file struct {
 	under   int64 // the recording's bytes show only below this offset
 	gone    bool
 	folder  bool
-	changed bool // by a process that had left its log
 }
 
 // A handle is an open file.
@@ -91,12 +90,9 @@ func (p *process) fileAt(name string) *file {
 	return p.disk.files[name]
 }
 
-func (p *process) change(f *file) {
-	if p.left {
-		f.changed = true
-		if p.disk.changed == nil {
-			p.disk.changed = p
-		}
+func (p *process) changeDisk() {
+	if p.left && p.disk.changed == nil {
+		p.disk.changed = p
 	}
 }
 
@@ -109,7 +105,7 @@ func (p *process) openFile(q *Question, recorded *past.Opening) *handle {
 	if f.gone || flags&unix.O_TRUNC != 0 || flags&unix.O_EXCL != 0 {
 		f.gone = false
 		f.truncate(0)
-		p.change(f)
+		p.changeDisk()
 	}
 	return &handle{file: f, owner: p, recorded: recorded, appending: flags&unix.O_APPEND != 0}
 }
@@ -134,8 +130,7 @@ func (p *process) changePath(q *Question, succeeds bool) bool {
 	if p.disk.files[f.name] = left; q.Op == unix.SYS_RENAMEAT || q.Op == unix.SYS_RENAMEAT2 {
 		p.disk.move(f, p.pathOf(q, 1, 2))
 	}
-	p.change(f)
-	p.change(left)
+	p.changeDisk()
 	return true
 }
 
@@ -265,12 +260,12 @@ func (h *handle) follow(r *abi.Record, q *Question) {
 		if h.size >= 0 {
 			h.size = max(h.size, at+r.Result)
 		}
-		h.owner.change(h.file)
+		h.owner.changeDisk()
 	case r.Op == unix.SYS_LSEEK:
 		h.offset = r.Result
 	case r.Op == unix.SYS_FTRUNCATE:
 		h.truncate(int64(q.Args[1]))
-		h.owner.change(h.file)
+		h.owner.changeDisk()
 	case r.Op == unix.SYS_FALLOCATE && q.Args[1] == 0 && h.size >= 0:
 		h.size = max(h.size, int64(q.Args[2]+q.Args[3]))
 	case r.Op == unix.SYS_GETDENTS64:
