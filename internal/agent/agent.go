@@ -145,7 +145,7 @@ func (a *agent) openSpool() error {
 		return err
 	}
 	a.spool, a.sink = s, &sink{spool: s, cluster: a.cluster, hashKey: hashKey, seen: tally{holes: map[string]int64{}}}
-	if latest == nil {
+	if a.lost = a.owed(); latest == nil {
 		return nil
 	}
 	last, err := format.ParseSummary(latest.Summary)

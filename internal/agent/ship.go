@@ -140,7 +140,7 @@ func (a *agent) sendSummaries(ctx context.Context, batch []*spool.Entry) (int, e
 	if err := a.cluster.Put(ctx, items...); err != nil {
 		return 0, err
 	}
-	if a.lost = lost; len(missing) > 0 {
+	if a.owe(lost); len(missing) > 0 {
 		a.Log.Error("chunks are lost, and were reported so", "chunks", len(missing))
 		select {
 		case a.chunksLost <- struct{}{}:
