@@ -6,12 +6,10 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"log"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"reprise.dev/reprise/internal/window"
@@ -80,20 +78,6 @@ func (r *rig) recordOnOneCore(ctx context.Context, f *figures, processes int, sh
 	return err
 }
 
-// insist asks for a rerun, and again if the recording is refused as overloaded. Earlier versions lack the flag.
-func (r *rig) insist(ctx context.Context, f *figures, answer any, args ...string) (result, error) {
-	const flag = "--accept-overload"
-	res, err := r.ask(ctx, answer, args...)
-	refused := 0.0
-	if err != nil && strings.Contains(err.Error(), flag) {
-		log.Print(err)
-		refused = 1
-		res, err = r.ask(ctx, answer, append(args, flag)...)
-	}
-	f.add("reruns refused as overloaded", refused)
-	return res, err
-}
-
 var doubleBooking = regexp.MustCompile(`DOUBLE BOOKING" shipment=(\S+)`)
 
 // nudge reruns a window for 8 s, with a negligible change at a time.
@@ -104,7 +88,7 @@ func (r *rig) nudge(ctx context.Context, f *figures, dir string, at time.Time) e
 	}
 	derived := filepath.Join(r.dir, "derived")
 	defer os.RemoveAll(derived)
-	if _, err := r.insist(ctx, f, nil, "rerun", dir, "--delay", events[0].ID+"=1us", "--for", "8s", "-o", derived); err != nil {
+	if _, err := r.ask(ctx, nil, "rerun", dir, "--delay", events[0].ID+"=1us", "--for", "8s", "-o", derived); err != nil {
 		return err
 	}
 	type message struct {

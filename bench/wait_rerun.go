@@ -63,7 +63,7 @@ func (b *waitBench) rerun(ctx context.Context, event, derived string) error {
 		Writes, Overtaken      float64
 	}
 	finish := sampleEvery(ctx, 2*time.Second, memoryOfDescendants)
-	rerun, err := b.insist(ctx, b.figures, &outcome, "rerun", b.window, "--delay", event+"=200ms", "--for", followed.String(), "-o", derived)
+	rerun, err := b.ask(ctx, &outcome, "rerun", b.window, "--delay", event+"=200ms", "--for", followed.String(), "-o", derived)
 	memory, _ := finish() // a rerun that was too quick for a sample has no figure
 	if err != nil {
 		return err

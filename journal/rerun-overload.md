@@ -40,11 +40,11 @@ Each cell is the median of three changes, before → after.
 | Three times that | -10 → -3 | -0.2 → 0.2 | 0.2 → 2.9 | 0 → 0 | 0 → 0 | |
 | A link cut for 3 s | -3.3 → -0.8 | -0.3 → 0.3 | 0.2 → 2.4 | 0 → 0 | 2 → 1 | |
 | Two processes stopped for 2.5 s | -1.6 → -1.9 | -0.2 → 0.3 | 731 → 2.1 | 0 → 0 | 1 → 0 | |
-| 8 hogs on the core for 3 s | -445 → -288 | -0.8 → 0.2 | 1 → 75 | 0 → 0 | 2 → 0 | refused |
-| 40 hogs | -372 → -285 | -1 → 0.3 | 115 → 155 | 0 → 0 | 4 → 2 | refused |
-| 2.6 times the load, on a busier core | -657 → -320 | -52 → -0.2 | 0 → 46 | 3 → 2 | 10 → 12 | refused |
-| 3.7 times, 447 unanswered | -689 → -229 | -132 → 0.1 | 0 → 112 | 296 → 106 | 8 → 5 | refused |
-| 4.3 times, 1,330 unanswered | -558 → -255 | -126 → -1.2 | 0 → 82 | 787 → 442 | 5 → 2 | refused |
+| 8 hogs on the core for 3 s | -445 → -288 | -0.8 → 0.2 | 1 → 75 | 0 → 0 | 2 → 0 | overload |
+| 40 hogs | -372 → -285 | -1 → 0.3 | 115 → 155 | 0 → 0 | 4 → 2 | overload |
+| 2.6 times the load, on a busier core | -657 → -320 | -52 → -0.2 | 0 → 46 | 3 → 2 | 10 → 12 | overload |
+| 3.7 times, 447 unanswered | -689 → -229 | -132 → 0.1 | 0 → 112 | 296 → 106 | 8 → 5 | overload |
+| 4.3 times, 1,330 unanswered | -558 → -255 | -126 → -1.2 | 0 → 82 | 787 → 442 | 5 → 2 | overload |
 
 So the median reply is now on time, and an overload is still somewhat too mild. What is left is mostly scatter: a queue adds up the model's small errors, and which requests
 time out is then chance. The price is that a calm fleet's replies, which were 0.1 ms early, are 0.3 late. A thin race can go either way there too, as it could before.
@@ -56,21 +56,22 @@ time out is then chance. The price is that a calm fleet's replies, which were 0.
 | A line among the assumptions | What we had. Nobody reads it before believing a cure. |
 | A control: subtract what a negligible change also alters | Not built. Where outcomes are chance, two runs should not be expected to alter the same ones, so the rest would still be blamed on the change, and with more authority. It doubles the wait. |
 | Simulate the host's cores | Not built. The logs lack the other users of a core, and which processes share one. |
-| **Refuse** | Chosen, with `--accept-overload` to go on. |
+| Refuse, unless a flag is given (d71b9d5) | Built, and dropped. It refused two of our own fault tests on a busy machine, and an incident often *is* an overload. A sealed window that cannot be rerun fails the main job, and a flag that everyone passes warns nobody. |
+| **Put it in the derived window's label** | Chosen. It stays with the window, and heads the output of `rerun` and `diff`. |
 
-A refusal needs a sign that a machine which is merely busy does not show.
+The label needs a sign that a machine which is merely busy does not show.
 
 | The most of any second that any process was stalled for, pauses aside | |
 |---|---|
 | The rerun tests, two fleets at a time on two cores of the busy machine | 20% |
 | The first three recordings above | 7%, 54%, 32% |
-| The five that are refused | over 90% |
+| The five overloads | over 90% |
 
-Those counted waits of over 1 ms, and so are somewhat high. An **overload** is 75% of each second, for seconds in a row. One of 3 s is refused; a shorter one goes in the derived window's label,
-which every command prints. A single stall of over 2 s is a pause, and does not count.
+Those counted waits of over 1 ms, and so are somewhat high. An **overload** is 75% of each second, for seconds in a row. A single stall of over 2 s is a pause, and does not count.
 
 ## Wrong guesses
 
+- That no machine which is merely busy would show 3 s of that. At a load of 120 on 32 cores, and on two cores that others shared, it did.
 - That stalls were the missing part. They took a third off the median. The rest was pace, probably because a saturated process is preempted, and polls, so often (1,315 times in 5 s live, and once in the rerun), and that time was in no average.
 - That with stalls the recorded latencies could go, as counting a wait twice. It was the worst design of all.
 - That they never do count it twice. With every wait of over 1 ms as a stall, the calm fleet's p90 was 2.3 ms, and at three times the load 12.8. Only those of over 20 ms count now.

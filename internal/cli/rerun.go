@@ -28,8 +28,8 @@ Outside peers answer from the recording. Where that may no longer be what they w
 answer is reported as assumed; what the recording cannot answer is reported as unanswered.
 The new window is marked as derived, and every command works on it.
 
-A recording in which a process could not keep up for seconds on end is refused, since timeouts
-and races there come out otherwise whatever the change.`,
+Where a process could not keep up for a second or more, timeouts and races may come out otherwise
+whatever the change. The new window's label then says so, and names the process.`,
 		Args: cobra.ExactArgs(1),
 		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
 			if sameFolder(in.Dir(), dir) {
@@ -61,7 +61,6 @@ and races there come out otherwise whatever the change.`,
 	cmd.Flags().StringVarP(&dir, "output", "o", "", "write the new window in this `folder`")
 	cmd.Flags().DurationVar(&options.For, "for", 0, "follow the change for this long (default: to the window's end)")
 	cmd.Flags().StringVar(&faults, "faults", "", "apply the faults in this `file`, as if at the window's start")
-	cmd.Flags().BoolVar(&options.AcceptOverload, "accept-overload", false, "go on though the recording is overloaded, and what differs may be chance")
 	cmd.MarkFlagsOneRequired("delay", "faults")
 	cmd.MarkFlagsOneRequired("output")
 	return cmd

@@ -60,8 +60,6 @@ func (c *Change) isNone() bool {
 type Options struct {
 	For      time.Duration           // how long to follow the change; by default, to the window's end
 	Progress func(done, total int64) // in µs of the run; may be nil
-
-	AcceptOverload bool // go on, however long the recording is overloaded for
 }
 
 // A Report is what came of a rerun.
@@ -73,9 +71,6 @@ type Report struct {
 	Overload        *past.Overload  `json:"overload,omitempty"`
 	*world.Outcome
 }
-
-// tooLong is the shortest overload that is refused. A machine that is merely busy has none, or a second's.
-const tooLong = 3 * time.Second
 
 // lifeMemory is what a process costs a rerun beyond what it costs a replay: its past, and its new log.
 const lifeMemory = 1 << 20
@@ -99,10 +94,6 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 	var overload *past.Overload
 	if !change.isNone() {
 		overload = past.LongestOverload(lives, change.At, until)
-	}
-	if overload != nil && overload.For >= tooLong && !o.AcceptOverload {
-		return nil, fmt.Errorf("the recording is overloaded: %v. Timeouts and races would come out otherwise whatever the change. "+
-			"Choose a calmer time, or end the rerun sooner with --for, or give `reprise rerun` --accept-overload to go on regardless", overload)
 	}
 	stage, err := replay.NewStage(w)
 	if err != nil {

@@ -334,7 +334,7 @@ func TestRerunAcrossKillsAndACut(t *testing.T) {
 }
 
 // A process that is stopped nine tenths of the time is one that has a tenth of a core, on any machine.
-func TestARerunOfAnOverloadIsRefused(t *testing.T) {
+func TestARerunOfAnOverloadSaysSo(t *testing.T) {
 	t.Parallel()
 	f := larkspur(t, 12)
 	finish := f.load()
@@ -352,11 +352,13 @@ func TestARerunOfAnOverloadIsRefused(t *testing.T) {
 
 	all := list[message](f, f.ok("events", w.path, "--kind", "deliver", "--process", "booking-us-1"))
 	delay := "--delay=" + all[slices.IndexFunc(all, func(m message) bool { return m.Time.After(began) })].ID
-	if a := f.exits(1, "rerun", w.path, delay+"=1us", "-o", f.path("never")); !strings.Contains(a.stderr, "overloaded: pricing-us-1") {
-		t.Errorf("the refusal does not name the overload: %v", a)
+	if a := f.ok("rerun", w.path, delay+"=0s", "-o", f.path("same")); strings.Contains(a.stdout, "overloaded") {
+		t.Errorf("a rerun that changes nothing is doubted: %v", a)
 	}
-	f.ok("rerun", w.path, delay+"=0s", "-o", f.path("same"))
-	o := f.rerun(w.path, delay+"=1us", "--accept-overload")
+	if a := f.ok("rerun", w.path, delay+"=1us", "-o", f.path("told")); !strings.Contains(a.stdout, "NO EFFECT OF THE CHANGE (pricing-us-1") {
+		t.Errorf("the rerun does not name the overload: %v", a)
+	}
+	o := f.rerun(w.path, delay+"=1us")
 	if a := f.ok("diff", w.path, o.path); !strings.Contains(a.stdout, "NO EFFECT OF THE CHANGE") {
 		t.Errorf("diff blames the change: %.500s", a.stdout)
 	}
