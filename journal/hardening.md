@@ -57,7 +57,8 @@ Testing it found a process killed between its start and its first checkpoint. It
 
 Killing only the child that wrote that first image was a hole too, of 185 ms, since no earlier checkpoint can stand in for it. Now a starting process waits for the image, and forks again if the
 writer dies: its memory has not changed, so the new image is the same. The wait is for 2 s at most, since the writer may be behind a frozen process that is copying the same binary; writing the image with no child could not have been
-bounded so. If the process and its writer are killed together in those first moments, there is still a hole.
+bounded so. If the process and its writer are killed together in those first moments, as a control group's kill does, the agent reports the image as *stillborn*, and the seal passes over it: none of the service's code has run.
+We first had the seal work that out, from a log of three events. The simulation refused it (seed 1991), since such a log may end in an exit of the process's own, which a window must hold.
 
 ## A replay's memory
 

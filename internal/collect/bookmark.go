@@ -27,11 +27,12 @@ type mark struct {
 	At         uint64 // where in the ring event Next is
 	Mono, Wall int64  // those of the last event
 
-	Pending []uint64     // checkpoints whose fate is not committed; never changed in place
-	Gap     *format.Hole // open
-	Damaged bool         // the ring is of no more use, so the Gap lasts until the process dies
-	Unborn  bool         // the process died before its first event, and so did nothing
-	Died    int64        // when it was first found dead with its Gap open
+	Pending   []uint64     // checkpoints whose fate is not committed; never changed in place
+	Gap       *format.Hole // open
+	Damaged   bool         // the ring is of no more use, so the Gap lasts until the process dies
+	Unborn    bool         // the process died before its first event, and so did nothing
+	Stillborn bool         // it was killed with no event after its first checkpoint
+	Died      int64        // when it was first found dead with its Gap open
 
 	Wary   int64  // as in its ring
 	Astray int64  // if not 0, its host's clock was set back, and its records are passed over from this time

@@ -405,3 +405,20 @@ func (h *host) flushOrDie(killed error, rng *rand.Rand) {
 		h.restart(h.last())
 	}
 }
+
+func TestAProcessThatDiesWithItsFirstImageIsNoLoss(t *testing.T) {
+	for _, seenAlive := range []bool{false, true} {
+		h := newHost(t)
+		h.start("a")
+		p := hostdirtest.Start(t, h.dir.Path(), "b")
+		image := p.BeginCheckpoint()
+		if seenAlive {
+			h.flush()
+		}
+		image.Abandon()
+		p.Kill()
+		h.drain()
+		h.wantHoles()
+		h.wantSealedHoles(h.flush().Time)
+	}
+}

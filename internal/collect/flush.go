@@ -81,6 +81,9 @@ func (f *flush) look() error {
 	return f.readClock()
 }
 
+// firstCheckpoint is the number of the event that follows a Start.
+const firstCheckpoint = 1
+
 // maxSeq leaves room after any event for those that the collector adds.
 const maxSeq = 1 << 62
 
@@ -174,6 +177,7 @@ func (f *flush) settle(id format.ProcessID) error {
 			return err
 		}
 	}
+	m.Stillborn = m.Next == firstCheckpoint+1 && m.Segment == firstCheckpoint
 	end.Kind, end.Seq, end.Result = abi.Exit, m.Next, -int64(syscall.SIGKILL)
 	return f.add(&m, &end)
 }
@@ -225,7 +229,13 @@ func (f *flush) report(id format.ProcessID) format.Report {
 		m.TagBytes, m.TaggedWrites = v.TagBytes, v.TaggedWrites
 	}
 	for _, seq := range m.Pending {
-		if image, known := f.images.fate(hostdir.Checkpoint{Process: id, Seq: seq}); known {
+		image, known := f.images.fate(hostdir.Checkpoint{Process: id, Seq: seq})
+		if image.Lost != "" && m.Stillborn {
+			image.Lost = format.Stillborn
+		} else if image.Lost != "" && seq == firstCheckpoint && v.alive && !f.rings[id].Alive() {
+			known = false // it has died since the view, and the next flush will know whether it did anything
+		}
+		if known {
 			r.Images = append(r.Images, image)
 		} else {
 			r.Pending = append(r.Pending, seq)

@@ -51,6 +51,10 @@ type Report struct {
 	Vitals       abi.Vitals
 }
 
+// Stillborn is why a first image is lost if its process was killed as it waited for it. Such a
+// process ran none of its service's code, so nothing else is lost, and there is no hole.
+const Stillborn = "its process was killed as it began"
+
 // A Run is consecutive events of one process, all in one segment or all in none. Those in none
 // are a Start, and a Hole with the Exit that may follow it.
 type Run struct {

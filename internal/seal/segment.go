@@ -156,7 +156,7 @@ func (v *Verdict) checkLog(s *segment) {
 func (v *Verdict) checkStart(s *segment) {
 	l := s.log
 	state, cause := l.image(s.checkpoint)
-	if state == Sealed || l.parts[l.find(s.checkpoint)].missing != nil {
+	if state == Sealed || l.parts[l.find(s.checkpoint)].missing != nil || cause == format.Stillborn {
 		return
 	}
 	before := l.parts[l.find(s.checkpoint-1)]

@@ -196,8 +196,8 @@ func (p *planner) place(run storedRun) {
 		p.checkpoint(run)
 	}
 	if p.open == nil {
-		// A Start or a Checkpoint alone did nothing that anyone could see.
-		if run.To >= p.span.From && run.Last != run.Segment {
+		// A Start or a Checkpoint alone did nothing that anyone could see, nor did one who was stillborn.
+		if run.To >= p.span.From && run.Last != run.Segment && p.images[run.Segment].Lost != format.Stillborn {
 			p.hole(format.Hole{First: max(run.First, p.next), Last: run.Last, From: run.From, To: run.To, Cause: p.why})
 		}
 		return

@@ -99,6 +99,11 @@ func TestPlan(t *testing.T) {
 			r.span.From = r.a.LostCheckpoint(1, "killed").Time
 			tick(r.a)
 		}, "a 0-1@1; a lost events 2 to 2: full; a lost events 3 to 4: the checkpoint before them was lost: killed; broken"},
+		{"unless the process died of it, and did nothing else", func(r *recording) {
+			b := r.Born("b")
+			b.LostCheckpoint(1, format.Stillborn)
+			b.Add(abi.Record{Kind: abi.Exit, Result: -9})
+		}, "a 0-1@1"},
 		{"the run-up is chosen", func(r *recording) {
 			tick(r.a)
 			r.span.From = r.a.Checkpoint(2).Time

@@ -56,11 +56,18 @@ type Process struct {
 // Start adds a process, with its Start and its first checkpoint.
 func (b *Builder) Start(name string, epoch int64) *Process {
 	b.t.Helper()
+	p := b.Born(name)
+	p.Checkpoint(epoch)
+	return p
+}
+
+// Born is Start, without the checkpoint.
+func (b *Builder) Born(name string) *Process {
+	b.t.Helper()
 	id := format.ProcessID(len(b.processes)+1) << 40 // within the digits that an event's id shows
 	p := &Process{b: b, Process: format.Process{ID: id, Name: name, Service: name, Host: "host", Cluster: "cluster", Binary: name}}
 	b.processes = append(b.processes, p)
 	p.Add(abi.Record{Kind: abi.Start, Data: []byte(name)})
-	p.Checkpoint(epoch)
 	return p
 }
 
