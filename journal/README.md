@@ -14,6 +14,7 @@ For what was built, see [the architecture](../ARCHITECTURE.md). A test fails if 
 - [rpc-hooks.md](rpc-hooks.md): naming messages above TLS and framing.
 - [proving-exactness.md](proving-exactness.md): what a passing replay has to mean.
 - [stray-word.md](stray-word.md): one word of memory that differed, and why.
+- [last-write.md](last-write.md): whether a process that was killed as it printed had printed.
 
 ## A fleet
 
@@ -31,6 +32,8 @@ For what was built, see [the architecture](../ARCHITECTURE.md). A test fails if 
 - [operations.md](operations.md): who tells the operator, and what a container changes.
 - [rights.md](rights.md): who may write, read and inject; the audit log; signed cuts.
 - [cut.md](cut.md): how a window is known to be whole.
+- [wild-clocks.md](wild-clocks.md): a whole host that is far ahead of the fleet's time, or behind it.
+- [deleted-folder.md](deleted-folder.md): a service that outlives its ring, and the seal that left it out.
 - [scale.md](scale.md): what broke at 2,400 processes and at 1,000 hosts, and what did not.
 
 ## Afterwards
@@ -53,7 +56,5 @@ For what was built, see [the architecture](../ARCHITECTURE.md). A test fails if 
 - [workload.md](workload.md): Larkspur, and keeping it from flattering the recorder.
 - [standin.md](standin.md): three clusters on one machine, without root.
 - [checking.md](checking.md): a truth that Reprise had no hand in, and the bugs that it showed.
-- [wild-clocks.md](wild-clocks.md): a whole host that is far ahead of the fleet's time, or behind it.
 - [hardening.md](hardening.md): a majority that forgets, forged tags, and a replay's memory.
-- [last-write.md](last-write.md): whether a process that was killed as it printed had printed.
-- [deleted-folder.md](deleted-folder.md): a service that outlives its ring, and the seal that left it out.
+- [reading.md](reading.md): what reading every line found that no test had, and what stays hand-written.
