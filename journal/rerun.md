@@ -67,3 +67,17 @@ network carries every byte only from those in flight at the change. A delay of z
   missed one that was never started again. The logs cannot tell, but the summaries can: an idle process's host goes on promising that there is no more. A window now notes when that
   stopped (`vanished`, in its manifest). A rerun leaves such a process out, or refuses if it needs that epoch. To kill it at that time instead would have invented a fact, and resets that nobody saw: an absent host may only be cut off.
 - A rerun's own checkpoint may not know the size of an open file. A rerun of that rerun then read the file as zeros, or panicked. It was found by reading.
+
+## A database that is restarted
+
+A service on SQLite was killed and restarted within a rerun, and 381 of its next 393 requests failed with "database disk image is malformed". Live, none had. The lives of one name shared a scratch layer, which had seemed
+the truer model. But the next life begins by following its log, and so reads its files as they were live; what it read later came from the rerun.
+
+| Option | |
+|---|---|
+| Share the layer, and take the next life off its log from its start | Not built. The model would have to answer its whole start-up, and writes through a descriptor from before the window have no file's name |
+| Refuse a rerun across such a restart | A service is restarted every few seconds |
+| **Each life has its own layer** | Chosen. The state is one that really was. The rerun's earlier writes are gone from it, which is listed as assumed |
+
+We guessed that sharing was the whole cause. Reading found two more ways to the same error, which need no restart: `fstat` gave a file's first recorded size however it had grown, and a page that was read twice was known by its later reading, which may
+hold a write that the rerun never makes. With all three put right, none of the 393 failed.

@@ -317,10 +317,27 @@ func (o *Opening) read(r *abi.Record) {
 			at = o.position
 			o.position += r.Result
 		}
-		o.Known.Write(at, in.Payload)
+		o.learn(at, in.Payload)
 		if r.Result == 0 && (o.KnownSize < 0 || at < o.KnownSize) {
 			o.KnownSize = at
 		}
+	}
+}
+
+// learn notes what was read of a file. Once the process has written to it, the earlier reading of
+// a byte stands: the later may show a write that a rerun never makes, and the scratch layer has those that it does.
+func (o *Opening) learn(at int64, b []byte) {
+	if !o.Written {
+		o.Known.Write(at, b)
+		return
+	}
+	for len(b) > 0 {
+		known, gap := o.Known.Read(at, int64(len(b)))
+		if known == nil {
+			o.Known.Write(at, b[:gap])
+		}
+		n := max(int64(len(known)), gap)
+		at, b = at+n, b[n:]
 	}
 }
 

@@ -47,7 +47,7 @@ func (w *World) Inject(rules []abi.Rule, processes []*window.Process) {
 	}
 }
 
-// resumeCounts is for a process's first step, which a follower takes between waves, when no other life moves.
+// resumeCounts has faults with an nth count on from the life before.
 func (p *process) resumeCounts() {
 	if p.earlier != nil {
 		counts := p.earlier.Counts()

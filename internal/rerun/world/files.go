@@ -15,18 +15,21 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// A disk is a scratch layer: what a process has written, over what the recording shows of its
-// files. Nothing reaches a real disk, and no other process sees it.
+// A disk is a scratch layer: what one life has written, over what the recording shows of its
+// files. Nothing reaches a real disk, and nobody else sees it. Not even the next life does: that
+// begins by following its log, and so reads its files as they were live. A mix of the two would be
+// a state that never was, which a database calls corrupt.
 type disk struct {
 	files   map[string]*file
-	lives   int
-	changed *process // the first life that changed it after leaving its log
+	changed bool // since the life left its log
+	stale   bool // an earlier life may have left other files than it did live
 }
 
 type file struct {
 	name    string
 	written sparse.Bytes
 	size    int64 // or -1 if it is not known
+	least   int64 // even then, it is no less than this
 	under   int64 // the recording's bytes show only below this offset
 	gone    bool
 	folder  bool
@@ -37,6 +40,7 @@ type handle struct {
 	*file
 	owner     *process
 	recorded  *past.Opening // what was read through the same opening live; may be nil
+	statted   []byte        // what fstat last said in the recording, if the process followed that
 	offset    int64
 	appending bool
 	listed    int
@@ -90,16 +94,23 @@ func (p *process) fileAt(name string) *file {
 	return p.disk.files[name]
 }
 
-func (p *process) changeDisk() {
-	if p.left && p.disk.changed == nil {
-		p.disk.changed = p
-	}
+func (p *process) changeDisk() { p.disk.changed = p.disk.changed || p.left }
+
+// leavesOtherFiles reports whether a life's files may not be as they were live.
+func (p *process) leavesOtherFiles() bool {
+	wrote := func(o *past.Opening) bool { return o.Type == abi.File && o.Written }
+	return p.disk.stale || p.disk.changed || p.left && slices.ContainsFunc(p.Openings, wrote)
+}
+
+// ofTheKernel reports whether a path names nothing that is kept on a disk.
+func ofTheKernel(name string) bool {
+	return slices.ContainsFunc([]string{"/proc/", "/sys/", "/dev/"}, func(folder string) bool { return strings.HasPrefix(name, folder) })
 }
 
 // openFile applies an open that succeeds.
 func (p *process) openFile(q *Question, recorded *past.Opening) *handle {
 	f, flags := p.fileAt(p.pathOf(q, 0, 0)), q.Args[2]
-	if !p.left && p.disk.changed != nil {
+	if !ofTheKernel(f.name) && !f.known() && p.disk.stale {
 		p.assume(f.name, "it was as in the recording, though an earlier life of the process had written other things")
 	}
 	if f.gone || flags&unix.O_TRUNC != 0 || flags&unix.O_EXCL != 0 {
@@ -232,9 +243,11 @@ func (f *file) stat(recorded []byte, p *process) []byte {
 			p.cannotAnswer(f.name, "its size was given as 0, since the recording never asked")
 		}
 	}
-	if f.size >= 0 {
-		binary.LittleEndian.PutUint64(stat[sizeAt:], uint64(f.size))
+	length := f.size
+	if length < 0 {
+		length = max(f.least, int64(binary.LittleEndian.Uint64(stat[sizeAt:])))
 	}
+	binary.LittleEndian.PutUint64(stat[sizeAt:], uint64(length))
 	return stat
 }
 
@@ -257,7 +270,7 @@ func (h *handle) follow(r *abi.Record, q *Question) {
 			at, h.offset = h.offset, h.offset+r.Result
 		}
 		h.written.Write(at, q.Input(0)[:min(r.Result, int64(len(q.Input(0))))])
-		if h.size >= 0 {
+		if h.least = max(h.least, at+r.Result); h.size >= 0 {
 			h.size = max(h.size, at+r.Result)
 		}
 		h.owner.changeDisk()
@@ -268,6 +281,9 @@ func (h *handle) follow(r *abi.Record, q *Question) {
 		h.owner.changeDisk()
 	case r.Op == unix.SYS_FALLOCATE && q.Args[1] == 0 && h.size >= 0:
 		h.size = max(h.size, int64(q.Args[2]+q.Args[3]))
+	case r.Op == unix.SYS_FSTAT && !h.owner.left:
+		stat, _, _ := abi.NextPiece(r.Data)
+		h.statted = slices.Clone(stat)
 	case r.Op == unix.SYS_GETDENTS64:
 		h.listed++
 	}
@@ -296,8 +312,8 @@ func (h *handle) answer(q *Question, r *abi.Record) bool {
 			r.Result = failure(unix.EIO)
 		}
 	case unix.SYS_FSTAT:
-		var recorded []byte
-		if h.recorded != nil {
+		recorded := h.statted
+		if recorded == nil && h.recorded != nil {
 			recorded = h.recorded.Stat
 		}
 		r.Data = pieces(h.stat(recorded, p))
@@ -315,7 +331,7 @@ func (h *handle) answer(q *Question, r *abi.Record) bool {
 			r.Result = failure(unix.EIO)
 			break
 		}
-		if p.disk.changed != nil {
+		if p.disk.changed || p.disk.stale {
 			p.assume(h.name, "it was listed as in the recording, though the process had made other files")
 		}
 		r.Result, r.Data = h.recorded.Listings[h.listed].Result, h.recorded.Listings[h.listed].Data

@@ -1,6 +1,7 @@
 package world
 
 import (
+	"encoding/binary"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -41,4 +42,42 @@ func TestTheOldCallsOnPathsReachTheScratchLayer(t *testing.T) {
 	call(unix.ENOENT, unix.SYS_OPEN, 0, "db/journal")
 	call(0, unix.SYS_RMDIR, 0, "db")
 	call(unix.ENOENT, unix.SYS_STAT, 0, "db")
+}
+
+// Each of these once made SQLite call its database malformed, after a restart within a rerun.
+func TestARestartedProcessFindsItsFilesInOneState(t *testing.T) {
+	b := windowtest.New(t)
+	b.Start("a", 1)
+	b.Start("a", 1)
+	lives, err := past.Lives(b.Window(), b.Now, b.Now)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w := New(lives, []Actor{nil, nil}, nil)
+	first, next := w.processes[0], w.processes[1]
+	first.left, next.left = true, true
+	ask := func(p *process, q Question) (r abi.Record) {
+		r.Op = q.Op
+		p.answer(&q, &r)
+		return r
+	}
+	journal := [][]byte{[]byte("journal\x00")}
+
+	ask(first, Question{Record: abi.Record{Op: unix.SYS_OPENAT}, Args: [6]uint64{2: unix.O_CREAT | unix.O_EXCL}, Inputs: journal})
+	if r := ask(next, Question{Record: abi.Record{Op: unix.SYS_STAT}, Inputs: journal}); r.Result != failure(unix.ENOENT) {
+		t.Errorf("beside its recorded files, the next life finds the journal of a rerun: %d", r.Result)
+	}
+	if !first.leavesOtherFiles() {
+		t.Error("nothing would be said of what the first life wrote")
+	}
+
+	const sizeAt = 48
+	recorded := &past.Opening{Stat: make([]byte, 144), KnownSize: -1}
+	binary.LittleEndian.PutUint64(recorded.Stat[sizeAt:], 4096)
+	fd := int32(next.add(&handle{file: next.fileAt("db"), owner: next, recorded: recorded}))
+	ask(next, Question{Record: abi.Record{Op: unix.SYS_PWRITE64, FD: fd, Result: 4}, Args: [6]uint64{3: 4096}, Inputs: [][]byte{[]byte("page")}})
+	stat, _, _ := abi.NextPiece(ask(next, Question{Record: abi.Record{Op: unix.SYS_FSTAT, FD: fd}}).Data)
+	if size := binary.LittleEndian.Uint64(stat[sizeAt:]); size != 4100 {
+		t.Errorf("a file that has grown to 4100 bytes is said to have %d", size)
+	}
 }

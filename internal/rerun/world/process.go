@@ -50,7 +50,7 @@ type process struct {
 	sockets     []*socket // among the descriptors, in a fixed order
 	opened      map[uint64]*past.Opening
 	disk        *disk
-	follower    bool // an earlier life had the disk
+	before      *process // the life of its name before this one, if the rerun has it
 	faults
 }
 
@@ -69,12 +69,8 @@ func newProcess(w *World, index int, life *past.Life, actor Actor) *process {
 		Life: life, world: w, actor: actor, index: index, due: never, news: never, seq: life.Segments[0].First,
 		descriptors: map[int32]descriptor{}, opened: map[uint64]*past.Opening{}, doubted: map[doubtKey]*Doubt{},
 	}
-	if w.disks[life.Process.Name] == nil {
-		w.disks[life.Process.Name] = &disk{files: map[string]*file{}}
-	}
-	p.disk = w.disks[life.Process.Name]
-	p.disk.lives++
-	p.follower = p.disk.lives > 1
+	p.disk, p.before = &disk{files: map[string]*file{}}, w.latest[life.Process.Name]
+	w.latest[life.Process.Name] = p
 	w.agenda[index].due = life.Segments[0].From
 	return p
 }
@@ -145,7 +141,12 @@ func (p *process) nextAnswer(n int) (*abi.Record, error) {
 // step makes the process's next event.
 func (p *process) step() error {
 	now := p.due
-	if p.resumeCounts(); p.left {
+	if p.last.Kind == 0 && p.before != nil {
+		// It takes its first step between waves, when no other life moves.
+		p.resumeCounts()
+		p.disk.stale = p.before.leavesOtherFiles()
+	}
+	if p.left {
 		return p.invent(now)
 	}
 	r, err := p.actor.Peek(0)

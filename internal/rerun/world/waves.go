@@ -212,7 +212,7 @@ func (p *process) needs() (need, error) {
 	}
 	needs := free
 	switch {
-	case p.last.Kind == 0 && p.follower:
+	case p.last.Kind == 0 && p.before != nil:
 		return punctual, nil
 	case r.Kind == abi.Read:
 		if s, ok := p.descriptors[r.FD].(*socket); ok && s.lacks(r) {
@@ -241,10 +241,8 @@ func (p *process) meddlesBy(r *abi.Record) bool {
 		return true
 	case past.IsWrite(r.Op) && isSocket:
 		return s.kind == abi.Datagrams
-	case past.IsWrite(r.Op) && (r.FD == 1 || r.FD == 2), past.IsRead(r.Op) && isSocket:
-		return false
 	}
-	return p.disk.lives > 1
+	return false
 }
 
 // trusts reports whether a recorded call stands only if the peer is in step; see objection.

@@ -111,7 +111,7 @@ type World struct {
 	parties map[uint64]*judge.Party // by process; 0 is the outside
 	network network
 	outside map[string]*outsider
-	disks   map[string]*disk // by the name of the process, so that its lives share one
+	latest  map[string]*process // the last life of each name
 	outcome Outcome
 }
 
@@ -120,7 +120,7 @@ const never = math.MaxInt64
 // New returns a world in which each life is played by the actor at the same index.
 func New(lives []*past.Life, actors []Actor, delays []Delay) *World {
 	w := &World{
-		delays: delays, outside: map[string]*outsider{}, disks: map[string]*disk{},
+		delays: delays, outside: map[string]*outsider{}, latest: map[string]*process{},
 		outcome: Outcome{Departures: []Departure{}, Assumed: []*Doubt{}, Unanswered: []*Doubt{}},
 	}
 	w.agenda = make([]slot, len(lives))
