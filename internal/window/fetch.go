@@ -31,7 +31,7 @@ func Write(ctx context.Context, dir string, m *Manifest, source Source) (bytes i
 		return 0, err
 	}
 	defer reserved.Close()
-	if err := holdsOnlyAWindow(scratch); err != nil {
+	if err := errors.Join(clearRemains(scratch), holdsOnlyAWindow(scratch)); err != nil {
 		return 0, err
 	}
 	packs.Borrow(scratch, dir)
@@ -48,6 +48,17 @@ func Write(ctx context.Context, dir string, m *Manifest, source Source) (bytes i
 		return 0, err
 	}
 	return bytes, replace(dir, scratch)
+}
+
+// clearRemains removes what is left in a hidden folder of a window that has lost its packs, as when
+// a Write was killed while it removed the one that it had replaced.
+func clearRemains(scratch string) (err error) {
+	if _, missing := os.Stat(filepath.Join(scratch, packs.Folder)); errors.Is(missing, os.ErrNotExist) {
+		for _, name := range names {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(scratch, name)))
+		}
+	}
+	return err
 }
 
 func (w *Writer) fetch(ctx context.Context, m *Manifest, source Source) (int64, error) {

@@ -125,3 +125,26 @@ func TestAPullSparesARecordingInProgressAndOthersFiles(t *testing.T) {
 	ok(t, reserved.Close())
 	ok(t, s.pull(t, recording, s.whole.To, window.Share{}, -1))
 }
+
+// A pull ends by removing the window that it has replaced, from its hidden folder. One that was killed
+// then once left files there which the next took for someone else's, and it refused to go on.
+func TestAPullCarriesOnPastWhatWasHalfRemoved(t *testing.T) {
+	s := newStore(t)
+	remains := []string{"index", "origins", "manifest.json", "manifest.b3", "packs/000000", "packs"}
+	for gone := range 1 << len(remains) {
+		parent := t.TempDir()
+		dir, scratch := filepath.Join(parent, "w"), filepath.Join(parent, ".w.pulling")
+		ok(t, s.pull(t, dir, s.whole.From+300, window.Share{}, -1))
+		ok(t, os.CopyFS(scratch, os.DirFS(dir)))
+		for i, name := range remains {
+			if gone>>i&1 != 0 {
+				ok(t, os.RemoveAll(filepath.Join(scratch, name)))
+			}
+		}
+		ok(t, s.pull(t, dir, s.whole.To, window.Share{}, -1))
+		w := windowtest.Open(t, dir)
+		if left, _ := os.ReadDir(parent); w.Verify(t.Context()) != nil || w.Hash != s.whole.Hash || len(left) != 1 {
+			t.Fatalf("with %06b gone: %v, and the folders %v", gone, w.Verify(t.Context()), left)
+		}
+	}
+}
