@@ -108,3 +108,16 @@ func TestOverloads(t *testing.T) {
 		}
 	}
 }
+
+// The latency that a message copies holds its reader's waking already.
+func TestAShortWaitForACoreIsNoStall(t *testing.T) {
+	b := windowtest.New(t)
+	p, peer := b.Start("a", 1), b.Start("b", 1)
+	change := peer.Write(p, "quick").Read().Time
+	unread := peer.Write(p, "waiting")
+	after(b, p, 10*ms, abi.OpWait)
+	unread.Read()
+	if stall, ok := studied(t, b, change, b.Now)[0].Tempo.NextStall(change); ok {
+		t.Errorf("got the stall %v", stall)
+	}
+}
