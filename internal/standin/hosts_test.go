@@ -32,3 +32,13 @@ func TestAMirrorIsMovedByItsPages(t *testing.T) {
 		}
 	}
 }
+
+// A part under the file's own name would be moved back over the whole.
+func TestACopyThatFailsDoesNotTakeTheName(t *testing.T) {
+	unreadable, to := t.TempDir(), filepath.Join(t.TempDir(), "ring") // a folder opens as a file does
+	check(os.WriteFile(filepath.Join(unreadable, "so that it has a size"), nil, 0o600))
+	err := copySparse(unreadable, to)
+	if _, absent := os.Stat(to); err == nil || absent == nil {
+		t.Errorf("the copy gives %v, and looking for it %v", err, absent)
+	}
+}
