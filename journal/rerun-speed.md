@@ -139,7 +139,7 @@ its first 304, 254 and 176. A quiet connection that is always slower than its ho
 Ruled out, at this size: that waits for a core became the processes' pace and saturated them (the slowest gateway's was about 20 µs an event at both
 0.33 and 0.7), and that new connections failed (nothing was unanswered in the rerun that failed the check).
 
-**What was still wrong was the opposite of what we feared: a rerun was healthier than an overloaded recording** ([since mended, or refused](rerun-overload.md)). Processes did not compete for cores in it.
+**What was still wrong was the opposite of what we feared: a rerun was healthier than an overloaded recording** ([since mended in part, and owned up to](rerun-overload.md)). Processes did not compete for cores in it.
 At 0.7, 2,958 replies went from 503 to 200, and at 0.33, 22 double bookings were gone, after a delay to one message. That could pass for a cure,
 and `rerun` said nothing. It now lists as assumed every message that it held up by 0.1 s more than the quickest between those clusters (102,859 at 0.7,
 and 9,770 at 0.45), and each client's request that waited that long on its connection or was still waiting at the end. Each line says that this may happen
