@@ -212,7 +212,8 @@ func (p *tour) findTheCause() {
 	p.picture("inside")
 
 	shift := chromedp.ButtonModifiers(kb.ModifierShift)
-	p.Click(".event", "POST /book", shift)
+	// The rival's order may have come first by a hair, and so be the first in the list.
+	p.Click(".event", strings.Replace(first.DecidedBy, "booking", "gateway", 1)+"deliverPOST /book", shift)
 	p.See(".chosen", "“POST /book” happened before “notice came too late”")
 	p.See(".chain", "Announce from "+first.DecidedBy)
 	p.picture("why")
