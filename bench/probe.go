@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"os"
 	"strconv"
 	"strings"
@@ -69,25 +70,34 @@ func lastPause(pid int) (float64, error) {
 	return float64(max(vitals.Stalls[abi.ByCheckpoint].Last, vitals.Stalls[abi.ByCopier].Last)) / 1e6, err
 }
 
+// baselinePauses is where the baseline's ring has its last fork's pause, and then its longest.
+// It has no Vitals.
+const baselinePauses = 648
+
 func vitalsOf(pid int) (abi.Vitals, error) {
 	ring, err := ringOf(pid)
-	// The baseline timed only its forks, and kept the last and the longest where the first two counts
-	// now are. No later version counts a stall as over the limit without noting a longest.
-	if forks := ring.Stalls[abi.ByCheckpoint]; forks.Over > 0 && forks.Longest == 0 {
-		ring.Stalls[abi.ByCheckpoint] = abi.Stalls{Last: forks.Count, Longest: forks.Over}
+	if err == nil && ring.Vitals == (abi.Vitals{}) {
+		var pauses [2]int64
+		err = readRing(pid, baselinePauses, &pauses)
+		ring.Stalls[abi.ByCheckpoint] = abi.Stalls{Last: pauses[0], Longest: pauses[1]}
 	}
 	return ring.Vitals, err
 }
 
 // ringOf reads the header of a recorded process's ring.
-func ringOf(pid int) (abi.Ring, error) {
+func ringOf(pid int) (ring abi.Ring, err error) {
+	err = readRing(pid, 0, &ring)
+	return ring, err
+}
+
+func readRing(pid int, offset int64, into any) error {
 	proc, err := procfs.NewProc(pid)
 	if err != nil {
-		return abi.Ring{}, err
+		return err
 	}
 	maps, err := proc.ProcMaps()
 	if err != nil {
-		return abi.Ring{}, err
+		return err
 	}
 	for _, m := range maps {
 		if !strings.HasSuffix(m.Pathname, ".ring") {
@@ -95,14 +105,12 @@ func ringOf(pid int) (abi.Ring, error) {
 		}
 		file, err := os.Open(m.Pathname)
 		if err != nil {
-			return abi.Ring{}, err
+			return err
 		}
 		defer file.Close()
-		var ring abi.Ring
-		err = binary.Read(file, binary.LittleEndian, &ring)
-		return ring, err
+		return binary.Read(io.NewSectionReader(file, offset, abi.RingHeader), binary.LittleEndian, into)
 	}
-	return abi.Ring{}, fmt.Errorf("process %d is not being recorded", pid)
+	return fmt.Errorf("process %d is not being recorded", pid)
 }
 
 // shimMemory is what a recorded process holds for its driver, in MB: all that is resident outside
