@@ -244,3 +244,27 @@ func TestAWideningGoesRightUpToAHole(t *testing.T) {
 		}
 	}
 }
+
+// A search from just after the last process had stopped once gave up at its first, empty epoch.
+func TestAWideningLooksBackFromAnEmptyEpoch(t *testing.T) {
+	p := newPast(t)
+	w, stopped := &Widening{Around: p.at(80.9)}, p.at(79.9)
+	var from [2]int64
+	for earlier := range from {
+		_, err := p.widen(w, earlier, 0, func(r Request) (*window.Manifest, error) {
+			m, _, err := p.plan(t.Context(), r)
+			if err != nil {
+				return nil, err
+			} else if from[earlier] = m.From; m.From > stopped {
+				return nil, errIdle
+			}
+			return m, nil
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if from[1] >= from[0] {
+		t.Errorf("the second step began at %d, and the first at %d", from[1], from[0])
+	}
+}

@@ -35,6 +35,8 @@ type Request struct {
 	Fetched func(chunks, of int, bytes int64)
 }
 
+var errIdle = errors.New("no process was being recorded then; `reprise windows` shows what there is")
+
 // A Refusal is the error for a span that is not sealed.
 type Refusal struct {
 	seal.Span
@@ -77,7 +79,7 @@ func (c *Catalog) plan(ctx context.Context, r Request) (*window.Manifest, window
 		return nil, nil, err
 	}
 	if len(m.Processes) == 0 {
-		return nil, nil, errors.New("no process was being recorded then; `reprise windows` shows what there is")
+		return nil, nil, errIdle
 	}
 	m.Held = r.Part
 	return m, c.newFetcher(v, r, summaries).fetch, nil

@@ -18,6 +18,7 @@ type Widening struct {
 
 	now        int64 // at the first pull, or a search for what is not there would chase the present
 	start, end *edge
+	back       int // 1 if nothing ran in the first epoch, so that the one before goes with it
 }
 
 // An edge is where the sealed time around a Widening was found to stop.
@@ -37,7 +38,7 @@ func (c *Catalog) Widen(ctx context.Context, w *Widening, earlier, later int) (h
 }
 
 func (c *Catalog) widen(w *Widening, earlier, later int, pull func(Request) (*window.Manifest, error)) (func(*window.Segment) bool, error) {
-	switch {
+	switch earlier += w.back; {
 	case w.start != nil && earlier > w.start.epochs:
 		return nil, w.start.why
 	case w.end != nil && later > w.end.epochs:
@@ -58,7 +59,10 @@ func (c *Catalog) widen(w *Widening, earlier, later int, pull func(Request) (*wi
 	for err != nil && w.retreat(err, earlier, later) {
 		m, err = pull(w.Request)
 	}
-	if err != nil {
+	if errors.Is(err, errIdle) && earlier == 0 && w.start == nil {
+		w.back = 1
+		return c.widen(w, 0, later, pull)
+	} else if err != nil {
 		return nil, err
 	}
 	// The window has the start of the next epoch, and all of the one before if any process was late.
