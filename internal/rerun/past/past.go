@@ -25,6 +25,9 @@ type Life struct {
 	Fates []abi.Record
 	// Ends is set if the process exits before the window does.
 	Ends bool
+	// SilentFrom is the time of its last event, if it then makes none for a second or more, to the window's end.
+	// It may have been idle, or paused.
+	SilentFrom int64
 	// Resumes is its first event that is not before the change.
 	Resumes uint64
 	// LastFault is the last event that is an injected fault, or 0.

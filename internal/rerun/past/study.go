@@ -35,6 +35,7 @@ func Study(w *window.Window, lives []*Life, from, until int64) error {
 		return err
 	}
 	c.join(lives)
+	findLastStalls(lives, w.To)
 	return nil
 }
 
@@ -78,6 +79,9 @@ func (l *Life) study(w *window.Window, course *course) error {
 		if err := c.Err(); err != nil {
 			return err
 		}
+	}
+	if !l.Ends && w.To-st.last.Time >= second {
+		l.SilentFrom = st.last.Time
 	}
 	for _, d := range l.durations {
 		slices.Sort(d)

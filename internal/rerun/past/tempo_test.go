@@ -121,3 +121,28 @@ func TestAShortWaitForACoreIsNoStall(t *testing.T) {
 		t.Errorf("got the stall %v", stall)
 	}
 }
+
+// One that was still paused when the window ended once passed for idle, and a rerun woke it.
+func TestAStallMayOutlastTheWindow(t *testing.T) {
+	b := windowtest.New(t)
+	paused, idle, busy := b.Start("paused", 1), b.Start("idle", 1), b.Start("busy", 1)
+	busy.Write(idle, "heard").Read()
+	change := busy.Write(paused, "heard").Read().Time
+	busy.Write(paused, "never read")
+	end := after(b, busy, 3000*ms, abi.OpWait)
+	lives := studied(t, b, change, end)
+	for _, l := range lives { // a builder's descriptors are of no type, and only streams are paired
+		for _, w := range l.Writes {
+			if w.To != nil {
+				w.From.Peer = w.To
+			}
+		}
+	}
+	findLastStalls(lives, end)
+	for _, l := range lives {
+		stall, _ := l.Tempo.NextStall(end - ms)
+		if name := l.Process.Name; (stall.To > end) != (name == "paused") || (l.SilentFrom == 0) != (name == "busy") {
+			t.Errorf("%s is silent from %d, and stalls for %v", name, l.SilentFrom, stall)
+		}
+	}
+}

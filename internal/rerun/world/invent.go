@@ -92,6 +92,9 @@ func (p *process) invent(now int64) error {
 	if stall, ok := p.Tempo.NextStall(now - 1); ok && stall.To == now && now-max(stall.From, p.last.Time) >= longWait {
 		p.assume("its host", "it stood still for 0.1 s or more just when it had in the recording, whatever the cause was")
 	}
+	if p.SilentFrom != 0 && now > p.SilentFrom+longWait {
+		p.assume("its host", "it was taken to be idle after its last recorded event, though it may have been paused")
+	}
 	p.last.Time = now
 	r := p.blank(now)
 
