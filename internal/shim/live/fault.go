@@ -164,7 +164,8 @@ func (d *driver) faultRead(x *exchange, s *socket) bool {
 	wake := now
 	switch {
 	case rule.Kind == abi.Delay:
-		s.judged = arrived + rule.By
+		// The fleet's time may gain a thousandth, in steps of up to 110 µs, and a delay may not fall short.
+		s.judged = arrived + rule.By + rule.By/900 + 120
 		wake = s.judged
 	case rule.Kind == abi.Duplicate:
 		s.copies = 2
