@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -135,7 +136,20 @@ func TestADelayDoubleBooksLiveAsInARerun(t *testing.T) {
 	t.Parallel()
 	const late = `{kind: delay, method: Booking/Announce, by: 600ms, for: 10m}`
 	f, w, _, miss, _ := incident(t)
-	if o := f.rerun(w.path, "--faults", f.faultFile(late)); !f.doubleBooks(o, miss.Shipment) {
+	o := f.rerun(w.path, "--faults", f.faultFile(late))
+	arrival := func(path, method, at string) message { return f.arrival(path, miss.Shipment, method, at) }
+	notice := arrival(o.path, "/larkspur.Booking/Announce", miss.Rival.DecidedBy)
+	if took := notice.Time.Sub(arrival(o.path, "/larkspur.Booking/Book", miss.First.DecidedBy).Time); took < 600*time.Millisecond {
+		t.Errorf("in the rerun, the notice of %s came within %v", miss.Shipment, took)
+	}
+	// An outside client waits its turn on its connection, and the fault makes some earlier replies slower.
+	// Only a rival who was held up so, until after the notice, may still be refused; and the rerun must own up.
+	gateway := strings.Replace(miss.Rival.DecidedBy, "booking", "gateway", 1)
+	held := arrival(o.path, "POST /book", gateway).Time.Add(10*time.Millisecond).After(notice.Time) &&
+		slices.ContainsFunc(o.Assumed, func(a struct{ Process, Peer, Why string }) bool {
+			return a.Process == gateway && strings.Contains(a.Why, "for an earlier reply")
+		})
+	if !held && !f.doubleBooks(o, miss.Shipment) {
 		t.Errorf("%s, missed by %v ms, was not double-booked in the rerun", miss.Shipment, miss.MarginMS)
 	}
 
@@ -143,9 +157,8 @@ func TestADelayDoubleBooksLiveAsInARerun(t *testing.T) {
 	f.inject(late)
 	from := time.Now()
 	r := f.load("-for", "20s")(false)
-	// No link takes 100 ms, so a rival as late as this would have been a miss.
-	if !slices.ContainsFunc(r.DoubleBookings, func(d race) bool { return d.Rival.Sent.Sub(d.First.Answered) > 150*time.Millisecond }) {
-		t.Errorf("live, no late rival double-booked: %+v", r.DoubleBookings)
+	if len(r.DoubleBookings) == 0 {
+		t.Fatal("live, nothing was double-booked")
 	}
 	// A margin counts from when the notice came, so there are still near misses, but only later ones.
 	for _, miss := range r.NearMisses {
@@ -153,5 +166,22 @@ func TestADelayDoubleBooksLiveAsInARerun(t *testing.T) {
 			t.Errorf("live, the notice of %s came within %v", miss.Shipment, heard)
 		}
 	}
-	f.proves(since(from))
+	live := f.pull(since(from))
+	f.down()
+	f.replaysExactly(live, f.services())
+	// No link takes 100 ms, so a rival who came as long as this after the notice left would have been a miss.
+	lag := func(d race) time.Duration { return d.Rival.Sent.Sub(d.First.Sent) }
+	d := slices.MaxFunc(r.DoubleBookings, func(a, b race) int { return cmp.Compare(lag(a), lag(b)) })
+	left := f.first(live.path, d.Shipment, func(m message) bool {
+		return m.Kind == "send" && !m.Reply && m.Method == "/larkspur.Booking/Announce" && m.Process == d.First.DecidedBy && m.Peer == d.Rival.DecidedBy
+	})
+	if after := f.arrival(live.path, d.Shipment, "/larkspur.Booking/Book", d.Rival.DecidedBy).Time.Sub(left.Time); after <= 150*time.Millisecond {
+		t.Errorf("live, no late rival double-booked: the latest came %v after the notice left", after)
+	}
+}
+
+// arrival is the first delivery at a process of a request about a shipment.
+func (f *fleet) arrival(path, shipment, method, at string) message {
+	f.Helper()
+	return f.first(path, shipment, func(m message) bool { return m.Kind == "deliver" && !m.Reply && m.Method == method && m.Process == at })
 }
