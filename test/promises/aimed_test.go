@@ -81,7 +81,6 @@ func checkWildHost(t *testing.T, by time.Duration, alone bool) {
 	}
 	spans := f.awaitSealing()
 	c.stop()
-	t.Log(spans)
 	f.auditOrder(spans)
 }
 

@@ -80,6 +80,7 @@ func (f *fleet) checkOrder(w window, live, replayed map[string]*testimony, event
 // auditOrder is the audit for when some host's time is far from the true time, so that only the
 // order can be judged: within each sealed span, and from one to another.
 func (f *fleet) auditOrder(spans []span) {
+	f.Log(spans)
 	sealed := map[fact.ID]event{}
 	for _, s := range spans {
 		if f.count("ms "+s.State, int(s.length().Milliseconds())); s.State != "sealed" {

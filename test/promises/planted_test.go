@@ -46,9 +46,9 @@ var planted = []struct {
 		"if err := put(request.Items...); err != nil {",
 		"time.AfterFunc(2*time.Second, func() { _ = put(request.Items...) })\nif err := error(nil); err != nil {",
 		"TestStorm", "NO HEALING|NOT SEALED|LOST"},
-	{"a hole that ends before its cause", "shim/live/socket.go",
-		"d.checkpoints.retry = max(d.checkpoints.retry, min(t.Time, d.clock.fleet()+abi.LongestWait*host().MaxAhead)+1)", "",
-		"TestTagFromTheFuture", "INVERSION|FALSE SEAL"},
+	{"a tag from the future overlooked", "shim/live/socket.go",
+		"t.Time-d.clock.fleet() > host().MaxAhead {", "t.Time-d.clock.fleet() > host().MaxAhead {\nreturn\n} else if false {",
+		"TestHostFarBehind", "INVERSION|FALSE SEAL"},
 	{"a masked number let through", "export/mask/mask.go",
 		` && strings.ContainsAny(masked[:1], "{[")`, "",
 		"TestQuestions", "LEAK"},
@@ -88,7 +88,11 @@ func TestPlanted(t *testing.T) {
 			must(t, os.WriteFile(overlay, replacements, 0o644))
 			must(t, build("go", "-C", "../..", "build", "-overlay", overlay, "-o", program, "./cmd/reprise"))
 
-			out, _ := exec.Command(os.Args[0], "-test.run", "^"+bug.test+"$", "-reprise", program).CombinedOutput() // it should fail
+			args := []string{"-test.run", "^" + bug.test + "$", "-reprise", program}
+			if bug.test == "TestHostFarBehind" { // it has no short version
+				args = append(args, "-long", "1s")
+			}
+			out, _ := exec.Command(os.Args[0], args...).CombinedOutput() // it should fail
 			if caught := regexp.MustCompile("(" + bug.verdict + "):.{0,200}").Find(out); caught != nil {
 				t.Logf("%s", caught)
 			} else {
