@@ -127,6 +127,26 @@ func TestLostProcessStaysDead(t *testing.T) {
 	f.rerunFrom(spans[len(spans)-1], c)
 }
 
+// A witness is paused until long after a window's end, so that no event there tells of the pause.
+func TestPausedProcessStaysPaused(t *testing.T) {
+	onlyIfLong(t, "its reruns are slow")
+	const victim = "us-2a"
+	f := up(t, recorded, object{"checkpoint_every": "10m"})
+	c := f.load(recorded)
+	time.Sleep(2 * epoch)
+	f.note("pause service for good", victim)
+	freeze(f.node(victim))
+	f.lost[victim] = now()
+	from := now().Add(2 * margin).Truncate(time.Microsecond)
+	time.Sleep(2 * epoch)
+	sealed := f.awaitWhole()[0]
+	c.stop()
+	f.rerunFrom(span{From: from, To: sealed.To}, c)
+	if f.counted("reruns") == 0 {
+		t.Error("NO FAULT: nothing was rerun")
+	}
+}
+
 // rerunFrom reruns a few windows at the start of a span, so that the first has a loss in its run-up.
 func (f *fleet) rerunFrom(s span, c *client, flags ...string) {
 	for i := range time.Duration(3) {
