@@ -32,7 +32,7 @@ func TestServicesOutliveTheRecording(t *testing.T) {
 		name string
 		run  func()
 	}{
-		{"healthy", func() { time.Sleep(length) }},
+		{"healthy", func() { healthy = f.usualMemory(services, length) }},
 		{"out of disk", func() { fillDisk(length, f.nodes(recording)...) }},
 		{"dead", func() { f.keepDead(length, recording) }},
 		{"frozen", func() {
@@ -50,9 +50,6 @@ func TestServicesOutliveTheRecording(t *testing.T) {
 
 		for i, n := range services {
 			own, shared := f.statusOf(n, "RssAnon")<<10, folderBytes(n.HostDir)
-			if len(healthy) == i {
-				healthy = append(healthy, own)
-			}
 			t.Logf("%-11s %s holds %d MB, and its host folder %d MB", phase.name, n.Name, own>>20, shared>>20)
 			if own > healthy[i]*3/2 {
 				t.Errorf("GROWTH: %s went from %d to %d bytes", n.Name, healthy[i], own)
@@ -80,6 +77,23 @@ func TestServicesOutliveTheRecording(t *testing.T) {
 		}
 	}
 	f.auditAll(spans, w, c)
+}
+
+// usualMemory watches some witnesses for a while, and returns the median of what each holds in the last
+// epoch of it. One reading would not do, since each gives back a third of its memory before a checkpoint.
+func (f *fleet) usualMemory(services []node, d time.Duration) (medians []int) {
+	time.Sleep(d - epoch)
+	readings := make([][]int, len(services))
+	for end := time.Now().Add(epoch); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		for i, n := range services {
+			readings[i] = append(readings[i], f.statusOf(n, "RssAnon")<<10)
+		}
+	}
+	for _, r := range readings {
+		slices.Sort(r)
+		medians = append(medians, r[len(r)/2])
+	}
+	return medians
 }
 
 func folderBytes(dir string) (total int) {
