@@ -63,28 +63,26 @@ var planted = []struct {
 		"TestLostHost", "PASSED OFF"},
 }
 
+// Some bugs do harm only if a second defence is taken away too.
+var secondDefences = map[string]struct{ file, old, new string }{
+	"time after a tag from the future believed": {"collect/clock.go", "case f.doubted == 0:", "case true:"},
+}
+
 // TestPlanted shows that the checker can fail. The repository is not touched: go build lays each
 // bug over it.
 func TestPlanted(t *testing.T) {
 	for _, bug := range planted {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			path, err := filepath.Abs("../../internal/" + bug.file)
-			must(t, err)
-			text, err := os.ReadFile(path)
-			must(t, err)
-			if strings.Count(string(text), bug.old) != 1 {
-				t.Fatalf("%s has changed; plant this bug afresh", bug.file)
-			}
-			source := strings.Replace(string(text), bug.old, bug.new, 1)
-			if strings.Contains(bug.new, "time.") && !strings.Contains(source, `"time"`) {
-				source = strings.Replace(source, "import (", "import (\n\"time\"", 1)
-			}
 			dir := t.TempDir()
-			changed, overlay, program := filepath.Join(dir, "bug.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "reprise")
-			replacements, err := json.Marshal(object{"Replace": object{path: changed}})
+			overlay, program := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "reprise")
+			changed := object{}
+			plant(t, changed, bug.file, bug.old, bug.new)
+			if second, ok := secondDefences[bug.name]; ok {
+				plant(t, changed, second.file, second.old, second.new)
+			}
+			replacements, err := json.Marshal(object{"Replace": changed})
 			must(t, err)
-			must(t, os.WriteFile(changed, []byte(source), 0o644))
 			must(t, os.WriteFile(overlay, replacements, 0o644))
 			must(t, build("go", "-C", "../..", "build", "-overlay", overlay, "-o", program, "./cmd/reprise"))
 
@@ -100,4 +98,22 @@ func TestPlanted(t *testing.T) {
 			}
 		})
 	}
+}
+
+// plant writes a changed copy of one of Reprise's files, and notes which it stands for.
+func plant(t *testing.T, changed object, file, old, new string) {
+	path, err := filepath.Abs("../../internal/" + file)
+	must(t, err)
+	text, err := os.ReadFile(path)
+	must(t, err)
+	if strings.Count(string(text), old) != 1 {
+		t.Fatalf("%s has changed; plant this bug afresh", file)
+	}
+	source := strings.Replace(string(text), old, new, 1)
+	if strings.Contains(new, "time.") && !strings.Contains(source, `"time"`) {
+		source = strings.Replace(source, "import (", "import (\n\"time\"", 1)
+	}
+	copied := filepath.Join(t.TempDir(), "bug.go")
+	must(t, os.WriteFile(copied, []byte(source), 0o644))
+	changed[path] = copied
 }
