@@ -39,7 +39,7 @@ The first storm passed: 41 s, all sealed, 29,476 lines and 276,642 causes checke
 
 ## Wrong guesses
 
-- That a SIGKILL between a write and its record would leave a printed line out of the replay. The check allows no such line, and has not met one.
+- That a SIGKILL between a write and its record would leave a printed line out of the replay. It was [the other way round](last-write.md), and no storm met it until one was aimed.
 - That a dropped tail or an overlooked process would show as a false seal. Sealing caught both first, since others had heard from them. The checker failed only because
   it also demands that harmless faults leave *every* instant sealed. Without that, a Reprise that sealed nothing would pass.
 - That three images would do for any epoch. At half a second they outran a healthy collector, checkpoints were put off, and a changed variable had none to differ from.
@@ -69,3 +69,37 @@ The new checks were wrong too, at first. Each of these failed once, and was chan
 | Deletions within 26 minutes | A pin holds a quarter of an hour on each side, and packs were slow to fill; stopped after 22 | It fills packs after that. The quietest cluster still missed the deadline by 13 s, which was left as it is |
 
 The last try at outgrowing beside a storm is a finding as well. It takes 85% of a core in each of twelve quarter-seconds running, which a machine that is even a little busy may never give.
+
+## The second checker
+
+Before the release, someone else who had written none of the code read the first checker's fixes and corrections, and ran it all again. Its last run had passed 19 tests of 19, on one seed.
+**Eight fresh seeds of the same code, five fleets to a machine, failed 10 of 64.** More seeds found more than new checks did, and a crowded machine widened the races.
+
+**The review.** The six fixes were right. The dial's had no test, and `history`'s missed a search that is narrowed to some processes; both are mended. Three corrections had lost strictness.
+
+| Correction | Had lost | Now |
+|---|---|---|
+| Auditing several windows at once | The slow questions were asked of every sixth window, and not every fourth | Every fourth |
+| Datagrams between machines carry no clock | `why` could have called their two ends concurrent | It may not |
+| Outgrowing runs alone | It hid that a busy machine defeats it | It runs beside the others, and may stay on its core only while the kernel counts under 85% of one |
+
+The longer wait for deletions hid a real bug, number 21. It was fixed, and the test then passed as it was.
+
+**How the bugs showed.**
+
+- **The false seal** (seed 451) came of a race in the checker. Its reboot missed a service that was born just then, and so deleted the folder under a live one. We could have mended the reboot; but a cleaner of `/dev/shm` does the same, so [Reprise was mended](deleted-folder.md).
+- **The paused process** (seeds 513 and 705) showed in a test of lost ones, which pauses its victim first. We put the first failure down to a fix that had not yet landed, and did not look. That cost an hour.
+- **The short delay** (seeds 1 and 805) is counted in the fleet's time, which slews. It was reported and not followed up, and came back in the run that was to be the last.
+- **The pull** (seed 571) needs a kill within the removal of one folder. It showed once in some thousands of kills.
+
+**The checker's own mistakes.** Each failed, was traced, and was replaced by a check that someone else reviewed.
+
+| It expected | But | Now |
+|---|---|---|
+| The parts' logs, end to end, to be the whole's (seeds 421, 431, 441) | A lost image ties a late epoch to an early part, and nothing promised that order | Each is in order, and together they are the whole |
+| A delayed request to be handled later than it was live (421, 452) | Live, it had queued for 231 ms after its delivery | The delay counts from the delivery |
+| All that a client was told to be of its own call (452) | A datagram 13 s late reached another call's socket, which had its port by then | Only such facts, from before the window, are passed over |
+| One reading to be a service's healthy size (806) | That saws between 6.4 and 9.4 MB, as it tidies before each checkpoint. In an outage it stayed under 10.2, and a stock one held 10.7 to 13.3 | The median of an epoch's readings, with the same limit |
+
+**A planted bug can go stale.** Once wild clocks had two defences, bug 3 did no harm when put back. Of six other single changes, one was caught in one run of two, and one stopped sealing.
+So a plant that gets past may show a second defence, and not a blind checker; only taking both away tells which.
