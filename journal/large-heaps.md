@@ -49,6 +49,9 @@ The three ways were run by turns, three times each, at that commit: `REPRISE_PAU
 Callers could not tell the two better ways apart, and copying ahead probably costs more CPU, though the runs differ too much to say. It won because it alone keeps
 the promise at 1 GB, and because it can give up. It is used for small heaps too, where it is three or four times as quick.
 
+In a fleet of 1,200 (`bench fleet -processes 1200 -load 0.2 -stock=false -checkpoint-every 20s`), by turns against a build that only forks, each process's last checkpoint took a median of
+0.16, 0.16 and 0.17 ms against 1.18, 0.56 and 0.55, and at most 4.8, 5.9 and 7.1 against 571, 12.6 and 28.3.
+
 ## How it works
 
 1. When a checkpoint is due, the driver starts a **copier**: a thread that the Go runtime never hears of. It marks pages clean and then copies them
@@ -82,7 +85,7 @@ none counted at over 1.52 ms, and the latest was 5 s late. A heap of that size t
 
 ## What is left
 
-- The stall is by the wall clock. In a fleet, the longest of many is 3 to 7 ms ([the figures](../docs/performance.md#checkpoints)), against a median of 0.16. We take that to be
+- The stall is by the wall clock. In a fleet, the longest of many is about 1 ms on a host with idle cores and up to 36 on a crowded one ([the figures](../docs/performance.md#checkpoints)), against a median of 0.2. We take that to be
   waiting for a core while a whole host tidies and copies within a twentieth of an epoch, but have not shown it.
 - A mirror is as large as the process, and is charged to it. Streaming it to the agent would avoid that, but a restart of the agent would then lose the image.
 - A kill in the few ms between a catch and the naming of its image loses that checkpoint, which a fork's child would have survived. The segment before runs on.

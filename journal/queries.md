@@ -61,7 +61,7 @@ It is no quicker for each event: 340 to 420 ns of CPU, against 340 to 410 before
 A real epoch of 10.8 million messages takes 7.6 s on 8 cores, which would be 38 s for twenty on 32 if it scaled perfectly.
 
 **A wrong guess.** We sized slices by events alone. At 2,400 quiet processes that made them 19 s long, and it cost 770 ns an event and 3.5 GB. The likely cause is that
-a slice's chunks no longer fitted the cache, and were unpacked again for each process. Slices are now bounded by bytes too. That run has not been repeated.
+a slice's chunks no longer fitted the cache, and were unpacked again for each process. Slices are now bounded by bytes too. That did not help: at 3167ad9 such a window still cost 760 to 970 ns an event, and about 3 GB, so the cause is not known.
 
 ## A cold history
 
