@@ -10,7 +10,7 @@
     - {label: recorders killed and frozen, baseline: [-0.96, -0.15, 0.03], now: [0.61, -0.74, -0.51, 0.05, 0.26, -0.42]}
     - {label: a live heap of 256 MB, baseline: [8.8, 10.8, 2.29], now: [0.75, 1.01, 4.26, -0.52, 2.55, 2.44]}
     - {label: all of those at once, baseline: [2.49, 9.19, 13.1], now: [-2.21, -1.00, -0.63, -2.68, -1.79]}
-    - {label: a live heap of 1 GB, baseline: [4925, 90, 71], now: [-12.5, -0.52, 2.98, 4.45, 3.56, 4.46]}
+    - {label: a live heap of 1 GB, baseline: [4925, 90, 71], now: [-12.5, -0.52, 2.98, 4.45, 3.56, 4.46, 2.59, 9.97]}
 - name: stalls
   title: The longest that a checkpoint stopped a service under load, in ms
   ticks: [0.1, 1, 10, 200]
