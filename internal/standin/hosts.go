@@ -132,8 +132,13 @@ func rings(hostDir string) []string {
 	return paths
 }
 
-// recordedGroups lists the process groups that have a ring in a host folder. Each child leads a
-// group, so a service is found even if a script started it.
+// isHeld reports whether a ring's process still waits for its first image, and so has run none of its own code.
+func isHeld(ring string, header *abi.Ring) bool {
+	return header.Magic == abi.RingMagic && (header.Checkpoints == 0 || exists(strings.TrimSuffix(ring, ".ring")+".1.part"))
+}
+
+// recordedGroups lists the process groups that have a ring in a host folder, and are under way.
+// Each child leads a group, so a service is found even if a script started it.
 func recordedGroups(hostDir string) (groups []int) {
 	for _, path := range rings(hostDir) {
 		f, err := os.Open(path)
@@ -141,7 +146,7 @@ func recordedGroups(hostDir string) (groups []int) {
 			continue // just drained and removed
 		}
 		var header abi.Ring
-		if binary.Read(f, binary.NativeEndian, &header) == nil && header.Magic != abi.UnrecordedMagic {
+		if binary.Read(f, binary.NativeEndian, &header) == nil && header.Magic != abi.UnrecordedMagic && !isHeld(path, &header) {
 			group, err := unix.Getpgid(int(header.Pid))
 			if err != nil {
 				group = int(header.Pid) // it has exited already

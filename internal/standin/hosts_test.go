@@ -1,6 +1,7 @@
 package standin
 
 import (
+	"encoding/binary"
 	"os"
 	"path/filepath"
 	"testing"
@@ -40,5 +41,24 @@ func TestACopyThatFailsDoesNotTakeTheName(t *testing.T) {
 	err := copySparse(unreadable, to)
 	if _, absent := os.Stat(to); err == nil || absent == nil {
 		t.Errorf("the copy gives %v, and looking for it %v", err, absent)
+	}
+}
+
+// Up once returned while services still waited for their first images, and their first callers were refused.
+func TestAServiceIsNotReadyUntilItsFirstImageIsWritten(t *testing.T) {
+	dir := t.TempDir()
+	check(os.Mkdir(filepath.Join(dir, "processes"), 0o700))
+	name := filepath.Join(dir, "processes", "00000000000000aa")
+	ready := func(checkpoints int64) bool {
+		ring := abi.Ring{Magic: abi.RingMagic, Pid: uint64(os.Getpid()), Vitals: abi.Vitals{Checkpoints: checkpoints}}
+		check(os.WriteFile(name+".ring", must(binary.Append(nil, binary.NativeEndian, &ring)), 0o600))
+		return len(recordedGroups(dir)) == 1
+	}
+	beforeFork := ready(0)
+	check(os.WriteFile(name+".1.part", nil, 0o600))
+	whileWriting := ready(1)
+	check(os.Rename(name+".1.part", name+".1.image"))
+	if after := ready(1); beforeFork || whileWriting || !after {
+		t.Errorf("ready before the fork: %v; while the image is written: %v; after: %v", beforeFork, whileWriting, after)
 	}
 }

@@ -177,7 +177,7 @@ func isStock(pid int) bool {
 }
 
 // dropReady returns the children that are not yet ready. Agents and recorders say that they are
-// in a file; a recorded service is, once it has a ring.
+// in a file; a recorded service is, once it has a ring and its first image.
 func dropReady(children []*child) []*child {
 	recording := map[string][]int{}
 	return slices.DeleteFunc(children, func(c *child) bool {
