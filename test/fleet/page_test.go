@@ -35,7 +35,8 @@ const hostile = `<img src=x onerror="document.title='owned'"><script>document.ti
 type tour struct {
 	*fleet
 	*browser.Page
-	race race
+	race     race
+	requests int
 }
 
 func TestThePageLeadsFromAShipmentToItsCause(t *testing.T) {
@@ -55,7 +56,7 @@ func TestThePageLeadsFromAShipmentToItsCause(t *testing.T) {
 	time.Sleep(2 * blur)
 	from := time.Now().Add(-blur)
 	post([]byte(hostile))
-	race := f.load("-until-race")(false).DoubleBookings[0]
+	load := f.load("-until-race")(false)
 	to := time.Now().Add(2 * blur)
 
 	// Then a fault, and a hole: with no agent to drain it, this is twice what the gateway's ring holds.
@@ -74,7 +75,7 @@ func TestThePageLeadsFromAShipmentToItsCause(t *testing.T) {
 	page, stop, err := browser.Serve(ui)
 	f.must(err)
 	defer func() { f.must(stop()) }()
-	p := &tour{fleet: f, race: race, Page: browser.Open(t.Context(), func(err error) { t.Fatal(err) })}
+	p := &tour{fleet: f, race: load.DoubleBookings[0], requests: load.Requests, Page: browser.Open(t.Context(), func(err error) { t.Fatal(err) })}
 	defer p.Close()
 
 	p.Go(page)
@@ -120,7 +121,12 @@ func (p *tour) pullAround(from, to time.Time) {
 	p.Go(fmt.Sprintf("%s&t=%d-%d", strings.Split(p.Address(), "&t=")[0], from.UnixMicro(), to.UnixMicro()))
 	p.Click("button", "Pull this window")
 	p.See(".toolbar", "12 processes")
-	p.See(".caption", "Zoom in")
+	// The page draws up to 400 messages singly. A request makes about twenty, and the race may come early.
+	if p.requests >= 40 {
+		p.See(".caption", "Zoom in")
+	} else {
+		p.See(".caption", " to see ")
+	}
 	p.picture("window")
 	p.Type("wwwwwwwww")
 	p.See(".caption", "Click an event")
