@@ -46,10 +46,10 @@ var planted = map[string]bug{
 		{"collect/flush.go", "\t\t\tring.RaiseFloor(f.time)\n", ""},
 	}},
 	"events are ordered by wall clock": {"before the write that it read", []edit{
-		{"inspect/order.go", "l.at = stamp(l.segments[0], &l.Record)\n", "l.at = stamp(l.segments[0], &l.Record)\nif l.Record.Wall != 0 { l.at.Time = l.Record.Mono + l.Record.Wall }\n"},
+		{"inspect/order.go", "{ return stamp(k.segment, &k.Record) }", "{\ns := stamp(k.segment, &k.Record)\nif k.Wall != 0 { s.Time = k.Mono + k.Wall }\nreturn s\n}"},
 	}},
 	"a window is cut by wall clock": {"", []edit{
-		{"window/write.go", "c.Record.Time <= w.To {", "c.Record.Time <= w.To && c.Record.Mono+c.Record.Wall <= w.To {"},
+		{"window/cut.go", "c.Record.Time <= m.To; {", "c.Record.Time <= m.To && c.Record.Mono+c.Record.Wall <= m.To; {"},
 	}},
 	"a window lacks the senders that it needs": {"no replay of its epoch", []edit{
 		{"seal/segment.go", "\t\t\tif h.LastNeeded == 0 {\n", "\t\t\tif true {\n"},
