@@ -143,13 +143,19 @@ func TestADelayDoubleBooksLiveAsInARerun(t *testing.T) {
 		t.Errorf("in the rerun, the notice of %s came within %v", miss.Shipment, took)
 	}
 	// An outside client waits its turn on its connection, and the fault makes some earlier replies slower.
-	// Only a rival who was held up so, until after the notice, may still be refused; and the rerun must own up.
+	// Only a rival who was held up so, until after the notice, may still be refused. The rerun must own up,
+	// and the double booking must come once the fault begins too late to slow those replies.
 	gateway := strings.Replace(miss.Rival.DecidedBy, "booking", "gateway", 1)
-	held := arrival(o.path, "POST /book", gateway).Time.Add(10*time.Millisecond).After(notice.Time) &&
+	came := arrival(o.path, "POST /book", gateway).Time
+	held := came.Add(10*time.Millisecond).After(notice.Time) && came.Sub(arrival(w.path, "POST /book", gateway).Time) >= 90*time.Millisecond &&
 		slices.ContainsFunc(o.Assumed, func(a struct{ Process, Peer, Why string }) bool {
 			return a.Process == gateway && strings.Contains(a.Why, "for an earlier reply")
 		})
-	if !held && !f.doubleBooks(o, miss.Shipment) {
+	if held {
+		after := arrival(w.path, "/larkspur.Booking/Book", miss.First.DecidedBy).Time.Sub(w.From)
+		o = f.rerun(w.path, "--faults", f.faultFile(strings.Replace(late, "}", fmt.Sprintf(", after: %v}", after), 1)))
+	}
+	if !f.doubleBooks(o, miss.Shipment) {
 		t.Errorf("%s, missed by %v ms, was not double-booked in the rerun", miss.Shipment, miss.MarginMS)
 	}
 

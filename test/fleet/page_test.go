@@ -35,8 +35,7 @@ const hostile = `<img src=x onerror="document.title='owned'"><script>document.ti
 type tour struct {
 	*fleet
 	*browser.Page
-	race     race
-	requests int
+	race race
 }
 
 func TestThePageLeadsFromAShipmentToItsCause(t *testing.T) {
@@ -57,6 +56,11 @@ func TestThePageLeadsFromAShipmentToItsCause(t *testing.T) {
 	from := time.Now().Add(-blur)
 	post([]byte(hostile))
 	load := f.load("-until-race")(false)
+	// The race may come so early that the page could draw every message at once, with no zooming.
+	for requests := load.Requests; requests < 40; {
+		requests += f.load("-for", "1s")(false).Requests
+	}
+	race := load.DoubleBookings[0]
 	to := time.Now().Add(2 * blur)
 
 	// Then a fault, and a hole: with no agent to drain it, this is twice what the gateway's ring holds.
@@ -75,7 +79,7 @@ func TestThePageLeadsFromAShipmentToItsCause(t *testing.T) {
 	page, stop, err := browser.Serve(ui)
 	f.must(err)
 	defer func() { f.must(stop()) }()
-	p := &tour{fleet: f, race: load.DoubleBookings[0], requests: load.Requests, Page: browser.Open(t.Context(), func(err error) { t.Fatal(err) })}
+	p := &tour{fleet: f, race: race, Page: browser.Open(t.Context(), func(err error) { t.Fatal(err) })}
 	defer p.Close()
 
 	p.Go(page)
@@ -121,12 +125,7 @@ func (p *tour) pullAround(from, to time.Time) {
 	p.Go(fmt.Sprintf("%s&t=%d-%d", strings.Split(p.Address(), "&t=")[0], from.UnixMicro(), to.UnixMicro()))
 	p.Click("button", "Pull this window")
 	p.See(".toolbar", "12 processes")
-	// The page draws up to 400 messages singly. A request makes about twenty, and the race may come early.
-	if p.requests >= 40 {
-		p.See(".caption", "Zoom in")
-	} else {
-		p.See(".caption", " to see ")
-	}
+	p.See(".caption", "Zoom in")
 	p.picture("window")
 	p.Type("wwwwwwwww")
 	p.See(".caption", "Click an event")
