@@ -19,7 +19,9 @@ func TestAProcessInAnotherNetworkHasOnlyOutsidePeers(t *testing.T) {
 	p.from.build(t)
 	r := record(t, usual)
 	wrapper := r.in("apart")
-	must(t, os.WriteFile(wrapper, []byte("#!/bin/sh\nexec unshare --net "+p.from.shimmed.path(t)+` "$@"`), 0o700))
+	must(t, os.WriteFile(wrapper+".txt", []byte("#!/bin/sh\nexec unshare --net "+p.from.shimmed.path(t)+` "$@"`), 0o600))
+	// A file that we wrote may still be open in another test's fork, and could not then be run.
+	run(t, command(t, "install", wrapper+".txt", wrapper)).expect(t, 0)
 	r.start("server", wrapper, p.name, "server")
 	r.start("client", p.from.shimmed.path(t), p.name, "client")
 	r.wait(0)
