@@ -60,6 +60,9 @@ writer dies: its memory has not changed, so the new image is the same. The wait 
 bounded so. If the process and its writer are killed together in those first moments, as a control group's kill does, the agent reports the image as *stillborn*, and the seal passes over it: none of the service's code has run.
 We first had the seal work that out, from a log of three events. The simulation refused it (seed 1991), since such a log may end in an exit of the process's own, which a window must hold.
 
+That wait had a cost that we missed. `reprise up` took a service to be ready once it had a ring, and so now returned while it still stood there. A test of retiring recorders lost one request, and once three, on two cores. We put the first
+down to a busy machine, and were wrong: on two cores the first callers were refused in 6 starts of 16, against none of 16 before the wait. `up` now waits for the image too, and none of 32 were.
+
 ## A replay's memory
 
 An honest process maps gigabytes that it never touches, so a limit on addresses will not do, and a limit for each process does not bound their sum. A control group

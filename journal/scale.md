@@ -101,7 +101,9 @@ is writing packs, a sixth decrypting, a seventh receiving and a tenth the collec
 extrapolated 33 s on 32 cores. Four real machines took 56 to 61, since the slowest decides, and it was up to 1.7 times as slow as the quickest.
 
 **`why`, up to 3.6 s.** The first 30 pairs were all under a second, and we nearly wrote that down as met. Two more sets were not. The host stole 1, 6 and 36% of the machine during the three, and a quarter or more of the window
-is never in memory. The benchmark does not say which pairs were slow, and we have no profile of them. For a pair that is far apart and not in order, `why` must read every table between the two, which is our guess.
+is never in memory. The benchmark does not say which pairs were slow, and that window is gone. So we profiled 30 pairs in a smaller one: 1,200 processes for four minutes at a tenth of the load, on a quiet machine of 8 cores.
+A third of the CPU is reading the segments' tables, a third decoding records, and an eighth the collector; it keeps four cores busy. We had guessed that pairs which are far apart are the slow ones, and they were not: 14 to 86 ms
+at three minutes and more, against 19 to 77 within three seconds. With the page cache emptied first, all took about 1.6 times as long. So at full size we suspect the stolen cores and the cold disk, and have not shown it. [The designs](queries.md#why) are with the other queries.
 
 **Replay, and all that waits for one.** The services' own code is 65%, the kernel on their side 9%, the replayer 14% and the kernel on its side 7%: [no schedule meets that row](replay-speed.md). In `history` the replayer and its kernel take 34%,
 since it searches every payload and keeps each process's inputs. For the story that needed two epochs, `--quick` was no quicker. A [rerun](rerun-speed.md) is about 230 s and 5 more for each second of run-up, and its `diff` 150 to 170.
