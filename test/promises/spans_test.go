@@ -212,10 +212,10 @@ func (f *fleet) auditAll(spans []span, w *watch, c *client) {
 				further = f.everything()
 			}
 			begin(func() {
-				if got, o := f.pull(part, "--wait", "30s"); o.code == 0 {
-					pieces[i] = piece{got, f.audit(got, c, further...)}
-				} else if !strings.Contains(o.stderr, "no process was being recorded") || f.anySpokeBy(part.To) {
+				if got, o := f.pull(part, "--wait", "30s"); o.code != 0 {
 					f.Errorf("LOST: %v cannot be pulled: %v", part, o)
+				} else {
+					pieces[i] = piece{got, f.audit(got, c, further...)}
 				}
 			})
 		}
@@ -227,16 +227,6 @@ func (f *fleet) auditAll(spans []span, w *watch, c *client) {
 			before = f.checkSeam(before, p.extent, p.window)
 		}
 	}
-}
-
-// anySpokeBy reports whether some witness had printed a line by a time. Before that, sealed time may be empty.
-func (f *fleet) anySpokeBy(t time.Time) bool {
-	for _, live := range f.readTruth() {
-		if len(live.facts) > 0 && !wall(live.facts[0].At).After(t) {
-			return true
-		}
-	}
-	return false
 }
 
 // split cuts a span into parts of a few epochs, which touch.
