@@ -33,6 +33,8 @@ type Request struct {
 	Waiting func(seal.Span)
 	// Fetched is told, from any goroutine, how many chunks have come, of how many, and their size.
 	Fetched func(chunks, of int, bytes int64)
+
+	needsProcess bool // a span in which nothing ran is then errIdle, and not an empty window
 }
 
 var errIdle = errors.New("no process was being recorded then; `reprise windows` shows what there is")
@@ -78,7 +80,7 @@ func (c *Catalog) plan(ctx context.Context, r Request) (*window.Manifest, window
 	if err := m.Whole(); err != nil {
 		return nil, nil, err
 	}
-	if len(m.Processes) == 0 {
+	if len(m.Processes) == 0 && r.needsProcess {
 		return nil, nil, errIdle
 	}
 	m.Held = r.Part

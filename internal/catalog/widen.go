@@ -32,6 +32,7 @@ type edge struct {
 // of the window's segments are of those epochs.
 func (c *Catalog) Widen(ctx context.Context, w *Widening, earlier, later int) (holds func(*window.Segment) bool, err error) {
 	return c.widen(w, earlier, later, func(r Request) (*window.Manifest, error) {
+		r.needsProcess = true
 		m, _, err := c.Pull(ctx, r)
 		return m, err
 	})

@@ -182,3 +182,12 @@ func TestFirstCheckpointIsKilled(t *testing.T) {
 	}
 	f.auditAll(f.awaitWhole(), w, c)
 }
+
+// A host's loss once left only 71 ms sealed, from before the services began, and pull would not fetch them.
+func TestSealedTimeInWhichNothingRan(t *testing.T) {
+	f := up(t, recorded, nil)
+	c, w := f.load(recorded), f.watch()
+	first := f.awaitSealing()[0]
+	first.To = first.From.Add(time.Millisecond)
+	f.auditAll([]span{first}, w, c)
+}
