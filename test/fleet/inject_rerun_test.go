@@ -144,7 +144,7 @@ func TestADelayDoubleBooksLiveAsInARerun(t *testing.T) {
 	}
 	// An outside client waits its turn on its connection, and the fault makes some earlier replies slower.
 	// Only a rival who was held up so, until after the notice, may still be refused. The rerun must own up,
-	// and the double booking must come once the fault begins too late to slow those replies.
+	// and the double booking must come once that one notice is delayed, which slows no other reply.
 	gateway := strings.Replace(miss.Rival.DecidedBy, "booking", "gateway", 1)
 	came := arrival(o.path, "POST /book", gateway).Time
 	held := came.Add(10*time.Millisecond).After(notice.Time) && came.Sub(arrival(w.path, "POST /book", gateway).Time) >= 90*time.Millisecond &&
@@ -152,8 +152,7 @@ func TestADelayDoubleBooksLiveAsInARerun(t *testing.T) {
 			return a.Process == gateway && strings.Contains(a.Why, "for an earlier reply")
 		})
 	if held {
-		after := arrival(w.path, "/larkspur.Booking/Book", miss.First.DecidedBy).Time.Sub(w.From)
-		o = f.rerun(w.path, "--faults", f.faultFile(strings.Replace(late, "}", fmt.Sprintf(", after: %v}", after), 1)))
+		o = f.rerun(w.path, "--delay", arrival(w.path, notice.Method, notice.Process).ID+"=600ms")
 	}
 	if !f.doubleBooks(o, miss.Shipment) {
 		t.Errorf("%s, missed by %v ms, was not double-booked in the rerun", miss.Shipment, miss.MarginMS)
