@@ -53,22 +53,27 @@ func Write(ctx context.Context, w io.Writer, in *inspect.Inspector, o Options) (
 	if formats[o.Format] == nil {
 		return 0, fmt.Errorf("%q is not a format: the formats are %s", o.Format, strings.Join(Formats(), ", "))
 	}
-	out, hide := bufio.NewWriterSize(w, 1<<20), mask.New(o.Mask)
+	out := bufio.NewWriterSize(w, 1<<20)
 	e := formats[o.Format](out, source{window: in.Hash.String(), caveat: caveat(in), about: o.About})
+	hide := newMasker(mask.New(o.Mask), e.add)
+	o.EarlierOutput = len(o.Mask) > 0
 	err = in.Transcribe(ctx, o.Transcript, func(l *inspect.Line) error {
 		id, _ := trace(l)
 		next := line{Line: l, wanted: o.About == "" || o.About == id || l.Body != nil && strings.Contains(*l.Body, o.About)}
-		if next.wanted {
+		if next.wanted = next.wanted && !l.Earlier; next.wanted {
 			events++
 		}
 		if l.Unconfirmed {
 			l.Detail = "its process was killed or stopped just then, so this may never have been written"
 		}
 		if l.Body != nil && !o.NoBodies {
-			next.body = masked(hide, l)
+			next.body = *l.Body
 		}
-		return e.add(next)
+		return hide.add(next)
 	})
+	if err == nil {
+		err = hide.finish()
+	}
 	if err == nil {
 		err = e.finish()
 	}
@@ -87,16 +92,6 @@ func caveat(in *inspect.Inspector) string {
 		caveats = append(caveats, "partial: it lacks "+strings.Join(in.Absent, ", "))
 	}
 	return strings.Join(caveats, "; ")
-}
-
-func masked(hide mask.Mask, l *inspect.Line) string {
-	switch {
-	case l.Kind == inspect.Output:
-		return hide.Output(*l.Body)
-	case l.Call != 0 && !strings.HasPrefix(method(l), "/"):
-		return hide.HTTP(*l.Body)
-	}
-	return hide.Body(*l.Body)
 }
 
 func method(l *inspect.Line) string {

@@ -27,6 +27,8 @@ type Line struct {
 	Call uint64
 	// Item says that the message is a later one of a stream, and not its call's request or reply.
 	Item bool
+	// Earlier marks output from before the transcript's From.
+	Earlier bool
 }
 
 // A Transcript chooses what to transcribe.
@@ -34,6 +36,8 @@ type Transcript struct {
 	Processes []string  // as in a Query
 	From, To  time.Time // by default, the window's
 	Progress  func(done, total uint64)
+	// EarlierOutput adds what the replayed segments printed before From, for a reader that must know where lines begin.
+	EarlierOutput bool
 }
 
 // held is how many lines of a segment wait for the rest of their bodies.
@@ -46,7 +50,7 @@ func (in *Inspector) Transcribe(ctx context.Context, q Transcript, each func(*Li
 	if err != nil {
 		return err
 	}
-	t := &transcriber{in: in, each: each, from: in.From, to: in.To}
+	t := &transcriber{in: in, each: each, from: in.From, to: in.To, earlierOutput: q.EarlierOutput}
 	if !q.From.IsZero() {
 		t.from = q.From.UnixMicro()
 	}
@@ -72,6 +76,8 @@ type transcriber struct {
 	from, to int64
 	waiting  sync.Map // for each segment, its latest *[]draft
 
+	earlierOutput bool
+
 	mu   sync.Mutex
 	each func(*Line) error
 }
@@ -94,7 +100,8 @@ func (t *transcriber) drafts(s *window.Segment) *[]draft {
 
 func (t *transcriber) observe(s *window.Segment, r *abi.Record, said []byte) error {
 	drafts := t.drafts(s)
-	if r.Time >= t.from && r.Time <= t.to && slices.Contains(UsualKinds, KindOf(r)) {
+	begun := r.Time >= t.from || t.earlierOutput && r.Kind == abi.Output
+	if begun && r.Time <= t.to && slices.Contains(UsualKinds, KindOf(r)) {
 		d := draft{segment: s, record: *r, said: slices.Clone(said)}
 		d.record.Data = slices.Clone(r.Data)
 		*drafts = append(*drafts, d)
@@ -150,6 +157,7 @@ func (t *transcriber) release(drafts *[]draft, keep int) error {
 
 func (t *transcriber) line(d *draft) (l *Line, err error) {
 	l, r := new(Line), &d.record
+	l.Earlier = r.Time < t.from
 	if d.more {
 		l.Event, l.Body = t.in.Describe(d.segment, r), new(readable(d.said))
 		l.Kind = More

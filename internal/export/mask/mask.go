@@ -1,6 +1,8 @@
 // Package mask hides the values of named fields in what services said.
 //
-// It fails closed: a message's body in a form that it cannot take apart is withheld whole.
+// It fails closed. A value is replaced exactly only where its end is certain: in JSON, in a query, and in
+// a structured log line. Anywhere else, all that follows a masked name is hidden, and a message's body
+// that cannot be parsed is withheld whole.
 package mask
 
 import (
@@ -8,6 +10,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -15,24 +18,34 @@ import (
 const Hidden = "***"
 
 // A Mask is a set of names. Case, hyphens and underscores are ignored, so card_number hides cardNumber too.
-type Mask map[string]bool
+type Mask []string
 
 // New returns the mask that hides some fields.
-func New(names []string) Mask {
-	m := Mask{}
+func New(names []string) (m Mask) {
+	punctuation := strings.NewReplacer("_", "", "-", "")
 	for _, name := range names {
-		m[plain(name)] = true
+		if name = punctuation.Replace(strings.ToLower(strings.TrimSpace(name))); name != "" {
+			m = append(m, name)
+		}
 	}
 	return m
 }
 
-var punctuation = strings.NewReplacer("_", "", "-", "")
+// Withheld stands for text that is not shown.
+func Withheld(text string) string {
+	return fmt.Sprintf("(%d bytes withheld, since they could not be masked)", len(text))
+}
 
-func plain(name string) string { return punctuation.Replace(strings.ToLower(name)) }
-
-// hides also knows a name that is the last part of a dotted one.
-func (m Mask) hides(name string) bool {
-	return m[plain(name)] || m[plain(name[strings.LastIndexByte(name, '.')+1:])]
+// Text hides all that follows the first masked name.
+func (m Mask) Text(text string) string {
+	safe, found := m.find(text)
+	if !found {
+		return text
+	}
+	if strings.HasPrefix(text[safe:], "=") {
+		safe++
+	}
+	return text[:safe] + Hidden
 }
 
 // Body masks a message that is a JSON object or array. A bare number or string is withheld, since
@@ -44,7 +57,7 @@ func (m Mask) Body(body string) string {
 	if masked, ok := m.json(body); ok && strings.ContainsAny(masked[:1], "{[") {
 		return masked
 	}
-	return fmt.Sprintf("(%d bytes withheld, since they could not be masked)", len(body))
+	return Withheld(body)
 }
 
 // HTTP masks a message that is a first line, a header, an empty line and a body.
@@ -54,59 +67,40 @@ func (m Mask) HTTP(message string) string {
 		return m.Body(message)
 	}
 	lines := strings.Split(head, "\n")
-	for i, line := range lines {
-		if name, _, ok := strings.Cut(line, ": "); ok && i > 0 && m.hides(name) {
-			lines[i] = name + ": " + Hidden
-		} else { // a query, or cookies
-			lines[i] = m.pairs(inHead, line)
+	lines[0] = m.target(lines[0])
+	for i, line := range lines[1:] {
+		if name, _, ok := strings.Cut(line, ": "); ok && m.isKey(name) {
+			lines[i+1] = name + ": " + Hidden
+		} else {
+			lines[i+1] = m.Text(line)
 		}
 	}
 	return strings.Join(lines, "\n") + "\n\n" + m.Body(body)
 }
 
-// Output masks lines of JSON, or of name=value pairs. Words that follow no name are left alone.
-// Where a hidden value may run on over several lines, the rest of the text is withheld.
-func (m Mask) Output(text string) string {
-	if len(m) == 0 {
-		return text
+// target masks the first line of a request.
+func (m Mask) target(line string) string {
+	path, query, ok := strings.Cut(line, "?")
+	if !ok || m.holds(path) {
+		return m.Text(line)
 	}
-	lines := strings.Split(text, "\n")
-	for i, line := range lines {
-		var ok bool
-		if lines[i], ok = m.json(line); ok {
-			continue
-		}
-		if lines[i] = m.pairs(inLog, line); m.quoted(line) {
-			return strings.Join(append(lines[:i], m.Body(strings.Join(append([]string{line}, lines[i+1:]...), "\n"))), "\n")
+	pairs := strings.Split(query, "&")
+	for i, pair := range pairs {
+		if name, _, ok := strings.Cut(pair, "="); ok && m.isKey(name) {
+			pairs[i] = name + "=" + Hidden
+		} else if m.holds(pair) {
+			return path + "?" + strings.Join(append(pairs[:i], m.Text(pair)), "&")
 		}
 	}
-	return strings.Join(lines, "\n")
+	return path + "?" + strings.Join(pairs, "&")
 }
 
-var (
-	inHead = regexp.MustCompile(`([\w.-]+)=[^&;\s]*`)
-	inLog  = regexp.MustCompile(`([\w.-]+)=(?:"(?:[^"\\]|\\.)*"|\S*)`)
-	inJSON = regexp.MustCompile(`([\w.-]+)\\*"\s*:`)
-)
+var keyShape = regexp.MustCompile(`^(?:[\pL\d_.\[\]-]|%5[BbDd])+$`)
 
-func (m Mask) pairs(pair *regexp.Regexp, text string) string {
-	return pair.ReplaceAllStringFunc(text, func(found string) string {
-		name, value, _ := strings.Cut(found, "=")
-		if m.hides(name) {
-			return name + "=" + Hidden
-		}
-		return name + "=" + m.pairs(inHead, value) // a URL, or a quoted sentence, may hold more
-	})
-}
-
-// quoted reports whether text has a hidden field in a fragment of JSON, where its end cannot be found.
-func (m Mask) quoted(text string) bool {
-	for _, found := range inJSON.FindAllStringSubmatch(text, -1) {
-		if m.hides(found[1]) {
-			return true
-		}
-	}
-	return false
+// isKey reports whether text is a field's name and nothing more, and the field is masked or inside one that is.
+func (m Mask) isKey(text string) bool {
+	safe, found := m.find(text)
+	return found && safe > 0 && keyShape.MatchString(text)
 }
 
 func (m Mask) json(text string) (masked string, ok bool) {
@@ -126,20 +120,40 @@ func (m Mask) json(text string) (masked string, ok bool) {
 func (m Mask) value(v any) any {
 	switch v := v.(type) {
 	case map[string]any:
+		masked, labelled := map[string]any{}, false
 		for name, field := range v {
-			if v[name] = Hidden; !m.hides(name) {
-				v[name] = m.value(field)
+			labelled = labelled || m.isLabel(field) && labelKey.MatchString(name)
+		}
+		for name, field := range v {
+			switch {
+			case m.isKey(name), labelled && !m.isLabel(field):
+				masked[name] = Hidden
+			case m.holds(name):
+				masked[m.Text(name)] = Hidden
+			default:
+				masked[name] = m.value(field)
 			}
 		}
+		return masked
 	case []any:
+		label := slices.IndexFunc(v, m.isLabel)
 		for i := range v {
-			v[i] = m.value(v[i])
+			if label >= 0 && i > label {
+				v[i] = Hidden
+			} else {
+				v[i] = m.value(v[i])
+			}
 		}
 	case string:
-		if m.quoted(v) {
-			return Hidden
-		}
-		return m.pairs(inLog, v)
+		return m.Text(v)
 	}
 	return v
+}
+
+var labelKey = regexp.MustCompile(`(?i)(^k|name|key|field|label|header|path)$`)
+
+// isLabel reports whether a JSON value is itself a masked name, as in ["password", "x"] or {"key": "password", "value": "x"}.
+func (m Mask) isLabel(v any) bool {
+	text, ok := v.(string)
+	return ok && m.isKey(strings.TrimPrefix(text, "/"))
 }

@@ -1,0 +1,174 @@
+package mask
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/hex"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// find reports whether text holds a masked name, and how many bytes at its start are safe to show:
+// those before anything that could be the name's value. It takes time linear in the text.
+//
+// A name counts as it is, behind any depth of URL or string escapes, and inside base64 or hexadecimal.
+func (m Mask) find(text string) (safe int, found bool) {
+	const encodings = 2 // how deep base64 and hexadecimal may be nested
+	return m.search([]byte(text), encodings, false)
+}
+
+func (m Mask) holds(text string) bool {
+	_, found := m.find(text)
+	return found
+}
+
+func (m Mask) search(text []byte, encodings int, decoded bool) (safe int, found bool) {
+	safe = len(text) + 1
+	if end := m.word(text, decoded); end >= 0 {
+		safe = end
+	}
+	plain, ends := text, []int(nil)
+	if bytes.ContainsAny(text, "%\\\x1b") {
+		plain, ends = unescape(text)
+	}
+	original := func(n int) int {
+		if ends == nil || n == 0 {
+			return n
+		}
+		return ends[n-1]
+	}
+	if ends != nil {
+		if end := m.word(plain, decoded); end >= 0 {
+			safe = min(safe, original(end))
+		}
+	}
+	if encodings > 0 {
+		if start := m.encoded(plain, encodings-1); start >= 0 {
+			safe = min(safe, original(start))
+		}
+	}
+	return min(safe, len(text)), safe <= len(text)
+}
+
+// word returns the end of the first masked name that is not part of a longer word, or -1.
+// Decoded bytes are often random, so among them a short name counts only before a separator.
+func (m Mask) word(text []byte, decoded bool) int {
+	const short = 4
+	for i := range text {
+		if i > 0 && isAlphanumeric(text[i-1]) || text[i] == '_' || text[i] == '-' {
+			continue
+		}
+		for _, name := range m {
+			n := match(text[i:], name)
+			if n < 0 {
+				continue
+			}
+			rest := text[i+n:]
+			separated := len(rest) > 0 && strings.IndexByte(`"=:`, rest[0]) >= 0
+			if separated || (len(rest) == 0 || !isAlphanumeric(rest[0])) && (!decoded || len(name) > short) {
+				return i + n
+			}
+		}
+	}
+	return -1
+}
+
+// match returns the length of the name that text begins with, or -1.
+func match(text []byte, name string) (n int) {
+	for _, want := range name {
+		for n < len(text) && (text[n] == '_' || text[n] == '-') {
+			n++
+		}
+		got, size := utf8.DecodeRune(text[n:])
+		if size == 0 || unicode.ToLower(got) != want {
+			return -1
+		}
+		n += size
+	}
+	return n
+}
+
+func isAlphanumeric(c byte) bool {
+	return c >= '0' && c <= '9' || c|0x20 >= 'a' && c|0x20 <= 'z'
+}
+
+// unescape undoes escapes, those that only appear once others are undone included. For each byte of
+// the result it gives the length of the text that has been read by then.
+func unescape(text []byte) (plain []byte, ends []int) {
+	for i, c := range text {
+		plain = append(plain, c)
+		for size, r := lastEscape(plain); size > 0; size, r = lastEscape(plain) {
+			plain = append(plain[:len(plain)-size], r...)
+			ends = ends[:min(len(ends), len(plain)-len(r))]
+		}
+		for len(ends) < len(plain) {
+			ends = append(ends, i+1)
+		}
+	}
+	return plain, ends
+}
+
+// lastEscape returns the size of the escape that text ends with, or 0, and the shorter text that it stands for.
+func lastEscape(text []byte) (size int, meaning []byte) {
+	for _, e := range [...]struct {
+		prefix string
+		digits int
+	}{{"%", 2}, {`\x`, 2}, {`\u`, 4}} {
+		size = len(e.prefix) + e.digits
+		if len(text) < size || string(text[len(text)-size:len(text)-e.digits]) != e.prefix {
+			continue
+		}
+		value, err := hex.AppendDecode(nil, text[len(text)-e.digits:])
+		if err == nil && len(value) == 2 {
+			return size, utf8.AppendRune(nil, rune(value[0])<<8|rune(value[1]))
+		} else if err == nil {
+			return size, value
+		}
+	}
+	last := len(text) - 1
+	if last > 0 && text[last-1] == '\\' && strings.IndexByte("abfnrtv", text[last]) >= 0 {
+		return 2, []byte{' '}
+	}
+	if last > 0 && text[last] == 'm' { // a terminal's colour
+		const longest = 24
+		tail := text[max(0, last-longest):last]
+		if before := bytes.TrimRight(tail, "0123456789;"); bytes.HasSuffix(before, []byte("\x1b[")) {
+			return len(tail) - len(before) + 3, []byte{' '}
+		}
+	}
+	return 0, nil
+}
+
+// encoded returns the start of the first run of base64 or hexadecimal that holds a masked name, or -1.
+// A run may be a piece of a longer one, so every alignment is tried.
+func (m Mask) encoded(text []byte, encodings int) int {
+	const shortest = 8
+	for start, end := 0, 0; start < len(text); start = end + 1 {
+		var run []byte
+		for end = start; end < len(text); end++ {
+			c := text[end]
+			if i := strings.IndexByte("-_+/", c); i >= 0 {
+				c = "+/+/"[i]
+			} else if !isAlphanumeric(c) {
+				break
+			}
+			run = append(run, c)
+		}
+		if len(run) < shortest {
+			continue
+		}
+		for skip := range 4 {
+			// On an error, each decoder returns what came before it.
+			candidate, _ := base64.RawStdEncoding.AppendDecode(nil, run[skip:])
+			if _, found := m.search(candidate, encodings, true); found {
+				return start
+			}
+			candidate, _ = hex.AppendDecode(nil, run[skip:])
+			if _, found := m.search(candidate, encodings, true); found {
+				return start
+			}
+		}
+	}
+	return -1
+}

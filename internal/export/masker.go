@@ -1,0 +1,112 @@
+package export
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"reprise.dev/reprise/internal/export/mask"
+	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A masker masks lines on their way to an encoder.
+//
+// A value may follow its name in a later write, so each output is masked as a stream. Segments are
+// replayed in no order, though, and the state in which one begins is known only when the one before it
+// has ended. So the first writes of each segment are held until the end.
+type masker struct {
+	mask    mask.Mask
+	next    func(line) error
+	outputs map[descriptor]*output
+	sockets map[descriptor]*mask.Stream
+}
+
+// A descriptor is one direction of one of a segment's descriptors.
+type descriptor struct {
+	segment *window.Segment
+	fd      int32
+	kind    inspect.Kind
+}
+
+type output struct {
+	held   []line
+	stream *mask.Stream // it began at an unknown place, and masks the writes after those that are held
+}
+
+// heldWrites bounds the memory of one segment's output.
+const heldWrites = 256
+
+func newMasker(m mask.Mask, next func(line) error) *masker {
+	return &masker{mask: m, next: next, outputs: map[descriptor]*output{}, sockets: map[descriptor]*mask.Stream{}}
+}
+
+func (m *masker) add(l line) error {
+	if len(m.mask) == 0 {
+		return m.next(l)
+	}
+	isHTTP := method(l.Line) != "" && !strings.HasPrefix(method(l.Line), "/")
+	if isHTTP {
+		l.Method = new(m.mask.Text(*l.Method))
+	}
+	if l.Traceparent != "" && m.mask.Text("traceparent") != "traceparent" {
+		l.Traceparent = ""
+	}
+	l.Traceparent = m.mask.Text(l.Traceparent)
+
+	key := descriptor{l.Segment, l.Record.FD, l.Kind}
+	switch {
+	case l.body == "":
+	case l.Kind == inspect.Output:
+		o := m.outputs[key]
+		if o == nil {
+			o = &output{stream: m.mask.Resume()}
+			m.outputs[key] = o
+		}
+		masked := o.stream.Output(l.body)
+		if len(o.held) < heldWrites {
+			o.held = append(o.held, l)
+			return nil
+		}
+		l.body = masked
+	case l.Kind == inspect.More:
+		l.body = mask.Withheld(l.body)
+	case l.Call == 0:
+		if m.sockets[key] == nil {
+			m.sockets[key] = m.mask.Stream()
+		}
+		l.body = m.sockets[key].Body(l.body)
+	case isHTTP:
+		l.body = m.mask.HTTP(l.body)
+	default:
+		l.body = m.mask.Body(l.body)
+	}
+	return m.next(l)
+}
+
+// finish masks the writes that were held, each segment's in the state that the one before it left.
+func (m *masker) finish() error {
+	keys := slices.SortedFunc(maps.Keys(m.outputs), func(a, b descriptor) int {
+		return cmp.Or(cmp.Compare(a.segment.Process.ID, b.segment.Process.ID), cmp.Compare(a.fd, b.fd), cmp.Compare(a.segment.First, b.segment.First))
+	})
+	var stream *mask.Stream
+	for i, key := range keys {
+		if key.segment.First == 0 {
+			stream = m.mask.Stream()
+		} else if i == 0 || keys[i-1].segment.Process != key.segment.Process || keys[i-1].fd != key.fd {
+			stream = m.mask.Resume()
+		}
+		o := m.outputs[key]
+		for _, l := range o.held {
+			l.body = stream.Output(l.body)
+			if err := m.next(l); err != nil {
+				return err
+			}
+		}
+		if len(o.held) == heldWrites {
+			stream = o.stream
+		}
+	}
+	return nil
+}
