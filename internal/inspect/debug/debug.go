@@ -71,7 +71,7 @@ func Serve(ctx context.Context, t Target, address string, ready func(net.Addr)) 
 		return errors.Join(err, listener.Close())
 	}
 	ended := make(chan struct{})
-	s, err := attach(ctx, t, &service.Config{Listener: listener, AcceptMulti: true, CheckLocalConnUser: true, DisconnectChan: ended}, conn)
+	s, err := attach(ctx, t, &service.Config{Listener: ownUserListener{listener}, AcceptMulti: true, DisconnectChan: ended}, conn)
 	if err != nil {
 		return err
 	}
