@@ -26,7 +26,7 @@ type fleet struct {
 	t     *testing.T
 	stops map[string]func()
 	// observe is shown each request and reply at the process that serves it.
-	observe func(process topology.Process, m proto.Message)
+	observe func(process topology.Process, m proto.Message, retried bool)
 
 	mu     sync.Mutex
 	stdout bytes.Buffer
@@ -38,7 +38,7 @@ func newFleet(t *testing.T, processes int) *fleet {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &fleet{Topology: generated, t: t, stops: map[string]func(){}, observe: func(topology.Process, proto.Message) {}}
+	return &fleet{Topology: generated, t: t, stops: map[string]func(){}, observe: func(topology.Process, proto.Message, bool) {}}
 }
 
 func (f *fleet) startAll() {
@@ -50,7 +50,7 @@ func (f *fleet) startAll() {
 func (f *fleet) start(p topology.Process) {
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
-	n := &node.Node{Log: slog.New(slog.NewTextHandler(f, nil)), Observe: func(m proto.Message) { f.observe(p, m) }}
+	n := &node.Node{Log: slog.New(slog.NewTextHandler(f, nil)), Observe: func(m proto.Message, retried bool) { f.observe(p, m, retried) }}
 	go func() {
 		defer close(done)
 		if err := services.Run(ctx, n, p.Command[1:]); err != nil {

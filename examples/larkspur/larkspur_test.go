@@ -66,7 +66,7 @@ func TestALateNoticeDoubleBooks(t *testing.T) {
 	f := newFleet(t, 12)
 	release := f.holdNotices()
 	heard := make(chan string, 16)
-	f.observe = func(p topology.Process, m proto.Message) {
+	f.observe = func(p topology.Process, m proto.Message, _ bool) {
 		if notice, ok := m.(*freight.Notice); ok && p.Name == "booking-eu-1" {
 			heard <- notice.Shipment
 		}
@@ -120,7 +120,10 @@ func TestTrafficHasItsStatedShape(t *testing.T) {
 		sample bytes.Buffer
 	)
 	f := newFleet(t, 36)
-	f.observe = func(p topology.Process, m proto.Message) {
+	f.observe = func(p topology.Process, m proto.Message, retried bool) {
+		if retried { // how many there are depends on the machine
+			return
+		}
 		encoded, _ := proto.Marshal(m)
 		mu.Lock()
 		defer mu.Unlock()

@@ -17,6 +17,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -44,8 +45,8 @@ type Node struct {
 	Name    string
 	Address string
 	Log     *slog.Logger
-	// Observe, if set, is shown each request that the node serves, and each reply.
-	Observe func(proto.Message)
+	// Observe, if set, is shown each request that the node serves, and each reply, and whether they are due to a retry.
+	Observe func(m proto.Message, retried bool)
 
 	served     atomic.Int64
 	background sync.WaitGroup
@@ -118,18 +119,21 @@ func (n *Node) drain(finishCalls func()) {
 }
 
 func (n *Node) intercept(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	if len(metadata.ValueFromIncomingContext(ctx, retryHeader)) > 0 {
+		ctx = asRetry(ctx)
+	}
 	reply, err := handle(ctx, request)
 	if err == nil {
-		n.count(request.(proto.Message), reply.(proto.Message))
+		n.count(ctx, request.(proto.Message), reply.(proto.Message))
 	}
 	return reply, err
 }
 
-func (n *Node) count(request, reply proto.Message) {
+func (n *Node) count(ctx context.Context, request, reply proto.Message) {
 	n.served.Add(1)
 	if n.Observe != nil {
-		n.Observe(request)
-		n.Observe(reply)
+		n.Observe(request, isRetry(ctx))
+		n.Observe(reply, isRetry(ctx))
 	}
 }
 
@@ -148,7 +152,11 @@ func JSON[T any, Request interface {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
 		}
-		reply, err := method(r.Context(), request)
+		ctx := r.Context()
+		if r.Header.Get(retryHeader) != "" {
+			ctx = asRetry(ctx)
+		}
+		reply, err := method(ctx, request)
 		if err == nil {
 			body, err = protojson.Marshal(reply)
 		}
@@ -160,7 +168,7 @@ func JSON[T any, Request interface {
 			http.Error(w, status.Convert(err).Message(), code)
 			return
 		}
-		n.count(request, reply)
+		n.count(ctx, request, reply)
 		w.Header().Set("Content-Type", "application/json")
 		_, _ = w.Write(body) // a client that has gone will ask again
 	}

@@ -90,6 +90,9 @@ func (c JSONClient) Post(ctx context.Context, path string, request, reply proto.
 		return err
 	}
 	post.Header.Set("Content-Type", "application/json")
+	if isRetry(ctx) {
+		post.Header.Set(retryHeader, "1")
+	}
 	response, err := c.http.Do(post)
 	if err != nil {
 		return status.Error(codes.Unavailable, err.Error())

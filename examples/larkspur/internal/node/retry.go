@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 )
 
@@ -35,7 +36,20 @@ func Call[Reply any](ctx context.Context, r Retry, try func(ctx context.Context,
 		case <-ctx.Done():
 			return reply, err
 		}
+		ctx = asRetry(ctx)
 	}
+}
+
+// retryHeader marks a call that repeats an earlier attempt, and the calls that are made in serving it.
+const retryHeader = "larkspur-retry"
+
+func asRetry(ctx context.Context) context.Context {
+	return metadata.NewOutgoingContext(ctx, metadata.Pairs(retryHeader, "1"))
+}
+
+func isRetry(ctx context.Context) bool {
+	outgoing, _ := metadata.FromOutgoingContext(ctx)
+	return len(outgoing[retryHeader]) > 0
 }
 
 // Transient reports whether err says only that no answer came, and nothing of the request.

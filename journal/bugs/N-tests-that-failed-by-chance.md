@@ -1,0 +1,13 @@
+# N: three more tests failed by chance
+
+State: fixed
+
+**How it showed.** `TestAProcessKilledWithItsFirstWriterIsNoHole` failed once in 6 runs of its package, and `TestTrafficHasItsStatedShape` once in 7. Two fleets could draw the same addresses, in about one CI run of a hundred.
+
+**Cause.** The first matched a hidden ring that was renamed before it was opened. The second counted retries as traffic, so a stalled machine raised its figure from 75.5 to over 80. Addresses were random, and ports fixed.
+
+**Fix.** Hidden rings are skipped. Larkspur marks a retry, and the calls made in serving it, and the test counts only first attempts, with the same limits: with three pauses of 1.1 s it measures 76.1. A fleet reserves its range of addresses.
+
+**Test.** The tests named above
+
+**Cost.** None.
