@@ -33,6 +33,7 @@ test: build lint ## everything, the end-to-end tests included
 	go test -timeout 60m -count 1 -parallel $(FLEETS) -tags "$(ROOT)" ./test/fleet
 	go -C test/promises test -timeout 60m -count 1 -parallel $(FLEETS) .
 	$(MAKE) demo ARGS=-page=false
+	go run ./test/known
 
 lint: bin/golangci-lint ## gofmt, go vet, staticcheck and more: see .golangci.yml
 	@set -e; for module in $(MODULES); do \
