@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -75,17 +76,14 @@ type view struct {
 func (c *Catalog) look(ctx context.Context) (*view, error) {
 	n := len(c.fleet.Clusters)
 	v := &view{manifests: make([]seal.Manifest, n), failures: make([]error, n), copies: make([]Copied, n)}
-	nows, sealed, gone := make([]int64, n), make([]seal.Stretches, n), make([]seal.Stretches, n)
+	nows, sealed, kept := make([]int64, n), make([]seal.Stretches, n), make([]retention.Kept, n)
 	c.eachCluster(func(i int, cluster *client.Cluster) {
 		reach, cancel := context.WithTimeout(ctx, reachTimeout)
 		defer cancel()
 		var wg sync.WaitGroup
 		wg.Go(func() { nows[i], _ = cluster.Now(reach) }) // any one cluster's will do
 		wg.Go(func() { sealed[i] = storedSeals(reach, cluster) })
-		wg.Go(func() {
-			kept, _ := retention.Read(reach, cluster) // failing that, what has expired shows as awaited
-			gone[i] = expired(kept)
-		})
+		wg.Go(func() { kept[i], _ = retention.Read(reach, cluster) }) // failing that, what has expired shows as awaited
 		copied := c.consult(ctx, i)
 		v.manifests[i], v.failures[i] = latestManifest(reach, cluster)
 		if errors.Is(v.failures[i], context.DeadlineExceeded) {
@@ -99,8 +97,13 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 	if !slices.Contains(v.failures, nil) && !slices.ContainsFunc(v.copies, func(c Copied) bool { return c.Needed }) {
 		return nil, fmt.Errorf("no cluster can be read: %w", errors.Join(v.failures...))
 	}
+	if err := c.checkClusters(v.manifests); err != nil {
+		return nil, err
+	}
 	v.now, v.sealed = slices.Max(nows), seal.Stretches{}.With(slices.Concat(sealed...)...)
-	v.expired = seal.Stretches{}.With(slices.Concat(gone...)...)
+	for i, cluster := range c.fleet.Clusters {
+		v.expired = v.expired.With(expired(kept[i], v.firstHost(cluster.Name))...)
+	}
 	for _, m := range v.manifests {
 		v.now = max(v.now, m.Roster.Through)
 	}
@@ -117,6 +120,19 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 		v.began = min(v.began, v.sealed[0].From)
 	}
 	return v, nil
+}
+
+// checkClusters fails if the config lacks a cluster whose manifests another has seen. A name that was
+// only ever in some recorder's config does not count, or one misspelling would refuse every reader for good.
+func (c *Catalog) checkClusters(manifests []seal.Manifest) error {
+	for _, m := range manifests {
+		for _, name := range slices.Sorted(maps.Keys(m.Others)) {
+			if len(m.Others[name].Members) > 0 && c.fleet.Cluster(name) == nil {
+				return fmt.Errorf("cluster %s knows of a cluster %s, which the config lacks; use the fleet's current config", m.Cluster, name)
+			}
+		}
+	}
+	return nil
 }
 
 func (c *Catalog) eachCluster(do func(int, *client.Cluster)) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -13,9 +14,19 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-// expired returns the instants that a cluster no longer keeps.
-func expired(k retention.Kept) seal.Stretches {
-	if k.Horizon == 0 {
+// firstHost returns the first instant at which a cluster is known to have had a host, or the end of time.
+// It holds no part of any earlier window, so what it has deleted does not matter to those.
+func (v *view) firstHost(cluster string) int64 {
+	first := int64(math.MaxInt64)
+	for _, member := range seal.Sight(v.manifests, cluster).Members {
+		first = min(first, member.Since+1)
+	}
+	return first
+}
+
+// expired returns the instants that a cluster no longer keeps, from its first on.
+func expired(k retention.Kept, first int64) seal.Stretches {
+	if k.Horizon <= first {
 		return nil
 	}
 	var pinned seal.Stretches
@@ -24,7 +35,7 @@ func expired(k retention.Kept) seal.Stretches {
 			pinned = pinned.With(seal.Stretch{From: p.From, To: p.To})
 		}
 	}
-	return pinned.Around(0, k.Horizon-1)
+	return pinned.Around(first, k.Horizon-1)
 }
 
 // checkKept fails if any of the time from through to has expired.
@@ -38,8 +49,18 @@ func (v *view) checkKept(from, to int64) error {
 
 // Pin keeps a window in every cluster until it is unpinned. It is safe to repeat.
 func (c *Catalog) Pin(ctx context.Context, name string, from, to int64) error {
+	v, err := c.look(ctx)
+	if err != nil {
+		return err
+	}
 	errs := make([]error, len(c.fleet.Clusters))
-	c.eachCluster(func(i int, cluster *client.Cluster) { errs[i] = retention.Add(ctx, cluster, name, from, to) })
+	c.eachCluster(func(i int, cluster *client.Cluster) {
+		first := int64(0)
+		if v.manifests[i].Roster.Through > 0 { // or else its hosts are not known
+			first = v.firstHost(cluster.Name)
+		}
+		errs[i] = retention.AddSince(ctx, cluster, first, name, from, to)
+	})
 	return errors.Join(errs...)
 }
 

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"sync"
@@ -149,6 +150,9 @@ func latestManifest(ctx context.Context, c *client.Cluster) (seal.Manifest, erro
 		published, err := seal.ParseManifest(e.Summary)
 		if err != nil {
 			return m, err
+		}
+		if published.Cluster != c.Name {
+			return m, fmt.Errorf("the recorders of cluster %s hold a manifest of cluster %s; start the one that runs on its disk on an empty folder", c.Name, published.Cluster)
 		}
 		m = m.Merge(published)
 	}

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -32,18 +33,20 @@ func (k Keys) Generate(hosts ...string) error { return k.GenerateFor(nil, hosts.
 // GenerateFor is Generate, with certificates in some people's own names as well: NAME.client.crt,
 // NAME.injector.crt and their keys.
 func (k Keys) GenerateFor(people []string, hosts ...string) error {
-	files, err := newCertificates(people, append([]string{ServerName, "localhost", "127.0.0.1", "::1"}, hosts...))
-	if err != nil {
-		return err
-	}
 	identity, err := age.GenerateX25519Identity()
 	if err != nil {
 		return err
 	}
+	files := map[string][]byte{}
 	files[identityFile] = fmt.Appendln(nil, identity)
 	files[recipientFile] = fmt.Appendln(nil, identity.Recipient())
 	files[fleetKeyFile] = randomKey()
 	files[hashKeyFile] = randomKey()
+	certificates, err := newCertificates(people, append([]string{ServerName, "localhost", "127.0.0.1", "::1"}, hosts...), fingerprintURIs(files))
+	if err != nil {
+		return err
+	}
+	maps.Copy(files, certificates)
 
 	dir := filepath.Clean(string(k))
 	if err := os.MkdirAll(filepath.Dir(dir), 0o755); err != nil {
@@ -99,9 +102,10 @@ func randomKey() []byte {
 
 // newCertificates returns the files of a new authority, of the issuer of hosts and of each role.
 // The authority's own key is thrown away, so that nobody can steal it.
-func newCertificates(people, recorderNames []string) (map[string][]byte, error) {
+func newCertificates(people, recorderNames []string, fingerprints []*url.URL) (map[string][]byte, error) {
 	root, limited := template("authority"), template(issuerName)
 	root.IsCA, root.KeyUsage, root.ExtKeyUsage = true, x509.KeyUsageCertSign, nil
+	root.URIs = fingerprints
 	limited.IsCA, limited.KeyUsage, limited.MaxPathLenZero = true, x509.KeyUsageCertSign, true
 	authority, err := holder{}.sign(root)
 	if err != nil {

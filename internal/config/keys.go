@@ -168,7 +168,7 @@ func (k Keys) readKey(name string) (key [32]byte, err error) {
 	if err != nil || len(b) != len(key) {
 		return key, fmt.Errorf("%s must hold %d hex digits", k.path(name), 2*len(key))
 	}
-	return [32]byte(b), nil
+	return [32]byte(b), k.checkFingerprint(name, text)
 }
 
 func parseKey[T any](k Keys, name string, parse func(string) (*T, error)) (*T, error) {
@@ -180,5 +180,5 @@ func parseKey[T any](k Keys, name string, parse func(string) (*T, error)) (*T, e
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", k.path(name), err)
 	}
-	return key, nil
+	return key, k.checkFingerprint(name, text)
 }

@@ -60,6 +60,7 @@ type Options struct {
 
 type recorder struct {
 	Options
+	identity *identity
 	fleet    *client.Fleet
 	cluster  *client.Cluster
 	peers    []*client.Recorder // the others of this cluster
@@ -98,10 +99,16 @@ func Run(ctx context.Context, o Options) (err error) {
 
 	r := &recorder{Options: o, fleet: fleet, cluster: fleet.Cluster(cluster.Name), changes: make(chan *rosterChange, 1024)}
 	r.pulls.logged = map[audit.Deed]*loggedPull{}
+	if r.identity, err = newIdentity(o.Config, o.Name, cluster.Name); err != nil {
+		return err
+	}
 	if r.disk, err = disk.Open(cmp.Or(o.FS, vfs.Default), o.Dir, o.Log); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.disk.Close()) }()
+	if err := r.claimDisk(); err != nil {
+		return err
+	}
 	others := r.meet(fleet)
 	if r.memory, err = openMemory(r.disk, r.current, o.RunDir, o.Name); err != nil {
 		return err
@@ -236,6 +243,10 @@ func (r *recorder) serve(ctx context.Context) error {
 			r.member.ServeHTTP(w, request)
 		case open.TryRLock():
 			defer open.RUnlock()
+			if err := r.identity.checkCall(caller.Role, path, client.EnvelopeOf(request.Header)); err != nil {
+				_ = refusals.Write(w, request, connect.NewError(connect.CodeFailedPrecondition, err.Error()))
+				return
+			}
 			defer intake.admit(w, request)()
 			mux.ServeHTTP(w, request.WithContext(context.WithValue(request.Context(), callerKey{}, caller)))
 		default:

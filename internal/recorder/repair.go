@@ -80,7 +80,7 @@ func (r *recorder) followPage(ctx context.Context, peer *client.Recorder, wait b
 			return false, errors.Join(err, fetching.Wait())
 		}
 		id := api.ID(label.Id)
-		if has, _ := r.disk.Has(id); has {
+		if has, _ := r.disk.Holds(id); has {
 			continue
 		}
 		fetching.Go(func() error {
@@ -98,7 +98,7 @@ func (r *recorder) followPage(ctx context.Context, peer *client.Recorder, wait b
 }
 
 func (r *recorder) fetch(ctx context.Context, peer *client.Recorder, id api.ID) error {
-	if has, err := r.disk.Has(id); has || err != nil {
+	if has, err := r.disk.Holds(id); has || err != nil {
 		return err // it came from the other peer meanwhile
 	}
 	ctx, cancel := context.WithTimeout(ctx, client.CallTimeout)

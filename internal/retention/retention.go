@@ -8,6 +8,7 @@
 package retention
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -52,6 +53,20 @@ const (
 	Removed PinState = "removed"
 )
 
+// ParsePin decodes a pin's item. It accepts only the exact text that this package writes, so no
+// pin can have the id of an item in another topic.
+func ParsePin(text []byte) (Pin, error) {
+	var p Pin
+	if err := json.Unmarshal(text, &p); err != nil {
+		return Pin{}, fmt.Errorf("malformed pin: %w", err)
+	}
+	again, err := json.Marshal(p)
+	if err != nil || !bytes.Equal(again, text) || p.From > p.To || !slices.Contains([]PinState{Asked, Held, Removed}, p.State) {
+		return Pin{}, errors.New("malformed pin")
+	}
+	return p, nil
+}
+
 // Kept is what one cluster keeps.
 type Kept struct {
 	Horizon int64 // windows that begin at or after this are kept; 0 until any has expired
@@ -75,11 +90,10 @@ func Read(ctx context.Context, c *client.Cluster) (Kept, error) {
 	}
 	latest := map[string]Pin{}
 	for _, e := range pins.Entries { // in order of turn
-		var p Pin
-		if err := json.Unmarshal(e.Summary, &p); err != nil {
-			return Kept{}, fmt.Errorf("pin %x: %w", e.ID, err)
+		// Recorders refuse a malformed pin. One that 0.1 stored names no window, and can never be deleted.
+		if p, err := ParsePin(e.Summary); err == nil {
+			latest[p.Name] = p
 		}
-		latest[p.Name] = p
 	}
 	k.Pins = slices.SortedFunc(maps.Values(latest), func(a, b Pin) int { return cmp.Compare(a.Name, b.Name) })
 	return k, nil
@@ -106,6 +120,11 @@ func readSure(ctx context.Context, c *client.Cluster) (Kept, error) {
 
 // Add pins a window in one cluster. It is safe to repeat.
 func Add(ctx context.Context, c *client.Cluster, name string, from, to int64) error {
+	return AddSince(ctx, c, 0, name, from, to)
+}
+
+// AddSince is Add for a cluster that recorded nothing before a first instant.
+func AddSince(ctx context.Context, c *client.Cluster, first int64, name string, from, to int64) error {
 	old, err := find(ctx, c, name)
 	switch {
 	case err != nil:
@@ -125,7 +144,7 @@ func Add(ctx context.Context, c *client.Cluster, name string, from, to int64) er
 	if err != nil {
 		return err
 	}
-	if from < k.Horizon {
+	if first <= to && max(from, first) < k.Horizon {
 		return errors.Join(fmt.Errorf("it is too late: cluster %s no longer keeps that time", c.Name), p.become(ctx, c, Removed))
 	}
 	return p.become(ctx, c, Held)

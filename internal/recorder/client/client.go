@@ -103,11 +103,16 @@ func dialAs(cfg *config.Config, role config.Role, tlsConfig *tls.Config, from st
 	if err != nil {
 		return nil, err
 	}
+	envelope, err := newEnvelope(cfg, role, from)
+	if err != nil {
+		return nil, err
+	}
 	f := &Fleet{transport: newTransport(tlsConfig)}
 	caller := &http.Client{Transport: cmp.Or[http.RoundTripper](cfg.Network, f.transport)}
-	dial := func(listed []config.Recorder) (recorders []*Recorder) {
+	dial := func(cluster string, listed []config.Recorder) (recorders []*Recorder) {
 		for _, r := range listed {
-			transport := connecthttp.NewTransport(caller, "https://"+r.AddressFrom(from), Options()...)
+			envelope.Cluster, envelope.Recorder = cluster, r.Name
+			transport := connecthttp.NewTransport(addressed{caller, envelope}, "https://"+r.AddressFrom(from), Options()...)
 			recorder := &Recorder{Name: r.Name, RecorderClient: api.NewRecorderClient(connect.NewClient(transport))}
 			if role == config.RoleAgent {
 				recorder.calls = make(chan struct{}, agentCalls)
@@ -117,7 +122,7 @@ func dialAs(cfg *config.Config, role config.Role, tlsConfig *tls.Config, from st
 		return recorders
 	}
 	for _, cluster := range cfg.Clusters {
-		f.Clusters = append(f.Clusters, &Cluster{Name: cluster.Name, Recorders: dial(cluster.Recorders), Retiring: dial(cluster.Retiring), keys: keys})
+		f.Clusters = append(f.Clusters, &Cluster{Name: cluster.Name, Recorders: dial(cluster.Name, cluster.Recorders), Retiring: dial(cluster.Name, cluster.Retiring), keys: keys})
 	}
 	return f, nil
 }
@@ -300,7 +305,10 @@ func (c *Cluster) failed(failures []error) error {
 	refusals := slices.DeleteFunc(slices.Clone(failures), func(err error) bool {
 		return connect.CodeOf(err) != connect.CodePermissionDenied && connect.CodeOf(err) != connect.CodeInvalidArgument
 	})
+	mismatches := slices.DeleteFunc(slices.Clone(failures), func(err error) bool { return connect.CodeOf(err) != connect.CodeFailedPrecondition })
 	switch {
+	case len(mismatches) == len(c.Recorders): // the same call will do once the config or the key is corrected
+		return fmt.Errorf("cluster %s: %w", c.Name, mismatches[0])
 	case len(refusals) > len(c.Recorders)-c.Quorum():
 		return fmt.Errorf("cluster %s %w: %w", c.Name, ErrRefused, refusals[0])
 	case len(failures) <= len(c.Recorders)-c.Quorum():

@@ -1,6 +1,7 @@
 // Package disk is one recorder's store.
 //
 //	identity    random; made when the folder is empty, so an emptied disk is a new disk
+//	owner       the fleet and the cluster whose data this is
 //	packs/      the items, which are the only truth
 //	index/      a Pebble database that finds them, and that can be built again from the packs
 //
@@ -103,14 +104,7 @@ func identify(fsys vfs.FS, folder string) (string, error) {
 	path := fsys.PathJoin(folder, "identity")
 	file, err := fsys.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		if file, err = fsys.Create(path+".new", vfs.WriteCategoryUnspecified); err != nil {
-			return "", err
-		}
-		_, err = file.Write([]byte(rand.Text() + "\n"))
-		if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-			return "", err
-		}
-		if err := errors.Join(fsys.Rename(path+".new", path), pack.SyncFolder(fsys, folder)); err != nil {
+		if err := writeFile(fsys, folder, "identity", rand.Text()+"\n"); err != nil {
 			return "", err
 		}
 		file, err = fsys.Open(path)

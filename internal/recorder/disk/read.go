@@ -27,6 +27,15 @@ func (d *Disk) Has(id api.ID) (bool, error) {
 	return err == nil, d.check(err)
 }
 
+// Holds is Has for a caller that will not rely on the item's staying, so it does not delay its deletion.
+func (d *Disk) Holds(id api.ID) (bool, error) {
+	_, err := locate(d.index, id)
+	if errors.Is(err, ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, d.check(err)
+}
+
 // Get returns a sound item, or ErrNotFound, or pack.ErrDamaged. A damaged one becomes wanted.
 func (d *Disk) Get(id api.ID) (*api.Item, error) {
 	d.reading.RLock()

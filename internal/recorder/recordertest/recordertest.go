@@ -152,3 +152,14 @@ func (f *Fleet) DialInsider() *client.Fleet {
 	}
 	return insider.Dial(config.RoleClient)
 }
+
+// NewSmall is New with one recorder in each cluster, for tests that need no quorum.
+func NewSmall(t testing.TB, clusters ...string) *Fleet {
+	t.Helper()
+	f := New(t, clusters...)
+	for i := range f.Config.Clusters {
+		f.Config.Clusters[i].Recorders = f.Config.Clusters[i].Recorders[:1]
+	}
+	must.Do(t, f.Config.Save(f.Path))
+	return f
+}

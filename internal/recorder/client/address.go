@@ -1,0 +1,58 @@
+package client
+
+import (
+	"net/http"
+	"strings"
+
+	"reprise.dev/reprise/internal/config"
+)
+
+// An Envelope says which recorder a call is meant for, and what the caller takes the fleet to be. All
+// recorders share one certificate, so TLS cannot show that a wrong address led to another one.
+type Envelope struct {
+	Fleet     string // see config.Keys.Fleet; an injector has no key, and leaves it empty
+	Cluster   string
+	Recorder  string
+	From      string   // the caller's cluster
+	Clusters  []string // all that the caller's config lists
+	Recipient string   // an agent's; see config.Keys.RecipientFingerprint
+}
+
+func newEnvelope(cfg *config.Config, role config.Role, from string) (e Envelope, err error) {
+	e.From = from
+	for _, cluster := range cfg.Clusters {
+		e.Clusters = append(e.Clusters, cluster.Name)
+	}
+	if role != config.RoleInjector {
+		e.Fleet, err = cfg.Keys.Fleet()
+	}
+	if role == config.RoleAgent && err == nil {
+		e.Recipient, err = cfg.Keys.RecipientFingerprint()
+	}
+	return e, err
+}
+
+// EnvelopeOf reads a call's envelope from its headers.
+func EnvelopeOf(h http.Header) Envelope {
+	return Envelope{
+		Fleet: h.Get("Reprise-Fleet"), Cluster: h.Get("Reprise-Cluster"), Recorder: h.Get("Reprise-Recorder"),
+		From: h.Get("Reprise-From"), Clusters: strings.Fields(h.Get("Reprise-Clusters")), Recipient: h.Get("Reprise-Recipient"),
+	}
+}
+
+// An addressed is an HTTP client that puts one envelope on every call.
+type addressed struct {
+	client *http.Client
+	Envelope
+}
+
+func (a addressed) Do(request *http.Request) (*http.Response, error) {
+	h := request.Header
+	h.Set("Reprise-Fleet", a.Fleet)
+	h.Set("Reprise-Cluster", a.Cluster)
+	h.Set("Reprise-Recorder", a.Recorder)
+	h.Set("Reprise-From", a.From)
+	h.Set("Reprise-Clusters", strings.Join(a.Clusters, " "))
+	h.Set("Reprise-Recipient", a.Recipient)
+	return a.client.Do(request)
+}
