@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -38,6 +39,22 @@ type client struct {
 	calls []call
 }
 
+// A requestKey names a client's request by the witness that it was sent to, and its id.
+type requestKey struct {
+	witness netip.AddrPort
+	id      string
+}
+
+// An exchange is when a client began to send a request, and when it had the answer, if it ever did.
+type exchange struct{ sent, answered time.Time }
+
+// exchangeOf returns the client's side of the request that a fact is about. It is zero if no client sent it.
+func (f *fleet) exchangeOf(said fact.Fact) exchange {
+	stored, _ := f.exchanges.Load(requestKey{f.address(said.Name), said.Message})
+	found, _ := stored.(exchange)
+	return found
+}
+
 // load starts a client that sends requests along random routes among some witnesses.
 func (f *fleet) load(witnesses []string, protocols ...string) *client {
 	if protocols == nil {
@@ -60,8 +77,13 @@ func (f *fleet) load(witnesses []string, protocols ...string) *client {
 			made := call{id: request.ID, padding: request.Padding, due: due}
 			made.datagrams = slices.ContainsFunc(request.Route[1:], func(h fact.Hop) bool { return h.Via == "udp" })
 			waiting.Go(func() {
+				key, sent := requestKey{request.Route[0].Witness, request.ID}, now()
+				f.exchanges.Store(key, exchange{sent: sent})
 				made.trail, made.err = post(web, request)
 				made.done = now()
+				if made.trail != nil {
+					f.exchanges.Store(key, exchange{sent: sent, answered: made.done})
+				}
 				c.mu.Lock()
 				defer c.mu.Unlock()
 				c.calls = append(c.calls, made)

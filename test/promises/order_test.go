@@ -3,7 +3,6 @@ package promises
 import (
 	"encoding/json"
 	"slices"
-	"strings"
 	"time"
 
 	"reprise.dev/promises/fact"
@@ -117,8 +116,14 @@ func (f *fleet) checkWhy(w window, events []event, live map[string]*testimony) {
 		return t.written(t.place[a.said.ID]).To.Add(f.blur).Before(wall(b.said.At))
 	}
 	// A cause may pass through the client from an answer to a request that is made after it.
+	// Only the client knows that order: a starved witness writes its answer long after it prints
+	// "answered", and prints "got" long after it has read the request.
 	viaClient := func(a, b event) bool {
-		return a.said.Did == "answered" && b.said.Did == "got" && !strings.Contains(a.said.Message+b.said.Message, ">") && sooner(a, b)
+		if a.said.Did != "answered" || b.said.Did != "got" {
+			return false
+		}
+		answered := f.exchangeOf(a.said).answered
+		return !answered.IsZero() && answered.Before(f.exchangeOf(b.said).sent)
 	}
 	// One message joins these, whether or not it had a tag.
 	direct := func(a, b event) bool {
