@@ -19,6 +19,7 @@ type planner struct {
 	*agent
 	dir     *hostdir.Dir
 	aimed   map[uint64]int
+	senders map[uint64]int
 	receipt []byte
 }
 
@@ -46,8 +47,9 @@ func (a *agent) spreadFaults(ctx context.Context, dir *hostdir.Dir) {
 // turn brings the plan up to date, and returns the receipt for it.
 func (p *planner) turn() []byte {
 	bulletin := fault.Gather(p.board.Read(board.Faults))
-	rules := bulletin.Plan(p.dir.Plan(), p.dir.Now())
-	receipt := fault.Receipt{Cleared: bulletin.Cleared, Aimed: map[uint64]int{}}
+	now := p.dir.Now()
+	rules := bulletin.Plan(p.dir.Plan(), now)
+	receipt := fault.Receipt{Cleared: bulletin.Cleared, Aimed: map[uint64]int{}, Senders: map[uint64]int{}, NoRoom: bulletin.Unplanned(rules, now)}
 	if !p.Config.Faults {
 		rules, receipt.Disabled = nil, len(rules) > 0
 	}
@@ -55,6 +57,7 @@ func (p *planner) turn() []byte {
 	var parties []judge.Party
 	for _, o := range bulletin.Orders {
 		n, counted := p.aimed[o.ID]
+		senders := p.senders[o.ID]
 		if rule := o.Rule(o.ID, o.Applied); !counted {
 			if parties == nil {
 				parties = p.parties()
@@ -63,11 +66,14 @@ func (p *planner) turn() []byte {
 				if judge.Aims(&rule, &parties[i]) {
 					n++
 				}
+				if judge.Sends(&rule, &parties[i]) {
+					senders++
+				}
 			}
 		}
-		receipt.Aimed[o.ID] = n
+		receipt.Aimed[o.ID], receipt.Senders[o.ID] = n, senders
 	}
-	p.aimed = receipt.Aimed
+	p.aimed, p.senders = receipt.Aimed, receipt.Senders
 	p.troubles.note("injecting faults", p.dir.SetPlan(rules))
 	encoded, _ := json.Marshal(receipt) // it holds nothing that can fail
 	return encoded

@@ -97,6 +97,8 @@ func (a *app) judgeReach(orders []fault.Order, reach *inject.Reach) error {
 	for _, o := range orders {
 		if reach.Aimed[o.ID] == 0 {
 			fmt.Fprintf(a.stderr, "Fault %x (%v) names no process that is running on those hosts which confirmed it.\n", o.ID, o.Fault)
+		} else if reach.Senders[o.ID] == 0 {
+			fmt.Fprintf(a.stderr, "Fault %x (%v) names no process as its sender that is running on those hosts which confirmed it; a peer that is not recorded is named outside.\n", o.ID, o.Fault)
 		}
 	}
 	return nil

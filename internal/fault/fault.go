@@ -69,8 +69,10 @@ func (f *Fault) Lasts() time.Duration {
 	switch kind := f.kind(); {
 	case f.For != 0:
 		return f.For
-	case kind != abi.Crash && kind != abi.Pause, f.From != "", f.Method != "", f.Nth != 0:
+	case kind == abi.Step:
 		return usual
+	case kind != abi.Crash && kind != abi.Pause, f.From != "", f.Method != "", f.Nth != 0:
+		return max(f.By, usual) // nothing is held beyond the fault's end
 	}
 	return max(f.By, brief)
 }

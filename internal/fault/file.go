@@ -41,6 +41,9 @@ func (g *Globs) UnmarshalYAML(n *yaml.Node) error {
 	}
 	var globs []string
 	for _, item := range items {
+		if item.Kind == yaml.AliasNode {
+			item = item.Alias
+		}
 		if item.Kind != yaml.ScalarNode {
 			return errors.New(`expected a name, a glob like "ledger-*", or a list of them`)
 		}
@@ -54,6 +57,13 @@ func (f *Fault) check(at yamlfile.Place) {
 	kind := f.kind()
 	if kind == 0 {
 		at.At("kind").Errorf("unknown kind of fault %q; choose from %s", f.Kind, strings.Join(kinds[1:], ", "))
+		return
+	}
+	// An unset variable in a template gives an empty field, which must not be taken for "anyone" or "always".
+	if blanks := at.Blanks(); len(blanks) > 0 {
+		for _, field := range blanks {
+			at.At(field).Errorf(`%s is empty, or has an empty item; give it a value ("*" names everything), or leave it out`, field)
+		}
 		return
 	}
 	f.checkAim(at)
@@ -83,6 +93,9 @@ func (f *Fault) check(at yamlfile.Place) {
 	if kind == abi.Step && (f.Method != "" || f.Nth > 1) {
 		at.Errorf("a step of the clock cannot wait for a message; time it with after")
 	}
+	if (kind == abi.Step || kind == abi.Disk) && (f.From != "" || f.Between != nil) {
+		at.Errorf("a %s fault has no sender, so it takes neither from nor between", f.Kind)
+	}
 	if kind == abi.Disk {
 		f.checkDisk(at)
 	} else if f.Error != "" {
@@ -98,6 +111,9 @@ func (f *Fault) checkAim(at yamlfile.Place) {
 	for _, a := range aims {
 		if len(a.globs) > abi.MaxName {
 			at.At(a.name).Errorf("%s can be at most %d bytes long; use a glob, or several faults", a.name, abi.MaxName)
+		}
+		if a.globs != "" && slices.Contains(strings.Split(string(a.globs), ","), "") {
+			at.At(a.name).Errorf("%s has an empty item; remove the extra comma", a.name)
 		}
 	}
 	kind, target := f.kind(), f.To+f.Process+f.Service+f.Cluster

@@ -24,6 +24,8 @@ func (o *Order) Expires() int64 { return o.Applied + (o.After + o.Lasts()).Micro
 type Bulletin struct {
 	Orders  []Order `json:"orders,omitempty"`
 	Cleared int64   `json:"cleared,omitempty"` // whatever was applied up to this time is over
+	// Withdrawn are orders that their command took back, since some host had no room for them.
+	Withdrawn []uint64 `json:"withdrawn,omitempty"`
 }
 
 // Gather merges encoded bulletins, and leaves out what has been cleared or cannot be read.
@@ -32,9 +34,10 @@ func Gather(encoded map[string][]byte) (all Bulletin) {
 		var b Bulletin
 		if json.Unmarshal(encoded[key], &b) == nil {
 			all.Orders, all.Cleared = append(all.Orders, b.Orders...), max(all.Cleared, b.Cleared)
+			all.Withdrawn = append(all.Withdrawn, b.Withdrawn...)
 		}
 	}
-	all.Orders = slices.DeleteFunc(all.Orders, func(o Order) bool { return o.Applied <= all.Cleared })
+	all.Orders = slices.DeleteFunc(all.Orders, func(o Order) bool { return o.Applied <= all.Cleared || slices.Contains(all.Withdrawn, o.ID) })
 	slices.SortStableFunc(all.Orders, func(a, b Order) int { return cmp.Compare(a.Applied, b.Applied) })
 	return all
 }
@@ -43,20 +46,46 @@ func Gather(encoded map[string][]byte) (all Bulletin) {
 // until it expires or is cleared, so that an agent which has just restarted and has heard
 // nothing yet does not end a fault and then begin it again.
 func (b *Bulletin) Plan(held []abi.Rule, now int64) []abi.Rule {
-	rules := slices.Clone(held)
-	for _, o := range b.Orders {
-		if !slices.ContainsFunc(rules, func(r abi.Rule) bool { return r.ID == o.ID }) {
-			rules = append(rules, o.Rule(o.ID, o.Applied))
+	over := func(r abi.Rule) bool {
+		return r.Until <= now || r.Applied <= b.Cleared || slices.Contains(b.Withdrawn, r.ID)
+	}
+	rules := slices.DeleteFunc(slices.Clone(held), over)
+	var file []abi.Rule // the orders of one command are taken all or not at all
+	for i, o := range b.Orders {
+		if r := o.Rule(o.ID, o.Applied); !over(r) && !holds(rules, o.ID) {
+			file = append(file, r)
+		}
+		if i+1 == len(b.Orders) || b.Orders[i+1].Applied != o.Applied {
+			if len(rules)+len(file) <= abi.MaxRules {
+				rules = append(rules, file...)
+			}
+			file = nil
 		}
 	}
-	rules = slices.DeleteFunc(rules, func(r abi.Rule) bool { return r.Until <= now || r.Applied <= b.Cleared })
-	return rules[:min(len(rules), abi.MaxRules)]
+	return rules
+}
+
+// Unplanned returns the orders that should be in force, and for which a plan had no room.
+func (b *Bulletin) Unplanned(rules []abi.Rule, now int64) (ids []uint64) {
+	for _, o := range b.Orders {
+		if o.Expires() > now && !holds(rules, o.ID) {
+			ids = append(ids, o.ID)
+		}
+	}
+	return ids
+}
+
+func holds(rules []abi.Rule, id uint64) bool {
+	return slices.ContainsFunc(rules, func(r abi.Rule) bool { return r.ID == id })
 }
 
 // A Receipt is a host's word that its services can see a plan.
 type Receipt struct {
 	Cleared int64 `json:"cleared,omitempty"`
 	// Aimed has each order that the host has taken up, and how many of its processes that names.
-	Aimed    map[uint64]int `json:"aimed,omitempty"`
+	Aimed map[uint64]int `json:"aimed,omitempty"`
+	// Senders has how many of them each order names as a sender.
+	Senders  map[uint64]int `json:"senders,omitempty"`
+	NoRoom   []uint64       `json:"no_room,omitempty"`  // orders that are heard of and not in force
 	Disabled bool           `json:"disabled,omitempty"` // the host's config does not allow faults
 }

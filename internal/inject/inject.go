@@ -55,6 +55,8 @@ type Reach struct {
 	Unreached []string       // hosts, and clusters whose hosts could not be listed; they may hear later
 	Disabled  []string       // hosts whose config does not allow faults
 	Aimed     map[uint64]int // how many processes each order names
+	Senders   map[uint64]int // and how many it names as a sender
+	noRoom    []uint64       // orders that some host has heard of, and not put in force
 }
 
 // Apply puts faults in force, and waits until every host that can be reached has them.
@@ -80,7 +82,24 @@ func (c *Controller) Apply(ctx context.Context, faults []fault.Fault) ([]fault.O
 		_, heard := r.Aimed[id]
 		return heard
 	})
+	if err == nil && slices.ContainsFunc(b.Orders, func(o fault.Order) bool { return slices.Contains(reach.noRoom, o.ID) }) {
+		return nil, nil, c.withdraw(ctx, b.Orders, now, expires+linger.Microseconds())
+	}
 	return b.Orders, reach, err
+}
+
+// withdraw takes back orders for which some host had no room, as when commands run together, and returns the error to report.
+func (c *Controller) withdraw(ctx context.Context, orders []fault.Order, now, expires int64) error {
+	var b fault.Bulletin
+	for _, o := range orders {
+		b.Withdrawn = append(b.Withdrawn, o.ID)
+	}
+	id := orders[0].ID
+	_, err := c.spread(ctx, fmt.Sprintf("%x-withdrawn", id), b, now, expires, func(r fault.Receipt) bool {
+		_, kept := r.Aimed[id]
+		return !kept
+	})
+	return errors.Join(fmt.Errorf("other faults were applied meanwhile, and there is room for %d in all, so these have been withdrawn; wait, or run 'reprise fault clear'", abi.MaxRules), err)
 }
 
 // List returns the faults that are in force, or are yet to begin.
@@ -200,7 +219,7 @@ func members(ctx context.Context, cluster *client.Cluster) []string {
 }
 
 func tally(hosts []string, receipts map[string][]byte, heard func(fault.Receipt) bool) *Reach {
-	reach := &Reach{Aimed: map[uint64]int{}}
+	reach := &Reach{Aimed: map[uint64]int{}, Senders: map[uint64]int{}}
 	for _, host := range hosts {
 		var r fault.Receipt
 		switch {
@@ -212,7 +231,9 @@ func tally(hosts []string, receipts map[string][]byte, heard func(fault.Receipt)
 			reach.Hosts++
 			for id, n := range r.Aimed {
 				reach.Aimed[id] += n
+				reach.Senders[id] += r.Senders[id]
 			}
+			reach.noRoom = append(reach.noRoom, r.NoRoom...)
 		}
 	}
 	return reach

@@ -26,6 +26,9 @@ func (c *Change) AddFaults(w *window.Window, faults []fault.Fault) error {
 		if !slices.ContainsFunc(w.Processes, func(p *window.Process) bool { return judge.Aims(&rule, world.PartyOf(p)) }) {
 			return fmt.Errorf("fault %d (%v) names no process, service or cluster of this window", rule.ID, f)
 		}
+		if !slices.ContainsFunc(w.Processes, func(p *window.Process) bool { return judge.Sends(&rule, world.PartyOf(p)) }) {
+			return fmt.Errorf("fault %d (%v) names no process, service or cluster of this window as its sender; a peer that is not recorded is named %s", rule.ID, f, judge.Outside)
+		}
 		c.Faults, c.At, labels = append(c.Faults, rule), min(c.At, rule.Start), append(labels, f.String())
 	}
 	c.Label = strings.Join(labels, ", ")

@@ -129,6 +129,34 @@ func (p Place) At(steps ...any) Place {
 // Has reports whether the file itself gives p this field.
 func (p Place) Has(field string) bool { return child(p.node, field) != nil }
 
+// Blanks lists the fields of p that are given with no value, or with a list in which one is missing.
+// It sees through aliases and merge keys.
+func (p Place) Blanks() (fields []string) {
+	n := p.node
+	if n.Kind == yaml.AliasNode {
+		n = n.Alias
+	}
+	for i, value := range n.Content {
+		switch {
+		case n.Kind == yaml.SequenceNode, i%2 == 1 && n.Content[i-1].ShortTag() == "!!merge":
+			fields = append(fields, Place{p.file, value}.Blanks()...)
+		case i%2 == 1 && blank(value):
+			fields = append(fields, n.Content[i-1].Value)
+		}
+	}
+	return fields
+}
+
+func blank(n *yaml.Node) bool {
+	switch n.Kind {
+	case yaml.AliasNode:
+		return blank(n.Alias)
+	case yaml.ScalarNode:
+		return n.ShortTag() == "!!null" || strings.TrimSpace(n.Value) == ""
+	}
+	return len(n.Content) == 0 || slices.ContainsFunc(n.Content, blank)
+}
+
 func child(n *yaml.Node, step any) *yaml.Node {
 	if i, ok := step.(int); ok && n.Kind == yaml.SequenceNode && i < len(n.Content) {
 		return n.Content[i]

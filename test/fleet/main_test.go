@@ -47,6 +47,7 @@ func build() error {
 		{".", "go", "build", "-o", program("peer-stock"), "./peer"},
 		{".", reprise, "build", "-o", program("gossip"), "./gossip"},
 		{".", reprise, "build", "-o", program("witness"), "./witness"},
+		{".", reprise, "build", "-o", program("victim"), "./victim"},
 		{"../conformance/programs", reprise, "build", "-o", program("voter"), "./voter"},
 	} {
 		cmd := exec.Command(step[1], step[2:]...)

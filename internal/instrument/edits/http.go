@@ -6,8 +6,8 @@ import "slices"
 var HTTP = slices.Concat(
 	http1Server,
 	http1Client,
-	http2("go1.26", "net/http/h2_bundle.go", "net/http/h2_bundle.go", "http2", "http2noBody"),
-	http2("go1.27", "net/http/internal/http2/server.go", "net/http/internal/http2/transport.go", "", "NoBody"),
+	http2("go1.26", "net/http/h2_bundle.go", "net/http/h2_bundle.go", "http2", "http2noBody", ""),
+	http2("go1.27", "net/http/internal/http2/server.go", "net/http/internal/http2/transport.go", "", "NoBody", "()"),
 	http2Faults,
 )
 
@@ -58,6 +58,8 @@ var http1Client = []Edit{
 		Why: "bring the message to where the body is written"},
 	before(httpRequest, "err = tw.writeBody(w)", "tw.Body = r.repriseShown.Tee(tw.Body); ",
 		"show the request's body, once its type has decided how it is written"),
+	before(httpTransport, "respHeaderTimer = timer.C", "req.reprise.ReplyTimeout(d); ",
+		"the timeout also covers a reply that a fault holds"),
 	{File: httpTransport, Old: "return re.res, nil", New: "return pc.repriseDeliver(req, re.res)",
 		Why: "deliver the reply"},
 }
@@ -72,7 +74,8 @@ var http2Faults = []Edit{
 }
 
 // http2 returns the edits for one release. Go 1.27 moved this code, and took a prefix off its names.
-func http2(release, server, client, prefix, noBody string) []Edit {
+// It also made the server's timeouts methods, which call is for.
+func http2(release, server, client, prefix, noBody, call string) []Edit {
 	edits := []Edit{
 		field(server, prefix+"serverConn", "reprise *RepriseSocket"),
 		field(server, prefix+"responseWriterState", "reprise *RepriseStream; repriseSent RepriseMessage"),
@@ -80,6 +83,7 @@ func http2(release, server, client, prefix, noBody string) []Edit {
 			"mark the socket"),
 		before(server, "handler(rw, req)\n\tdidPanic = false",
 			"rw.rws.reprise = sc.reprise.HTTP2(RepriseServer, rw.rws.stream.id, req.Method, req.URL); "+
+				"rw.rws.reprise.ServerTimeouts(rw, sc.hs.ReadTimeout"+call+", sc.hs.WriteTimeout"+call+"); "+
 				"req.Body = rw.rws.reprise.DeliverRequest(req.URL, req.Header).TeeBody(req.Body); ",
 			"deliver the request"),
 		after(server, "rws.sentHeader = true", "; rws.repriseSent = rws.reprise.SendReply(rws.status, rws.snapHeader)",
@@ -97,8 +101,11 @@ func http2(release, server, client, prefix, noBody string) []Edit {
 			"send the request"),
 		{File: client, Old: "body := cs.reqBody\n\tsentEnd", New: "body := cs.repriseSent.Tee(cs.reqBody)\n\tsentEnd",
 			Why: "show the request's body"},
+		before(client, "respHeaderTimer = timer.C", "cs.reprise.ReplyTimeout(d); ",
+			"the timeout also covers a reply that a fault holds"),
 		after(client, "res.TLS = cc.tlsState",
-			"; if m, err := cs.reprise.DeliverReply(ctx, res.StatusCode, res.Header); err != nil { res.Body.Close(); return nil, err } "+
+			"; cs.reprise.ReplyTimeout(cc.responseHeaderTimeout()); "+
+				"if m, err := cs.reprise.DeliverReply(ctx, res.StatusCode, res.Header); err != nil { res.Body.Close(); return nil, RepriseTimeout(err, "+prefix+"errTimeout) } "+
 				"else if res.Body != "+noBody+" { res.Body = m.TeeBody(res.Body) }",
 			"deliver the reply"),
 	}

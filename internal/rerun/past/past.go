@@ -32,6 +32,8 @@ type Life struct {
 	Resumes uint64
 	// LastFault is the last event that is an injected fault, or 0.
 	LastFault uint64
+	// Clears are the answers to OpCleared that told of a new clearing.
+	Clears []abi.Record
 
 	Tempo     Tempo
 	HighestFD int32

@@ -266,6 +266,10 @@ func (st *student) syscall(r *abi.Record) {
 		if o := st.opening(r); o.Stat == nil {
 			o.Stat, _, _ = abi.NextPiece(own(r).Data)
 		}
+	case r.Op == abi.OpCleared:
+		if n := len(st.Clears); n == 0 || st.Clears[n-1].Result != r.Result {
+			st.Clears = append(st.Clears, own(r))
+		}
 	case r.Op < abi.OpClock:
 		if IsOpen(r.Op) && ok {
 			st.add(int32(r.Result), abi.File, r).OpenDigest = r.Digest

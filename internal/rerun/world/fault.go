@@ -56,6 +56,16 @@ func (p *process) resumeCounts() {
 	}
 }
 
+// cleared answers OpCleared. What a live fault began before the process left its log ends when it did live.
+func (p *process) cleared(now int64) (seq int64) {
+	for _, r := range p.Clears {
+		if r.Time <= now {
+			seq = min(r.Result, int64(p.leftAt))
+		}
+	}
+	return seq
+}
+
 // nextNotice is when a fault next acts on the process itself.
 func (p *process) nextNotice() int64 {
 	switch {
@@ -103,7 +113,7 @@ func (p *process) try(r *abi.Record) *abi.Rule {
 	_, isFile := d.(*handle)
 	from := cmp.Or(p.world.parties[cmp.Or(r.Peer, p.closed[r.Conn])], &judge.Party{})
 	switch {
-	case r.Kind == abi.Deliver:
+	case r.Kind == abi.Deliver, r.Kind == abi.Syscall && r.Opens():
 		if s != nil && s.peer != nil {
 			from = p.world.parties[uint64(s.peer.owner.Process.ID)]
 		}
@@ -196,7 +206,7 @@ func (s *socket) faultRead(q *Question, r *abi.Record, rule *abi.Rule) bool {
 
 	switch {
 	case rule.Kind == abi.Delay:
-		f.held = f.at + rule.By
+		f.held = f.at + judge.Hold(rule, f.at)
 	case rule.Kind == abi.Duplicate:
 		s.inbox = slices.Insert(s.inbox, 1, &frame{at: f.at, bytes: f.bytes, sender: f.sender, epoch: -1, judged: true})
 	case rule.Kind == abi.Crash || rule.Kind == abi.Pause:
@@ -231,10 +241,11 @@ func (p *process) faultDisk(q *Question, r *abi.Record, rule *abi.Rule) bool {
 	case rule == nil:
 	case rule.By == 0:
 		p.fire(r, rule, -rule.Errno, false, call)
-	case p.block(q, r, max(rule.By, p.Duration(q.Op))):
+	case p.block(q, r, max(judge.Hold(rule, r.Time), p.Duration(q.Op))):
 		p.slowed[q.FD] = append(p.slowed[q.FD], rule)
 	default:
-		r.Time, r.Mono = r.Time+rule.By, r.Mono+rule.By
+		hold := judge.Hold(rule, r.Time)
+		r.Time, r.Mono = r.Time+hold, r.Mono+hold
 		p.fire(r, rule, 0, false, call)
 	}
 	return rule != nil

@@ -113,7 +113,7 @@ func (p *process) invent(now int64) error {
 	}
 
 	r.Kind, r.Op, r.FD, r.Stream, r.Offset, r.Digest = abi.Syscall, q.Op, q.FD, q.Stream, q.Offset, q.Digest
-	r.Flags = q.Flags & (abi.Collect | abi.Carrier | abi.Reply | abi.Once)
+	r.Flags = q.Flags & (abi.Collect | abi.Carrier | abi.Reply | abi.Once | abi.Opening)
 	var payload []byte
 	if !p.fault(q, &r) {
 		payload = p.answer(q, &r)
@@ -156,7 +156,9 @@ func (p *process) answer(q *Question, r *abi.Record) []byte {
 		r.Kind, r.Result = abi.Exit, int64(q.Args[0])
 	case abi.OpSend, abi.OpDeliver:
 		r.Kind, r.Data, r.Peer, r.Conn = abi.Send, q.Input(0), q.Peer, q.Conn
-		if q.Op == abi.OpDeliver {
+		if q.Opens() {
+			r.Kind = abi.Syscall
+		} else if q.Op == abi.OpDeliver {
 			r.Kind = abi.Deliver
 		}
 		if s, ok := d.(*socket); ok {
@@ -167,6 +169,8 @@ func (p *process) answer(q *Question, r *abi.Record) []byte {
 			r.Result = failure(unix.EPERM)
 		}
 	case abi.OpUnwatch:
+	case abi.OpCleared:
+		r.Result = p.cleared(r.Time)
 	case unix.SYS_GETRANDOM:
 		r.Result, r.Data = q.Result, pieces(p.random(q))
 	case unix.SYS_SOCKET:

@@ -57,13 +57,22 @@ const (
 
 // The Result of a Fault that answers OpDeliver says what becomes of the message. If it is not
 // negative, the message is held for that many ns, and the process asks again with Collect.
+// Otherwise it is one of these codes, less the time that the fault has left, in ns but a whole number of µs.
 const (
 	Refused  = -1 // it is never delivered, and its call fails at once
 	Repeated = -2 // the process asks again with Collect, and the application gets it twice
-	// At or below Lost it is never delivered, and its call hangs until the caller gives up, or for
-	// Lost-Result ns.
-	Lost = -3
+	Lost     = -3 // it is never delivered, and its call hangs until the caller gives up or the fault ends
 )
+
+// SplitVerdict parts a negative Result into its code and the ns that the fault has left.
+func SplitVerdict(result int64) (code, left int64) { return result % 1000, result%1000 - result }
+
+// OpeningPlace is the place, in a stream of requests, of the call's opening. The handler of such a call runs before
+// any message has come, so the process asks OpDeliver for this first. The answer is a Fault or a Syscall, never a Deliver.
+const OpeningPlace = 1<<32 - 2
+
+// Opens reports whether r is about the OpeningPlace of a stream.
+func (r *Record) Opens() bool { return r.Op == OpDeliver && uint32(r.Stream) == OpeningPlace }
 
 // A Name is a short text that holds no pointer.
 type Name struct {

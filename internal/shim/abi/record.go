@@ -108,6 +108,8 @@ const (
 	ShowParts // to the process: send back the parts of bodies, until the next answer
 
 	Unmade // the agent took this Write or Output while, for all that it could tell, the bytes had not left
+
+	Opening // an OpDeliver is for the start of a stream of requests: its OpeningPlace, or its first item
 )
 
 // An Op is a question: a Linux amd64 system call's number, or one of these.
@@ -127,6 +129,7 @@ const (
 	OpDeliver                      // as OpSend
 	OpAsk                          // only on a tape: see tape.go
 	OpBody                         // as OpSend, with an event for the fd: more of that message's body; no event, and never answered
+	OpCleared                      // none; what injected faults began before the event numbered Result has been cleared
 )
 
 // A Wakeup is one thing that a waiting process may now do: a descriptor or a job's number,

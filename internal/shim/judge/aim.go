@@ -85,7 +85,10 @@ func glob(pattern, text []byte) bool {
 // none, a sender.
 func Aims(r *abi.Rule, p *Party) bool {
 	if r.To.Size == 0 && r.Service.Size == 0 && r.Cluster.Size == 0 {
-		return names(&r.From, p) || matches(&r.From, []byte(Outside))
+		return Sends(r, p)
 	}
 	return targets(r, p)
 }
+
+// Sends reports whether a party is one that a rule names as a sender. It is true of all if the rule names the outside.
+func Sends(r *abi.Rule, p *Party) bool { return names(&r.From, p) || matches(&r.From, []byte(Outside)) }

@@ -50,6 +50,16 @@ const never = 1<<63 - 1
 // Idle reports whether there is nothing to ask the judge.
 func (j *Judge) Idle() bool { return j.count == 0 }
 
+// Clears reports whether a new plan ends early a rule that has matched something, and so may be holding it.
+func (j *Judge) Clears(rules []abi.Rule, now int64) bool {
+	for i := range j.count {
+		if t := &j.cases[i]; t.matches > 0 && now < t.Until && !holds(rules, t.ID) {
+			return true
+		}
+	}
+	return false
+}
+
 // Load makes rules the ones in force. Those that were so already keep their counts.
 func (j *Judge) Load(rules []abi.Rule) {
 	kept := 0
@@ -117,10 +127,12 @@ type Form uint8
 const (
 	Request     Form = iota // of an RPC
 	OnlyRequest             // one that cannot be delivered twice
+	FirstItem               // of a stream of requests, whose Opening has been judged in its place for errors
 	Reply
 	Datagram
 	Frame   // one write, on a stream that carries no RPCs
 	Carried // the same on a stream that does, where it is no message
+	Opening // of a call with a stream of requests
 )
 
 // FormOf is the form of what a question about a delivery or a read would bring.
@@ -132,6 +144,10 @@ func FormOf(question *abi.Record, datagram bool) Form {
 		return Carried
 	case question.Op != abi.OpDeliver:
 		return Frame
+	case question.Opens():
+		return Opening
+	case flags&abi.Opening != 0:
+		return FirstItem
 	case flags&abi.Reply != 0:
 		return Reply
 	case flags&abi.Once != 0:
@@ -158,16 +174,21 @@ func (j *Judge) Arrival(now int64, form Form, from *Party, method []byte) (fired
 }
 
 func applies(r *abi.Rule, form Form) bool {
+	if form == Opening {
+		return r.Kind == abi.Error
+	}
 	switch r.Kind {
-	case abi.Delay, abi.Reset:
+	case abi.Delay:
 		return form != Carried
+	case abi.Reset:
+		return form != Carried && form != Datagram
 	case abi.Drop:
 		return form <= Datagram
 	case abi.Duplicate:
-		return form == Request || form == Datagram
+		return form == Request || form == FirstItem || form == Datagram
 	case abi.Error:
 		// "Errors at the ledger" are those of calls to it, and not of the calls that it makes.
-		return form < Reply || form == Reply && r.From.Size > 0
+		return form == Request || form == OnlyRequest || form == Reply && r.From.Size > 0
 	case abi.Partition:
 		return form >= Datagram
 	case abi.Crash, abi.Pause:
@@ -178,15 +199,22 @@ func applies(r *abi.Rule, form Form) bool {
 
 func awaitsMessage(r *abi.Rule) bool { return r.From.Size > 0 || r.Method.Size > 0 || r.Nth > 0 }
 
+// Hold is how long a delay or a slow sync that begins at a time lasts. It ends with its fault,
+// but for a margin in which a short one that begins at the last moment takes its full length.
+func Hold(r *abi.Rule, from int64) int64 {
+	const margin = 500_000 // µs
+	return max(0, min(r.By, r.Until+margin-from))
+}
+
 // Verdict is the Result of the Fault that answers OpDeliver when r fires.
 func Verdict(r *abi.Rule, now int64) int64 {
 	switch r.Kind {
 	case abi.Delay:
-		return 1000 * r.By
+		return 1000 * Hold(r, now)
 	case abi.Drop:
 		return abi.Lost - 1000*(r.Until-now)
 	case abi.Duplicate:
-		return abi.Repeated
+		return abi.Repeated - 1000*(r.Until-now)
 	case abi.Error:
 		return abi.Refused
 	case abi.Reset:

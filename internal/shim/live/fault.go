@@ -14,6 +14,7 @@ type faults struct {
 	version uint64
 	plan    abi.Plan
 	earlier judge.Counts // as the last process of this name left them
+	cleared uint64       // the first event after the latest clearing of a fault that had matched something
 	crash   bool         // once the answer in hand is recorded
 	note    [judge.MaxNote]byte
 }
@@ -76,11 +77,62 @@ func (d *driver) loadPlan() {
 		return
 	}
 	f.version = version
+	if f.Clears(f.plan.Rules[:f.plan.Count], d.clock.fleet()) {
+		d.releaseHolds()
+	}
 	f.Load(f.plan.Rules[:f.plan.Count])
 	f.Resume(&f.earlier)
 	// A partition may have been cleared.
 	for _, number := range d.sockets.held[:d.sockets.heldSize] {
 		d.sockets.all[number].heldTil = 0
+	}
+}
+
+// releaseHolds ends the delays and slow syncs that are under way. Package rpc holds messages itself, and learns of this by OpCleared.
+func (d *driver) releaseHolds() {
+	d.faults.cleared = d.log.seq
+	for _, number := range d.sockets.held[:d.sockets.heldSize] {
+		s := &d.sockets.all[number]
+		s.judged = min(s.judged, 1)
+	}
+	for n := range d.workers.count {
+		if state := &d.workers.state[n]; state.notBefore != 0 {
+			state.notBefore, d.workers.rung = 1, true
+		}
+	}
+}
+
+// A batch is the bytes that were in an outside stream's socket when it was last judged. The kernel does not say where
+// the peer's writes end, so they count as one arrival, however many reads take them.
+type batch struct {
+	left int32 // bytes that have yet to be read
+	next int64 // if not 0, when the latest bytes behind them came, in the fleet's time
+}
+
+// beginBatch makes a batch of what is in s, and returns when that came, if it was before now.
+func (s *socket) beginBatch(now int64) (arrived int64) {
+	const fionread = 0x541b
+	if arrived = s.batch.next; arrived == 0 {
+		arrived = now
+	}
+	s.batch = batch{}
+	kernel.Call3(kernel.SysIoctl, uintptr(s.fd), fionread, kernel.Addr(&s.batch.left))
+	return arrived
+}
+
+// noticeBatch notes when bytes come behind a batch, so that their own delay counts from then.
+func (d *driver) noticeBatch(s *socket, bits abi.Wakeup) {
+	if bits&abi.Readable != 0 && s.batch != (batch{}) {
+		s.batch.next = d.clock.fleet()
+	}
+}
+
+// passJudged counts what a read has taken of a batch.
+func (d *driver) passJudged(x *exchange) {
+	if s := d.socketOf(x.record.FD); s != nil && flagsOf(x)&kernel.MsgPeek == 0 {
+		if s.batch.left = max(0, s.batch.left-int32(x.record.Result)); x.record.Flags&abi.Dry != 0 {
+			s.batch = batch{}
+		}
 	}
 }
 
@@ -145,12 +197,16 @@ func (d *driver) faultRead(x *exchange, s *socket) bool {
 		d.holdUntil(s, s.judged)
 		return true
 	}
-	if d.faults.Idle() || !s.watched || s.copies > 0 || flagsOf(x)&kernel.MsgPeek != 0 {
+	if d.faults.Idle() || !s.watched || s.copies > 0 || s.batch.left > 0 || flagsOf(x)&kernel.MsgPeek != 0 {
 		return false
 	}
 	hello, arrived, ok := d.nextArrival(s)
 	if !ok {
+		s.batch.next = 0
 		return false
+	}
+	if s.kind == stream && hello.Process == 0 {
+		arrived = s.beginBatch(arrived)
 	}
 	from := partyOf(&hello)
 	rule := d.faults.Arrival(now, judge.FormOf(r, s.kind == datagram), &from, nil)
@@ -165,7 +221,8 @@ func (d *driver) faultRead(x *exchange, s *socket) bool {
 	switch {
 	case rule.Kind == abi.Delay:
 		// The fleet's time may gain a thousandth, in steps of up to 110 µs, and a delay may not fall short.
-		s.judged = arrived + rule.By + rule.By/900 + 120
+		hold := judge.Hold(rule, arrived)
+		s.judged = arrived + hold + hold/900 + 120
 		wake = s.judged
 	case rule.Kind == abi.Duplicate:
 		s.copies = 2
@@ -248,14 +305,23 @@ func (d *driver) faultDisk(x *exchange) bool {
 		d.fire(x, rule, -rule.Errno, false, call.Text())
 	case d.offload(x):
 		// A slow sync is a job like any other. The fault is the answer that ends it.
-		d.workers.state[x.record.Result].notBefore = d.clock.mono + rule.By
+		d.workers.state[x.record.Result].notBefore = d.clock.mono + judge.Hold(rule, d.clock.fleet())
 		workerAt(x.record.Result).slowed = *rule
 	default:
-		kernel.Sleep(rule.By)
+		slowed := *rule // a new plan may move it
+		d.sleepUnlessCleared(judge.Hold(rule, d.clock.fleet()))
 		d.run(x)
-		d.fire(x, rule, x.record.Result, false, call.Text())
+		d.fire(x, &slowed, x.record.Result, false, call.Text())
 	}
 	return rule != nil
+}
+
+func (d *driver) sleepUnlessCleared(micros int64) {
+	const recheck = 20_000 // µs
+	for end, cleared := d.clock.mono+micros, d.faults.cleared; d.clock.mono < end && d.faults.cleared == cleared; d.heedPlan() {
+		kernel.Sleep(min(recheck, end-d.clock.mono))
+		d.clock.read()
+	}
 }
 
 // faultCollect answers the second asking of job n with the fault that slowed it, if one did.

@@ -130,6 +130,8 @@ func (d *driver) ask(x *exchange) {
 		d.overran(abi.BySlice, d.clock.mono-d.clock.ran())
 		d.wait(x)
 		d.weigh(x)
+	case abi.OpCleared:
+		r.Result = int64(d.faults.cleared)
 	case abi.OpWatch:
 		r.Result = d.watch(r.FD)
 	case abi.OpUnwatch:
@@ -146,6 +148,7 @@ func (d *driver) ask(x *exchange) {
 		d.overran(abi.ByCall, began)
 		if r.Kind == abi.Read {
 			d.load.Read(r.Result)
+			d.passJudged(x)
 		}
 	}
 }
@@ -173,7 +176,7 @@ func (d *driver) record(x *exchange) {
 		data = x.note.bytes()
 	case r.Kind == abi.Poll:
 		data = payload
-	case r.Kind == abi.Send || r.Kind == abi.Deliver:
+	case r.Op == abi.OpSend || r.Op == abi.OpDeliver:
 		data = x.call.Method()
 	case x.shape.Traits&port.Takes == 0:
 		data = x.pieces.bytes()
@@ -210,7 +213,9 @@ func (d *driver) epoch() int64 {
 func (d *driver) message(x *exchange) {
 	r := &x.record
 	r.Kind = abi.Send
-	if r.Op == abi.OpDeliver {
+	if r.Opens() {
+		r.Kind = abi.Syscall
+	} else if r.Op == abi.OpDeliver {
 		r.Kind = abi.Deliver
 	}
 	s := d.socketOf(r.FD)

@@ -192,6 +192,7 @@ func (d *driver) notice(e kernel.EpollEvent) {
 			bits |= abi.Broken
 		}
 		if s := d.socketOf(e.FD); s != nil && s.kind == stream {
+			d.noticeBatch(s, bits)
 			bits = d.noticeStream(s, e, bits)
 		}
 		d.poller.wake(e.FD, bits)

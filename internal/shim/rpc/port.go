@@ -21,8 +21,14 @@ func runtimeTell(m port.Message, method string, body []byte) port.Message
 //go:linkname show runtime.repriseShow
 func show(event uint64, part []byte)
 
-// tell is a variable so that a test can play a fault.
-var tell = runtimeTell
+//go:linkname runtimeCleared runtime.repriseCleared
+func runtimeCleared() int64
+
+// These are variables so that a test can play a fault.
+var (
+	tell    = runtimeTell
+	cleared = runtimeCleared
+)
 
 // Recorded reports whether the process is being recorded, or replayed.
 func Recorded() bool { return recorded }
@@ -36,8 +42,8 @@ type message struct {
 	body   []byte
 }
 
-// tell returns the event that m became, or else the verdict of a fault.
-func (s *Socket) tell(m message) (event Message, verdict int64) {
+// tell returns the event that m became, or else the fault that fired on it.
+func (s *Socket) tell(m message) (Message, firing) {
 	const closed = ^uintptr(0)
 	head := m.body[:min(len(m.body), port.MaxPayload)]
 	q := port.Message{Call: port.Call{Op: m.op, Flags: m.flags}, Peer: s.peer, Conn: s.conn}
@@ -50,11 +56,11 @@ func (s *Socket) tell(m message) (event Message, verdict int64) {
 		ask(closed)
 	}
 	if q.Kind == abi.Fault {
-		return 0, q.Result
+		return 0, firing{q.Seq, q.Result}
 	}
 	s.peer, s.conn = q.Peer, q.Conn
 	Message(q.Seq).Show(m.body[len(head):])
-	return Message(q.Seq), 0
+	return Message(q.Seq), firing{}
 }
 
 // A Message is the number of a Send or Deliver event.

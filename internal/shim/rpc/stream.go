@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"math"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -31,8 +32,14 @@ type Stream struct {
 	sent, delivered uint32
 	traceparent     string
 
-	once, repeat bool  // a request cannot be handed over twice; a fault wants the last one to be
-	refusal      error // why an HTTP request was not delivered
+	once, repeat bool   // a request cannot be handed over twice; a fault wants the last one to be
+	refusal      error  // why an HTTP request was not delivered
+	opened       bool   // Open has been asked
+	repeated     firing // the fault that set repeat
+
+	replyBy  atomic.Pointer[time.Time]
+	timeouts timeouts
+	queue    queue
 }
 
 // GRPC begins the gRPC call that has an HTTP/2 stream id.
@@ -77,7 +84,7 @@ func (s *Stream) Deliver(ctx context.Context, body []byte) (Message, error) {
 	}
 	s.delivered++
 	m, err := s.deliver(ctx, s.delivered-1, body)
-	return m, Suffer(ctx, err)
+	return m, s.Suffer(ctx, err)
 }
 
 // A gRPC status is a message, unless it is an OK that follows replies: that says nothing more,
@@ -100,7 +107,7 @@ func (s *Stream) DeliverStatus(ctx context.Context, code, text string) (err erro
 	if s != nil && (code != statusOK || s.delivered == 0) {
 		_, err = s.deliver(ctx, statusPlace, []byte(code+": "+text))
 	}
-	return Suffer(ctx, err)
+	return s.Suffer(ctx, err)
 }
 
 func (s *Stream) message(op abi.Op, place uint32, body []byte) message {
@@ -121,23 +128,24 @@ func (s *Stream) deliver(ctx context.Context, place uint32, body []byte) (Messag
 	if s.once {
 		m.flags |= abi.Once
 	}
+	if s.opened && place == 0 {
+		m.flags |= abi.Opening
+	}
 	for ; ; m.flags |= abi.Collect {
-		event, verdict := s.socket.tell(m)
-		switch {
+		event, f := s.socket.tell(m)
+		switch code, left := abi.SplitVerdict(f.verdict); {
 		case event != 0:
 			return s.traced(event), nil
-		case verdict == abi.Refused:
-			return 0, ErrRefused
-		case verdict == abi.Repeated:
-			s.repeat = true
-		case verdict <= abi.Lost:
-			return 0, Loss(abi.Lost - verdict)
-		case s.side == Server:
-			time.Sleep(time.Duration(verdict))
-		default:
-			if err := wait(ctx, time.Duration(verdict)); err != nil {
+		case f.verdict >= 0:
+			if err := s.hold(ctx, f); err != nil {
 				return 0, err
 			}
+		case code == abi.Refused:
+			return 0, ErrRefused
+		case code == abi.Repeated:
+			s.repeat, s.repeated = true, f
+		default:
+			return 0, loss{f.event, time.Duration(left)}
 		}
 	}
 }

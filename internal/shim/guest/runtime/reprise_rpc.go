@@ -38,3 +38,6 @@ func repriseShow(event uint64, part []byte) {
 		gate.Ask(&c) // there is no answer, and so no time in it
 	}
 }
+
+//go:linkname repriseCleared
+func repriseCleared() int64 { return repriseNote(shim.OpCleared, 0) }

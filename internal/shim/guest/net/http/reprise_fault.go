@@ -18,30 +18,72 @@ func repriseHandler(s *rpc.Stream, h Handler) Handler {
 	case refusal != nil:
 		return HandlerFunc(func(_ ResponseWriter, r *Request) {
 			io.Copy(io.Discard, r.Body) // until then, HTTP/1 does not notice a client that gives up
-			rpc.Suffer(r.Context(), refusal)
+			s.Suffer(r.Context(), refusal)
 			panic(ErrAbortHandler)
 		})
 	case s.Repeat():
-		return HandlerFunc(func(w ResponseWriter, r *Request) { repriseServeTwice(h, w, r) })
+		return HandlerFunc(func(w ResponseWriter, r *Request) { repriseServeTwice(s, h, w, r) })
 	}
 	return h
 }
 
-// repriseServeTwice serves a request, and then a copy of it whose reply goes nowhere.
-func repriseServeTwice(h Handler, w ResponseWriter, r *Request) {
-	body, err := io.ReadAll(r.Body)
-	if err != nil {
-		panic(ErrAbortHandler)
-	}
-	first, second := r.WithContext(r.Context()), r.Clone(context.WithoutCancel(r.Context()))
-	first.Body, second.Body = io.NopCloser(bytes.NewReader(body)), io.NopCloser(bytes.NewReader(body))
+// repriseServeTwice serves a request, and then a copy of it whose reply goes nowhere. To the second run,
+// the fault's end looks like a client that has gone. If the fault is over by then, there is no second run.
+func repriseServeTwice(s *rpc.Stream, h Handler, w ResponseWriter, r *Request) {
+	ctx, cancel := s.RepeatContext(r.Context())
+	defer cancel()
+	first, second, body := r.WithContext(r.Context()), r.Clone(ctx), &repriseCopy{ctx: ctx}
+	first.Body = io.NopCloser(io.TeeReader(r.Body, body))
+	second.Body = io.NopCloser(io.MultiReader(&body.read, repriseRest{r.Body}))
 	h.ServeHTTP(w, first)
-	h.ServeHTTP(repriseNowhere{}, second)
+	if ctx.Err() == nil {
+		h.ServeHTTP(&repriseNowhere{Header{}, ctx, r.Context(), cancel}, second)
+	}
 }
 
-type repriseNowhere Header
+// A repriseCopy keeps what the first run reads of the body, for as long as there may be a second.
+type repriseCopy struct {
+	ctx  context.Context
+	read bytes.Buffer
+}
 
-func (n repriseNowhere) Header() Header            { return Header(n) }
-func (repriseNowhere) Write(p []byte) (int, error) { return len(p), nil }
-func (repriseNowhere) WriteHeader(int)             {}
-func (repriseNowhere) Flush()                      {}
+func (c *repriseCopy) Write(p []byte) (int, error) {
+	if c.ctx.Err() != nil {
+		return len(p), nil
+	}
+	return c.read.Write(p)
+}
+
+// A repriseRest is what the first run left of the body. The server closes that once the reply has begun.
+type repriseRest struct{ io.Reader }
+
+func (r repriseRest) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	if err == ErrBodyReadAfterClose {
+		err = io.EOF
+	}
+	return n, err
+}
+
+type repriseNowhere struct {
+	header      Header
+	ctx, client context.Context
+	cancel      func()
+}
+
+func (n *repriseNowhere) Header() Header { return n.header }
+func (*repriseNowhere) WriteHeader(int)  {}
+
+func (n *repriseNowhere) Write(p []byte) (int, error) {
+	if err := n.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+// Flush ends a run that streams to a client which has gone.
+func (n *repriseNowhere) Flush() {
+	if n.client.Err() != nil {
+		n.cancel()
+	}
+}

@@ -27,6 +27,9 @@ const (
 // RepriseCarry is rpc.Carry.
 func RepriseCarry(c net.Conn) *RepriseSocket { return rpc.Carry(c) }
 
+// RepriseTimeout is rpc.Timeout.
+func RepriseTimeout(err, own error) error { return rpc.Timeout(err, own) }
+
 // RepriseRecorded is rpc.Recorded.
 func RepriseRecorded() bool { return rpc.Recorded() }
 
@@ -36,6 +39,11 @@ func (w *response) repriseDeliver(h Handler) Handler {
 		return h
 	}
 	w.reprise = w.conn.reprise.HTTP1(rpc.Server, w.req.Method, w.req.URL)
+	read := w.conn.server.ReadTimeout
+	if b, ok := any(w.reqBody).(*body); !ok || b == nil || !b.bodyRemains() {
+		read = 0 // the server has lifted that deadline
+	}
+	w.reprise.ServerTimeouts(w, read, w.conn.server.WriteTimeout)
 	request := w.reprise.DeliverRequest(w.req.URL, w.req.Header)
 	// The server asks what type the body has, so it cannot be wrapped; what it reads from can.
 	if b, ok := any(w.reqBody).(*body); ok && b != nil {
@@ -68,10 +76,11 @@ func (pc *persistConn) repriseDeliver(req *transportRequest, res *Response) (*Re
 	}
 	// The transport ends req.ctx as soon as it is done with a reply, so wait on the caller's.
 	ctx := req.Request.Context()
+	req.reprise.ReplyTimeout(pc.t.ResponseHeaderTimeout) // in case the reply came before the request was written
 	reply, err := req.reprise.DeliverReply(ctx, res.StatusCode, res.Header)
 	if err != nil {
 		res.Body.Close()
-		return nil, cmp.Or(context.Cause(ctx), err)
+		return nil, cmp.Or(context.Cause(ctx), RepriseTimeout(err, errTimeout))
 	}
 	if _, upgraded := res.Body.(io.Writer); upgraded {
 		pc.reprise.Release()

@@ -24,5 +24,8 @@ const (
 // RepriseCarry is rpc.Carry.
 func RepriseCarry(c net.Conn) *RepriseSocket { return rpc.Carry(c) }
 
+// RepriseTimeout is rpc.Timeout.
+func RepriseTimeout(err, own error) error { return rpc.Timeout(err, own) }
+
 // Reprise is the exchange that w answers.
 func (w *responseWriter) Reprise() *RepriseStream { return w.rws.reprise }
