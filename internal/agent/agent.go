@@ -52,11 +52,9 @@ type Options struct {
 	WallSkew time.Duration
 	Links    string // the path of a links file
 
-	// Only a simulation sets these, in place of the machine's disk, its monotonic clock in µs, and
-	// its list of locks.
+	// Only a simulation sets these, in place of the machine's disk and its monotonic clock in µs.
 	FS        vfs.FS
 	Monotonic func() int64
-	Locks     string
 }
 
 type agent struct {
@@ -253,7 +251,7 @@ func (a *agent) openHostDir() (*hostdir.Dir, error) {
 		Name: a.Host, Secret: secret, Cluster: uint64(place), Clusters: clusters, ClockOffset: a.clock.Offset(),
 		Epoch: a.Config.CheckpointEvery, Stagger: a.Config.Stagger(), MaxAhead: fleettime.MaxAhead,
 		RingSize: uint64(a.Config.RingSize), Spread: timeToSpread(a.Config), OutgrowAfter: a.Config.OutgrowAfter,
-		Monotonic: a.Monotonic, Locks: a.Locks,
+		Monotonic: a.Monotonic,
 		FirstPort: uint64(a.Config.CompanionPorts.First), LastPort: uint64(a.Config.CompanionPorts.Last),
 	})
 }

@@ -1,17 +1,20 @@
 package collect
 
 import (
+	"cmp"
 	"encoding/json"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/hostdir"
 )
 
 // A bookmark is how far the sink has committed.
 type bookmark struct {
 	Promised int64
-	Flushed  bool   // the sink has committed something
-	Lost     string // for the next summary
-	Orphan   string // if not empty, why nothing can be promised; see disown
+	Flushed  bool             // the sink has committed something
+	Lost     string           // for the next summary
+	Orphan   string           // if not empty, why nothing can be promised; see disown
+	Sighting hostdir.Sighting // the latest that Orphan allows for
 
 	Clock   int64 // the host's, at the last flush
 	SetBack int64 // the folder's, as far as the marks allow for it
@@ -77,14 +80,15 @@ func (c *Collector) resume() error {
 	switch {
 	case json.Unmarshal(stored, &c.saved) != nil || c.saved.Marks == nil:
 		c.saved = bookmark{Promised: c.config.Joined, SetBack: c.dir.SetBack(), Marks: map[format.ProcessID]mark{}}
-		if last != nil || c.config.Joined == 0 {
+		dropped, err := c.dropStale()
+		if err != nil {
+			return err
+		}
+		if last != nil || c.config.Joined == 0 || dropped {
 			c.saved.Promised, c.saved.Lost = c.dir.Now(), lostFolder
 		}
 		if last != nil {
 			c.saved.Promised = max(c.saved.Promised, last.Time+1)
-			if err := c.openRings(); err != nil {
-				return err
-			}
 			// Of a process that went with its ring, nothing more is said, and Lost accounts for it. The
 			// sink may have lost its latest summaries too, and an end made from this one would belie them.
 			for _, r := range last.Reports {
@@ -96,11 +100,11 @@ func (c *Collector) resume() error {
 	case c.saved.aheadOf(last):
 		c.saved.Lost = lostSpool
 	}
-	if c.config.Joined == 0 && c.saved.Orphan == "" {
-		if c.saved.Orphan, err = c.findOrphan(); err != nil {
-			return err
-		}
+	if err := c.dir.CheckClaims(hostdir.ThisHost); err != nil {
+		return err
 	}
+	sighting := c.dir.Sighting()
+	c.saved.Orphan, c.saved.Sighting = cmp.Or(orphanCause(sighting, c.saved.Sighting), c.saved.Orphan), sighting
 	return c.save(c.saved)
 }
 

@@ -85,6 +85,11 @@ func New(dir *hostdir.Dir, sink Sink, config Config) (*Collector, error) {
 func (c *Collector) Run(ctx context.Context) error {
 	ticker := time.NewTicker(min(glance, c.config.Every))
 	defer ticker.Stop()
+	watching, stop := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() { c.watch(watching) })
+	defer watcher.Wait()
+	defer stop()
 	var flushed time.Time
 	for ctx.Err() == nil {
 		due, err := c.filling()
@@ -136,18 +141,27 @@ func (c *Collector) openRings() error {
 		if err != nil {
 			return err // no promise can be made past a process that is not accounted for
 		}
-		// A power cut may have zeroed any page of such a ring, a payload's too, with nothing to show
-		// for it. So none of it is believed, and it counts as lost with its folder.
-		if ring.Stale && !ring.Alive() {
-			if err := errors.Join(c.removeImages(id), ring.Remove()); err != nil {
-				return err
-			}
-			continue
-		}
 		ring.Host, ring.Cluster = c.config.Host, c.config.Cluster
 		c.rings[id] = ring
 	}
 	return nil
+}
+
+// dropStale removes the rings that may be from before the machine restarted. A power cut may have
+// zeroed any page of one, a payload's too, with nothing to show for it. It is for a collector that
+// has no bookmark, and so says that all until now is lost: at any later time, a ring with a strange
+// boot id is that of a service which could not read the real one.
+func (c *Collector) dropStale() (dropped bool, err error) {
+	if err := c.openRings(); err != nil {
+		return false, err
+	}
+	for id, ring := range c.rings {
+		if ring.Stale && !ring.Alive() {
+			delete(c.rings, id)
+			dropped, err = true, errors.Join(err, c.removeImages(id), ring.Remove())
+		}
+	}
+	return dropped, err
 }
 
 func (c *Collector) removeImages(id format.ProcessID) error {
@@ -162,16 +176,13 @@ func (c *Collector) removeImages(id format.ProcessID) error {
 
 // Flush commits all that has happened on the host until now, and promises so. If it fails, nothing
 // is lost, and the next flush does its work.
-func (c *Collector) Flush(ctx context.Context) (err error) {
+func (c *Collector) Flush(ctx context.Context) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	f := flush{Collector: c, marks: maps.Clone(c.saved.Marks)}
-	if c.saved.Orphan != "" { // before the time is read, so that one which has gone was gone by then
-		if f.orphan, err = c.findOrphan(); err != nil {
-			return err
-		}
+	if err := f.readTime(); err != nil {
+		return err
 	}
-	f.time = max(c.dir.Now(), c.saved.Promised)
 	return f.run(ctx)
 }
 

@@ -16,11 +16,12 @@ import (
 // that fails is simply dropped.
 type flush struct {
 	*Collector
-	orphan string // what findOrphan said as the flush began
-	time   int64  // what is to be promised
-	latest int64  // no event in the views can rightly be stamped later
-	now    int64  // the host's clock, once the views were taken
-	heard  int64  // and the recorders'
+	orphan   string // if not empty, one was seen since the last flush
+	sighting hostdir.Sighting
+	time     int64 // what is to be promised
+	latest   int64 // no event in the views can rightly be stamped later
+	now      int64 // the host's clock, once the views were taken
+	heard    int64 // and the recorders'
 
 	setBack, doubted int64 // as in the bookmark
 
@@ -162,7 +163,7 @@ func (f *flush) settle(id format.ProcessID) error {
 	// ring, and not the clock, so that a collector which says it again says the same.
 	end := abi.Record{Seq: m.Next, Time: max(m.Time, min(v.Floor, f.time)+1, f.saved.Promised+1), Mono: m.Mono, Wall: m.Wall}
 	if gap := m.Gap; gap != nil {
-		if m.Died == 0 && ring != nil {
+		if m.Died == 0 {
 			if err := f.noteDeath(&m); err != nil {
 				return err
 			}
@@ -211,7 +212,7 @@ func (f *flush) commit(ctx context.Context, s *format.Summary) error {
 		return err
 	}
 	clear(f.runs)
-	b := bookmark{Promised: s.Time, Flushed: true, Orphan: orphan, Clock: f.now, SetBack: f.setBack, Doubted: f.doubted, Marks: maps.Clone(f.marks)}
+	b := bookmark{Promised: s.Time, Flushed: true, Orphan: orphan, Sighting: f.sighting, Clock: f.now, SetBack: f.setBack, Doubted: f.doubted, Marks: maps.Clone(f.marks)}
 	if err := f.save(b); err != nil {
 		return err
 	}

@@ -38,7 +38,6 @@ type host struct {
 	dir       *hostdir.Dir
 	collector *collect.Collector
 	joined    int64
-	locks     string // as in a hostdir.Config
 	secret    uint64
 	heard     func() int64 // nil if there are no recorders
 	maxLog    int          // if not 0, it replaces the usual bound
@@ -49,11 +48,8 @@ type host struct {
 	fail      func(step string) error // the steps are put, commit and committed
 }
 
-// newHost returns a host that is quick to restart, since it sees none of the machine's locks.
-func newHost(t *testing.T) *host { return newHostSeeing(t, os.DevNull) }
-
-func newHostSeeing(t *testing.T, locks string) *host {
-	h := &host{t: t, locks: locks, secret: rand.Uint64(), chunks: map[format.Hash][]byte{}}
+func newHost(t *testing.T) *host {
+	h := &host{t: t, secret: rand.Uint64(), chunks: map[format.Hash][]byte{}}
 	h.open(t.TempDir())
 	h.joined = h.dir.Now()
 	h.restart(nil)
@@ -67,7 +63,7 @@ func (h *host) open(path string) {
 		ok(h.t, h.dir.Close())
 	}
 	var err error
-	h.dir, err = hostdir.Open(path, hostdir.Config{Name: "host", Secret: h.secret, Locks: h.locks, RingSize: abi.MinRingSize})
+	h.dir, err = hostdir.Open(path, hostdir.Config{Name: "host", Secret: h.secret, RingSize: abi.MinRingSize})
 	ok(h.t, err)
 }
 

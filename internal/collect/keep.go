@@ -23,6 +23,7 @@ type keeper struct {
 type program struct {
 	binary []format.Hash
 	root   format.Base
+	user   uint32    // whose copy was stored; another user's could be anything
 	seen   time.Time // when a process last ran it
 }
 
@@ -36,21 +37,25 @@ func newKeeper(dir *hostdir.Dir, put format.Put) *keeper {
 
 func (k *keeper) store(j job) (format.Image, error) {
 	openImage := func() (io.ReadCloser, error) { return k.dir.OpenImage(j.Checkpoint) }
+	user, _, err := k.dir.Users(j.Process)
+	if err != nil {
+		return format.Image{}, err
+	}
 	p := k.programs[j.binary]
-	if p == nil {
+	if p == nil || p.user != user {
 		// An image is whole only once its binary has been copied, so it is opened first.
 		root, err := cut(openImage, format.CutRoot, k.put)
 		if err != nil {
 			return format.Image{}, err
 		}
-		binary, err := cut(func() (io.ReadCloser, error) { return k.dir.OpenBinary(j.binary) }, format.CutBinary, k.put)
+		binary, err := cut(func() (io.ReadCloser, error) { return k.dir.OpenBinary(j.Process, j.binary) }, format.CutBinary, k.put)
 		if err != nil {
 			return format.Image{}, err
 		}
 		if len(binary) == 0 {
 			return format.Image{}, errors.New("its binary is empty")
 		}
-		p = &program{binary: binary, root: root, seen: time.Now()}
+		p = &program{binary: binary, root: root, user: user, seen: time.Now()}
 		k.programs[j.binary] = p
 	}
 	if k.lineages[j.Process] == nil {

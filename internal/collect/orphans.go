@@ -1,33 +1,72 @@
 package collect
 
 import (
+	"cmp"
+	"context"
 	"fmt"
+	"time"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/hostdir"
 )
 
-// While a process runs whose ring was deleted, the host cannot say what happened on it. So its
-// summaries hand over the other processes' events, and give up their promises. The kernel is asked
-// about such processes when a collector starts, and then only for as long as there is one.
+// While a process runs that has no ring, the host cannot say what happened on it. So its summaries
+// hand over the other processes' events, and give up their promises.
 
-// findOrphan returns the cause of the hole that an orphan makes, or "" if there is none.
-func (c *Collector) findOrphan() (string, error) {
-	pid, err := c.dir.Orphan()
-	if pid == 0 {
-		return "", err
+// watch checks for unrecorded processes until ctx ends, so that one which comes and goes between two
+// flushes is seen too. It does not wait for the sink, as a flush may.
+func (c *Collector) watch(ctx context.Context) {
+	ticker := time.NewTicker(glance)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			_ = c.dir.CheckClaims(hostdir.Unrecorded) // the next flush checks too, and reports the error
+		}
 	}
-	return fmt.Sprintf("the process with pid %d had its ring deleted from the host folder, and must be restarted", pid), nil
+}
+
+// readTime fixes the time to be promised, between two checks for orphans. So an orphan that lived
+// at that time is seen, and one that is not seen had either gone by then or not begun.
+func (f *flush) readTime() error {
+	// Two folders with one host's name may both be in use on a machine. The processes of another
+	// folder are this one's concern only if they were running when it began.
+	scope := hostdir.ThisFolder
+	if f.saved.Orphan != "" {
+		scope = hostdir.ThisHost
+	}
+	if err := f.dir.CheckClaims(scope); err != nil {
+		return err
+	}
+	f.time = max(f.dir.Now(), f.saved.Promised)
+	if err := f.dir.CheckClaims(scope); err != nil {
+		return err
+	}
+	f.sighting = f.dir.Sighting()
+	f.orphan = orphanCause(f.sighting, f.saved.Sighting)
+	return nil
+}
+
+// orphanCause returns the cause of the hole that an orphan makes, or "" if none has been seen since before.
+func orphanCause(latest, before hostdir.Sighting) string {
+	if latest == before {
+		return ""
+	}
+	return fmt.Sprintf("the process with pid %d could not use the host folder, or had its ring deleted from it, and must be restarted", latest.Pid())
 }
 
 // disown takes back the promise of s if an orphan may have lived during it. It returns the next
 // bookmark's Orphan, which is empty once a promise has passed the last one's death.
 func (f *flush) disown(s *format.Summary) string {
-	if f.saved.Orphan == "" {
+	cause := cmp.Or(f.orphan, f.saved.Orphan)
+	if cause == "" {
 		return ""
 	}
-	s.Since, s.Lost = s.Time, f.saved.Orphan
+	s.Since, s.Lost = s.Time, cause
 	if s.Time < f.time {
-		return f.saved.Orphan
+		return cause
 	}
 	return f.orphan
 }

@@ -28,7 +28,7 @@ func TestNothingIsPromisedWhileAProcessOutlivesItsRing(t *testing.T) {
 		"only the ring is": func(h *host, ring string) { ok(h.t, os.Remove(ring)) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := newHostSeeing(t, "")
+			h := newHost(t)
 			h.flush()
 			orphan := h.start("orphan") // no collector ever sees it
 			orphan.Claim()

@@ -2,6 +2,7 @@ package hostdir
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"reprise.dev/reprise/internal/fault"
 	"reprise.dev/reprise/internal/format"
@@ -30,21 +33,21 @@ type Checkpoint struct {
 	Seq     uint64
 }
 
-func (d *Dir) imageFile(c Checkpoint, suffix string) string {
-	return d.file(processesFolder, fmt.Sprintf("%v.%d%s", c.Process, c.Seq, suffix))
+func (c Checkpoint) file(suffix string) string {
+	return fmt.Sprintf("%v.%d%s", c.Process, c.Seq, suffix)
 }
 
 // List returns the processes that have a ring, in order, and the checkpoints that have a file.
 func (d *Dir) List() (rings []format.ProcessID, checkpoints []Checkpoint, err error) {
-	entries, err := os.ReadDir(d.file(processesFolder))
-	for _, e := range entries {
-		suffix := filepath.Ext(e.Name())
-		process, number, _ := strings.Cut(strings.TrimSuffix(e.Name(), suffix), ".")
+	names, err := d.folders[processesFolder].list()
+	for _, name := range names {
+		suffix := filepath.Ext(name)
+		process, number, _ := strings.Cut(strings.TrimSuffix(name, suffix), ".")
 		var id format.ProcessID
-		if !e.Type().IsRegular() || id.UnmarshalText([]byte(process)) != nil {
+		if id.UnmarshalText([]byte(process)) != nil {
 			continue
 		}
-		if e.Name() == id.String()+ringSuffix {
+		if name == id.String()+ringSuffix {
 			rings = append(rings, id)
 		} else if seq, err := strconv.ParseUint(number, 10, 64); err == nil && (suffix == partSuffix || suffix == imageSuffix) {
 			checkpoints = append(checkpoints, Checkpoint{Process: id, Seq: seq})
@@ -66,15 +69,15 @@ func (d *Dir) OpenImage(c Checkpoint) (io.ReadCloser, error) {
 	// A draft may be that of a later checkpoint, which only delays the news of a loss.
 	writing := false
 	for _, seq := range []uint64{c.Seq, abi.Draft} {
-		part, err := openPlain(d.imageFile(Checkpoint{Process: c.Process, Seq: seq}, partSuffix), os.O_RDONLY)
+		part, err := d.openFor(c.Process, processesFolder, Checkpoint{Process: c.Process, Seq: seq}.file(partSuffix))
 		if err == nil {
 			writing = writing || locked(part)
 			_ = part.Close() // nothing was written
-		} else if !errors.Is(err, fs.ErrNotExist) {
+		} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errForeign) {
 			return nil, err
 		}
 	}
-	f, err := openPlain(d.imageFile(c, imageSuffix), os.O_RDONLY)
+	f, err := d.openFor(c.Process, processesFolder, c.file(imageSuffix))
 	if missing := errors.Is(err, fs.ErrNotExist); missing && writing {
 		return nil, ErrImagePending
 	} else if missing {
@@ -87,15 +90,52 @@ func (d *Dir) OpenImage(c Checkpoint) (io.ReadCloser, error) {
 
 // RemoveImage deletes whatever there is of a checkpoint's image.
 func (d *Dir) RemoveImage(c Checkpoint) error {
-	return errors.Join(ignoreMissing(os.Remove(d.imageFile(c, partSuffix))), ignoreMissing(os.Remove(d.imageFile(c, imageSuffix))))
+	processes := d.folders[processesFolder]
+	return errors.Join(processes.remove(c.file(partSuffix)), processes.remove(c.file(imageSuffix)))
 }
 
-// OpenBinary opens the executable that a ring names. It is there once one of its images is.
-func (d *Dir) OpenBinary(name string) (*os.File, error) {
+// OpenBinary opens the executable that a process's ring names. It is there once one of its images is.
+func (d *Dir) OpenBinary(id format.ProcessID, name string) (*os.File, error) {
 	if !isName(name) {
 		return nil, fmt.Errorf("%q is not the name of a binary", name)
 	}
-	return openPlain(d.file(binariesFolder, name), os.O_RDONLY)
+	return d.openFor(id, binariesFolder, name)
+}
+
+var errForeign = errors.New("was made by another user than its process's")
+
+// openFor opens a file that a process is to have made. Any service could have taken the name first.
+func (d *Dir) openFor(id format.ProcessID, folder, name string) (*os.File, error) {
+	f, err := d.folders[folder].open(name, os.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	info, err := f.Stat()
+	first, latest, usersErr := d.Users(id) // afterwards, since a process names its user before it makes a file
+	if err = errors.Join(err, usersErr); err == nil && ownerOf(info) != first && ownerOf(info) != latest {
+		err = fmt.Errorf("%s %w", f.Name(), errForeign)
+	}
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+// Users returns the user that a process began as, and the one that it now writes its images as. If
+// its ring is gone, both are the agent's.
+func (d *Dir) Users(id format.ProcessID) (first, latest uint32, err error) {
+	ring, err := d.folders[processesFolder].open(id.String()+ringSuffix, os.O_RDONLY)
+	if err != nil {
+		return uint32(os.Geteuid()), uint32(os.Geteuid()), ignoreMissing(err)
+	}
+	defer ring.Close()
+	info, err := ring.Stat()
+	if err != nil {
+		return 0, 0, err
+	}
+	header := abi.Ring{User: uint64(ownerOf(info))}
+	_ = binary.Read(ring, binary.LittleEndian, &header) // a ring that was cut short leaves it as it is
+	return ownerOf(info), uint32(header.User), nil
 }
 
 // isName reports whether name can be that of a finished file in one of the folders.
@@ -108,18 +148,20 @@ const abandoned = 10 * time.Minute
 // files that someone died while making.
 func (d *Dir) Tidy(inUse []string) error {
 	var errs []error
-	for _, folder := range []string{".", processesFolder, binariesFolder, countsFolder} {
-		entries, err := os.ReadDir(d.file(folder))
+	for _, name := range []string{processesFolder, binariesFolder, countsFolder} {
+		folder := d.folders[name]
+		files, err := folder.list()
 		errs = append(errs, err)
-		for _, e := range entries {
+		for _, file := range files {
 			kept := abandoned
-			if folder == countsFolder {
+			if name == countsFolder {
 				kept = fault.Longest
-			} else if isName(e.Name()) && (folder != binariesFolder || slices.Contains(inUse, e.Name())) {
+			} else if isName(file) && (name != binariesFolder || slices.Contains(inUse, file)) {
 				continue
 			}
-			if info, err := e.Info(); err == nil && info.Mode().IsRegular() && time.Since(info.ModTime()) > kept {
-				errs = append(errs, ignoreMissing(os.Remove(d.file(folder, e.Name()))))
+			var stat unix.Stat_t
+			if unix.Fstatat(int(folder.Fd()), file, &stat, unix.AT_SYMLINK_NOFOLLOW) == nil && time.Since(time.Unix(stat.Mtim.Unix())) > kept {
+				errs = append(errs, folder.remove(file))
 			}
 		}
 	}

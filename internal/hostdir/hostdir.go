@@ -1,11 +1,12 @@
 // Package hostdir is the agent's side of a host folder, whose layout and protocols package abi
-// describes. The agent adds three files of its own:
+// describes. The agent adds four files of its own:
 //
 //	lock        locked by the one agent that has the folder open
 //	bookmark    whatever the agent needs in order to carry on after a restart
+//	spare       the space for the next bookmark
 //	unused      the folder has not been opened since its host was found to be new
 //
-// Services write to the folder too, and are not trusted. Nothing that they put there may crash or
+// Services write to the folders inside it, and are not trusted. Nothing that they put there may crash or
 // hang the agent, or make it read a file elsewhere.
 package hostdir
 
@@ -33,15 +34,12 @@ const (
 	hostFile        = "host"
 	lockFile        = "lock"
 	bookmarkFile    = "bookmark"
+	spareFile       = "spare"
 	unusedFile      = "unused"
 	processesFolder = "processes"
 	binariesFolder  = "binaries"
 	listenersFolder = "listeners"
 	countsFolder    = "counts"
-
-	// Services that run as other users share the folder through its group.
-	folderMode = 0o770 | os.ModeSetgid // so that a service's files take the folder's group
-	fileMode   = 0o660
 )
 
 // A Config is what a host tells its services, as abi.Host explains. Zero values get defaults.
@@ -61,8 +59,6 @@ type Config struct {
 
 	// Monotonic, if not nil, stands in for CLOCK_MONOTONIC, in µs.
 	Monotonic func() int64
-	// Locks, if set, stands in for /proc/locks, which can take tens of milliseconds to read.
-	Locks string
 }
 
 func (c Config) withDefaults() Config {
@@ -71,7 +67,6 @@ func (c Config) withDefaults() Config {
 	c.MaxAhead = cmp.Or(c.MaxAhead, fleettime.MaxAhead)
 	c.RingSize = cmp.Or(c.RingSize, 64<<20)
 	c.FirstPort, c.LastPort = cmp.Or(c.FirstPort, 61000), cmp.Or(c.LastPort, 65535) // above the kernel's own range
-	c.Locks = cmp.Or(c.Locks, "/proc/locks")
 	if c.Monotonic == nil {
 		c.Monotonic = fleettime.Monotonic
 	}
@@ -92,10 +87,11 @@ type Dir struct {
 	page []byte
 	host *abi.Host // in page
 
-	pageFile fs.FileInfo
+	folders map[string]folder
+	opened  map[string]fs.FileInfo // the page and the folders, for intact
+	claims  claims
 
 	monotonic func() int64
-	locks     string
 
 	listed   []os.DirEntry // the listeners folder
 	listedAt time.Time     // its time of change then
@@ -114,7 +110,7 @@ func Open(path string, c Config) (*Dir, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Dir{path: path, boot: boot, monotonic: c.Monotonic, locks: c.Locks}
+	d := &Dir{path: path, boot: boot, monotonic: c.Monotonic, folders: map[string]folder{}, opened: map[string]fs.FileInfo{}}
 	if err := d.open(c); err != nil {
 		return nil, errors.Join(fmt.Errorf("host folder %s: %w", path, err), d.Close())
 	}
@@ -123,6 +119,9 @@ func Open(path string, c Config) (*Dir, error) {
 
 func (d *Dir) open(c Config) (err error) {
 	if err := makeFolder(d.path); err != nil {
+		return err
+	}
+	if err := d.checkContents(); err != nil {
 		return err
 	}
 	if d.lock, err = os.OpenFile(d.file(lockFile), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
@@ -135,11 +134,11 @@ func (d *Dir) open(c Config) (err error) {
 		return err
 	}
 	for _, folder := range []string{processesFolder, binariesFolder, listenersFolder, countsFolder} {
-		if err := makeFolder(d.file(folder)); err != nil {
+		if err := d.share(folder); err != nil {
 			return err
 		}
 	}
-	if err := d.hangBell(); err != nil {
+	if err := errors.Join(d.hangBell(), d.openClaims(c)); err != nil {
 		return err
 	}
 	// A power cut can leave the page short, or all zeros. No service has it mapped then.
@@ -152,6 +151,7 @@ func (d *Dir) open(c Config) (err error) {
 		h := (*abi.Host)(unsafe.Pointer(&page[0]))
 		h.Magic, h.ClockOffset = abi.HostMagic, cmp.Or(c.ClockOffset, time.Now().UnixMicro()-d.monotonic())
 		configure(h, c)
+		h.Claims = d.claims.recorded()
 		// A bookmark that has outlived its page would hide whatever else went with that.
 		if err := ignoreMissing(os.Remove(d.file(bookmarkFile))); err != nil {
 			return err
@@ -167,7 +167,10 @@ func (d *Dir) open(c Config) (err error) {
 		return err
 	}
 	defer f.Close()
-	if d.pageFile, err = f.Stat(); err != nil {
+	if d.opened[hostFile], err = f.Stat(); err != nil {
+		return err
+	}
+	if err := f.Chmod(fileMode); err != nil {
 		return err
 	}
 	if d.page, err = unix.Mmap(int(f.Fd()), 0, abi.HostSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
@@ -175,13 +178,13 @@ func (d *Dir) open(c Config) (err error) {
 	}
 	d.host = (*abi.Host)(unsafe.Pointer(&d.page[0]))
 	configure(d.host, c)
+	d.host.Claims = d.claims.recorded()
 	return nil
 }
 
 func configure(h *abi.Host, c Config) {
 	atomic.StoreUint64(&h.Secret, c.Secret)
 	atomic.StoreUint64(&h.ID, HostID(c.Name))
-	atomic.StoreInt64(&h.Claim, claimOf(c))
 	atomic.StoreUint64(&h.Cluster, c.Cluster)
 	atomic.StoreInt64(&h.MaxAhead, c.MaxAhead.Microseconds())
 	atomic.StoreInt64(&h.Epoch, c.Epoch.Microseconds())
@@ -207,7 +210,13 @@ func (d *Dir) Close() (err error) {
 	if d.lock != nil {
 		err = errors.Join(err, d.lock.Close())
 	}
-	d.page, d.host, d.lock = nil, nil, nil
+	if d.claims.file != nil {
+		err = errors.Join(err, d.claims.file.Close())
+	}
+	for _, f := range d.folders {
+		err = errors.Join(err, f.Close())
+	}
+	d.page, d.host, d.lock, d.claims.file, d.folders = nil, nil, nil, nil, nil
 	return err
 }
 
@@ -279,21 +288,6 @@ func (d *Dir) RaiseFloor(t int64) {
 	atomic.StoreInt64(&d.host.Floor, max(t, atomic.LoadInt64(&d.host.Floor)))
 }
 
-// Bookmark returns what SetBookmark last stored, or nil. It is not synced, and no more are the
-// rings that it describes, so it is not believed after the machine has restarted.
-func (d *Dir) Bookmark() ([]byte, error) {
-	b, err := os.ReadFile(d.file(bookmarkFile))
-	if b, thisBoot := bytes.CutPrefix(b, []byte(d.boot+"\n")); thisBoot {
-		return b, nil
-	}
-	return nil, ignoreMissing(err)
-}
-
-// SetBookmark replaces the bookmark, all at once.
-func (d *Dir) SetBookmark(b []byte) error {
-	return replace(d.file(bookmarkFile), append([]byte(d.boot+"\n"), b...))
-}
-
 // replace gives path new contents, so that a reader sees all of the old or all of the new.
 func replace(path string, contents []byte) error {
 	f, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path))
@@ -310,19 +304,6 @@ func replace(path string, contents []byte) error {
 	return nil
 }
 
-// openPlain opens a file that a service made, if it is an ordinary one: a link could lead to
-// anything that the agent may read, and a pipe would hang it.
-func openPlain(path string, flag int) (*os.File, error) {
-	f, err := os.OpenFile(path, flag|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
-	if err != nil {
-		return nil, err
-	}
-	if info, err := f.Stat(); err != nil || !info.Mode().IsRegular() {
-		return nil, errors.Join(fmt.Errorf("%s is not an ordinary file", path), f.Close())
-	}
-	return f, nil
-}
-
 // locked reports whether some process holds the lock on f. In doubt it does: silence is not death.
 func locked(f *os.File) bool {
 	if unix.Flock(int(f.Fd()), unix.LOCK_SH|unix.LOCK_NB) != nil {
@@ -337,13 +318,4 @@ func ignoreMissing(err error) error {
 		return nil
 	}
 	return err
-}
-
-// makeFolder makes a folder that the agent's group may write, whatever the umask. One that is
-// already there keeps the mode that the operator gave it.
-func makeFolder(path string) error {
-	if _, err := os.Stat(path); err == nil {
-		return nil
-	}
-	return errors.Join(os.MkdirAll(path, folderMode), os.Chmod(path, folderMode))
 }

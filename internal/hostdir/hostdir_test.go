@@ -154,7 +154,7 @@ func TestNothingLeadsOutOfTheFolder(t *testing.T) {
 	ok(t, os.Symlink("/etc/passwd", filepath.Join(d.Path(), "binaries", "link")))
 	ok(t, syscall.Mkfifo(filepath.Join(d.Path(), "binaries", "pipe"), 0o600))
 	for _, name := range []string{"link", "pipe", "../host", "", "."} {
-		if _, err := d.OpenBinary(name); err == nil {
+		if _, err := d.OpenBinary(1, name); err == nil {
 			t.Errorf("opened the binary %q", name)
 		}
 	}
@@ -205,9 +205,9 @@ func TestServicesInTheGroupCanUseTheFolderWhateverTheUmask(t *testing.T) {
 	d, err := hostdir.Open(filepath.Join(t.TempDir(), "host"), hostdir.Config{})
 	ok(t, err)
 	defer d.Close()
-	for _, name := range []string{".", "host", "bell", "processes", "binaries", "listeners"} {
+	for name, want := range map[string]os.FileMode{".": 0o050, "host": 0o040, "bell": 0o040, "processes": 0o030, "binaries": 0o030, "listeners": 0o030, "counts": 0o030} {
 		info, err := os.Stat(filepath.Join(d.Path(), name))
-		if ok(t, err); info.Mode()&0o060 != 0o060 {
+		if ok(t, err); info.Mode()&0o077 != want {
 			t.Errorf("%s has the mode %v", name, info.Mode())
 		}
 	}

@@ -5,70 +5,201 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
+	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sys/unix"
+
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// An orphan is a process whose ring was deleted under it. It goes on recording where no agent can
-// read, and goes on talking to others, so while one lives its host can promise nothing.
+// An orphan is a process that has a claim (see abi.ClaimKey) and no ring: it could not make one, or
+// its ring was deleted. It talks to others where no agent can see, so while one lives its host can
+// promise nothing.
 
 // ErrDeleted says that the folder is no longer the one that was opened.
 var ErrDeleted = errors.New("the host folder was deleted; start the agent again, and then the host's services")
 
-// intact fails if the host's page is gone. Rings that the agent never saw may have gone with it.
+// intact fails if the host's page or one of the folders is gone. Rings that the agent never saw may
+// have gone with it.
 func (d *Dir) intact() error {
-	now, err := os.Stat(d.file(hostFile))
-	if errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(now, d.pageFile) {
-		return ErrDeleted
-	}
-	return err
-}
-
-// claimOf returns a host's abi.Host Claim. Anyone may read it, so it is a hash.
-func claimOf(c Config) int64 { return int64(HostID(fmt.Sprint(c.Secret, " ", c.Name)) >> 2) }
-
-// Orphan returns the pid of one of the host's orphans, as that process knows it, or 0 if there is none.
-func (d *Dir) Orphan() (pid int, err error) {
-	// The kernel's list comes a page at a time, and skips an entry if another goes meanwhile.
-	const looks = 3
-	for range looks {
-		claims, err := d.claims()
-		// A ring that gets its name during one listing may be in it under neither.
-		for i := 0; i < 2 && err == nil && len(claims) > 0; i++ {
-			var entries []os.DirEntry
-			entries, err = os.ReadDir(d.file(processesFolder))
-			for _, e := range entries {
-				var id format.ProcessID
-				if name, isRing := strings.CutSuffix(e.Name(), ringSuffix); isRing && id.UnmarshalText([]byte(strings.TrimPrefix(name, "."))) == nil {
-					claims = slices.DeleteFunc(claims, func(length int64) bool { return uint32(length) == uint32(id) })
-				}
-			}
-		}
-		if err != nil {
-			return 0, err
-		}
-		if len(claims) > 0 {
-			return int(slices.Min(claims) >> 32), nil
+	for name, opened := range d.opened {
+		now, err := os.Lstat(d.file(name))
+		if errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(now, opened) {
+			return ErrDeleted
+		} else if err != nil {
+			return err
 		}
 	}
-	return 0, nil
+	return nil
 }
 
-// claims returns the length of each claim of this host's. The kernel shows locks of that sort to
-// every user, and in every namespace, as "1: OFDLCK ADVISORY READ -1 DEVICE:INODE FIRST LAST".
-func (d *Dir) claims() (lengths []int64, err error) {
-	locks, err := os.ReadFile(d.locks)
-	claim := atomic.LoadInt64(&d.host.Claim)
-	first := fmt.Sprintf(" %d ", claim)
-	for line := range strings.Lines(string(locks)) {
-		_, text, _ := strings.Cut(line, first)
-		if last, err := strconv.ParseInt(strings.TrimSpace(text), 10, 64); err == nil {
-			lengths = append(lengths, last-claim+1)
+// A Scope says whose claims to look for. Each includes those before it.
+type Scope int
+
+// The scopes.
+const (
+	Unrecorded Scope = iota // processes that were given this folder, and are not recorded
+	ThisFolder              // processes that record to this folder
+	ThisHost                // processes that record to any folder that a host of this name and fleet has had
+)
+
+// claims is the agent's end of the locks that abi.ClaimKey describes.
+type claims struct {
+	file *os.File // an eventfd
+	keys [ThisHost + 1][]abi.ClaimKey
+
+	mu     sync.Mutex
+	checks int64 // the length of the agent's own locks
+}
+
+// openClaims fails if locks on eventfds do not work as they do in Linux, as under some sandboxes.
+func (d *Dir) openClaims(c Config) error {
+	path, err := filepath.Abs(d.path)
+	if err != nil {
+		return err
+	}
+	resolved, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	var stat unix.Stat_t
+	if err := unix.Stat(path, &stat); err != nil {
+		return err
+	}
+	inode := abi.InodeKey(stat.Dev, stat.Ino)
+	byFolder := abi.ClaimKey(HostID(fmt.Sprint(c.Secret, " ", inode, " ", resolved)))
+	byName := abi.ClaimKey(HostID(fmt.Sprint(c.Secret, " ", c.Name)))
+	d.claims.keys = [...][]abi.ClaimKey{
+		Unrecorded: slices.Compact([]abi.ClaimKey{inode, abi.PathKey([]byte(path)), abi.PathKey([]byte(resolved))}),
+		ThisFolder: {byFolder},
+		ThisHost:   {byName},
+	}
+	if d.claims.file, err = eventFile(); err != nil {
+		return err
+	}
+	other, err := eventFile()
+	if err != nil {
+		return err
+	}
+	defer other.Close()
+	err = d.claims.checked()
+	if lock, findErr := findLock(other, inode.Watch(), 1); err != nil || findErr != nil || lock == nil {
+		return errors.Join(errors.New("this kernel does not share locks between eventfds, so services that cannot use the folder would go unnoticed"), err, findErr)
+	}
+	return nil
+}
+
+// recorded returns the keys that a recorded process claims.
+func (c *claims) recorded() [2]abi.ClaimKey {
+	return [...]abi.ClaimKey{c.keys[ThisFolder][0], c.keys[ThisHost][0]}
+}
+
+func eventFile() (*os.File, error) {
+	fd, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("eventfd", err)
+	}
+	return os.NewFile(uintptr(fd), "eventfd"), nil
+}
+
+// findLock returns one of the locks that others hold on a range, or nil.
+func findLock(f *os.File, start, length int64) (*unix.Flock_t, error) {
+	lock := &unix.Flock_t{Type: unix.F_WRLCK, Start: start, Len: length}
+	if err := unix.FcntlFlock(f.Fd(), unix.F_OFD_GETLK, lock); err != nil || lock.Type == unix.F_UNLCK {
+		return nil, os.NewSyscallError("fcntl", err)
+	}
+	return lock, nil
+}
+
+// checked tells the processes that are waiting for it that a check has ended.
+func (c *claims) checked() error {
+	c.checks = c.checks%(abi.ClaimTags-1) + 1
+	for _, key := range c.keys[Unrecorded] {
+		held := unix.Flock_t{Type: unix.F_RDLCK, Start: key.Watch(), Len: c.checks}
+		rest := unix.Flock_t{Type: unix.F_UNLCK, Start: key.Watch() + c.checks, Len: abi.ClaimTags - c.checks} // once the length wraps around
+		fd := c.file.Fd()
+		if err := errors.Join(unix.FcntlFlock(fd, unix.F_OFD_SETLK, &held), unix.FcntlFlock(fd, unix.F_OFD_SETLK, &rest)); err != nil {
+			return err
 		}
 	}
-	return lengths, ignoreMissing(err) // some sandboxes have no such list
+	return nil
 }
+
+// foreignLock is the tag of a lock that is not a claim, and that may hide or prevent one.
+const foreignLock = -1
+
+// tags appends the tags, from first up to end, that are claimed under a key.
+func (c *claims) tags(found []int64, key abi.ClaimKey, first, end int64) ([]int64, error) {
+	const most = 1 << 16
+	if first == end || len(found) > most {
+		return found, nil
+	}
+	lock, err := findLock(c.file, key.Start()+first, end-first)
+	if lock == nil {
+		return found, err
+	}
+	if lock.Len != 1 {
+		return append(found, foreignLock), nil
+	}
+	tag := lock.Start - key.Start()
+	if found, err = c.tags(append(found, tag), key, first, tag); err != nil {
+		return nil, err
+	}
+	return c.tags(found, key, tag+1, end)
+}
+
+// held reports whether a process has a claim. In doubt it has.
+func (c *claims) held(id format.ProcessID) bool {
+	return slices.ContainsFunc(slices.Concat(c.keys[Unrecorded], c.keys[ThisFolder]), func(key abi.ClaimKey) bool {
+		lock, err := findLock(c.file, key.Start()+abi.ClaimTag(uint64(id)), 1)
+		return err != nil || lock != nil && lock.Len == 1
+	})
+}
+
+// CheckClaims looks for an orphan. If there is one, Sighting changes.
+func (d *Dir) CheckClaims(scope Scope) error {
+	c := &d.claims
+	c.mu.Lock() // which also keeps a ring from being removed between the two steps below
+	defer c.mu.Unlock()
+	var tags []int64
+	for _, key := range slices.Concat(c.keys[:scope+1]...) {
+		var err error
+		if tags, err = c.tags(tags, key, 0, abi.ClaimTags); err != nil {
+			return err
+		}
+	}
+	if len(tags) == 0 {
+		return c.checked()
+	}
+	// A ring has its name before its process has a claim.
+	rings, _, err := d.List()
+	if err != nil {
+		return err
+	}
+	hasRing := map[int64]bool{}
+	for _, id := range rings {
+		hasRing[abi.ClaimTag(uint64(id))] = true
+	}
+	if tags = slices.DeleteFunc(tags, func(tag int64) bool { return hasRing[tag] }); len(tags) > 0 {
+		var pid uint32
+		if lock, _ := findLock(c.file, abi.PidLock(slices.Max(tags)), 1); lock != nil { // the pid is only for the message
+			pid = uint32(lock.Len)
+		}
+		atomic.StoreUint64(&d.host.Sighting, uint64(d.Sighting()>>32+1)<<32|uint64(pid))
+	}
+	return c.checked()
+}
+
+// A Sighting stands for the latest check that found an orphan. It is kept in the folder, and so
+// outlasts both the orphan and the agent.
+type Sighting uint64
+
+// Sighting returns the latest, or 0.
+func (d *Dir) Sighting() Sighting { return Sighting(atomic.LoadUint64(&d.host.Sighting)) }
+
+// Pid is that of the orphan, in its own namespace, or 0 if it is not known.
+func (s Sighting) Pid() int { return int(uint32(s)) }

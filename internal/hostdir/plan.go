@@ -46,8 +46,8 @@ func (d *Dir) SetPlan(rules []abi.Rule) error {
 
 func (d *Dir) hangBell() error {
 	err := unix.Mkfifo(d.file(bellFile), fileMode)
-	if errors.Is(err, fs.ErrExist) {
-		return nil
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
 	}
-	return errors.Join(err, os.Chmod(d.file(bellFile), fileMode)) // whatever the umask
+	return os.Chmod(d.file(bellFile), fileMode) // whatever the umask
 }

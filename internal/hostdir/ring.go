@@ -24,10 +24,11 @@ import (
 type Ring struct {
 	format.Process // without Host and Cluster
 
-	// Stale says that the ring is from before the machine last started, so any of it may be lost.
+	// Stale says that the ring does not bear this boot's id. If it is from before the machine last
+	// started, any of it may be lost; but a service in a container may read another id, or none.
 	Stale bool
 
-	path   string
+	dir    *Dir
 	file   *os.File
 	page   []byte
 	header *abi.Ring // in page
@@ -38,16 +39,18 @@ type Ring struct {
 // OpenRing opens the ring of a process. One that holds nonsense opens too, since its process must
 // still be accounted for, and reports the damage when it is read.
 func (d *Dir) OpenRing(id format.ProcessID) (*Ring, error) {
-	r := &Ring{Process: format.Process{ID: id, Name: "unknown"}, path: d.file(processesFolder, id.String()+ringSuffix)}
+	r := &Ring{Process: format.Process{ID: id, Name: "unknown"}, dir: d}
 	var err error
-	if r.file, err = openPlain(r.path, os.O_RDWR); err != nil {
-		if errors.Is(err, fs.ErrPermission) {
-			err = fmt.Errorf("%w; run the agent as the services' user, or in their group", err)
-		}
+	r.file, err = d.folders[processesFolder].open(id.String()+ringSuffix, os.O_RDWR)
+	// Its owner can bring these about, and must not keep the agent from the other rings.
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, errNotPlain) || errors.Is(err, unix.EWOULDBLOCK) || errors.Is(err, unix.ETXTBSY) {
+		r.damage = errors.New("the agent may not open its ring, and it must be restarted")
+		return r, nil
+	} else if err != nil {
 		return nil, err
 	}
 	if r.page, err = unix.Mmap(int(r.file.Fd()), 0, abi.RingHeader, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
-		return nil, errors.Join(fmt.Errorf("mapping %s: %w", r.path, err), r.file.Close())
+		return nil, errors.Join(fmt.Errorf("mapping %s: %w", r.file.Name(), err), r.file.Close())
 	}
 	r.header = (*abi.Ring)(unsafe.Pointer(&r.page[0]))
 	r.touch(func(h *abi.Ring) {
@@ -95,7 +98,7 @@ func (r *Ring) touch(f func(*abi.Ring)) {
 }
 
 // Alive reports whether the process may yet commit an event.
-func (r *Ring) Alive() bool { return locked(r.file) }
+func (r *Ring) Alive() bool { return r.file != nil && locked(r.file) || r.dir.claims.held(r.ID) }
 
 // RaiseFloor makes the process stamp above t whatever a later State does not include.
 func (r *Ring) RaiseFloor(t int64) {
@@ -216,9 +219,15 @@ func (r *Ring) Release(position uint64) {
 
 // Close lets go of the ring.
 func (r *Ring) Close() error {
-	r.damage = fs.ErrClosed
+	if r.damage = fs.ErrClosed; r.file == nil {
+		return nil
+	}
 	return errors.Join(unix.Munmap(r.page), r.file.Close())
 }
 
 // Remove closes the ring and deletes it.
-func (r *Ring) Remove() error { return errors.Join(r.Close(), ignoreMissing(os.Remove(r.path))) }
+func (r *Ring) Remove() error {
+	r.dir.claims.mu.Lock()
+	defer r.dir.claims.mu.Unlock()
+	return errors.Join(r.Close(), r.dir.folders[processesFolder].remove(r.ID.String()+ringSuffix))
+}

@@ -97,7 +97,8 @@ func Run(cmd *exec.Cmd, o Options) (result Result, err error) {
 		return result, err
 	}
 	defer func() { err = errors.Join(err, dir.Close()) }()
-	collector, err := collect.New(dir, w, collect.Config{Host: local, Cluster: local, Joined: dir.Now()})
+	began := dir.Now()
+	collector, err := collect.New(dir, w, collect.Config{Host: local, Cluster: local, Joined: began})
 	if err != nil {
 		return result, err
 	}
@@ -122,7 +123,8 @@ func Run(cmd *exec.Cmd, o Options) (result Result, err error) {
 	if err != nil {
 		return result, fmt.Errorf("collecting the end of the recording: %w", err)
 	}
-	if holes := window.Plan(w.Summaries(), window.Span{To: through}).Holes; o.UntilHole && len(holes) > 0 {
+	unrecorded := unpromised(w.Summaries(), began)
+	if holes := append(window.Plan(w.Summaries(), window.Span{To: through}).Holes, unrecorded...); o.UntilHole && len(holes) > 0 {
 		first := slices.MinFunc(holes, func(a, b window.Hole) int { return a.From.Compare(b.From) })
 		result.EndedBy, through = &first, first.From.UnixMicro()-1
 		if len(window.Plan(w.Summaries(), window.Span{To: through}).Processes) == 0 {
@@ -130,12 +132,37 @@ func Run(cmd *exec.Cmd, o Options) (result Result, err error) {
 		}
 	}
 	if result.Manifest, err = plan(w.Summaries(), through, cmd, o.FromCheckpoint); err != nil {
+		if len(unrecorded) > 0 {
+			err = errors.New(unrecorded[0].Cause)
+		}
 		return result, err
+	}
+	for _, h := range unrecorded {
+		if h.From.UnixMicro() <= result.Manifest.To && h.To.UnixMicro() >= result.Manifest.From {
+			result.Manifest.Holes = append(result.Manifest.Holes, h)
+		}
 	}
 	if result.Bytes, err = w.Finish(result.Manifest); err != nil {
 		return result, err
 	}
 	return result, w.Sync()
+}
+
+// unpromised returns as holes the time that the collector passed without a promise, because a process
+// ran that had no ring.
+func unpromised(summaries []*format.Summary, promised int64) (holes []window.Hole) {
+	for _, s := range summaries {
+		if s.Since > promised && s.Lost != "" {
+			from, to := time.UnixMicro(promised+1).UTC(), time.UnixMicro(s.Since).UTC()
+			if n := len(holes); n > 0 && holes[n-1].To.UnixMicro() == promised {
+				holes[n-1].To = to
+			} else {
+				holes = append(holes, window.Hole{Process: "unknown", From: from, To: to, Cause: s.Lost})
+			}
+		}
+		promised = max(promised, s.Time)
+	}
+	return holes
 }
 
 // temporaryFolder makes a host folder, in memory if it can.

@@ -3,6 +3,7 @@
 package hostdirtest
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -35,6 +36,7 @@ type Process struct {
 	time int64
 
 	monotonic func() int64
+	unclaim   func()
 }
 
 // Start makes a process in the host folder dir, and commits its Start. It lives until it is
@@ -244,16 +246,33 @@ func (p *Process) Exit(code int) abi.Record {
 	return p.Add(abi.Record{Kind: abi.Exit, Op: abi.OpExit, Result: int64(code)})
 }
 
-// Claim takes the lock that shows the process to be alive even if its ring is deleted. The whole
-// machine sees it, so no other test's host may have the same name and secret.
-func (p *Process) Claim() {
-	claim := unix.Flock_t{Type: unix.F_RDLCK, Start: p.host.Claim, Len: abi.ClaimLength(p.Header.Pid, uint64(p.ID))}
-	p.must(unix.FcntlFlock(p.file.Fd(), unix.F_OFD_SETLK, &claim))
+// Claim takes the locks that show the process to be alive even if its ring is deleted. The whole
+// machine sees them, so no other test's host may have the same name and secret.
+func (p *Process) Claim() { p.unclaim = Claim(p.t, p.ID, p.host.Claims[:]...) }
+
+// Claim takes a process's claim on some keys, until release is called or the test ends.
+func Claim(t testing.TB, id format.ProcessID, keys ...abi.ClaimKey) (release func()) {
+	t.Helper()
+	fd, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
+	lock := func(kind int16, start, length int64) {
+		if err := errors.Join(err, unix.FcntlFlock(uintptr(fd), unix.F_OFD_SETLK, &unix.Flock_t{Type: kind, Start: start, Len: length})); err != nil {
+			t.Fatal(err)
+		}
+	}
+	tag := abi.ClaimTag(uint64(id))
+	lock(unix.F_RDLCK, abi.PidLock(tag), int64(os.Getpid()))
+	for _, key := range keys {
+		lock(unix.F_RDLCK, key.Start()+tag, 1)
+	}
+	t.Cleanup(func() { _ = unix.Close(fd) })
+	return func() { lock(unix.F_UNLCK, 0, 0) }
 }
 
 // Kill is death without a word.
 func (p *Process) Kill() {
-	p.must(unix.FcntlFlock(p.file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK}))
+	if p.unclaim != nil {
+		p.unclaim()
+	}
 	p.unlock(p.file)
 }
 

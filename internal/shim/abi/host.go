@@ -3,8 +3,12 @@ package abi
 // A service and its agent never talk. They share a host folder, best kept on tmpfs, which
 // outlives both; so either may start, stop or die at any instant without the other.
 // Only a folder that no agent has yet made holds a service up: it waits ten seconds for one, and
-// then says so and runs as stock Go. It leaves a Ring with UnrecordedMagic, no bytes, and the
-// reason in LostCause, so that its life is a hole.
+// then says so and runs as stock Go. A process that is not recorded takes a claim (see ClaimKey), so
+// that its life is a hole. If it can, it also leaves a Ring with UnrecordedMagic, no bytes, and the
+// reason in LostCause.
+//
+// Only the agent may write to the folder itself. In the folders inside it, a file can be opened by
+// its owner and the agent alone, except that every service may read a Listener.
 //
 //	host                     a Host, written by the agent and mapped by every service
 //	bell                     a named pipe that nobody empties; the agent writes to it when the Plan changes
@@ -20,11 +24,11 @@ package abi
 // holds the lock until it dies. The writer of an image locks the part file before the
 // Checkpoint record exists; so no image, with neither its part nor a draft locked, is a lost checkpoint.
 // That writer also copies the binary, if the folder lacks it, before it names the image.
-// A process also locks a range of its ring that says whose it is (see Host.Claim). The kernel lists
-// that lock even if the ring is deleted, so an agent knows when it cannot speak for the whole host.
+// A process also takes a claim, which outlasts its ring, so an agent knows when it cannot speak for the whole host.
 // Files whose names begin with a dot are still being made.
 
-// The environment of a service. The shim removes these, so that children do not inherit them.
+// The environment of a service. The shim removes these, so that children do not inherit them, and
+// puts them back if the process replaces its own program.
 const (
 	EnvHost    = "REPRISE_HOST"    // the host folder; without it the service runs as stock Go
 	EnvProcess = "REPRISE_PROCESS" // the process's name; by default, that of its binary
@@ -106,17 +110,15 @@ type Host struct {
 	// namespace, so to a process in another, such as a pod's, every peer is outside.
 	Network uint64
 
-	// Claim is where the range begins on which each process holds a read lock, of the sort that belongs
-	// to its open ring. It is this host's alone. ClaimLength gives the rest.
-	Claim int64
+	// Claims are the keys that a recorded process claims: this folder's, and this host's in any folder.
+	Claims [2]ClaimKey
+	// Sighting is the agent's note of the latest process that it found with a claim and no ring.
+	Sighting uint64
 
 	// When ClockOffset takes a far step back, SetBack rises, to Floor at least; and when it takes one
 	// forward, Leapt is the time that it comes to. Each is written before its step.
 	SetBack, Leapt int64
 }
-
-// ClaimLength returns the length of a process's claim, which is all that there is room to say of it.
-func ClaimLength(pid, process uint64) int64 { return int64(pid<<32 | uint64(uint32(process))) }
 
 // NetworkFile stands for the network namespace of whoever looks at it.
 const NetworkFile = "/proc/self/ns/net"
@@ -187,6 +189,9 @@ type Ring struct {
 	TagBytes     uint64 // bytes that tags added to what was sent
 	TaggedWrites uint64
 	Vitals
+
+	// User owns the images that the process now writes. At first it is the owner of the ring's file.
+	User uint64
 }
 
 // An OutputFile says where a process's output goes, if that is a regular file.

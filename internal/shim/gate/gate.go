@@ -24,12 +24,26 @@ const (
 func Record(setup *port.Setup) bool {
 	// The gate itself needs AVX and SSE4.2.
 	const needed = 1<<28 | 1<<27 | 1<<20
-	if port.Features()&needed != needed || !open(port.Live) {
+	kernel.FillStandard()
+	why := live.Hindrance()
+	if port.Features()&needed != needed {
+		why = "the processor lacks AVX or SSE4.2"
+	} else if why == "" && !open(port.Live) {
+		why = "there is not enough address space"
+	}
+	if why != "" {
+		live.Decline(setup, why)
 		return false
 	}
 	c := port.Call{Op: port.OpOpen, Args: [6]uintptr{kernel.Addr(setup)}}
 	Ask(&c)
 	return c.Result == 0
+}
+
+// Refuse makes a hole of the life of a privileged process that was given a host folder.
+func Refuse(hostPath uintptr) {
+	kernel.FillStandard()
+	live.DeclinePrivileged(hostPath)
 }
 
 // Follow starts the tape driver. It does not return: the process becomes the one in the image.

@@ -50,7 +50,6 @@ const (
 	SysFlock             = 73
 	SysFtruncate         = 77
 	SysReadlink          = 89
-	SysFchmod            = 91
 	SysGettimeofday      = 96
 	SysSetpgid           = 109
 	SysSigaltstack       = 131
@@ -66,11 +65,9 @@ const (
 	SysEpollWait         = 232
 	SysEpollCtl          = 233
 	SysOpenat            = 257
-	SysMkdirat           = 258
 	SysFstatat           = 262
 	SysUnlinkat          = 263
 	SysRenameat          = 264
-	SysFchmodat          = 268
 	SysFaccessat         = 269
 	SysSplice            = 275
 	SysFallocate         = 285
@@ -99,6 +96,7 @@ const (
 	EBADF        = 9
 	EAGAIN       = 11
 	ENOMEM       = 12
+	EEXIST       = 17
 	EINVAL       = 22
 	EPIPE        = 32
 	ENOSYS       = 38
@@ -116,12 +114,15 @@ const (
 	OWriteOnly = 0x1
 	OReadWrite = 0x2
 	OCreate    = 0x40
+	OExclusive = 0x80
 	OTruncate  = 0x200
 	OAppend    = 0x400
 	ONonblock  = 0x800
 	ODataSync  = 0x1000
 	ODirect    = 0x4000
+	ONoFollow  = 0x20000
 	OCloexec   = 0x80000
+	OPath      = 0x200000
 
 	AtFDCWD = -100
 
@@ -223,14 +224,15 @@ type EpollEvent struct {
 
 // A Stat describes a file.
 type Stat struct {
-	Dev, Inode, _ uint64
-	Mode          uint32
-	_             [5]uint32
-	Size          int64
-	_, Blocks     int64
-	_             Timespec
-	Modified      Timespec
-	_             [5]int64
+	Dev, Inode, Links uint64
+	Mode              uint32
+	User, Group       uint32
+	_                 [3]uint32
+	Size              int64
+	_, Blocks         int64
+	_                 Timespec
+	Modified          Timespec
+	_                 [5]int64
 }
 
 // Option reads an integer option of a socket. It is negative if the descriptor is no socket.
@@ -249,7 +251,7 @@ func SetOption(fd int64, level, name uintptr, value int32) {
 
 // A ReadLock is a struct flock for a shared lock on a range of a file.
 type ReadLock struct {
-	_             [2]int16 // F_RDLCK and SEEK_SET are both 0
+	Type, _       int16 // F_RDLCK and SEEK_SET are both 0
 	Start, Length int64
 	_             int32
 }

@@ -8,7 +8,7 @@ type Tracker struct{ faults, pagemap int64 }
 // Open reports whether the kernel offers tracking. It must come before any privilege is dropped.
 func (t *Tracker) Open() bool {
 	const handshake, version, asynchronous = 0xc018aa3f, 0xaa, 1 << 15
-	if !survivesTracking() {
+	if !Survives(SysUserfaultfd) {
 		return false
 	}
 	api := [3]uint64{version, asynchronous}
@@ -24,22 +24,6 @@ func (t *Tracker) Open() bool {
 func userfaultfd() int64 {
 	const userModeOnly = 1
 	return Call3(SysUserfaultfd, OCloexec|userModeOnly, 0, 0)
-}
-
-// survivesTracking has a child try first, where a filter might answer the call by killing.
-func survivesTracking() bool {
-	const getSeccomp = 21
-	if Call3(SysPrctl, getSeccomp, 0, 0) <= 0 {
-		return true
-	}
-	child := Call3(SysClone, 0, 0, 0)
-	if child == 0 {
-		Call3(SysPrctl, SetDumpable, 0, 0)
-		userfaultfd()
-		Exit(0)
-	}
-	var status int32
-	return child > 0 && Call(SysWait4, uintptr(child), Addr(&status), WaitForClone, 0, 0, 0) == child && status == 0
 }
 
 // Descriptors are the two that t uses.

@@ -42,13 +42,33 @@ func (t *Text) Bytes() []byte { return t.bytes[:t.n] }
 func (t *Text) C() uintptr { return Addr(&t.bytes) }
 
 // Open opens the file that t names, relative to a folder. Children do not inherit it.
+//
+// Other users can put anything in a host folder. So a relative name is never followed if it is a
+// link, nor waited for if it is a pipe; and OCreate takes an existing file only if it is Own.
 func (t *Text) Open(folder int64, flags uintptr) int64 {
-	const shared = 0o660 // with the agent, which may be another user of the folder's group
-	fd := Call(SysOpenat, uintptr(folder), t.C(), flags|OCloexec, shared, 0, 0)
-	if flags&OCreate != 0 {
-		Call3(SysFchmod, uintptr(fd), shared, 0) // whatever the umask
+	const mode = 0o660 // the folder's default ACL narrows this to the owner and the agent
+	if flags |= OCloexec; t.bytes[0] != '/' {
+		flags |= ONoFollow | ONonblock
+	}
+	if flags&OCreate == 0 {
+		return Call3(SysOpenat, uintptr(folder), t.C(), flags)
+	}
+	fd := Call(SysOpenat, uintptr(folder), t.C(), flags|OExclusive, mode, 0, 0)
+	if fd != -EEXIST {
+		return fd
+	}
+	fd = Call(SysOpenat, uintptr(folder), t.C(), flags&^OTruncate, mode, 0, 0)
+	if fd >= 0 && (!Own(fd) || flags&OTruncate != 0 && Call3(SysFtruncate, uintptr(fd), 0, 0) != 0) {
+		Close(fd)
+		return -EPERM
 	}
 	return fd
+}
+
+// Own reports whether a descriptor is of an ordinary file of the process's user, with no second name.
+func Own(fd int64) bool {
+	var stat Stat
+	return Call3(SysFstat, uintptr(fd), Addr(&stat), 0) == 0 && stat.Mode&ModeFormat == ModeRegular && stat.User == User() && stat.Links <= 1
 }
 
 // Exists reports whether the folder holds the file that t names.
@@ -67,11 +87,4 @@ func Open(folder int64, path string, flags uintptr) int64 {
 	var t Text
 	t.Add(path)
 	return t.Open(folder, flags)
-}
-
-// MakeFolder makes a folder, if there is none, for its group to share. Path is a C string.
-func MakeFolder(in int64, path uintptr) {
-	if Call3(SysMkdirat, uintptr(in), path, 0o770) == 0 {
-		Call3(SysFchmodat, uintptr(in), path, 0o2770) // whatever the umask; what is made in it takes its group
-	}
 }

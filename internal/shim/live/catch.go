@@ -16,7 +16,8 @@ func (d *driver) startCopier(began int64) {
 	}
 	c.state, c.abandoned, c.remaps, c.count, c.net = copying, 0, d.remaps(), 0, 0
 	k.misses, k.resume = 0, 0
-	stood := standBack()
+	ring().User = uint64(kernel.User())
+	stood := d.standBack()
 	k.copying = c.thread.Start(copyAhead)
 	stepForward(stood)
 	d.stalled(abi.ByCopier, began)

@@ -26,6 +26,8 @@ type checkpoints struct {
 	writer  int64 // the child that is writing an image, if any
 	askedAt int64
 
+	mayStandBack bool // no seccomp filter forbids a change of scheduling policy
+
 	tracker  kernel.Tracker
 	tracked  bool
 	copying  bool  // there is a copier
@@ -46,7 +48,9 @@ const (
 )
 
 func (k *checkpoints) open(setup *port.Setup) {
-	k.tracked = setup.Fork == 0 && k.tracker.Open()
+	const mirrorSize = uint64(len(abi.Memory{})+1) * abi.MirrorStride
+	k.tracked = setup.Fork == 0 && kernel.Limit(kernel.LimitFileSize) >= mirrorSize && k.tracker.Open()
+	k.mayStandBack = kernel.Survives(kernel.SysSchedGetscheduler, kernel.SysSchedSetscheduler)
 	if k.allowed = min(kernel.Decimal(kernel.CString(setup.Pause)), 3600e3) * 1e6; k.allowed == 0 {
 		k.allowed = abi.MaxStall
 	}

@@ -29,7 +29,9 @@ func (d *driver) awaitPlans() {
 		d.poller.add(bell, kernel.EpollEvent{Events: kernel.PollIn | kernel.EpollEdge, Source: fromAgent})
 	}
 	if fd := d.openCounts(0); fd >= 0 {
-		kernel.Read(fd, kernel.BytesOf(&f.earlier))
+		if kernel.Own(fd) {
+			kernel.Read(fd, kernel.BytesOf(&f.earlier))
+		}
 		kernel.Close(fd)
 	}
 }

@@ -13,6 +13,7 @@ func (d *driver) forkCheckpoint(c *port.Call, size, began int64) {
 	if !ok {
 		return
 	}
+	ring().User = uint64(kernel.User())
 	part := d.imageName(seq, ".part")
 	fd := part.Open(d.folder, kernel.OWriteOnly|kernel.OCreate)
 	if fd < 0 && k.taken {
@@ -37,7 +38,7 @@ func (d *driver) forkCheckpoint(c *port.Call, size, began int64) {
 
 // forkWriter starts a child that has no exit signal, so the service's own SIGCHLD and wait never see it.
 func (d *driver) forkWriter(fd int64, seq uint64) {
-	stood := standBack()
+	stood := d.standBack()
 	pid := kernel.Call3(kernel.SysClone, 0, 0, 0)
 	if pid == 0 {
 		d.writeImage(fd, seq)
@@ -98,9 +99,9 @@ func closeAllBut(kept ...int64) {
 
 // standBack makes this a thread that never takes a core from another by waking, unless its operator
 // has chosen it a policy. A helper that is started meanwhile stays so, and cannot run first on our core.
-func standBack() (stood bool) {
+func (d *driver) standBack() (stood bool) {
 	const batch = 3
-	return kernel.Call3(kernel.SysSchedGetscheduler, 0, 0, 0) == 0 && setPolicy(batch)
+	return d.checkpoints.mayStandBack && kernel.Call3(kernel.SysSchedGetscheduler, 0, 0, 0) == 0 && setPolicy(batch)
 }
 
 func stepForward(stood bool) {
@@ -178,25 +179,39 @@ func writeRun(fd int64, run abi.Span) bool {
 
 const ownBinary = "/proc/self/exe"
 
-// binaryName names the running binary by its build id and size, without reading it all.
-func binaryName() (t kernel.Text) {
-	var path kernel.Text
-	var stat kernel.Stat
-	path.Add(ownBinary)
-	kernel.Call3(kernel.SysStat, path.C(), kernel.Addr(&stat), 0)
-	t.AddHex(port.TextSum(), 8)
+// nameBinary names the running binary by two hashes of all its bytes, and by the user who copies it.
+// Nothing less tells builds apart: a reproducible one has no build id, and a fixed time of change.
+func (d *driver) nameBinary() {
+	const block = 64 << 10
+	words := kernel.At[[block / 8]uint64](kernel.Addr(&d.stage.Payload))
+	bytes := kernel.BytesOf(words)
+	var size, even, odd uint64
+	var crc uint32
+	fd := kernel.Open(0, ownBinary, 0)
+	for n := kernel.Read(fd, bytes); n > 0; n = kernel.Read(fd, bytes) {
+		clear(bytes[n:])
+		size, crc = size+uint64(n), kernel.CRC(crc, bytes[:n])
+		for i := 0; i < len(words); i += 2 {
+			even, odd = abi.Mix(even, words[i]), abi.Mix(odd, words[i+1])
+		}
+	}
+	kernel.Close(fd)
+	t := &d.binary
+	t.AddHex(even, 16)
+	t.AddHex(odd, 16)
+	t.AddHex(uint64(crc), 8)
 	t.Add("-")
-	t.AddHex(uint64(stat.Size), 10)
+	t.AddDecimal(size)
 	t.Add("-")
-	t.AddHex(uint64(stat.Modified.Sec*1e9+stat.Modified.Nsec), 16)
-	return t
+	t.AddDecimal(ring().User)
+	copy(ring().Binary[:], t.Bytes())
 }
 
 // copyBinary leaves the binary in the host folder, since a deploy may replace the original,
 // and the process may be gone, before the agent next looks.
 func (d *driver) copyBinary() bool {
 	var name, part kernel.Text
-	binary := binaryName()
+	binary := &d.binary
 	name.Add("binaries/")
 	name.AddBytes(binary.Bytes())
 	if name.Exists(d.folder) {

@@ -33,7 +33,10 @@ type driver struct {
 	ownPoller bool // the service has an epoll of its own, which would not see staged bytes
 	setup     port.Setup
 	folder    int64 // the host folder
-	born      int64 // when the log began, by the monotonic clock
+	path      hostPath
+	alive     claim
+	binary    kernel.Text // the name of the binary's copy
+	born      int64       // when the log began, by the monotonic clock
 
 	clock       clock
 	log         log

@@ -64,8 +64,6 @@ func (l *log) create(folder int64, setup *port.Setup) bool {
 	r := ring()
 	r.Magic, r.Size, r.Features, r.SetBack = abi.RingMagic, l.size, l.features, load(&host().SetBack)
 	l.label(r, setup)
-	claim := kernel.ReadLock{Start: host().Claim, Length: abi.ClaimLength(r.Pid, l.process)}
-	kernel.Call3(kernel.SysFcntl, fd, kernel.FOpenSetLock, kernel.Addr(&claim)) // it matters only if the ring is deleted
 	return true
 }
 
@@ -74,8 +72,7 @@ func (l *log) label(r *abi.Ring, setup *port.Setup) {
 	r.Process, r.Pid = l.process, uint64(kernel.Call3(kernel.SysGetpid, 0, 0, 0))
 	copy(r.Name[:], kernel.CString(setup.Name))
 	copy(r.Service[:], kernel.CString(setup.Service))
-	binary := binaryName()
-	copy(r.Binary[:], binary.Bytes())
+	r.User = uint64(kernel.User())
 	if boot := kernel.Open(0, "/proc/sys/kernel/random/boot_id", 0); boot >= 0 {
 		kernel.Read(boot, r.Boot[:36])
 		kernel.Close(boot)

@@ -6,57 +6,46 @@ import (
 	"reprise.dev/reprise/internal/shim/port"
 )
 
+// Hindrance returns why the limits on the process rule out recording, or "". It comes before the
+// driver has any memory, since the service may need all that it is allowed.
+func Hindrance() string {
+	const reserved = port.Size + copierSize + maxWorkers*workerSize + maxBuffers*bufferSize + maxSockets*abi.PageSize
+	if min(kernel.Limit(kernel.LimitAddressSpace), kernel.Limit(kernel.LimitData)) < 8*reserved {
+		return "its address space is limited (LimitAS or LimitDATA)"
+	}
+	if !kernel.Survives(kernel.SysFallocate, kernel.SysFtruncate, kernel.SysSendfile, kernel.SysSignalfd, kernel.SysSetpgid, kernel.SysCloseRange, kernel.SysFstatfs) {
+		return "its seccomp filter forbids calls that recording needs; allow @system-service"
+	}
+	return ""
+}
+
 // open takes all that recording needs, before the runtime has started. If anything is missing
 // it says so, and the service runs as stock Go, with its whole life a hole.
 func (d *driver) open(setup *port.Setup) int64 {
 	d.setup = *setup
 	d.clock.vdso = setup.Clock
+	d.path.set(setup.Host)
 	why := d.openHost()
 	switch {
 	case why != "":
+	case kernel.Limit(kernel.LimitFileSize) < abi.RingHeader+host().RingSize:
+		why = "the limit on the size of its files (LimitFSIZE) is less than a ring"
 	case !mapAside(copierAt, copierSize) || !mapAside(workersAt, maxWorkers*workerSize) ||
 		!mapAside(buffersAt, maxBuffers*bufferSize) || !mapAside(controlsAt, maxSockets*abi.PageSize):
 		why = "there is not enough address space"
-	case !d.poller.open():
-		why = "epoll is not available"
+	case !d.poller.open() || !d.alive.open():
+		why = "epoll or eventfd is not available"
 	case !d.log.create(d.folder, setup):
 		why = "no ring can be made there"
 	default:
+		d.nameBinary()
 		d.checkpoints.open(setup)
 		d.clock.read()
 		return 0
 	}
-	var t kernel.Text
-	t.Add("reprise: not recording to ")
-	t.AddBytes(kernel.CString(setup.Host))
-	t.Add(": ")
-	t.Add(why)
-	t.Add("\n")
-	kernel.WriteAll(2, t.Bytes())
-	d.confess(why)
+	kernel.Close(d.folder)
+	Decline(setup, why)
 	return -1
-}
-
-// confess leaves the agent a ring with no events, which says why. Without it, windows would be
-// sealed as though the process had never run. The file stays open, and so locked, until it dies.
-func (d *driver) confess(why string) {
-	kernel.MakeFolder(kernel.AtFDCWD, d.setup.Host)
-	if d.folder = kernel.Call3(kernel.SysOpen, d.setup.Host, kernel.OCloexec, 0); d.folder < 0 || !d.log.chooseID() {
-		return
-	}
-	var processes kernel.Text
-	processes.Add(processesFolder)
-	kernel.MakeFolder(d.folder, processes.C())
-
-	r := kernel.At[abi.Ring](kernel.Addr(&d.stage.Payload))
-	*r = abi.Ring{Magic: abi.UnrecordedMagic}
-	d.log.label(r, &d.setup)
-	copy(r.LostCause[:], why)
-	hidden, shown := d.log.name("."), d.log.name("")
-	fd := hidden.Open(d.folder, kernel.OReadWrite|kernel.OCreate)
-	kernel.Call3(kernel.SysFlock, uintptr(fd), kernel.LockExclusive, 0)
-	kernel.WriteAll(fd, kernel.BytesOf(r)) // if there is no room, an empty file is a hole too
-	hidden.Rename(d.folder, &shown)
 }
 
 // awaitHost opens the host folder and its page. After a reboot a service may start before its
@@ -64,7 +53,7 @@ func (d *driver) confess(why string) {
 func (d *driver) awaitHost() (page int64) {
 	const patience, poll = 10_000_000, 20_000 // in µs
 	for waited := 0; ; waited += poll {
-		d.folder = kernel.Call3(kernel.SysOpen, d.setup.Host, kernel.OCloexec, 0)
+		d.folder = kernel.Call3(kernel.SysOpen, d.setup.Host, kernel.OPath|kernel.OCloexec, 0)
 		if page = d.folder; d.folder >= 0 {
 			page = kernel.Open(d.folder, "host", 0)
 		}
@@ -80,6 +69,10 @@ func (d *driver) openHost() (why string) {
 	fd := d.awaitHost()
 	if fd < 0 {
 		return "no agent has run there, or it may not be read"
+	}
+	if !trusted(d.folder) {
+		kernel.Close(fd)
+		return "anyone may write to it, or its owner is a stranger; add the service to the agent's group"
 	}
 	var stat kernel.Stat
 	kernel.Call3(kernel.SysFstat, uintptr(fd), kernel.Addr(&stat), 0)
@@ -101,8 +94,10 @@ func mapAside(addr, size uintptr) bool {
 func (d *driver) begin() {
 	kernel.SetSignalMask(port.AsyncSignals)
 	if d.begun = d.log.publish(d.folder); !d.begun {
+		Decline(&d.setup, "its ring could not be given its name")
 		return
 	}
+	d.alive.take(host().Claims, d.log.process)
 	d.clock.read()
 	d.born = d.clock.mono
 	d.awaitPlans()

@@ -185,7 +185,11 @@ func (d *driver) unmodelled(x *exchange) {
 	if c.Op == kernel.SysClone3 {
 		*kernel.At[uint64](c.Args[0]) &^= kernel.CloneVM | kernel.CloneVfork
 	}
-	result := passOn(c)
+	call := *c
+	if c.Op == kernel.SysExecve {
+		call.Args[2] = d.inherit(c.Args[2])
+	}
+	result := passOn(&call)
 	x.record.Result = result
 	switch {
 	case c.Op == kernel.SysClone3 && result == 0:

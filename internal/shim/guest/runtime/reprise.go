@@ -36,8 +36,9 @@ func repriseOpen() {
 	// Whoever starts a setuid binary chooses its environment. A tape would let them run any code
 	// with its privileges, and a host folder would let them read its memory.
 	if secureMode {
-		if repriseEnv(shim.EnvHost) != 0 {
+		if host := repriseEnv(shim.EnvHost); host != 0 {
 			print("reprise: not recording a setuid or setcap binary; have its supervisor grant the privileges instead\n")
+			gate.Refuse(host)
 		}
 		return
 	}

@@ -58,6 +58,8 @@ func main() {
 
 		"sharedmap":  sharedMapping,
 		"unmodelled": unmodelledCall,
+		"reexec":     executesItself,
+		"daemon":     daemon,
 		"motto":      motto,
 	}, map[string]Pair{
 		"tcp":         {Server: echoServer, Client: echoClient},

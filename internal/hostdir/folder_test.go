@@ -1,0 +1,32 @@
+package hostdir_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"reprise.dev/reprise/internal/hostdir"
+)
+
+// Only a service of the agent's own user, or of root, has the rights to do this.
+func TestAFolderThatIsSwappedForALinkLeadsNowhere(t *testing.T) {
+	d, elsewhere := open(t, t.TempDir()), t.TempDir()
+	key, binaries := filepath.Join(elsewhere, "hash.key"), filepath.Join(d.Path(), "binaries")
+	ok(t, os.WriteFile(key, []byte("secret"), 0o600))
+	ok(t, os.Chtimes(key, time.Time{}, time.Now().Add(-time.Hour)))
+	ok(t, errors.Join(os.Rename(binaries, binaries+".old"), os.Symlink(elsewhere, binaries)))
+
+	if _, err := d.OpenBinary(1, "hash.key"); err == nil {
+		t.Error("the agent opened a file outside the host folder")
+	}
+	ok(t, d.Tidy(nil))
+	if _, err := os.Stat(key); err != nil {
+		t.Errorf("the agent deleted a file outside the host folder: %v", err)
+	}
+	ok(t, d.Close())
+	if _, err := hostdir.Open(d.Path(), hostdir.Config{}); err == nil {
+		t.Error("the next agent took the link for its folder")
+	}
+}

@@ -1,0 +1,54 @@
+package kernel
+
+// The resource limits that recording can run into.
+const (
+	LimitFileSize     = 1
+	LimitData         = 2
+	LimitAddressSpace = 9
+)
+
+// Limit returns the soft limit on a resource.
+func Limit(resource uintptr) uint64 {
+	const prlimit = 302
+	limits := [2]uint64{^uint64(0)}
+	Call(prlimit, 0, resource, 0, Addr(&limits), 0, 0)
+	return limits[0]
+}
+
+// User is the effective user id.
+func User() uint32 {
+	const geteuid = 107
+	return uint32(Call3(geteuid, 0, 0, 0))
+}
+
+// Survives reports whether the process would outlive some system calls. Where there is a seccomp
+// filter, which may answer a call by killing, a child tries them first. Their arguments are invalid.
+func Survives(calls ...uintptr) bool {
+	const getSeccomp, invalid = 21, ^uintptr(0)
+	if Call3(SysPrctl, getSeccomp, 0, 0) <= 0 {
+		return true
+	}
+	child := Call3(SysClone, 0, 0, 0)
+	if child == 0 {
+		Call3(SysPrctl, SetDumpable, 0, 0)
+		for _, nr := range calls {
+			Call(nr, invalid, invalid, invalid, invalid, invalid, invalid)
+		}
+		Exit(0)
+	}
+	var status int32
+	return child > 0 && Call(SysWait4, uintptr(child), Addr(&status), WaitForClone, 0, 0, 0) == child && status == 0
+}
+
+// FillStandard opens /dev/null in place of each standard descriptor that is closed, as the runtime
+// would later. Otherwise the shim's own descriptors would take those numbers.
+func FillStandard() {
+	const getFlags = 1
+	var null Text
+	null.Add("/dev/null")
+	for fd := range uintptr(3) {
+		if Call3(SysFcntl, fd, getFlags, 0) == -EBADF {
+			Call3(SysOpen, null.C(), OReadWrite, 0)
+		}
+	}
+}
