@@ -8,7 +8,7 @@ its past was lost, and promised the future. Four seconds were sealed without tha
 
 ## Options
 
-Only the last was built.
+Only the last was built, and it was [later changed](#claims-without-proclocks).
 
 | Option | Against it |
 |---|---|
@@ -22,11 +22,14 @@ holds the pid and half of the process's id. A lock with no ring is an orphan. Wh
 so the time is broken and not merely open. The list is read when an agent starts, and then only while there is an orphan; an empty answer is believed the third time.
 An agent that sees its own page go stops, since rings that it never saw may have gone too.
 
-## What went wrong
+## Claims without `/proc/locks`
 
-Tests that restart an agent thousands of times paid for those reads: the collector's took 30 to 43 s in place of 8. They are now given an empty list.
+That lock was on the ring, and the page gave its range, so a service that could use neither left no trace. The list was also too slow to read at every flush.
+
+Now the lock is on an eventfd. All eventfds of a machine share one inode, so any process can take it and the agent can find it with `F_OFD_GETLK`, in microseconds, with no rights on files and no `/proc`.
+A process that is not recorded derives the range from the folder's path and from its inode, so fleets that share a machine do not see each other's. The agent looks at every flush, and for unrecorded processes every 100 ms;
+one that could leave no ring waits for that look before it runs. An agent does not start on a kernel where such locks do not work. `internal/shim/abi/claim.go` has the layout.
 
 ## What is not caught
 
-A service that runs as stock Go because it found no agent has no page to learn the range from, so its marker can be deleted unnoticed. So can the ring alone, and not the page, of a process
-that no agent has yet seen, if it dies before an agent next starts. And a sandbox with no `/proc/locks` shows no orphans.
+A claim ends with its process. So a process is missed if it has no ring and its whole life falls while the agent is down. So is one whose ring alone is deleted, by its own user or root, if it ends before the agent has seen either.

@@ -11,7 +11,10 @@ spec:
       hostNetwork: true # it tells other hosts at which addresses this one's services listen
       dnsPolicy: ClusterFirstWithHostNet
       automountServiceAccountToken: false
-      securityContext: {runAsGroup: 7400} # recorded pods join this group, to write to the host folder
+      # The agent must own the host folder, which the kubelet makes for root. Recorded pods join its group.
+      securityContext: {runAsUser: 0, runAsGroup: 7400}
+      tolerations: [{operator: Exists}] # a service on a node with no agent would be left out of every window
+      priorityClassName: system-node-critical
       containers:
         - name: agent
           image: reprise
@@ -22,7 +25,7 @@ spec:
             - --host=$(NODE)
             - --cluster=us
             - --data-dir=/data
-            - --host-dir=/host
+            - --host-dir=/reprise # the same path as in the services' pods
             - --metrics=:7401
           env:
             - {name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
@@ -34,7 +37,7 @@ spec:
             - {name: config, mountPath: /etc/reprise/config, readOnly: true}
             - {name: keys, mountPath: /etc/reprise/keys, readOnly: true}
             - {name: data, mountPath: /data}
-            - {name: host, mountPath: /host}
+            - {name: host, mountPath: /reprise}
       volumes:
         - {name: config, configMap: {name: reprise}}
         - {name: keys, hostPath: {path: /etc/reprise/keys, type: Directory}}

@@ -28,6 +28,7 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/hostdir"
 	"reprise.dev/reprise/internal/metrics"
+	"reprise.dev/reprise/internal/recorder/api"
 	"reprise.dev/reprise/internal/recorder/board"
 	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/recorder/pack"
@@ -94,6 +95,9 @@ func Run(ctx context.Context, o Options) (err error) {
 		return fmt.Errorf("%s is in use; is another agent running there? %w", o.Dir, err)
 	}
 	defer lock.Close()
+	if err := hostdir.MakeFolder(o.HostDir); err != nil {
+		return err
+	}
 	if err := a.openSpool(); err != nil {
 		return err
 	}
@@ -114,6 +118,9 @@ func Run(ctx context.Context, o Options) (err error) {
 		func(ctx context.Context) { a.ship(ctx, spool.Pieces, "shipping checkpoints", a.sendPieces) },
 		func(ctx context.Context) { a.ship(ctx, spool.Summaries, "shipping summaries", a.sendSummaries) },
 	)()
+	if err := a.admitServices(ctx); err != nil {
+		return err
+	}
 	if joined, ok := a.enlist(ctx); ok {
 		return a.record(ctx, joined)
 	}
@@ -153,13 +160,17 @@ func (a *agent) openSpool() error {
 	if last.Host != a.Host || last.Cluster != a.Cluster {
 		return fmt.Errorf("%s is the data folder of host %s in cluster %s; give this agent one of its own", a.Dir, last.Host, last.Cluster)
 	}
+	// What was spooled under one key is refused under another, so the two are never mixed.
+	if a.cluster.Verify(&api.Item{Label: latest}) != nil {
+		return fmt.Errorf("%s was written with another fleet.key; put that key back, or give this agent a new data folder if the host has changed fleets", a.Dir)
+	}
 	a.sink.latest = last
 	return nil
 }
 
 // record runs the host folder until ctx ends.
 func (a *agent) record(ctx context.Context, joined int64) error {
-	dir, err := a.openHostDir()
+	dir, err := a.openHostDir(a.clock.Offset())
 	if err != nil {
 		return err
 	}
@@ -234,7 +245,7 @@ func (a *agent) collect(ctx context.Context, c *collect.Collector) error {
 	return nil
 }
 
-func (a *agent) openHostDir() (*hostdir.Dir, error) {
+func (a *agent) openHostDir(clockOffset int64) (*hostdir.Dir, error) {
 	secret, err := a.Config.Keys.Secret()
 	if err != nil {
 		return nil, err
@@ -248,7 +259,7 @@ func (a *agent) openHostDir() (*hostdir.Dir, error) {
 		clusters = append(clusters, c.Name)
 	}
 	return hostdir.Open(a.HostDir, hostdir.Config{
-		Name: a.Host, Secret: secret, Cluster: uint64(place), Clusters: clusters, ClockOffset: a.clock.Offset(),
+		Name: a.Host, Secret: secret, Cluster: uint64(place), Clusters: clusters, ClockOffset: clockOffset,
 		Epoch: a.Config.CheckpointEvery, Stagger: a.Config.Stagger(), MaxAhead: fleettime.MaxAhead,
 		RingSize: uint64(a.Config.RingSize), Spread: timeToSpread(a.Config), OutgrowAfter: a.Config.OutgrowAfter,
 		Monotonic: a.Monotonic,

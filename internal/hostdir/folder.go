@@ -23,9 +23,9 @@ const (
 	fileMode   = 0o640
 )
 
-// makeFolder makes the host folder, or checks that the one which is there belongs to the agent's
+// MakeFolder makes the host folder, or checks that the one which is there belongs to the agent's
 // user. That one keeps the mode that the operator gave it, but only its owner may write to it.
-func makeFolder(path string) error {
+func MakeFolder(path string) error {
 	path = filepath.Clean(path)
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err

@@ -118,7 +118,7 @@ func Open(path string, c Config) (*Dir, error) {
 }
 
 func (d *Dir) open(c Config) (err error) {
-	if err := makeFolder(d.path); err != nil {
+	if err := MakeFolder(d.path); err != nil {
 		return err
 	}
 	if err := d.checkContents(); err != nil {

@@ -10,7 +10,7 @@ import (
 // opened, or the machine restarts, so it can be believed as nothing on the agent's disk can.
 func MarkUnused(path string) error {
 	boot, err := BootID()
-	if err := errors.Join(err, makeFolder(path)); err != nil {
+	if err := errors.Join(err, MakeFolder(path)); err != nil {
 		return err
 	}
 	return replace(filepath.Join(path, unusedFile), []byte(boot))

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -114,6 +115,15 @@ func TestTheManifestsFitTheAPI(t *testing.T) {
 
 // examine checks what a schema cannot: that a pod mounts volumes which it has, and runs real commands.
 func examine(t *testing.T, program string, pod core.PodSpec, claims ...core.PersistentVolumeClaim) {
+	if s := pod.SecurityContext; s != nil && s.RunAsGroup != nil && s.RunAsUser == nil {
+		t.Errorf("%s has a group and no user, which the container runtime refuses", pod.Containers[0].Name)
+	}
+	if s := pod.SecurityContext; pod.Containers[0].Image != "reprise" && (s == nil || s.RunAsUser == nil || *s.RunAsUser == 0) {
+		t.Errorf("%s may run as root, and so read its neighbours' checkpoints", pod.Containers[0].Name)
+	}
+	if pod.Containers[0].Name == "agent" && !slices.Contains(pod.Tolerations, core.Toleration{Operator: core.TolerationOpExists}) {
+		t.Error("a node with a taint would have no agent")
+	}
 	volumes := map[string]bool{}
 	for _, v := range pod.Volumes {
 		volumes[v.Name] = true

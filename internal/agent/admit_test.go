@@ -1,0 +1,82 @@
+package agent_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"reprise.dev/reprise/internal/agent"
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/metrics"
+	"reprise.dev/reprise/internal/must"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+func TestAHostThatRestartsWhileCutOffRecordsItsServices(t *testing.T) {
+	f := start(t, "us")
+	agent := f.agent("host", "us")
+	before := newService(t, agent)
+	must.Eventually(t, "shipping", func() error { return f.stored(before) })
+	for _, r := range f.recorders {
+		r.kill()
+	}
+	agent.kill()
+	before.Kill()
+	must.Do(t, errors.Join(os.RemoveAll(agent.hostDir), os.RemoveAll(filepath.Join(agent.dir, "clock")))) // as a restart does
+	agent.start()
+	must.Eventually(t, "making the host folder", func() error { _, err := os.Stat(filepath.Join(agent.hostDir, "host")); return err })
+	s := newService(t, agent)
+	early := s.Add(abi.Record{Kind: abi.Clock})
+
+	for _, r := range f.recorders {
+		r.start()
+	}
+	agent.awaitReady()
+	s.checkpoint()
+	late := s.Add(abi.Record{Kind: abi.Clock})
+	must.Eventually(t, "a promise with the service in it", func() error {
+		summaries, _ := f.summaries()
+		for _, summary := range summaries {
+			if summary.Since < early.Time && early.Time <= summary.Time {
+				t.Fatalf("time that was stamped by a guess is promised: %+v", summary)
+			}
+			whole := func(r format.Report) bool { return r.ID == s.ID && r.Next > late.Seq && r.Gap == nil }
+			if summary.Since < summary.Time && summary.Time >= late.Time && slices.ContainsFunc(summary.Reports, whole) {
+				return nil
+			}
+		}
+		return fmt.Errorf("none among %d", len(summaries))
+	})
+}
+
+// The other keys are a whole fleet's, so nothing in their own folder shows that they are wrong.
+func TestAnAgentSpoolsNothingUnderAnotherFleetsKey(t *testing.T) {
+	f := start(t, "us")
+	node := f.agent("host", "us")
+	s := newService(t, node)
+	must.Eventually(t, "shipping", func() error { return f.stored(s) })
+	node.kill()
+	s.checkpoint()
+
+	other := *f.Config
+	other.Keys = config.Keys(filepath.Join(t.TempDir(), "keys"))
+	must.Do(t, other.Keys.Generate())
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	err := agent.Run(ctx, agent.Options{
+		Config: &other, Host: "host", Cluster: "us", Dir: node.dir, HostDir: node.hostDir,
+		Log: slog.New(slog.DiscardHandler), Metrics: new(metrics.Page), Ready: stop,
+	})
+	if err == nil || !strings.Contains(err.Error(), "another fleet.key") {
+		t.Fatalf("got %v", err)
+	}
+	node.start()
+	must.Eventually(t, "shipping", func() error { return f.stored(s) })
+}
