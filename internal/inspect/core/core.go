@@ -232,6 +232,11 @@ func evaluate(scope *proc.EvalScope, expression string) (Value, error) {
 	if v.Unreadable != nil {
 		return Value{}, fmt.Errorf("%w (%v)", errUnreadable, v.Unreadable)
 	}
+	for _, name := range variablesIn(expression) {
+		if used, err := scope.EvalExpression(name, proc.LoadConfig{}); err == nil && !isWhole(used) {
+			return Value{}, fmt.Errorf("%w (only some parts of %s are known)", errUnreadable, name)
+		}
+	}
 	shown := api.ConvertVar(v)
 	return Value{Expression: expression, Type: shown.Type, Value: shown.SinglelineString()}, nil
 }

@@ -44,7 +44,7 @@ func (c *Core) Locals(goroutine int64, frame int) (variables []Variable, err err
 	locals, err := scope.LocalVariables(glance)
 	variables = []Variable{}
 	for _, v := range slices.Concat(arguments, locals) {
-		if v.Unreadable == nil && v.Flags&(proc.VariableReturnArgument|proc.VariableShadowed) == 0 && !strings.HasPrefix(v.Name, "~") {
+		if v.Unreadable == nil && isWhole(v) && v.Flags&(proc.VariableReturnArgument|proc.VariableShadowed) == 0 && !strings.HasPrefix(v.Name, "~") {
 			variables = append(variables, outline(v.Name, api.ConvertVar(v)))
 		}
 	}

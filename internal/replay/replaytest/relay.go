@@ -68,3 +68,10 @@ func (r Recording) Live(t testing.TB, file string) string {
 	}
 	return string(b)
 }
+
+// Command returns a command line of the reprise that made the recording.
+func (r Recording) Command(args ...string) *exec.Cmd {
+	cmd := exec.Command(filepath.Join(r.folder, "reprise"), args...)
+	cmd.Env = append(os.Environ(), "CGO_ENABLED=0")
+	return cmd
+}

@@ -1,0 +1,37 @@
+package cli
+
+import (
+	"encoding/json"
+	"io"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"reprise.dev/reprise/internal/must"
+	"reprise.dev/reprise/internal/replay/replaytest"
+)
+
+func TestStateShowsNoValueThatItDoesNotKnow(t *testing.T) {
+	binary, w := filepath.Join(t.TempDir(), "split"), filepath.Join(t.TempDir(), "window")
+	ask := func(args ...string) (answer struct{ ID, Value string }, code int) {
+		var out strings.Builder
+		if code = Main(append(args, "--json"), &out, io.Discard); code == exitDone {
+			must.Do(t, json.Unmarshal([]byte(out.String()), &answer))
+		}
+		return answer, code
+	}
+	for _, line := range [][]string{{"build", "-o", binary, "./testdata/split"}, {"record", "-o", w, "--", binary}} {
+		if out, err := replaytest.Relay(t).Command(line...).CombinedOutput(); err != nil {
+			t.Fatalf("%q: %v: %s", line, err, out)
+		}
+	}
+	look, _ := ask("find", w, "look")
+	for expression, truth := range map[string]string{"h.seats": "46", "h.confirmed": "true", "h.order": `"ORD-46"`} {
+		if got, code := ask("state", w, look.ID, "--print", expression); code != exitError && got.Value != truth {
+			t.Errorf("%s = %s, and exit %d; want %s or a refusal", expression, got.Value, code, truth)
+		}
+	}
+	if got, _ := ask("state", w, look.ID, "--print", "note"); got.Value != `"whole"` {
+		t.Errorf("a string whose pieces are all known is %s", got.Value)
+	}
+}
