@@ -22,6 +22,9 @@ Most races are harmless. Those between unlike requests are listed first, and a r
 			if args[0] == "" {
 				return errNoText
 			}
+			if most < 0 {
+				return misuse("--most cannot be negative")
+			}
 			a.label(in.Manifest)
 			h, err := in.History(cmd.Context(), inspect.Search{Text: args[0], Progress: a.replayProgress()})
 			if err != nil {
@@ -30,6 +33,9 @@ Most races are harmless. Those between unlike requests are listed first, and a r
 			races, err := in.Races(h.Events)
 			if err != nil {
 				return err
+			}
+			if inspect.TooManyToPair(h.Events) {
+				fmt.Fprintln(a.stderr, "The history is too long to try every pair, so each delivery was tried only against its nearest rivals. Search for rarer text.")
 			}
 			if len(races) == 0 {
 				fmt.Fprintf(a.stderr, "No deliveries raced among the %d events in the history of %q.\n", len(h.Events), args[0])

@@ -76,7 +76,6 @@ func TestRacesAgreeWithVectorClocks(t *testing.T) {
 				if caused++; want {
 					races, raced, caused = slices.Delete(races, at, at+1), raced+1, caused-1
 				}
-				break
 			}
 		}
 		if len(races) > 0 {
@@ -107,7 +106,7 @@ func TestRacesOfUnlikeRequestsComeFirst(t *testing.T) {
 	for _, r := range races {
 		got = append(got, fmt.Sprint(*r.First.Method, " ", *r.Second.Method, " ", r.Flip, " ", r.Unsure))
 	}
-	want := []string{"Book Announce 30ms true", "Book Book 30ms true", "Quote Book 30ms true", "Quote Book 60ms true", "Quote Announce 80ms true"}
+	want := []string{"Book Announce 30ms true", "Book Announce 60ms true", "Book Book 30ms true", "Quote Book 30ms true", "Quote Book 60ms true", "Quote Announce 80ms true"}
 	if err != nil || !slices.Equal(got, want) {
 		t.Errorf("got %q, %v; want %q", got, err, want)
 	}
@@ -191,5 +190,24 @@ func TestMarksShowFromAfarAndInAHistory(t *testing.T) {
 	}
 	if _, err := in.Slice(t.Context(), in.Processes, 0, in.To, 3); !errors.Is(err, inspect.ErrCrowded) {
 		t.Errorf("a slice of more than was asked for gave %v", err)
+	}
+}
+
+// A caller on a new connection waits for the server's settings, which were written after the first claim came.
+func TestAHandshakeDoesNotHideARace(t *testing.T) {
+	b := windowtest.New(t)
+	keeper, far := b.Start("keeper", 1), b.Start("far", 1)
+	method := []byte("/seats.Keeper/Claim")
+	keeper.Add(abi.Record{Kind: abi.Deliver, FD: 99, Data: method})
+	keeper.WriteFlagged(far, "settings", abi.Carrier).Read()
+	conn := uint64(keeper.ID + far.ID)
+	send := far.Add(abi.Record{Kind: abi.Send, Flags: abi.Tagged, Peer: uint64(keeper.ID), Conn: conn, Data: method})
+	far.WriteFlagged(keeper, "claim", abi.Carrier).Read()
+	keeper.Add(abi.Record{Kind: abi.Deliver, Flags: abi.Tagged, FD: 98, Peer: uint64(far.ID), Conn: conn, Data: method})
+	in := inspect.New(b.Window())
+	history := slices.DeleteFunc(whole(t, in), func(m inspect.Message) bool { return m.Record.Kind != abi.Deliver })
+	history[1].SentAt = new(far.Event(send.Seq))
+	if races, err := in.Races(history); err != nil || len(races) != 1 {
+		t.Errorf("got %+v, %v; want the race between the two claims", races, err)
 	}
 }
