@@ -209,3 +209,26 @@ func TestAPieceOfATraceIDIsNotThatTrace(t *testing.T) {
 		t.Errorf("got %d events, want the two ends of one request", events)
 	}
 }
+
+func TestASpanHangsOnlyBeneathOneThatExists(t *testing.T) {
+	t.Parallel()
+	var request struct {
+		ResourceSpans []struct{ ScopeSpans []struct{ Spans []span } }
+	}
+	must(0, json.Unmarshal(exported(t, Options{Format: "otlp", Transcript: inspect.Transcript{Processes: []string{"b"}}}), &request))
+	var spans []span
+	known := map[string]bool{"": true, "0123456789abcdef": true} // the second is the service's own
+	for _, resource := range request.ResourceSpans {
+		for _, s := range resource.ScopeSpans[0].Spans {
+			spans, known[s.SpanID] = append(spans, s), true
+		}
+	}
+	if !slices.ContainsFunc(spans, func(s span) bool { return s.Kind == consumerSpan }) {
+		t.Fatal("b has no deliveries from a")
+	}
+	for _, s := range spans {
+		if !known[s.ParentID] {
+			t.Fatalf("the parent of %+v was not exported", s)
+		}
+	}
+}

@@ -39,6 +39,16 @@ type tracer struct {
 	open    map[opening]line // requests whose replies have not come
 	strays  []line           // those that have no other half in their own segment
 	lastErr error
+
+	senders  map[string]bool // the ids of the spans that a delivery may hang beneath
+	children []child
+}
+
+// A child is the span of a delivery. It hangs beneath its sender's if that is exported too, which is known only at the end.
+type child struct {
+	span
+	process *window.Process
+	sender  string
 }
 
 // An opening is one side of a call, within a segment or, if that is nil, a process.
@@ -79,7 +89,7 @@ func attributes(pairs ...string) (all []attribute) {
 }
 
 func newOTLP(w io.Writer, from source) encoder {
-	t := &tracer{source: from, out: w, spans: map[*window.Process][]span{}, open: map[opening]line{}}
+	t := &tracer{source: from, out: w, spans: map[*window.Process][]span{}, open: map[opening]line{}, senders: map[string]bool{}}
 	t.write([]byte(`{"resourceSpans":[`))
 	return t
 }
@@ -136,6 +146,12 @@ func (t *tracer) finish() error {
 	for _, l := range t.open {
 		alone(l)
 	}
+	for _, c := range t.children {
+		if t.senders[c.sender] {
+			c.ParentID = c.sender
+		}
+		t.keep(c.process, c.span)
+	}
 	for p := range t.spans {
 		t.flush(p)
 	}
@@ -171,9 +187,17 @@ func (t *tracer) span(first, reply line) {
 	if s.SpanID = t.id(16, shared, s.Kind); first.Flow != 0 && first.Kind == inspect.Deliver {
 		sender := map[int]int{serverSpan: clientSpan, clientSpan: serverSpan, consumerSpan: producerSpan}[s.Kind]
 		// One write may arrive in several reads, and each is a span of its own.
-		s.SpanID, s.ParentID = t.id(16, shared, s.Kind, first.ID), t.id(16, shared, sender)
+		s.SpanID = t.id(16, shared, s.Kind, first.ID)
+		t.children = append(t.children, child{s, first.Segment.Process, t.id(16, shared, sender)})
+		return
 	}
-	p := first.Segment.Process
+	if first.Flow != 0 {
+		t.senders[s.SpanID] = true
+	}
+	t.keep(first.Segment.Process, s)
+}
+
+func (t *tracer) keep(p *window.Process, s span) {
 	if t.spans[p] = append(t.spans[p], s); len(t.spans[p]) == spansAtOnce {
 		t.flush(p)
 	}
