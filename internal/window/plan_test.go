@@ -137,3 +137,18 @@ func TestAKillBeforeTheFirstCheckpointIsNoHole(t *testing.T) {
 		}
 	}
 }
+
+func TestTagsAreCountedInAWindowThatEndsBeforeACheckpointInTheirSummary(t *testing.T) {
+	b := windowtest.New(t)
+	p, q := b.Start("p", 1), b.Start("q", 1)
+	from := b.Now
+	p.Write(q, "x").Read()
+	to := b.Now
+	b.Now += 1000
+	p.Checkpoint(2)
+	summaries := b.Summaries()
+	summaries[0].Reports[0].TagBytes = 100
+	if m := window.Plan(summaries, window.Span{From: from, To: to}); m.TagBytes == 0 {
+		t.Error("the window has a tagged write, and counts no tags")
+	}
+}
