@@ -17,7 +17,7 @@ func eventsCommand(a *app) *cobra.Command {
 		q     inspect.Query
 		kinds []string
 		all   bool
-		times func() (from, to int64)
+		times rangeReader
 	)
 	cmd := &cobra.Command{
 		Use:   "events WINDOW",
@@ -38,13 +38,16 @@ What a process printed is not stored. To show it, the process is replayed.`,
 			if len(kinds) == 0 && !all {
 				q.Kinds = inspect.UsualKinds
 			}
-			q.From, q.To = times()
+			var err error
+			if q.From, q.To, err = times(in.Manifest); err != nil {
+				return err
+			}
 			q.Progress = a.replayProgress()
 			a.label(in.Manifest)
 
 			out := bufio.NewWriter(a.stdout)
 			lines := json.NewEncoder(out)
-			err := in.Events(cmd.Context(), q, func(e inspect.Event) error {
+			err = in.Events(cmd.Context(), q, func(e inspect.Event) error {
 				if a.json {
 					return lines.Encode(e)
 				}
@@ -58,7 +61,7 @@ What a process printed is not stored. To show it, the process is replayed.`,
 	flags.StringSliceVar(&kinds, "kind", nil, "only these kinds (default "+strings.Trim(fmt.Sprint(inspect.UsualKinds), "[]")+")")
 	flags.BoolVar(&all, "all", false, "every kind: clock readings, system calls and the rest")
 	processFlag(cmd, &q.Processes)
-	times = timeFlags(cmd)
+	times = a.timeFlags(cmd)
 	flags.BoolVar(&q.NoText, "no-text", false, "leave out what was printed, and so replay nothing")
 	cmd.MarkFlagsMutuallyExclusive("kind", "all")
 	return cmd

@@ -16,8 +16,10 @@ import (
 
 func exportCommand(a *app) *cobra.Command {
 	var (
-		o    export.Options
-		file string
+		o     export.Options
+		file  string
+		force bool
+		times rangeReader
 	)
 	formats := strings.Join(export.Formats(), ", ")
 	cmd := &cobra.Command{
@@ -38,6 +40,15 @@ Bodies hold whatever the services sent. See docs/export.md for what --mask can a
 			}
 			if info, err := os.Lstat(file); err == nil && !info.Mode().IsRegular() { // the rename would put a file in a device's place
 				return misuse("%s is a folder, a link or a device: name a file to write", file)
+			} else if err == nil && info.Size() > 0 && !force {
+				return misuse("%s exists: name another file, or replace it with --force", file)
+			}
+			var err error
+			if o.From, o.To, err = times(in.Manifest); err != nil {
+				return err
+			}
+			if err := in.Verify(cmd.Context()); err != nil {
+				return err
 			}
 			a.label(in.Manifest)
 			draft, err := os.CreateTemp(filepath.Dir(file), ".export-")
@@ -65,8 +76,8 @@ Bodies hold whatever the services sent. See docs/export.md for what --mask can a
 	flags.StringVarP(&file, "output", "o", "", "the `file` to write")
 	flags.StringVar(&o.About, "about", "", "only what holds this `text`, or is in the trace with this id")
 	processFlag(cmd, &o.Processes)
-	flags.Var((*instant)(&o.From), "from", "only from this time on")
-	flags.Var((*instant)(&o.To), "to", "only up to this time")
+	times = a.timeFlags(cmd)
+	flags.BoolVar(&force, "force", false, "replace the file if it exists")
 	flags.StringSliceVar(&o.Mask, "mask", nil, "hide the values of the fields, headers and parameters with these `names`")
 	flags.BoolVar(&o.NoBodies, "no-bodies", false, "leave out every body and all output")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("format"), cmd.MarkFlagRequired("output")))

@@ -14,7 +14,7 @@ var errNoText = misuse("the text to find is empty; `reprise events` lists everyt
 
 func findCommand(a *app) *cobra.Command {
 	var q inspect.Search
-	var times func() (from, to int64)
+	var times rangeReader
 	cmd := &cobra.Command{
 		Use:   "find WINDOW TEXT",
 		Short: "List the messages and outputs that hold some text",
@@ -28,10 +28,13 @@ TEXT may also be one of the services' own trace ids, as OpenTelemetry writes the
 				return errNoText
 			}
 			a.label(in.Manifest)
-			q.From, q.To = times()
+			var err error
+			if q.From, q.To, err = times(in.Manifest); err != nil {
+				return err
+			}
 			out, found := bufio.NewWriter(a.stdout), 0
 			lines := json.NewEncoder(out)
-			err := in.Find(cmd.Context(), q, func(some []inspect.Message) error {
+			err = in.Find(cmd.Context(), q, func(some []inspect.Message) error {
 				for _, m := range some {
 					if found++; !a.json {
 						printMessage(out, m, q.Text)
@@ -49,6 +52,6 @@ TEXT may also be one of the services' own trace ids, as OpenTelemetry writes the
 	}
 	processFlag(cmd, &q.Processes)
 	decodedFlag(cmd, &q.Decoded)
-	times = timeFlags(cmd)
+	times = a.timeFlags(cmd)
 	return cmd
 }

@@ -2,11 +2,14 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/standin"
+	"reprise.dev/reprise/internal/window"
 )
 
 // An instant is the value of a flag that takes a time.
@@ -30,12 +33,42 @@ func (i *instant) Set(text string) error {
 	return nil
 }
 
-// timeFlags declares --from and --to, and returns a function that reads them. One that is not given is 0.
-func timeFlags(cmd *cobra.Command) func() (from, to int64) {
+// A rangeReader returns --from and --to, or an error if the window holds none of that time. One that is not given is 0.
+type rangeReader func(*window.Manifest) (from, to int64, err error)
+
+// timeFlags declares --from and --to.
+func (a *app) timeFlags(cmd *cobra.Command) rangeReader {
 	var times [2]time.Time
 	cmd.Flags().Var((*instant)(&times[0]), "from", "only from this time on")
 	cmd.Flags().Var((*instant)(&times[1]), "to", "only up to this time")
-	return func() (from, to int64) { return max(times[0].UnixMicro(), 0), max(times[1].UnixMicro(), 0) }
+	return func(m *window.Manifest) (from, to int64, err error) {
+		begins := m.From // with the run-up
+		for _, p := range m.Processes {
+			for _, s := range p.Segments {
+				begins = min(begins, s.From)
+			}
+		}
+		from, to = times[0].UnixMicro(), times[1].UnixMicro()
+		hasFrom, hasTo := !times[0].IsZero(), !times[1].IsZero()
+		holds := fmt.Sprintf("the window, which holds %s to %s", window.Time(begins).Format(time.RFC3339Nano), window.Time(m.To).Format(time.RFC3339Nano))
+		switch {
+		case hasFrom && hasTo && to < from:
+			return 0, 0, misuse("--to is before --from")
+		case hasFrom && from > m.To, hasTo && to < begins:
+			return 0, 0, misuse("that time is outside %s", holds)
+		case hasFrom && from < begins, hasTo && to > m.To:
+			fmt.Fprintf(a.stderr, "Some of that time is outside %s.\n", holds)
+		}
+		return max(from, 0), max(to, 0), nil
+	}
+}
+
+func parseEventID(text string) (format.EventID, error) {
+	id, err := format.ParseEventID(text)
+	if err != nil {
+		return id, misuse("%w", err)
+	}
+	return id, nil
 }
 
 func processFlag(cmd *cobra.Command, patterns *[]string) {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/inspect"
 	"reprise.dev/reprise/internal/inspect/core"
 )
@@ -75,7 +74,7 @@ are taken from the innermost frame that has them, in the running goroutine if po
 // atEvent runs a command on a process that is stopped at the event that follows the window's name.
 func atEvent(run func(*cobra.Command, *inspect.Inspector, *inspect.Stepper, *inspect.State) error) func(*cobra.Command, []string) error {
 	return withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
-		id, err := format.ParseEventID(args[0])
+		id, err := parseEventID(args[0])
 		if err != nil {
 			return err
 		}

@@ -23,9 +23,12 @@ something that is not recorded, such as a database, a client or a file. Where th
 for that, the answer is unknown, and never concurrent.`,
 		Args: cobra.ExactArgs(3),
 		RunE: withInspector(func(_ *cobra.Command, in *inspect.Inspector, args []string) error {
+			if uncertainty < 0 {
+				return misuse("--uncertainty cannot be negative")
+			}
 			var events [2]inspect.Event
 			for i, arg := range args {
-				id, err := format.ParseEventID(arg)
+				id, err := parseEventID(arg)
 				if err != nil {
 					return err
 				}

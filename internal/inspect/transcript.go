@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"time"
 
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -33,8 +32,8 @@ type Line struct {
 
 // A Transcript chooses what to transcribe.
 type Transcript struct {
-	Processes []string  // as in a Query
-	From, To  time.Time // by default, the window's
+	Processes []string // as in a Query
+	From, To  int64    // by default, the window's
 	Progress  func(done, total uint64)
 	// EarlierOutput adds what the replayed segments printed before From, for a reader that must know where lines begin.
 	EarlierOutput bool
@@ -51,11 +50,11 @@ func (in *Inspector) Transcribe(ctx context.Context, q Transcript, each func(*Li
 		return err
 	}
 	t := &transcriber{in: in, each: each, from: in.From, to: in.To, earlierOutput: q.EarlierOutput}
-	if !q.From.IsZero() {
-		t.from = q.From.UnixMicro()
+	if q.From != 0 {
+		t.from = q.From
 	}
-	if !q.To.IsZero() {
-		t.to = q.To.UnixMicro()
+	if q.To != 0 {
+		t.to = q.To
 	}
 	_, err = replay.Run(ctx, in.Window, replay.Options{
 		Only: func(s *window.Segment) bool {

@@ -1,0 +1,13 @@
+# Q7: `export` overwrites a file without asking, and overlooks damage
+
+State: fixed
+
+**How it showed.** `export -o` replaced whatever file it named. It also accepted a window whose `origins` file was damaged.
+
+**Cause.** It checked only that the file was a regular one, and only the chunks that it read.
+
+**Fix.** A file that is not empty is replaced only with `--force`. The whole window is verified first, as by `replay`.
+
+**Test.** `TestExportKeepsAFileUnlessForced` and `TestExportRefusesDamageToWhatItDoesNotRead` in `internal/cli`
+
+**Cost.** A script that exports twice to one path needs `--force`. Reasoned: a narrow export reads the whole window once.
