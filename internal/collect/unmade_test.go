@@ -1,7 +1,6 @@
 package collect_test
 
 import (
-	"hash/crc32"
 	"os"
 	"path/filepath"
 	"testing"
@@ -48,7 +47,7 @@ func TestAWriteThatMayNotHaveLeftIsFlagged(t *testing.T) {
 			file := &s.p.Header.Files[0]
 			*file = abi.OutputFile{Device: stat.Dev, Inode: stat.Ino, Latest: stat.Size}
 			copy(file.Path[:], s.path)
-			digest := crc32.Checksum([]byte(line), crc32.MakeTable(crc32.Castagnoli))
+			digest := abi.Checksum([]byte(line))
 			write := s.p.Stamp(abi.Record{Kind: abi.Output, FD: 1, Result: int64(len(line)), Digest: digest})
 			s.p.Header.Making = write.Seq
 			write.Commit()

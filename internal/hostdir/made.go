@@ -1,8 +1,6 @@
 package hostdir
 
 import (
-	"hash/crc32"
-	"io"
 	"iter"
 	"os"
 	"sync/atomic"
@@ -51,7 +49,7 @@ func holds(file *abi.OutputFile, write *abi.Record) bool {
 		return false
 	}
 	defer f.Close()
-	sum := crc32.New(crc32.MakeTable(crc32.Castagnoli))
-	n, err := io.Copy(sum, io.NewSectionReader(f, file.Latest, min(write.Result, abi.MaxData)))
-	return err == nil && n == write.Result && sum.Sum32() == write.Digest
+	b := make([]byte, min(max(write.Result, 0), abi.MaxData))
+	n, err := f.ReadAt(b, file.Latest)
+	return err == nil && int64(n) == write.Result && abi.Checksum(b) == write.Digest
 }

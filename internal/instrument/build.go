@@ -46,9 +46,16 @@ func (b Builder) run(ctx context.Context, verb string, args []string) error {
 	if err := errors.Join(env.check(), line.check(defaults)); err != nil {
 		return err
 	}
-	if slices.Contains(b.Env, "CGO_ENABLED=1") {
-		if users := b.cgoUsers(ctx, line); users != "" {
-			return fmt.Errorf("cgo cannot be recorded, and is used by %s; unset CGO_ENABLED to build without it", users)
+	// Some packages build without cgo and then fail, or behave otherwise. So cgo is turned off only
+	// where go build would not use it either, or would use it only for the standard library.
+	if env.CGO != "0" {
+		const advice = "use a pure Go package instead, or set CGO_ENABLED=0 if the service works without cgo"
+		switch users := b.cgoUsers(ctx, line); {
+		case users == "":
+		case slices.Contains(b.Env, "CGO_ENABLED=1"):
+			return fmt.Errorf("cgo cannot be recorded, and is used by %s; %s", users, advice)
+		default:
+			return fmt.Errorf("go build would turn cgo on here. Cgo cannot be recorded, and is used by %s; %s", users, advice)
 		}
 	}
 
@@ -63,7 +70,7 @@ func (b Builder) run(ctx context.Context, verb string, args []string) error {
 	flags := []string{verb, "-overlay=" + overlay, "-toolexec=" + quote(b.Tool)}
 	cmd := b.command(ctx, line.dir, filepath.Join(env.GOROOT, "bin", "go"), append(flags, line.without("overlay")...)...)
 	cmd.Env = append(cmd.Env, "GOROOT="+root, "GOTOOLCHAIN=local", "CGO_ENABLED=0",
-		envMirror+"="+root, envGoroot+"="+env.GOROOT)
+		envMirror+"="+root, envGoroot+"="+env.GOROOT, envOverlay+"="+overlay)
 	cmd.Stdout, cmd.Stderr = b.Stdout, b.Stderr
 	if err := cmd.Run(); err != nil {
 		if users := b.cgoUsers(ctx, line); users != "" {
@@ -82,10 +89,13 @@ func (b Builder) command(ctx context.Context, dir, name string, args ...string) 
 }
 
 // A goEnv describes the toolchain that the go command chooses for the service.
-type goEnv struct{ GOROOT, GOVERSION, GOOS, GOARCH, GOAMD64, GOFLAGS string }
+type goEnv struct {
+	GOROOT, GOVERSION, GOOS, GOARCH, GOAMD64, GOFLAGS string
+	CGO                                               string `json:"CGO_ENABLED"`
+}
 
 func (b Builder) goEnv(ctx context.Context, dir string) (env goEnv, err error) {
-	cmd := b.command(ctx, dir, "go", "env", "-json", "GOROOT", "GOVERSION", "GOOS", "GOARCH", "GOAMD64", "GOFLAGS")
+	cmd := b.command(ctx, dir, "go", "env", "-json", "GOROOT", "GOVERSION", "GOOS", "GOARCH", "GOAMD64", "GOFLAGS", "CGO_ENABLED")
 	cmd.Stderr = b.Stderr
 	out, err := cmd.Output()
 	if err != nil {

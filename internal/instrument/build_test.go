@@ -252,6 +252,9 @@ func TestRefusals(t *testing.T) {
 		"c/c.go":    "package main\n\nimport \"C\"\n\nfunc inC() {}\n",
 		"c/main.go": "package main\n\nfunc main() { inC() }\n",
 
+		"optional/c.go":    "package main\n\nimport \"C\"\n",
+		"optional/main.go": hello,
+
 		"old/main.go":      "package main\n\nimport _ \"google.golang.org/grpc\"\n\nfunc main() {}\n",
 		"grpc/go.mod":      "module google.golang.org/grpc\n",
 		"grpc/rpc_util.go": "package grpc\n",
@@ -271,6 +274,8 @@ func TestRefusals(t *testing.T) {
 		{env: "GOAMD64=v4", want: "GOAMD64=v4 is not supported"},
 		{args: "./c", want: "Cgo cannot be recorded, and is used by service/c"},
 		{env: "CGO_ENABLED=1", args: "./c", want: "cgo cannot be recorded, and is used by service/c"},
+		{args: "./optional", want: "Cgo cannot be recorded, and is used by service/optional"},
+		{env: "CGO_ENABLED=0", args: "./c", want: "Cgo cannot be recorded, and is used by service/c"},
 		{args: "./old", want: "this version of google.golang.org/grpc is not supported"},
 		{args: "-overlay=patched.json", want: "build with an unpatched release"},
 	} {

@@ -2,7 +2,9 @@ package instrument
 
 import (
 	"bytes"
+	"cmp"
 	"embed"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,10 +21,11 @@ import (
 	"reprise.dev/reprise/internal/instrument/rewrite"
 )
 
-// A Builder tells RunTool of the GOROOT that the go command was given, and of the real one.
+// A Builder tells RunTool of the GOROOT that the go command was given, of the real one, and of the overlay.
 const (
-	envMirror = "REPRISE_BUILD_MIRROR"
-	envGoroot = "REPRISE_BUILD_GOROOT"
+	envMirror  = "REPRISE_BUILD_MIRROR"
+	envGoroot  = "REPRISE_BUILD_GOROOT"
+	envOverlay = "REPRISE_BUILD_OVERLAY"
 )
 
 //go:embed tool.go
@@ -41,6 +44,11 @@ func RunTool(args []string) error {
 		return printVersion(args)
 	case name == "compile":
 		err = t.compile()
+	case name == "cover" && t.flag("-outfilelist") != "":
+		var done bool
+		if done, err = t.cover(); done {
+			return err
+		}
 	case name == "asm":
 		err = t.assemble()
 	case name == "link" && os.Getenv("GOROOT") != "": // -trimpath empties it
@@ -127,9 +135,8 @@ func (t *toolRun) compile() error {
 		return err
 	}
 	pkg := rewrite.Package{Path: t.flag("-p"), Standard: slices.Contains(t.args, "-std"), Files: files}
-	if pkg.Path == "runtime" || pkg.Path == "syscall" || strings.HasPrefix(pkg.Path, addedPrefix) {
-		// The way to the port fits its stack, and the drivers do not allocate, only when optimized.
-		t.args = slices.DeleteFunc(t.args, func(arg string) bool { return arg == "-N" || arg == "-l" })
+	if holdsPort(pkg.Path) {
+		t.compileAsUsual(strings.HasPrefix(pkg.Path, addedPrefix))
 	}
 	changed, guests := fileSet{}, fileSet{}
 	if !pkg.Standard {
@@ -161,6 +168,63 @@ func (t *toolRun) compile() error {
 		}
 	}
 	return nil
+}
+
+// holdsPort reports whether a package is part of a driver, or of the way to one.
+func holdsPort(pkg string) bool {
+	return pkg == "runtime" || pkg == "syscall" || strings.HasPrefix(pkg, addedPrefix)
+}
+
+// cover applies the overlay to the inputs of the tool that adds coverage counters, which the go command
+// does not. A driver may not write to counters, so for a package that holds the port it does the tool's
+// work itself, by copying the files, and reports that it has.
+func (t *toolRun) cover() (done bool, err error) {
+	var o overlay
+	var config struct{ PkgPath, PkgName string }
+	list, err := os.ReadFile(t.flag("-outfilelist"))
+	if err := errors.Join(err, readJSON(os.Getenv(envOverlay), &o), readJSON(t.flag("-pkgcfg"), &config)); err != nil {
+		return false, err
+	}
+	// The first output declares the counters, and each of the others is made from one input.
+	outputs := strings.Split(strings.TrimSpace(string(list)), "\n")
+	inputs := t.args[len(t.args)-len(outputs)+1:]
+	done = holdsPort(config.PkgPath)
+	for i, name := range inputs {
+		inputs[i] = cmp.Or(o.Replace[name], name)
+		if !done {
+			continue
+		}
+		src, err := os.ReadFile(inputs[i])
+		if err := errors.Join(err, writeFile(outputs[i+1], fmt.Appendf(nil, "//line %s:1:1\n%s", name, src))); err != nil {
+			return false, err
+		}
+	}
+	if !done {
+		return false, nil
+	}
+	return true, writeFile(outputs[0], []byte("package "+config.PkgName+"\n"))
+}
+
+func readJSON(name string, into any) error {
+	data, err := os.ReadFile(name)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(data, into)
+}
+
+// compileAsUsual undoes the flags that the shim cannot be built with. The way to the port fits its stack,
+// and the drivers do not allocate, only with the usual inlining; and a driver may not call the runtime
+// to check a pointer. The compiler takes the last value that it is given.
+func (t *toolRun) compileAsUsual(driver bool) {
+	t.args = slices.DeleteFunc(t.args, func(arg string) bool {
+		name, _, _ := strings.Cut(strings.TrimLeft(arg, "-"), "=")
+		return strings.HasPrefix(arg, "-") && (name == "N" || name == "l" || name == "coveragecfg")
+	})
+	if driver {
+		firstFile := slices.IndexFunc(t.args, func(arg string) bool { return filepath.Ext(arg) == ".go" })
+		t.args = slices.Insert(t.args, firstFile, "-d=checkptr=0")
+	}
 }
 
 // hookModule returns the files of a module's package that edits change, and those that join it.

@@ -21,7 +21,7 @@ var ErrUnfit = errors.New("cannot be restored")
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Checksum is the digest that a record holds of the bytes written.
-func Checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
+func Checksum(b []byte) uint32 { return abi.Checksum(b) }
 
 // A Binary is a service's executable, held in memory and shared by all its puppets.
 type Binary struct {
@@ -84,7 +84,7 @@ func (b *Binary) examine() error {
 	if _, err := b.file.ReadAt(page, 0); err != nil {
 		return fmt.Errorf("%w: the binary is shorter than a page", ErrUnfit)
 	}
-	b.text = Checksum(page)
+	b.text = crc32.Checksum(page, castagnoli)
 	f, err := elf.NewFile(b.file)
 	if err != nil {
 		return fmt.Errorf("%w: the binary is not an executable: %v", ErrUnfit, err)

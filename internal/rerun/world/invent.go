@@ -3,7 +3,6 @@ package world
 import (
 	"cmp"
 	"encoding/binary"
-	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 
@@ -121,13 +120,11 @@ func (p *process) invent(now int64) error {
 	if past.IsWrite(r.Op) {
 		r.Digest = 0
 		if r.Kind != abi.Pending && r.Result > 0 {
-			r.Digest = crc32.Checksum(q.Input(0)[:r.Result], castagnoli)
+			r.Digest = abi.Checksum(q.Input(0)[:r.Result])
 		}
 	}
 	return p.happen(&r, payload, past.SliceChecks)
 }
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func waits(q *Question) bool { return q.Op == abi.OpWait || q.Op == abi.OpPreempt }
 
@@ -168,7 +165,7 @@ func (p *process) answer(q *Question, r *abi.Record) []byte {
 		if _, ok := d.(*handle); ok {
 			r.Result = failure(unix.EPERM)
 		}
-	case abi.OpUnwatch:
+	case abi.OpUnwatch, unix.SYS_MADVISE:
 	case abi.OpCleared:
 		r.Result = p.cleared(r.Time)
 	case unix.SYS_GETRANDOM:

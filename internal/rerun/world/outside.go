@@ -2,7 +2,6 @@ package world
 
 import (
 	"cmp"
-	"hash/crc32"
 	"slices"
 
 	"reprise.dev/reprise/internal/rerun/past"
@@ -170,7 +169,7 @@ func (t *talk) flow(now int64) {
 
 // say takes a write to the outside.
 func (t *talk) say(b []byte, write *abi.Record) {
-	size, sum, seq, now := len(b), crc32.Checksum(b, castagnoli), write.Seq, write.Time
+	size, sum, seq, now := len(b), abi.Checksum(b), write.Seq, write.Time
 	same := func(ask *abi.Record) bool { return ask.Result == int64(size) && ask.Digest == sum }
 	if t.said++; t.with == nil {
 		t.reply(same, now)

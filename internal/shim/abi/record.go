@@ -8,7 +8,7 @@ package abi
 import "unsafe"
 
 // Version names the layouts in this package. Any change to one of them raises it.
-const Version = 1
+const Version = 2
 
 // A Record is one event of a process: a question that crossed the port, and its answer.
 // Op, FD, Stream and Digest describe the question; the other fields, the answer.
@@ -23,7 +23,7 @@ type Record struct {
 	Wall int64  // what to add to Mono for the wall clock as the process saw it; rarely changes
 
 	FD     int32
-	Digest uint32 // CRC-32C of the bytes written; for other system calls, of the arguments and inputs
+	Digest uint32 // the Checksum of the bytes written; for other system calls, of the arguments and inputs
 	Result int64  // a count of bytes, a system call's result or a negated errno; see each Kind
 	Peer   uint64 // the process at the other end; 0 if outside, or not yet known
 	Conn   uint64 // the connection, numbered alike at both ends; 0 for datagrams, or not yet known
@@ -96,7 +96,7 @@ type Flags uint16
 const (
 	Tagged  Flags = 1 << iota // the other end is a recorded process
 	Kept                      // a Read's payload is in Data, since a replay cannot regenerate it
-	Dry                       // the socket has nothing more to read until its next Wakeup
+	Dry                       // the socket has nothing more to read until its next Wakeup; or this is the last part of a long call
 	Carrier                   // the connection carries RPCs, so its Sends and Delivers are the messages
 	Collect                   // the question is the second asking of a Pending one
 	Reply                     // an RPC message goes from the server to the client
@@ -165,7 +165,8 @@ const (
 
 	// MaxOverhead bounds the size of a record, less its Data.
 	MaxOverhead = 8*(fixedWords+optionalWords) + 7
-	// MaxData bounds a record's Data. Longer reads and writes are cut short, as the kernel may.
+	// MaxData bounds a record's Data. A socket's longer reads and writes are cut short, as the kernel may.
+	// A file's are made whole, and recorded as consecutive reads or writes.
 	MaxData = 1<<20 + 1<<16
 )
 

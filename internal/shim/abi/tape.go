@@ -41,7 +41,7 @@ const (
 // TapeSyscalls lists the system calls that a process makes while it follows a tape.
 var TapeSyscalls = [...]uint32{
 	0, 1, // read and write, on TapeFD
-	9, 11, 28, // mmap (anonymous), munmap, madvise
+	9, 10, 11, 28, // mmap (anonymous), mprotect, munmap, madvise
 	13, 14, 15, 131, // rt_sigaction, rt_sigprocmask, rt_sigreturn, sigaltstack: a fault becomes a panic
 	24, 35, 202, // sched_yield, nanosleep, futex: the runtime pauses as it dies, and wakes its notes
 	158, 231, // arch_prctl, exit_group

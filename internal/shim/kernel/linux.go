@@ -48,7 +48,9 @@ const (
 	SysKill              = 62
 	SysFcntl             = 72
 	SysFlock             = 73
+	SysTruncate          = 76
 	SysFtruncate         = 77
+	SysCreat             = 85
 	SysReadlink          = 89
 	SysGettimeofday      = 96
 	SysSetpgid           = 109
@@ -81,10 +83,14 @@ const (
 	SysRecvmmsg          = 299
 	SysSendmmsg          = 307
 	SysGetrandom         = 318
+	SysExecveat          = 322
 	SysUserfaultfd       = 323
 	SysCopyFileRange     = 326
+	SysPwritev2          = 328
+	SysPkeyMprotect      = 329
 	SysClone3            = 435
 	SysCloseRange        = 436
+	SysOpenat2           = 437
 	SysEpollPwait2       = 441
 )
 
@@ -97,6 +103,7 @@ const (
 	EAGAIN       = 11
 	ENOMEM       = 12
 	EEXIST       = 17
+	EFAULT       = 14
 	EINVAL       = 22
 	EPIPE        = 32
 	ENOSYS       = 38
@@ -146,6 +153,13 @@ const (
 	MapNoReserve = 0x4000
 	MadvDontNeed = 4
 	MadvDontFork = 10
+
+	ProtExec          = 0x4
+	MapPopulate       = 0x8000
+	MapStack          = 0x20000
+	MapFixedNoReplace = 0x100000
+	MadvPopulateRead  = 22
+	MadvPopulateWrite = 23
 
 	CloneVM    = 0x100
 	ClonePidfd = 0x1000
@@ -197,6 +211,25 @@ const (
 	MsgNoSignal       = 0x4000
 	MsgControlCloexec = 0x40000000
 )
+
+// IsHint reports whether a piece of advice to madvise leaves memory as it is, in a fork too.
+func IsHint(advice uintptr) bool {
+	// The patterns of access, DOFORK, merging, huge pages, core dumps, KEEPONFORK, paging out and in.
+	const hints = 0xf | 1<<11 | 3<<12 | 3<<14 | 1<<25 | 3<<16 | 1<<19 | 0xf<<20
+	return uint64(hints)>>advice&1 != 0
+}
+
+// Discards reports whether a piece of advice lets the kernel drop what pages hold.
+func Discards(advice uintptr) bool {
+	const free = 8
+	return advice == MadvDontNeed || advice == free
+}
+
+// SendsSignal reports whether a system call is kill, or one of its kin.
+func SendsSignal(nr uintptr) bool {
+	const sigqueue, tkill, tgkill, tgsigqueue, pidfdSend = 129, 200, 234, 297, 424
+	return nr == SysKill || nr == sigqueue || nr == tkill || nr == tgkill || nr == tgsigqueue || nr == pidfdSend
+}
 
 // A Timespec is a time or a duration.
 type Timespec struct{ Sec, Nsec int64 }

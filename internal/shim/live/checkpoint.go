@@ -21,7 +21,8 @@ type checkpoints struct {
 	allowed int64 // how long one may stop the process, in ns
 
 	recent   [backlog]uint64 // the latest checkpoints' events, oldest first
-	unshared int             // mappings that others can write; nothing is exact while there is one
+	unshared int             // attached segments of shared memory; nothing is exact while there is one
+	never    bool            // a call has had an effect that no image describes, and whose end cannot be told
 
 	writer  int64 // the child that is writing an image, if any
 	askedAt int64
@@ -77,7 +78,7 @@ func (d *driver) keepCheckpoints(c *port.Call, idleUntil int64) {
 		return
 	}
 	k.retry = now + min(host().Epoch/4, 1e6)
-	if k.unshared > 0 || d.log.lost && d.log.free() < d.log.size/2 {
+	if k.never || k.unshared > 0 || *kernel.At[uint64](d.setup.Inexact) != 0 || d.log.lost && d.log.free() < d.log.size/2 {
 		return
 	}
 	switch began, size := d.clock.nanos(), d.resident(); {

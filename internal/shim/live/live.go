@@ -43,6 +43,7 @@ type driver struct {
 	checkpoints checkpoints
 	poller      poller
 	workers     workers
+	longCalls   longCalls
 	sockets     sockets
 	buffers     buffers
 	faults      faults
@@ -77,6 +78,7 @@ type exchange struct {
 	pieces   span
 	note     span // the Data of a Fault
 	recorded bool
+	long     int // 1 + its place among the longCalls, or 0
 }
 
 // A span is a slice that can be stored without a write barrier.
@@ -100,10 +102,16 @@ func Answer(c *port.Call) {
 	case c.Op == port.OpBegin:
 		d.begin()
 		return
+	case c.Op == port.OpLose:
+		var cause kernel.Text
+		cause.AddBytes(kernel.Bytes(c.Args[0], c.Args[1]))
+		d.clock.read()
+		d.lose(&cause)
+		return
 	}
 
 	x := exchange{call: c}
-	x.shape.Describe(c)
+	x.shape.Describe(c, kernel.At[abi.Memory](d.setup.Memory))
 	x.record = c.Question(&x.shape)
 	d.clock.read()
 	d.heedPlan()
@@ -119,6 +127,9 @@ func Answer(c *port.Call) {
 		die(-kernel.SigKill)
 	}
 	c.Accept(&x.shape, &x.record, x.payload.bytes(), x.pieces.bytes())
+	if x.long != 0 {
+		d.longCalls.passed(&x)
+	}
 }
 
 func (d *driver) ask(x *exchange) {
@@ -203,6 +214,13 @@ func (d *driver) lose(cause *kernel.Text) {
 	if d.begun {
 		d.log.lose(cause.Bytes(), d.clock.fleet())
 	}
+}
+
+// loseForGood makes a hole that lasts as long as the process.
+func (d *driver) loseForGood(cause *kernel.Text) {
+	d.lose(cause)
+	d.abandonCopier()
+	d.checkpoints.never = true
 }
 
 // epoch is the epoch that the process is in, for the rule on keeping payloads, or 0 for none.

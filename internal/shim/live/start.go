@@ -155,10 +155,11 @@ func passOn(c *port.Call) int64 {
 		die(int64(a[0]))
 	case c.Op >= abi.OpClock:
 		return 0
-	case c.Op == kernel.SysExecve:
-		kernel.SetSignalMask(0) // the new program would inherit our mask
-		result := kernel.Call3(kernel.SysExecve, a[0], a[1], a[2])
-		kernel.SetSignalMask(port.AsyncSignals)
+	case c.Op == kernel.SysExecve || c.Op == kernel.SysExecveat:
+		// The new program would inherit our mask. The handler only notes a signal that comes meanwhile.
+		mask := kernel.SetSignalMask(0)
+		result := kernel.Call(uintptr(c.Op), a[0], a[1], a[2], a[3], a[4], 0)
+		kernel.SetSignalMask(mask)
 		return result
 	}
 	return kernel.Call(uintptr(c.Op), a[0], a[1], a[2], a[3], a[4], a[5])

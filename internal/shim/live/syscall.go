@@ -56,9 +56,18 @@ func (d *driver) mannerOf(fd int32) manner {
 
 func (d *driver) syscall(x *exchange) {
 	c, r := x.call, &x.record
+	if c.Done > 0 || x.shape.Long {
+		x.long = d.longCalls.find(c.Asker)
+	}
 	switch {
+	case x.shape.Wild && c.Flags&abi.Collect != 0:
+		d.workers.collect(c.Result)
+		fallthrough
 	case x.shape.Traits&port.Modelled == 0:
 		d.unmodelled(x)
+		return
+	case x.long != 0 && c.Done > 0:
+		d.nextPart(x)
 		return
 	case c.Flags&abi.Collect != 0:
 		st, result := d.workers.collect(c.Result)
@@ -95,13 +104,12 @@ func (d *driver) syscall(x *exchange) {
 	default:
 		if s := d.socketOf(r.FD); s != nil && x.shape.Traits&port.OnFD != 0 {
 			d.socketCall(x, s)
-		} else if !d.faults.Idle() && d.faultDisk(x) {
-			return
-		} else if isOutput(x) {
-			d.output(x)
-		} else if !d.mayWait(x) || !d.offload(x) {
-			d.run(x)
+		} else {
+			d.fileCall(x)
 		}
+	}
+	if kernel.SendsSignal(uintptr(c.Op)) {
+		d.poller.collectSignals()
 	}
 	if x.shape.Traits&port.Identity != 0 {
 		d.workers.retire()
@@ -109,9 +117,23 @@ func (d *driver) syscall(x *exchange) {
 	}
 }
 
+// fileCall answers a call that is not about one of the driver's sockets.
+func (d *driver) fileCall(x *exchange) {
+	x.shape.Direct = true
+	switch {
+	case x.shape.Long && !d.beginLong(x):
+		d.unmodelled(x)
+	case !d.faults.Idle() && d.faultDisk(x):
+	case isOutput(x) && !x.shape.Long:
+		d.output(x)
+	case !d.mayWait(x) || !d.offload(x):
+		d.run(x)
+	}
+}
+
 // run makes the staged call here and now.
 func (d *driver) run(x *exchange) {
-	d.stage.LoadPayload(&x.shape)
+	d.loadPayload(x, &d.stage)
 	d.took(x, &d.stage, d.stage.Run())
 }
 
@@ -132,10 +154,14 @@ func (d *driver) took(x *exchange, st *port.Stage, result int64) {
 	if isOutput(x) && result > 0 {
 		x.record.Kind = abi.Output
 	}
+	if x.long != 0 {
+		d.longCalls.calls[x.long-1].result = result
+		d.nextPart(x)
+	}
 }
 
 func (d *driver) offload(x *exchange) bool {
-	return x.call.MayPark && d.workers.start(x, d.poller.bell)
+	return x.call.MayPark && (x.long == 0 || !movable(x)) && d.workers.start(x, d.poller.bell)
 }
 
 func (d *driver) mayWait(x *exchange) bool {
@@ -166,10 +192,14 @@ func opensFIFO(c *port.Call) bool {
 func (d *driver) unmodelled(x *exchange) {
 	c, k := x.call, &d.checkpoints
 	var cause kernel.Text
-	switch c.Op {
-	case kernel.SysExecve:
+	switch {
+	case x.shape.Wild:
+		cause.Add("system call ")
+		cause.Add(abi.CallName(c.Op))
+		cause.Add(" was given a bad pointer")
+	case c.Op == kernel.SysExecve:
 		cause.Add("the process replaced its program (execve)")
-	case kernel.SysMmap:
+	case c.Op == kernel.SysMmap:
 		cause.Add("the process made a mapping that cannot be followed (mmap)")
 	default:
 		cause.Add("system call ")
@@ -182,6 +212,10 @@ func (d *driver) unmodelled(x *exchange) {
 	}
 	d.lose(&cause)
 	d.abandonCopier() // the call may unmap memory behind the runtime's back
+	if c.Done > 0 || c.Flags&abi.Collect != 0 {
+		x.record.Result = -kernel.EFAULT // the call has been made, and its memory was unmapped meanwhile
+		return
+	}
 	if c.Op == kernel.SysClone3 {
 		*kernel.At[uint64](c.Args[0]) &^= kernel.CloneVM | kernel.CloneVfork
 	}
@@ -194,11 +228,27 @@ func (d *driver) unmodelled(x *exchange) {
 	switch {
 	case c.Op == kernel.SysClone3 && result == 0:
 		d.forked, x.recorded = true, true
-	case (c.Op == kernel.SysMmap || c.Op == sysShmat) && result > 0:
+	case c.Op == sysShmat && result > 0:
 		k.unshared++
-	case (c.Op == kernel.SysMunmap || c.Op == sysShmdt) && result == 0 && k.unshared > 0:
+	case c.Op == sysShmdt && result == 0 && k.unshared > 0:
 		k.unshared--
+	case result >= 0 && lasts(c):
+		d.loseForGood(&cause)
 	}
+}
+
+// lasts reports whether an unmodelled call lets the kernel, or another thread, go on changing the
+// process's memory or the course of its code after the call has returned.
+func lasts(c *port.Call) bool {
+	switch c.Op {
+	case 206, 425, // io_setup, io_uring_setup
+		kernel.SysUserfaultfd, 216, 334, 462, // remap_file_pages, rseq, mseal
+		154, 330: // modify_ldt, pkey_alloc
+		return true
+	case kernel.SysSigaction, kernel.SysSigaltstack:
+		return c.Op == kernel.SysSigaction || c.Args[0] != 0
+	}
+	return false
 }
 
 const sysShmat, sysShmdt = 30, 67

@@ -13,12 +13,11 @@ type poller struct {
 	signals int64 // a signalfd
 	bell    int64 // an eventfd that workers ring
 
-	warnedOf  int64 // when the last checkpoint that the process was told of was due
-	signalled bool
-	coarse    bool // the kernel has no epoll_pwait2, so timeouts are in milliseconds
-	events    [maxEvents]kernel.EpollEvent
-	count     int
-	wakeups   [abi.MaxWakeups]abi.Wakeup
+	warnedOf int64 // when the last checkpoint that the process was told of was due
+	coarse   bool  // the kernel has no epoll_pwait2, so timeouts are in milliseconds
+	events   [maxEvents]kernel.EpollEvent
+	count    int
+	wakeups  [abi.MaxWakeups]abi.Wakeup
 }
 
 // The rest of a Poll's room is left for jobs and held frames.
@@ -38,6 +37,7 @@ func (p *poller) open() bool {
 	p.epoll = kernel.Call3(kernel.SysEpollCreate1, kernel.OCloexec, 0, 0)
 	p.signals = kernel.Call(kernel.SysSignalfd, ^uintptr(0), kernel.Addr(&mask), 8, kernel.OCloexec|kernel.ONonblock, 0, 0)
 	p.bell = kernel.Call3(kernel.SysEventfd, 0, kernel.OCloexec|kernel.ONonblock, 0)
+	port.TheControl().Bell = p.bell
 	return p.add(p.signals, kernel.EpollEvent{Events: kernel.PollIn, Source: fromSignals}) == 0 &&
 		p.add(p.bell, kernel.EpollEvent{Events: kernel.PollIn | kernel.EpollEdge, Source: fromWorkers}) == 0
 }
@@ -130,7 +130,7 @@ func (d *driver) wait(x *exchange) {
 
 // untilBusy is how long a wait that ends at a monotonic time will last if no input comes, in µs.
 func (d *driver) untilBusy(end int64) int64 {
-	if d.poller.count > 0 || d.poller.signalled {
+	if d.poller.count > 0 || signalled() {
 		return 0
 	}
 	return min(end-d.clock.mono, d.untilRelease(), d.workers.untilDone(d.clock.mono), d.faults.NextNotice()-d.clock.fleet())
@@ -155,25 +155,10 @@ func (d *driver) warn() {
 	}
 }
 
-// takeSignal makes r a Signal, if one has come and no Wakeups are ahead of it.
-func (d *driver) takeSignal(r *abi.Record) bool {
-	p := &d.poller
-	if !p.signalled || p.count > 0 {
-		return false
-	}
-	p.signalled = false
-	var info [32]uint32
-	if kernel.Read(p.signals, kernel.BytesOf(&info)) <= 0 {
-		return false
-	}
-	r.Kind, r.Result = abi.Signal, int64(info[0])
-	return true
-}
-
 func (d *driver) notice(e kernel.EpollEvent) {
 	switch e.Source {
 	case fromSignals:
-		d.poller.signalled = true
+		d.poller.collectSignals()
 	case fromWorkers:
 		d.workers.rung = true
 	case fromCompanion:

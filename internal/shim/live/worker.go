@@ -48,7 +48,7 @@ func (w *workers) start(x *exchange, bell int64) bool {
 	if !state.started {
 		wk.job = kernel.Job{Bell: bell, One: 1}
 		// A worker has no stack for a signal, and the asker may be a thread that takes them.
-		mask := kernel.SetSignalMask(port.AsyncSignals)
+		mask := kernel.SetSignalMask(^uint64(0))
 		state.started = kernel.StartWorker(&wk.job) > 0
 		if kernel.SetSignalMask(mask); !state.started {
 			return false
@@ -56,7 +56,7 @@ func (w *workers) start(x *exchange, bell int64) bool {
 		w.count = max(w.count, n+1)
 	}
 	wk.stage.Load(x.call, &x.shape)
-	wk.stage.LoadPayload(&x.shape)
+	kernel.At[driver](port.State).loadPayload(x, &wk.stage)
 	wk.ask(wk.stage.Nr, wk.stage.Args)
 	state.busy, state.announced, state.large = true, false, state.large || x.shape.Room > 4*abi.PageSize
 	x.record.Kind, x.record.Result = abi.Pending, int64(n)

@@ -65,8 +65,11 @@ func prctl(option uintptr) model {
 
 // capabilities is the size of the sets that go with a header. Any other version is an error,
 // which is how a program asks for the kernel's.
-func capabilities(header uintptr) uint16 {
+func capabilities(header uintptr, memory *probe) uint16 {
 	const sets = 12
+	if !memory.usable(header, 4, false) {
+		return 0
+	}
 	switch *kernel.At[uint32](header) {
 	case 0x19980330:
 		return sets

@@ -56,7 +56,7 @@ const (
 	fdSet    = 128
 )
 
-func modelOf(c *Call) model {
+func modelOf(c *Call, memory *probe) model {
 	const reads, writes = OnFD | Takes | WaitsOnFD, OnFD | Gives | WaitsOnFD
 	switch c.Op {
 	case abi.OpClock, abi.OpTimer, abi.OpCleared, abi.OpExit:
@@ -70,13 +70,13 @@ func modelOf(c *Call) model {
 
 	// Reading and writing.
 	case kernel.SysRead, kernel.SysPread:
-		return with(reads, data(1, 2))
+		return with(reads|plain, data(1, 2))
 	case kernel.SysWrite, kernel.SysPwrite:
-		return with(writes, data(1, 2))
+		return with(writes|plain, data(1, 2))
 	case kernel.SysReadv, kernel.SysPreadv, 327: // preadv2
-		return with(reads|vectored, data(1, 2))
+		return with(reads|plain|vectored, data(1, 2))
 	case kernel.SysWritev, kernel.SysPwritev, 328: // pwritev2
-		return with(writes|vectored, data(1, 2))
+		return with(writes|plain|vectored, data(1, 2))
 	case kernel.SysRecvfrom:
 		return with(reads, data(1, 2), outUpTo(4, 5), inOut(5, 4))
 	case kernel.SysSendto:
@@ -142,7 +142,7 @@ func modelOf(c *Call) model {
 		return with(waitsUnless(int32(c.Args[2]) == 0), param{counted, 0, 1, true, true, 8})
 	case 271: // ppoll
 		at := c.Args[2]
-		return with(waitsUnless(at != 0 && *kernel.At[kernel.Timespec](at) == kernel.Timespec{}),
+		return with(waitsUnless(at != 0 && memory.usable(at, timespec, false) && *kernel.At[kernel.Timespec](at) == kernel.Timespec{}),
 			param{counted, 0, 1, true, true, 8}, inOut(2, timespec), in(3, 8))
 	case 23, 270: // select, pselect6
 		if c.Args[0] <= 8*fdSet && c.Args[5] == 0 {
@@ -220,7 +220,7 @@ func modelOf(c *Call) model {
 	case kernel.SysGetpid, kernel.SysKill, kernel.SysSetpgid,
 		24, 95, 102, 104, 107, 108, // sched_yield, umask, getuid, getgid, geteuid, getegid
 		110, 111, 112, 121, 124, // getppid, getpgrp, setsid, getpgid, getsid
-		140, 141, 186, 234, 434, // getpriority, setpriority, gettid, tgkill, pidfd_open
+		140, 141, 186, 200, 234, 434, // getpriority, setpriority, gettid, tkill, tgkill, pidfd_open
 		145, 146, 147, 251, 252: // sched_getscheduler, the range of priorities, ioprio_set, ioprio_get
 		return with(0)
 	case 157:
@@ -228,14 +228,13 @@ func modelOf(c *Call) model {
 	case 118, 120: // getresuid, getresgid
 		return with(0, out(0, 4), out(1, 4), out(2, 4))
 	case 125: // capget
-		return with(0, inOut(0, 8), out(1, capabilities(c.Args[0])))
+		return with(0, inOut(0, 8), out(1, capabilities(c.Args[0], memory)))
 	case 126: // capset
-		return with(Identity, inOut(0, 8), in(1, capabilities(c.Args[0])))
+		return with(Identity, inOut(0, 8), in(1, capabilities(c.Args[0], memory)))
 	case kernel.SysSigaction:
-		// Some services restore a signal's default, so as to die of it. Those signals are blocked and
-		// come as events, so that changes nothing. A handler of the service's own would run unseen.
-		if signal := c.Args[0] - 1; signal < 64 && AsyncSignals>>signal&1 != 0 && c.Args[1] != 0 && c.Args[2] == 0 && *kernel.At[uintptr](c.Args[1]) == 0 {
-			return with(0, in(1, 32))
+		// A signal's default, or ignoring it, is all that the runtime can stand in for.
+		if c.Args[1] == 0 || memory.usable(c.Args[1], 8, false) && *kernel.At[uintptr](c.Args[1]) <= 1 {
+			return with(0, in(1, 32), out(2, 32))
 		}
 	case 105, 106, 113, 114, 117, 119, 122, 123: // setuid, setgid and their kin
 		return with(Identity)
@@ -243,6 +242,11 @@ func modelOf(c *Call) model {
 		return with(Identity, param{counted, 1, 0, true, false, 4})
 	case 115: // getgroups
 		return with(0, param{counted, 1, 0, false, true, 4})
+	case kernel.SysMadvise:
+		// The runtime has the table of mappings locked while it discards, and does that again in a replay.
+		if advice := c.Args[2]; kernel.IsHint(advice) || kernel.Discards(advice) {
+			return with(waitsUnless(advice < kernel.MadvPopulateRead-1))
+		}
 	case 26, 162: // msync, sync
 		return with(Waits)
 	case 149, 150, 151, 152: // mlock, munlock, mlockall, munlockall

@@ -16,7 +16,12 @@ type Call struct {
 	Flags   abi.Flags // asking: Collect, Carrier, Reply and Once; answered: Dry
 	MayPark bool      // the asker can wait for a job, so Pending is an acceptable answer
 	Kind    abi.Kind  // of the answer
+	More    bool      // of the answer: it is one part of a long call, and the asker must ask for the next
 	Args    [6]uintptr
+
+	// A read or write of more than MaxPayload bytes is one system call, and one question for each
+	// MaxPayload bytes of it. Done is how many the earlier questions covered, and Asker is their goroutine.
+	Done, Asker uintptr
 
 	Result     int64 // also the job, when asking with Collect
 	Mono, Wall int64
@@ -34,10 +39,11 @@ type Message struct {
 // Message returns the Message that c is part of.
 func (c *Call) Message() *Message { return kernel.At[Message](kernel.Addr(c)) }
 
-// The questions that set a driver going. They are never recorded.
+// The questions that only tell a driver something. They are never recorded.
 const (
 	OpOpen  abi.Op = 2048 + iota // a Setup; the result is 0 if the process can be recorded
 	OpBegin                      // the runtime is ready: record from here on
+	OpLose                       // a cause and its length: what the process does next cannot be replayed
 )
 
 // Waiting is the argument of OpWait and OpPreempt that tells how many goroutines want the one
@@ -65,6 +71,7 @@ type Setup struct {
 	Keep                             uintptr // a C string, or 0 if only the payloads that a replay needs are kept
 	Memory                           uintptr // an abi.Memory
 	Remaps                           uintptr // a count of the calls that have mapped, unmapped or emptied any of it
+	Inexact                          uintptr // a word that is not 0 while an image would not describe that memory
 	Clock                            uintptr // the vDSO's clock_gettime, or 0
 	TLS                              uintptr
 	FaultHandler                     uintptr
@@ -82,6 +89,11 @@ type Control struct {
 
 	TLS   uintptr     // holds FakeG's address while a tape replaces the real thread-local slot
 	FakeG [64]uintptr // a goroutine in name only, so that ordinary Go functions pass their stack checks
+
+	// The signal handler sets bit n-1 of Caught for a signal n that is not blocked and is no fault.
+	// It then writes to Bell, if that is not 0.
+	Caught uint64
+	Bell   int64
 }
 
 // Slice is how long a live process runs before it looks for input, in µs. A request needs about
@@ -107,7 +119,8 @@ const (
 func TheControl() *Control { return kernel.At[Control](abi.DriverBase) }
 
 // AsyncSignals are those that reach the process as events, and so are blocked in the kernel.
-// Faults are left out since they repeat by themselves, and job control since it changes nothing.
+// Faults are left out since they repeat by themselves, and job control so that it can stop the
+// process. When one of those is sent and has a handler, it becomes an event by way of Control.Caught.
 const AsyncSignals = ^uint64(1<<(4-1) | 1<<(5-1) | 1<<(7-1) | 1<<(8-1) | 1<<(11-1) | 1<<(20-1) | 1<<(21-1) | 1<<(22-1))
 
 // TextStart is where the binary's first page is mapped.
@@ -142,7 +155,8 @@ func (c *Call) Question(s *Shape) abi.Record {
 }
 
 // Digest sums up what the process put into the question that r answers.
-func (c *Call) Digest(s *Shape, r *abi.Record) (sum uint32) {
+func (c *Call) Digest(s *Shape, r *abi.Record) uint32 {
+	var sum abi.Digest
 	switch {
 	case s.Traits&Gives != 0:
 		if r.Kind == abi.Pending || r.Result <= 0 {
@@ -152,11 +166,12 @@ func (c *Call) Digest(s *Shape, r *abi.Record) (sum uint32) {
 		for i := uintptr(0); i < s.parts() && left > 0; i++ {
 			part := s.part(i)
 			part = part[:min(uintptr(len(part)), left)]
-			sum = kernel.CRC(sum, part)
+			sum.Add(part)
 			left -= uintptr(len(part))
 		}
 	case s.Traits&Takes != 0 && s.Traits&OnFD != 0, c.Op >= abi.OpClock:
 		// These are most events, and their questions say nothing that is worth four bytes.
+		return 0
 	default:
 		scalars := c.Args
 		if s.Traits&Takes != 0 {
@@ -167,12 +182,12 @@ func (c *Call) Digest(s *Shape, r *abi.Record) (sum uint32) {
 				scalars[b.place] = 0
 			}
 			if b.In {
-				sum = kernel.CRC(sum, b.Bytes())
+				sum.Add(b.Bytes())
 			}
 		}
-		sum = kernel.CRC(sum, kernel.BytesOf(&scalars))
+		sum.Add(kernel.BytesOf(&scalars))
 	}
-	return sum
+	return sum.Sum()
 }
 
 // Fits reports whether an answer's payload and remaining pieces are what the call has room for.
@@ -205,6 +220,7 @@ func (c *Call) Accept(s *Shape, r *abi.Record, payload, pieces []byte) {
 		}
 	}
 	c.Kind, c.Flags, c.Result, c.Mono, c.Wall = r.Kind, r.Flags&abi.Dry, r.Result, r.Mono, r.Wall
+	c.More = s.Long && r.Result == MaxPayload && r.Flags&abi.Dry == 0 && (r.Kind == abi.Syscall || r.Kind == abi.Output || r.Kind == abi.Fault)
 	if c.Op == abi.OpSend || c.Op == abi.OpDeliver {
 		m := c.Message()
 		m.Seq, m.Peer, m.Conn = r.Seq, r.Peer, r.Conn

@@ -1,6 +1,8 @@
 package port
 
 import (
+	"unsafe"
+
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
 )
@@ -10,7 +12,11 @@ import (
 type Shape struct {
 	Traits Traits
 	Room   uintptr // the payload's size in bytes, at most MaxPayload
+	Long   bool    // it is a plain read or write, and more of its payload lies beyond Room
+	Direct bool    // set by the driver: the payload's alignment may matter, as it does with O_DIRECT
+	Wild   bool    // an argument points at memory that the call cannot use; it is then not Modelled
 
+	skip             uintptr // bytes of the first part that earlier questions covered
 	unit             uintptr // bytes of payload for each one of the result
 	payloadArg       int
 	sizeArg          int
@@ -35,6 +41,7 @@ const (
 	Identity                     // it changes who the calling thread is
 	vectored
 	message
+	plain // it is a read or a write, and the payload is all that it moves
 )
 
 // A Buffer is memory that a call reads, writes, or both.
@@ -51,10 +58,11 @@ const (
 	isControlLenAndFlags
 )
 
-// Limits on a call. A longer payload is cut short; larger buffers are not modelled.
+// Limits on one question. A longer payload is cut short, unless it is Long; larger buffers are not modelled.
 const (
 	MaxPayload = 1 << 20
 	maxBuffer  = 12 << 10
+	maxParts   = 1024 // IOV_MAX
 )
 
 // Bytes is the buffer's memory.
@@ -63,11 +71,19 @@ func (b *Buffer) Bytes() []byte { return kernel.Bytes(b.Addr, b.Size) }
 // Buffers lists the call's buffers, in the order of a record's pieces.
 func (s *Shape) Buffers() []Buffer { return s.buffers[:s.n] }
 
-// Describe fills the zero Shape s with that of c.
-func (s *Shape) Describe(c *Call) {
-	m := modelOf(c)
+// Describe fills the zero Shape s with that of c, in a process whose memory is given.
+func (s *Shape) Describe(c *Call, memory *abi.Memory) {
+	p := probe{memory: memory}
+	s.describe(c, &p)
+	if p.failed {
+		*s = Shape{Traits: s.Traits &^ Modelled, Wild: true}
+	}
+}
+
+func (s *Shape) describe(c *Call, memory *probe) {
+	m := modelOf(c, memory)
 	s.Traits = m.traits
-	if s.Traits&message != 0 {
+	if s.Traits&message != 0 && memory.usable(c.Args[1], unsafe.Sizeof(kernel.Msghdr{}), false) {
 		s.describeMessage(kernel.At[kernel.Msghdr](c.Args[1]))
 	}
 	for _, p := range m.params {
@@ -84,19 +100,42 @@ func (s *Shape) Describe(c *Call) {
 			}
 			continue
 		case text:
-			size = uintptr(len(kernel.CString(addr))) + 1
+			size = memory.textSize(addr)
 		case counted:
 			size *= c.Args[p.by]
 		case bounded:
-			if size = 0; c.Args[p.by] != 0 {
+			if size = 0; c.Args[p.by] != 0 && memory.usable(c.Args[p.by], 4, true) {
 				size = uintptr(*kernel.At[uint32](c.Args[p.by]))
 			}
 		}
 		s.add(Buffer{addr, size, p.in, p.out, int(p.arg)})
 	}
-	for i := uintptr(0); i < s.parts() && s.Room < MaxPayload; i++ {
-		s.Room = min(s.Room+uintptr(len(s.part(i))), MaxPayload)
+	for _, b := range s.Buffers() {
+		memory.usable(b.Addr, b.Size, b.Out)
 	}
+	if s.Traits&(Takes|Gives) != 0 {
+		s.describePayload(c.Done, memory)
+	}
+}
+
+// describePayload measures the payload, less the bytes that earlier questions covered.
+func (s *Shape) describePayload(done uintptr, memory *probe) {
+	if s.count > maxParts || !memory.usable(s.vector, 16*s.count, false) {
+		memory.failed = true
+		return
+	}
+	for s.count > 0 && done > 0 && done >= s.whole(0).Len {
+		done -= s.whole(0).Len
+		s.vector, s.count = s.vector+16, s.count-1
+	}
+	s.skip = done
+	for i := uintptr(0); i < s.parts() && !s.Long; i++ {
+		v := s.whole(i)
+		size := min(v.Len, MaxPayload-s.Room)
+		s.Room, s.Long = s.Room+size, size < v.Len
+		memory.usable(v.Base, size, s.Traits&Takes != 0)
+	}
+	s.Long = s.Long && s.Traits&plain != 0
 }
 
 func (s *Shape) describeMessage(m *kernel.Msghdr) {
@@ -123,21 +162,45 @@ func (s *Shape) add(b Buffer) {
 }
 
 func (s *Shape) parts() uintptr {
-	if s.vector != 0 {
+	if s.Traits&(vectored|message) != 0 {
 		return s.count
 	}
-	return min(s.single, 1)
+	return min(s.capacity, 1)
 }
 
-func (s *Shape) part(i uintptr) []byte {
+// whole is one part of the payload, however long.
+func (s *Shape) whole(i uintptr) kernel.Iovec {
 	v := kernel.Iovec{Base: s.single, Len: s.capacity}
 	if s.vector != 0 {
 		v = *kernel.At[kernel.Iovec](s.vector + 16*i)
 	}
-	if v.Base == 0 {
-		return nil
+	if i == 0 {
+		v.Base, v.Len = v.Base+s.skip, v.Len-s.skip
 	}
+	return v
+}
+
+func (s *Shape) part(i uintptr) []byte {
+	v := s.whole(i)
 	return kernel.Bytes(v.Base, min(v.Len, MaxPayload))
+}
+
+// Size is that of the whole payload, up to the most that Linux moves in one call.
+func (s *Shape) Size() (size uintptr) {
+	const most = 1<<31 - abi.PageSize
+	for i := range s.parts() {
+		size = min(size+min(s.whole(i).Len, most), most)
+	}
+	return size
+}
+
+// alignedLike is the first address from free on that is as far into its page as the payload is.
+// Direct I/O then accepts or refuses a copy of the payload as it would the payload.
+func (s *Shape) alignedLike(free uintptr) uintptr {
+	if s.parts() == 0 {
+		return free
+	}
+	return free + (s.whole(0).Base-free)%abi.PageSize
 }
 
 // Gather copies as much as fits of the payload that the call gives into b, and returns it.

@@ -15,12 +15,14 @@ type Stage struct {
 	iov     kernel.Iovec
 	at      [4]uintptr // where each buffer is staged
 	buffers [4 * maxBuffer]byte
+	shift   uintptr // where in Payload the payload begins, so that it may end in the page after
 	Payload [MaxPayload]byte
+	_       [abi.PageSize]byte
 }
 
 // Load copies a call onto the stage, all but its payload.
 func (st *Stage) Load(c *Call, s *Shape) {
-	st.Nr, st.Args = uintptr(c.Op), c.Args
+	st.Nr, st.Args, st.shift = uintptr(c.Op), c.Args, 0
 	if s.Traits&message != 0 {
 		st.Msg = *kernel.At[kernel.Msghdr](c.Args[1])
 		st.Msg.Iov, st.Msg.IovLen = kernel.Addr(&st.iov), 1
@@ -52,12 +54,44 @@ func (st *Stage) Load(c *Call, s *Shape) {
 
 // LoadPayload stages the call's own payload, or room for it.
 func (st *Stage) LoadPayload(s *Shape) {
+	if s.Direct {
+		st.shift = s.alignedLike(kernel.Addr(&st.Payload)) - kernel.Addr(&st.Payload)
+	}
 	if s.Traits&Gives != 0 {
-		s.Gather(st.Payload[:s.Room])
+		s.Gather(st.payload(s.Room))
 	}
 	if s.Traits&(Takes|Gives) != 0 {
-		st.SetPayload(s, st.Payload[:s.Room])
+		st.SetPayload(s, st.payload(s.Room))
 	}
+}
+
+func (st *Stage) payload(size uintptr) []byte {
+	return kernel.Bytes(kernel.Addr(&st.Payload)+st.shift, size)
+}
+
+// LoadLong stages the whole of a Long payload, and returns where a read's bytes will be.
+// Those go to room, which must be a page larger than the payload. A write's are not copied, since
+// that could take far longer than a slice: the kernel reads them in place, so they must not move.
+func (st *Stage) LoadLong(s *Shape, room uintptr) (taken uintptr) {
+	switch {
+	case s.Traits&Takes != 0:
+		taken = s.alignedLike(room)
+		st.SetPayload(s, kernel.Bytes(taken, s.Size()))
+	case s.Traits&vectored != 0:
+		copy(st.Payload[:], kernel.Bytes(s.vector, 16*s.count))
+		st.Args[s.payloadArg] = kernel.Addr(&st.Payload)
+	}
+	return taken
+}
+
+// Within reports whether any part of the payload begins between two addresses.
+func (s *Shape) Within(start, end uintptr) bool {
+	for i := range s.parts() {
+		if base := s.whole(i).Base; start <= base && base < end {
+			return true
+		}
+	}
+	return false
 }
 
 // SetPayload points the staged call at b in place of its own payload.
@@ -83,7 +117,7 @@ func (st *Stage) Taken(s *Shape, result int64) []byte {
 	if s.Traits&Takes == 0 || result <= 0 {
 		return nil
 	}
-	return st.Payload[:min(uintptr(result)*s.unit, s.Room)]
+	return st.payload(min(uintptr(result)*s.unit, s.Room))
 }
 
 // Pieces writes the staged call's other outputs to b, and returns them.

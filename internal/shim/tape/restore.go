@@ -7,8 +7,8 @@ import (
 )
 
 // restore replaces Go's memory with the image at the head of the tape, and returns the
-// question that the imaged process was asking.
-func restore() *port.Call {
+// question that the imaged process was asking, and the address of its abi.Memory.
+func restore() (c *port.Call, memory uintptr) {
 	var image abi.Image
 	readAll(kernel.BytesOf(&image))
 	switch {
@@ -50,7 +50,7 @@ func restore() *port.Call {
 
 	control.SP, control.BP = uintptr(image.SP), uintptr(image.BP)
 	control.G, control.Call = uintptr(image.G), uintptr(image.Call)
-	return kernel.At[port.Call](control.Call)
+	return kernel.At[port.Call](control.Call), uintptr(image.Memory)
 }
 
 func within(run abi.Span, memory *abi.Memory) bool {

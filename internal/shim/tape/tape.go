@@ -11,10 +11,11 @@ import (
 const maxRecord = abi.MaxOverhead + abi.MaxData
 
 type driver struct {
-	derailed   bool // an answer did not fit, so those after it are ignored
-	showParts  bool // the last answer asked for the parts of bodies
-	start, end int  // the unread part of in
-	held       int  // the unsent part of out
+	memory     uintptr // the process's abi.Memory
+	derailed   bool    // an answer did not fit, so those after it are ignored
+	showParts  bool    // the last answer asked for the parts of bodies
+	start, end int     // the unread part of in
+	held       int     // the unsent part of out
 	in, out    [2 * maxRecord]byte
 	scratch    [abi.MaxData]byte
 }
@@ -24,7 +25,7 @@ func Answer(c *port.Call) {
 	d := kernel.At[driver](port.State)
 	if c.Op == port.OpOpen {
 		tidy := *kernel.At[func()](c.Args[0])
-		c = restore()
+		c, d.memory = restore()
 		tidy()
 	}
 	if c.Op == abi.OpBody {
@@ -34,7 +35,7 @@ func Answer(c *port.Call) {
 		return
 	}
 	var s port.Shape
-	s.Describe(c)
+	s.Describe(c, kernel.At[abi.Memory](d.memory))
 	for {
 		r := d.next()
 		if r.Op == abi.OpAsk {

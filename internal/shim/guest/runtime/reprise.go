@@ -43,13 +43,14 @@ func repriseOpen() {
 		return
 	}
 	if repriseEnv(shim.EnvTape) != 0 {
-		gate.Follow(repriseUnmapGaps)
+		gate.Follow(repriseRestoreMappings)
 	}
 	setup := port.Setup{
 		Host: repriseEnv(shim.EnvHost), Name: repriseEnv(shim.EnvProcess), Service: repriseEnv(shim.EnvService),
 		Pause:        repriseEnv(shim.EnvPause),
 		Fork:         repriseEnv(shim.EnvFork),
 		Remaps:       uintptr(unsafe.Pointer(&repriseRemaps)),
+		Inexact:      uintptr(unsafe.Pointer(&repriseInexact)),
 		Keep:         repriseEnv(shim.EnvKeep),
 		Memory:       uintptr(unsafe.Pointer(&repriseMemory)),
 		Clock:        vdsoClockgettimeSym,
@@ -109,6 +110,7 @@ func repriseBegin() {
 
 	repriseFiles = (*[repriseMaxFiles]repriseFile)(sysAlloc(unsafe.Sizeof(*repriseFiles), &memstats.other_sys, "descriptors"))
 	repriseFuel = repriseTank
+	repriseReadActions()
 	gate.Ask(&port.Call{Op: port.OpBegin})
 	repriseReadClock()
 }
@@ -148,11 +150,18 @@ func repriseReadClock() {
 //go:nosplit
 func repriseNanotime() int64 {
 	if !repriseAlone {
-		return nanotime1()
+		return repriseStockNanotime()
 	}
 	repriseNow++
 	return repriseNow
 }
+
+// repriseStockNanotime is the runtime's own nanotime1, under another name.
+func repriseStockNanotime() int64
+
+// Other packages' assembly may jump to nanotime1.
+//
+//go:linkname nanotime1
 
 func repriseTimeNow() (sec int64, nsec int32, mono int64) {
 	repriseReadClock()
@@ -178,16 +187,3 @@ func repriseExit(code int32) { repriseNote(shim.OpExit, uintptr(uint8(code))) }
 
 //go:nosplit
 func repriseDie(signal uint32) { repriseNote(shim.OpExit, -uintptr(signal)) }
-
-// repriseSignal does for a signal that came as an event what sighandler would have.
-func repriseSignal(signal uint32) {
-	if signal >= uint32(len(sigtable)) || sigsend(signal) || signal_ignored(signal) {
-		return
-	}
-	switch s := &sigtable[signal]; {
-	case s.flags&_SigKill != 0:
-		repriseDie(signal)
-	case s.flags&_SigThrow != 0:
-		throw(s.name)
-	}
-}

@@ -1,6 +1,7 @@
 //go:build reprise
 
 #include "go_asm.h"
+#include "funcdata.h"
 #include "textflag.h"
 
 // Each stub leaves the general registers as its instruction would. The caller is assembly that
@@ -39,9 +40,28 @@ port:
 	MOVQ	R10, 32(SP)
 	MOVQ	R8, 40(SP)
 	MOVQ	R9, 48(SP)
-	CALL	·repriseRawSyscall(SB)
+	CALL	·repriseDirect(SB)
 	RESTORE
 	MOVQ	56(SP), AX
+	RET
+
+// The frame is a closure of runDirect, whose one variable points at the arguments.
+TEXT ·repriseDirect(SB),NOSPLIT,$24-64
+	NO_LOCAL_POINTERS
+	MOVQ	(TLS), R14
+	LEAQ	runDirect<>(SB), AX
+	MOVQ	AX, 8(SP)
+	LEAQ	nr+0(FP), AX
+	MOVQ	AX, 16(SP)
+	LEAQ	8(SP), AX
+	MOVQ	AX, 0(SP)
+	CALL	·systemstack(SB)
+	RET
+
+TEXT runDirect<>(SB),NOSPLIT,$8-0
+	MOVQ	8(DX), AX
+	MOVQ	AX, 0(SP)
+	CALL	·repriseRunDirect(SB)
 	RET
 
 TEXT ·repriseCPUID(SB),NOSPLIT,$184-0
@@ -82,3 +102,75 @@ port:
 	ASK(const_repriseAskRDTSC)
 	XORL	CX, CX // the one thread is always on processor 0
 	RET
+
+// repriseMadvise stands in for the runtime's madvise, whose result must not depend on the machine. It
+// always succeeds. Where pages cannot be emptied, as when they are locked, it maps fresh ones as
+// sysUnusedOS would.
+TEXT ·repriseMadvise(SB),NOSPLIT|NOFRAME,$0
+	MOVQ	8(SP), DI
+	MOVQ	16(SP), SI
+	MOVL	24(SP), DX
+	MOVL	$28, AX // madvise
+	SYSCALL
+	TESTQ	AX, AX
+	JEQ	done
+	CMPL	DX, $const__MADV_DONTNEED
+	JNE	done
+	MOVL	$(const__PROT_READ|const__PROT_WRITE), DX
+	MOVL	$(const__MAP_ANON|const__MAP_FIXED|const__MAP_PRIVATE), R10
+	MOVQ	$-1, R8
+	XORL	R9, R9
+	MOVL	$9, AX // mmap
+	SYSCALL
+done:
+	XORL	AX, AX
+	XORL	CX, CX
+	XORL	DX, DX
+	XORL	R8, R8
+	XORL	R9, R9
+	XORL	R10, R10
+	XORL	R11, R11
+	MOVL	AX, 32(SP)
+	RET
+
+// repriseCatch runs first in the signal handler, with the signal in DI and its information in SI. It
+// hands a signal that is not a fault to the driver, without touching Go's memory, and then sets AX.
+TEXT ·repriseCatch(SB),NOSPLIT|NOFRAME,$0
+	XORL	AX, AX
+	CMPB	·repriseOn(SB), $0
+	JEQ	done
+	MOVL	DI, DI
+	MOVL	$const_repriseFaults, CX
+	CMPL	DI, $63
+	JHI	sent
+	BTQ	DI, CX
+	JCC	sent
+	CMPL	siginfo_siginfoFields+siginfoFields_si_code(SI), $0
+	JGT	done // the processor raised it
+sent:
+	CMPB	·repriseAlone(SB), $0
+	JNE	catch
+	CMPL	DI, $const_sigPreempt
+	JEQ	done
+	CMPL	DI, $const_sigPerThreadSyscall
+	JEQ	done
+catch:
+	MOVQ	$const_repriseCaughtAt, CX
+	DECL	DI
+	LOCK
+	BTSQ	DI, (CX)
+	MOVQ	$const_repriseBellAt, CX
+	MOVQ	(CX), DI
+	TESTQ	DI, DI
+	JEQ	caught
+	LEAQ	one<>(SB), SI
+	MOVL	$8, DX
+	MOVL	$1, AX // write
+	SYSCALL
+caught:
+	MOVL	$1, AX
+done:
+	RET
+
+DATA one<>(SB)/8, $1
+GLOBL one<>(SB), RODATA|NOPTR, $8

@@ -129,7 +129,7 @@ func repriseDeadlocked() bool {
 
 var repriseWakeups [shim.MaxWakeups]shim.Wakeup
 
-func reprisePoll(op shim.Op, timeout int64) {
+func reprisePoll(op shim.Op, timeout int64) shim.Kind {
 	clear(repriseWakeups[:])
 	c := port.Call{Op: op, Args: [6]uintptr{uintptr(timeout), uintptr(unsafe.Pointer(&repriseWakeups)), unsafe.Sizeof(repriseWakeups)}}
 	repriseTellLoad(&c)
@@ -163,6 +163,7 @@ func reprisePoll(op shim.Op, timeout int64) {
 	injectglist(&inOrder)
 	repriseWakeNotes()
 	repriseHeedLoad(&c)
+	return c.Kind
 }
 
 // repriseTend does sysmon's chores.

@@ -15,7 +15,7 @@ type repriseFile struct {
 	watcher taggedPointer // its pollDesc, if it is watched
 	carrier shim.Flags    // Carrier, or none
 	dry     bool          // a read would fail, until its next Wakeup
-	locked  bool          // by flock
+	locked  uint32        // if flock has locked it: 1 + repriseLockEra at the time
 	inode   repriseInode  // once a mirror has needed to know
 }
 
@@ -79,11 +79,37 @@ func (f *repriseFile) wake(w shim.Wakeup, woken *gList) {
 //
 //go:linkname repriseSyscall
 //go:nosplit
-func repriseSyscall(nr, a1, a2, a3, a4, a5, a6 uintptr, mayPark bool) int64 {
+func repriseSyscall(nr, a1, a2, a3, a4, a5, a6 uintptr) int64 {
 	gp := getg()
+	if gp != gp.m.curg || gp.m.locks != 0 {
+		return repriseDirect(nr, a1, a2, a3, a4, a5, a6)
+	}
 	r := repriseRequest{stack: gp.stack}
-	r.Op, r.Args = shim.Op(nr), [6]uintptr{a1, a2, a3, a4, a5, a6}
-	r.MayPark = mayPark && gp == gp.m.curg && gp.m.locks == 0
+	r.Args, r.MayPark = [6]uintptr{a1, a2, a3, a4, a5, a6}, true
+	return r.run(nr, gp)
+}
+
+// repriseDirect stands in for syscall.RawSyscall6, and for the instruction. It runs the call on the
+// system stack, since a nosplit caller may have left little of its own.
+//
+//go:linkname repriseDirect
+func repriseDirect(nr, a1, a2, a3, a4, a5, a6 uintptr) int64
+
+// repriseRunDirect is given the arguments of repriseDirect, and the place of its result.
+func repriseRunDirect(frame *[8]uintptr) {
+	var r repriseRequest
+	r.Args = [6]uintptr(frame[1:])
+	gp := getg()
+	if gp.m.curg != nil {
+		gp = gp.m.curg
+	}
+	frame[7] = uintptr(r.run(frame[0], gp))
+}
+
+// run makes the system call numbered nr for a goroutine.
+func (r *repriseRequest) run(nr uintptr, gp *g) int64 {
+	r.Op, r.Asker = shim.Op(nr), uintptr(unsafe.Pointer(gp))
+	a1, a2 := r.Args[0], r.Args[1]
 	f := repriseFileOf(a1)
 
 	switch nr {
@@ -104,20 +130,17 @@ func repriseSyscall(nr, a1, a2, a3, a4, a5, a6 uintptr, mayPark bool) int64 {
 	case kernel.SysWrite, kernel.SysWritev:
 		r.Flags = f.carrier
 	case kernel.SysClose:
-		f.carrier, f.dry, f.locked, f.inode = 0, false, false, repriseInode{}
+		f.carrier, f.dry, f.locked, f.inode = 0, false, 0, repriseInode{}
 	case kernel.SysDup2, kernel.SysDup3:
 		to := repriseFileOf(a2)
-		to.carrier, to.dry, to.locked, to.inode = 0, false, false, repriseInode{}
+		to.carrier, to.dry, to.locked, to.inode = 0, false, 0, repriseInode{}
 	case kernel.SysExitGroup:
 		repriseExit(int32(a1))
 	}
 	if nr >= uintptr(shim.OpClock) {
 		return -kernel.ENOSYS
 	}
-	if !r.MayPark {
-		return repriseAsk(&r.Call)
-	}
-	return r.run(f)
+	return r.dispatch(f)
 }
 
 // A repriseRequest is a system call that may outlive a move of its goroutine's stack.
@@ -130,6 +153,9 @@ type repriseRequest struct {
 //
 //go:nosplit
 func (r *repriseRequest) follow() {
+	if !r.MayPark {
+		return
+	}
 	now := getg().stack
 	for i, a := range r.Args {
 		if r.stack.lo <= a && a < r.stack.hi {
@@ -156,28 +182,62 @@ func (r *repriseRequest) await() int64 {
 	return r.Result
 }
 
-func (r *repriseRequest) run(f *repriseFile) int64 {
-	switch r.Op {
-	case kernel.SysMmap, kernel.SysMunmap, kernel.SysMadvise, kernel.SysMprotect:
-		repriseClaim() // for good: the list of mappings has no lock
-		if result, ok := repriseMapping(r); ok {
-			return result
+// awaitWhole is await for a call that may be answered in parts.
+func (r *repriseRequest) awaitWhole() int64 {
+	flags, offset := r.Flags, r.Args[3]
+	result := r.await()
+	for r.More {
+		r.Done, r.Flags = r.Done+port.MaxPayload, flags
+		if int64(offset) >= 0 && r.Op != kernel.SysRead && r.Op != kernel.SysWrite && r.Op != kernel.SysReadv && r.Op != kernel.SysWritev {
+			r.Args[3] += port.MaxPayload
 		}
+		if r.MayPark {
+			Gosched()
+		}
+		result = int64(r.Done) + max(r.await(), 0)
+	}
+	if r.Done > 0 {
+		r.Result, r.Args[3] = result, offset
+	}
+	return result
+}
+
+func (r *repriseRequest) dispatch(f *repriseFile) int64 {
+	switch r.Op {
+	case kernel.SysMmap, kernel.SysMunmap, kernel.SysMadvise, kernel.SysMprotect, kernel.SysMremap, kernel.SysPkeyMprotect:
+		return repriseMapping(r)
 	case kernel.SysRecvmmsg, kernel.SysSendmmsg:
 		return r.firstMessage()
 	}
 
+	if repriseMirrors > 0 {
+		repriseBeforeCall(r)
+	}
 	alone := repriseAlone // otherwise the next Wakeup may overtake this answer
-	result := r.await()
+	result := r.awaitWhole()
 	switch {
 	case r.Op == kernel.SysRead && alone && f.watcher != 0 && (result == -kernel.EAGAIN || r.Flags&shim.Dry != 0):
 		f.dry = true
-	case r.Op == kernel.SysFlock && result == 0:
-		f.locked = r.Args[1]&kernel.LockRelease == 0
-	case len(repriseMappings) > 0 && result >= 0:
-		repriseMirror(r)
+	case r.Op == kernel.SysFlock:
+		f.noteLock(r.Args[1], result)
+	case result < 0:
+	case r.Op == kernel.SysSigaction:
+		repriseNoteAction(r)
+	case kernel.SendsSignal(uintptr(r.Op)):
+		repriseTakeSignals()
+	case repriseMirrors > 0:
+		repriseAfterCall(r)
 	}
 	return result
+}
+
+func (f *repriseFile) noteLock(operation uintptr, result int64) {
+	if operation&kernel.LockRelease != 0 && f.locked == 0 {
+		repriseLockEra++ // this may be a duplicate of the descriptor that took the lock
+	}
+	if f.locked = 0; operation&kernel.LockRelease == 0 && result == 0 {
+		f.locked = repriseLockEra + 1
+	}
 }
 
 // firstMessage answers a call for many datagrams with one, as the kernel is free to.
@@ -200,7 +260,7 @@ func (r *repriseRequest) firstMessage() int64 {
 	return 1
 }
 
-// repriseRawSyscall is for assembly, and for the runtime's own write, whose stacks are tight.
+// repriseRawSyscall is for the runtime's own calls, which may come from a signal handler.
 //
 //go:nosplit
 func repriseRawSyscall(nr, a1, a2, a3, a4, a5, a6 uintptr) int64 {
@@ -210,7 +270,7 @@ func repriseRawSyscall(nr, a1, a2, a3, a4, a5, a6 uintptr) int64 {
 
 //go:nosplit
 func repriseWrite(fd uintptr, p unsafe.Pointer, n int32) int32 {
-	return int32(repriseRawSyscall(kernel.SysWrite, fd, uintptr(p), uintptr(n), 0, 0, 0))
+	return int32(repriseRawSyscall(kernel.SysWrite, fd, uintptr(p), uintptr(min(n, port.MaxPayload)), 0, 0, 0))
 }
 
 //go:nosplit

@@ -8,7 +8,10 @@ import "unsafe"
 var repriseOn bool
 
 //go:linkname repriseSyscall runtime.repriseSyscall
-func repriseSyscall(nr, a1, a2, a3, a4, a5, a6 uintptr, mayPark bool) int64
+func repriseSyscall(nr, a1, a2, a3, a4, a5, a6 uintptr) int64
+
+// repriseDirect jumps to the runtime's, which spares the stack a frame.
+func repriseDirect(nr, a1, a2, a3, a4, a5, a6 uintptr) int64
 
 // repriseSplit gives the port's result the form that this package's callers expect.
 //
@@ -24,25 +27,19 @@ func repriseSplit(result int64) (r1, r2 uintptr, err Errno) {
 
 //go:nosplit
 func repriseVfork(trap, a1, a2, a3 uintptr) (r1 uintptr, err Errno) {
-	r1, _, err = repriseSplit(repriseSyscall(trap, a1, a2, a3, 0, 0, 0, false))
+	r1, _, err = repriseSplit(repriseDirect(trap, a1, a2, a3, 0, 0, 0))
 	return r1, err
 }
 
 //go:nosplit
 func repriseNoError(trap, a1, a2, a3 uintptr) (r1, r2 uintptr) {
-	return uintptr(repriseSyscall(trap, a1, a2, a3, 0, 0, 0, false)), 0
+	return uintptr(repriseDirect(trap, a1, a2, a3, 0, 0, 0)), 0
 }
 
-func repriseGettimeofday(tv *Timeval) error {
-	_, _, errno := RawSyscall(SYS_GETTIMEOFDAY, uintptr(unsafe.Pointer(tv)), 0, 0)
-	return errnoErr(errno)
+//go:nosplit
+func repriseGettimeofday(tv *Timeval) Errno {
+	_, _, errno := repriseSplit(repriseDirect(SYS_GETTIMEOFDAY, uintptr(unsafe.Pointer(tv)), 0, 0, 0, 0, 0))
+	return errno
 }
 
-func repriseTime(t *Time_t) (Time_t, error) {
-	var tv Timeval
-	err := repriseGettimeofday(&tv)
-	if t != nil {
-		*t = Time_t(tv.Sec)
-	}
-	return Time_t(tv.Sec), err
-}
+func repriseStockGettimeofday(tv *Timeval) Errno

@@ -1,0 +1,361 @@
+//go:build reprise
+
+package runtime
+
+import (
+	"unsafe"
+
+	shim "reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+)
+
+// The service's own mappings are all in one table. Those that an image and a replay can reproduce are
+// made here, at addresses chosen from the table, by calls that a replay makes too. Any other call goes
+// to the kernel through the port with the service's arguments, which opens a hole; and while the table
+// holds a mapping that cannot be reproduced, the driver takes no checkpoint, so the hole stays open.
+
+// A repriseMapped is one mapping, or a part of one whose pages are all alike.
+type repriseMapped struct {
+	start, end uintptr
+	prot       uint8
+	shared     bool
+	foreign    bool // the kernel made or changed it in a way that an image does not describe
+	used       bool // it has been accessible, so it may hold more than zeros
+
+	// A mirror is a read-only copy of a file; see reprise_mirrors.go.
+	mirror     bool
+	fd, offset uintptr
+	inode      repriseInode
+}
+
+// exact reports whether a checkpoint can read m, and a replay use it as the process did. Generated
+// code is never exact, since it can read the clock or make a system call without asking the port.
+func (m *repriseMapped) exact() bool {
+	return !m.foreign && (repriseReadable(uintptr(m.prot)) || m.prot == 0 && !m.used)
+}
+
+func repriseReadable(prot uintptr) bool { return prot&^kernel.ProtWrite == kernel.ProtRead }
+
+const repriseMaxMappings = 1 << 18
+
+var (
+	repriseMappingsLock mutex
+	repriseMappings     []repriseMapped // in rising order, outside the heap
+	repriseMirrors      int             // how many of them are mirrors
+	repriseTampered     bool            // a call has changed the runtime's own memory, for good
+
+	// repriseInexact is not 0 while a checkpoint would be false. The driver reads it.
+	repriseInexact uint64
+)
+
+// repriseMapping answers a call that makes, changes or removes a mapping.
+func repriseMapping(r *repriseRequest) (result int64) {
+	a := &r.Args
+	start, end := a[0], a[0]+alignUp(a[1], shim.PageSize)
+	if r.Op == kernel.SysMadvise && kernel.IsHint(a[2]) {
+		return r.await()
+	}
+	lock(&repriseMappingsLock)
+	if repriseMappings == nil {
+		if table := sysAllocOS(repriseMaxMappings*unsafe.Sizeof(repriseMapped{}), "mappings"); table != nil {
+			repriseMappings = unsafe.Slice((*repriseMapped)(table), repriseMaxMappings)[:0]
+		}
+	}
+	var unread repriseMapped
+	switch {
+	case len(repriseMappings)+8 > cap(repriseMappings):
+		result = -kernel.ENOMEM // as the kernel says, at a quarter of that number
+	case r.Op == kernel.SysMmap:
+		result, unread = repriseMap(r)
+	case start%shim.PageSize != 0 || end <= start && r.Op != kernel.SysMremap:
+		result = r.pass() // it fails, or does nothing
+	case r.Op == kernel.SysMunmap:
+		result = repriseUnmap(r, start, end)
+	case r.Op == kernel.SysMprotect:
+		result = repriseProtect(r, start, end)
+	case r.Op == kernel.SysMadvise && kernel.Discards(a[2]):
+		result = repriseDiscard(r, start, end)
+	default:
+		result = repriseChange(r, start, end)
+	}
+	repriseUnlockMappings()
+	if unread.mirror {
+		repriseLoad(unread.fd, unread.inode, unread.offset, unread.offset+unread.end-unread.start)
+	}
+	return result
+}
+
+// pass has the kernel make the call as the service gave it.
+func (r *repriseRequest) pass() int64 {
+	a := &r.Args
+	return repriseRawSyscall(uintptr(r.Op), a[0], a[1], a[2], a[3], a[4], a[5])
+}
+
+func repriseUnlockMappings() {
+	inexact, mirrors := repriseTampered, 0
+	for i := range repriseMappings {
+		m := &repriseMappings[i]
+		inexact = inexact || !m.exact()
+		mirrors += bool2int(m.mirror)
+	}
+	repriseInexact, repriseMirrors = uint64(bool2int(inexact)), mirrors
+	unlock(&repriseMappingsLock)
+}
+
+// repriseMap answers mmap. If it makes a mirror, it also returns the part that the file fills.
+func repriseMap(r *repriseRequest) (result int64, unread repriseMapped) {
+	const harmless = kernel.MapNoReserve | kernel.MapPopulate | kernel.MapStack
+	hint, size, prot, flags := r.Args[0], alignUp(r.Args[1], shim.PageSize), r.Args[2], r.Args[3]
+	m := repriseMapped{prot: uint8(prot), shared: flags&kernel.MapShared != 0, used: prot != 0}
+	ofFile, fixed := flags&kernel.MapAnonymous == 0, flags&(kernel.MapFixed|kernel.MapFixedNoReplace) != 0
+	kind := flags &^ (harmless | kernel.MapAnonymous | kernel.MapFixed)
+	exact := (kind == kernel.MapShared || kind == kernel.MapPrivate) && (prot == 0 || repriseReadable(prot)) &&
+		size != 0 && size <= shim.MirrorStride && r.Args[5]%shim.PageSize == 0
+
+	var filled uintptr
+	switch {
+	case !exact:
+	case fixed:
+		m.start, exact = hint, !ofFile && hint%shim.PageSize == 0 && repriseCovered(hint, hint+size) && repriseOwnArea(hint, hint+size)
+	case ofFile:
+		filled, exact = m.beMirror(r)
+		m.start = repriseFreePlace(size)
+	default:
+		m.start = repriseFreePlace(size)
+	}
+	if m.end = m.start + size; exact && m.mapZeros(flags&harmless) {
+		repriseList(m)
+		extent := &repriseMemory[shim.Mappings]
+		extent.End = max(extent.End, uint64(m.end))
+		m.end = min(m.end, m.start+filled)
+		return int64(m.start), m
+	}
+
+	if !fixed && shim.HeapBase <= hint && hint < shim.DriverBase+1<<44 {
+		r.Args[0] = 0 // the runtime or a driver may yet want that place
+	}
+	if result = r.pass(); result >= 0 {
+		repriseListForeign(uintptr(result), uintptr(result)+size)
+		if ofFile && m.shared && repriseMirrors > 0 {
+			repriseReplaceMirrors(repriseInodeOf(r.Args[4])) // stores to this one would not reach them
+		}
+	}
+	return result, repriseMapped{}
+}
+
+func (m *repriseMapped) mapZeros(flags uintptr) bool {
+	const always = kernel.MapPrivate | kernel.MapAnonymous | kernel.MapFixed
+	repriseRemaps++
+	if !m.mirror {
+		return kernel.Call(kernel.SysMmap, m.start, m.end-m.start, uintptr(m.prot), always|flags, ^uintptr(0), 0) >= 0
+	}
+	if !kernel.MapZeros(m.start, m.end-m.start) {
+		return false
+	}
+	// Once a mapping has been written, the kernel can merge its parts again after each store.
+	*(*byte)(unsafe.Pointer(m.start)) = 0
+	return repriseMprotect(m.start, m.end, kernel.ProtRead)
+}
+
+func repriseMprotect(start, end, prot uintptr) bool {
+	return kernel.Call3(kernel.SysMprotect, start, end-start, prot) == 0
+}
+
+func repriseFreePlace(size uintptr) uintptr {
+	at := uintptr(shim.MappingsBase)
+	for i := range repriseMappings {
+		if m := &repriseMappings[i]; m.start < at+size {
+			at = max(at, m.end)
+		}
+	}
+	return at
+}
+
+// repriseOwnArea reports whether a range lies where only the service's mappings go.
+func repriseOwnArea(start, end uintptr) bool {
+	return shim.MappingsBase <= start && end <= shim.DriverBase
+}
+
+func repriseUnmap(r *repriseRequest, start, end uintptr) int64 {
+	repriseRemaps++
+	if !repriseOwnArea(start, end) || kernel.Call3(kernel.SysMunmap, start, end-start, 0) != 0 {
+		if result := r.pass(); result < 0 {
+			return result
+		}
+		repriseNoteTampering(start, end)
+	}
+	repriseUnlist(start, end)
+	return 0
+}
+
+func repriseProtect(r *repriseRequest, start, end uintptr) int64 {
+	prot := r.Args[2]
+	if !repriseCovered(start, end) || prot&^(kernel.ProtRead|kernel.ProtWrite|kernel.ProtExec) != 0 {
+		return repriseChange(r, start, end)
+	}
+	parts, exact := repriseParts(start, end), true
+	for i := range parts {
+		if m := &parts[i]; m.mirror && prot != kernel.ProtRead {
+			m.replace()
+		}
+		after := parts[i]
+		after.prot = uint8(prot)
+		exact = exact && after.exact()
+	}
+	var result int64
+	if !exact || !repriseMprotect(start, end, prot) {
+		result = r.pass()
+	}
+	for i := range parts {
+		if m := &parts[i]; result == 0 {
+			m.prot, m.used = uint8(prot), m.used || prot != 0
+		} else {
+			m.foreign = true // the call may have changed some pages before it failed
+		}
+	}
+	return result
+}
+
+// repriseDiscard answers advice that lets the kernel drop pages.
+func repriseDiscard(r *repriseRequest, start, end uintptr) int64 {
+	// The kernel would fill these pages again with what they hold, from the file or from shared memory.
+	for _, m := range repriseMappings {
+		if m.start < end && start < m.end && !m.foreign && (m.shared || m.inode != repriseInode{}) {
+			if r.Args[2] != kernel.MadvDontNeed {
+				return -kernel.EINVAL
+			}
+			if result := repriseDrop(r, start, m.start); result < 0 {
+				return result
+			}
+			start = m.end
+		}
+	}
+	return repriseDrop(r, start, end)
+}
+
+func repriseDrop(r *repriseRequest, start, end uintptr) int64 {
+	if start >= end {
+		return 0
+	}
+	result := repriseRawSyscall(kernel.SysMadvise, start, end-start, r.Args[2], 0, 0, 0)
+	repriseRemaps++
+	switch {
+	case result == 0:
+		// A replay has made no call yet; and after MADV_FREE, the kernel would choose when pages become zeros.
+		madvise(unsafe.Pointer(start), end-start, _MADV_DONTNEED)
+	case end-start > shim.PageSize:
+		repriseLose("a call of madvise failed, and may have emptied some pages first")
+	}
+	return result
+}
+
+// repriseChange has the kernel make a call after which the pages that it names are foreign.
+func repriseChange(r *repriseRequest, start, end uintptr) int64 {
+	parts := repriseParts(start, end)
+	for i := range parts {
+		if m := &parts[i]; m.mirror {
+			m.replace()
+		}
+	}
+	result := r.pass()
+	if r.Op == kernel.SysMremap && result < 0 {
+		return result
+	}
+	repriseRemaps++
+	repriseNoteTampering(start, end)
+	for i := range parts {
+		parts[i].foreign = true
+	}
+	if r.Op == kernel.SysMremap {
+		const dontUnmap = 4
+		if r.Args[3]&dontUnmap == 0 {
+			repriseUnlist(start, end)
+		}
+		repriseListForeign(uintptr(result), uintptr(result)+alignUp(r.Args[2], shim.PageSize))
+	}
+	return result
+}
+
+// repriseNoteTampering is told of a range that the kernel has changed. The table cannot describe
+// changes to the binary or to the runtime's memory, nor tell when they have been undone.
+func repriseNoteTampering(start, end uintptr) {
+	for i, e := range &repriseMemory {
+		if i == shim.Data {
+			e.Start = 0
+		}
+		repriseTampered = repriseTampered || i != shim.Mappings && uint64(start) < e.End && e.Start < uint64(end)
+	}
+}
+
+func repriseListForeign(start, end uintptr) {
+	repriseNoteTampering(start, end)
+	repriseList(repriseMapped{start: start, end: end, foreign: true})
+}
+
+// repriseCovered reports whether every page of a range is in the table.
+func repriseCovered(start, end uintptr) bool {
+	for i := repriseAfter(start); i < len(repriseMappings) && start < end && repriseMappings[i].start <= start; i++ {
+		start = repriseMappings[i].end
+	}
+	return start >= end
+}
+
+// repriseAfter is the index of the first mapping that ends after an address.
+func repriseAfter(at uintptr) int {
+	low, high := 0, len(repriseMappings)
+	for low < high {
+		if middle := (low + high) / 2; repriseMappings[middle].end <= at {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
+// repriseSplitAt makes an address a boundary, and returns the index of the first mapping from there on.
+func repriseSplitAt(at uintptr) int {
+	i := repriseAfter(at)
+	if i == len(repriseMappings) || repriseMappings[i].start >= at {
+		return i
+	}
+	rest := repriseMappings[i]
+	rest.start, rest.offset, repriseMappings[i].end = at, rest.offset+at-rest.start, at
+	repriseInsertMapping(i+1, rest)
+	return i + 1
+}
+
+// repriseParts returns the entries of a range, after splitting any that crosses one of its ends.
+func repriseParts(start, end uintptr) []repriseMapped {
+	first := repriseSplitAt(start)
+	last := repriseSplitAt(end)
+	return repriseMappings[first:last]
+}
+
+func repriseInsertMapping(i int, m repriseMapped) {
+	repriseMappings = repriseMappings[:len(repriseMappings)+1]
+	copy(repriseMappings[i+1:], repriseMappings[i:])
+	repriseMappings[i] = m
+}
+
+func repriseList(m repriseMapped) { repriseInsertMapping(repriseUnlist(m.start, m.end), m) }
+
+// repriseUnlist takes a range out of the table, and returns the index at which it was.
+func repriseUnlist(start, end uintptr) int {
+	first := repriseSplitAt(start)
+	last := repriseSplitAt(end)
+	repriseMappings = repriseMappings[:first+copy(repriseMappings[first:], repriseMappings[last:])]
+	return first
+}
+
+// repriseRestoreMappings follows a restore, which maps each extent whole and writable. An access that
+// faulted live must fault in a replay too.
+func repriseRestoreMappings() {
+	from := uintptr(shim.MappingsBase)
+	for _, m := range repriseMappings {
+		kernel.Call3(kernel.SysMunmap, from, m.start-from, 0)
+		repriseMprotect(m.start, m.end, uintptr(m.prot))
+		from = m.end
+	}
+	kernel.Call3(kernel.SysMunmap, from, uintptr(repriseMemory[shim.Mappings].End)-from, 0)
+}

@@ -1,0 +1,251 @@
+//go:build reprise
+
+package runtime
+
+import (
+	"unsafe"
+
+	shim "reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/port"
+)
+
+// A mirror stands in for a read-only mapping of a file, so that a database such as bbolt can be
+// recorded. It is a copy, read through the port, to which the process's own writes are applied. A
+// shared mapping gets one only while the process holds the file's lock, which is the sign that nobody
+// else writes. Before that stops being true, or after any change that is not followed here, the mirror
+// is replaced in place by the real mapping, and the process is in a hole until it unmaps that.
+
+// repriseMaxMirror bounds the file behind a new mirror, since all of it is in every checkpoint.
+const repriseMaxMirror = 256 << 20
+
+var (
+	repriseMirrorStores uint64 // counts them, so that a load can tell whether one overtook it
+	repriseLockEra      uint32 // rises when a lock may have been released through another descriptor
+)
+
+// beMirror makes m a mirror if a call of mmap allows it, and returns how much of it the file fills.
+func (m *repriseMapped) beMirror(r *repriseRequest) (filled uintptr, ok bool) {
+	const accessMode, pathOnly = 3, 0x200000
+	fd, offset := r.Args[4], r.Args[5]
+	if !r.MayPark || m.prot != kernel.ProtRead || m.shared && repriseFileOf(fd).locked != repriseLockEra+1 {
+		return 0, false
+	}
+	var stat kernel.Stat
+	if repriseRawSyscall(kernel.SysFstat, fd, uintptr(unsafe.Pointer(&stat)), 0, 0, 0, 0) != 0 ||
+		stat.Mode&kernel.ModeFormat != kernel.ModeRegular || stat.Size > repriseMaxMirror {
+		return 0, false
+	}
+	flags := repriseRawSyscall(kernel.SysFcntl, fd, kernel.FGetFlags, 0, 0, 0, 0)
+	if flags&accessMode == kernel.OWriteOnly || flags&(pathOnly|kernel.ODirect) != 0 || repriseInexact != 0 {
+		return 0, false // in the last case, another mapping may be writing to the file
+	}
+	m.mirror, m.fd, m.offset, m.inode = true, fd, offset, repriseInode{stat.Dev, stat.Inode}
+	return max(uintptr(stat.Size), offset) - offset, true
+}
+
+// replace puts the real mapping in the place of a mirror.
+func (m *repriseMapped) replace() {
+	flags := uintptr(kernel.MapFixed | kernel.MapPrivate)
+	if m.shared {
+		flags = kernel.MapFixed | kernel.MapShared
+	}
+	repriseRemaps++
+	if repriseRawSyscall(kernel.SysMmap, m.start, m.end-m.start, kernel.ProtRead, flags, m.fd, m.offset) < 0 {
+		// The service was told that it has this mapping, and a stale copy would give it wrong answers.
+		throw("reprise: a file that was mapped as a copy cannot be mapped")
+	}
+	m.mirror, m.foreign = false, true
+}
+
+// repriseReplaceMirrors replaces those of one file, or all if the inode is zero. The table is locked.
+func repriseReplaceMirrors(inode repriseInode) {
+	for i := range repriseMappings {
+		if m := &repriseMappings[i]; m.mirror && (m.inode == inode || inode == repriseInode{}) {
+			m.replace()
+		}
+	}
+}
+
+func repriseStopMirroring(inode repriseInode) {
+	lock(&repriseMappingsLock)
+	repriseReplaceMirrors(inode)
+	repriseUnlockMappings()
+}
+
+// repriseBeforeCall replaces the mirrors whose descriptor or lock a call is about to give up.
+func repriseBeforeCall(r *repriseRequest) {
+	first, last := r.Args[0], r.Args[0]
+	switch r.Op {
+	case kernel.SysClose:
+	case kernel.SysDup2, kernel.SysDup3:
+		if first, last = r.Args[1], r.Args[1]; first == r.Args[0] {
+			return
+		}
+	case kernel.SysCloseRange:
+		last = r.Args[1]
+	case kernel.SysFlock:
+		// Changing a lock's kind releases it first. One that another descriptor asks for does not.
+		unlocks := r.Args[1]&kernel.LockRelease != 0 || repriseFileOf(first).locked != 0
+		if inode, ok := repriseMirrored(first); ok && unlocks {
+			repriseStopMirroring(inode)
+		}
+		return
+	default:
+		return
+	}
+	lock(&repriseMappingsLock)
+	for i := range repriseMappings {
+		switch m := &repriseMappings[i]; {
+		case !m.mirror || m.fd < first || m.fd > last:
+		case m.shared:
+			m.replace()
+		default:
+			m.mirror = false // mmap(2) does not say whether a private mapping shows later writes
+		}
+	}
+	repriseUnlockMappings()
+}
+
+// repriseAfterCall applies a call that has succeeded to the mirrors of its file.
+func repriseAfterCall(r *repriseRequest) {
+	const keepSize, reflink, reflinkRange = 1, 0x40049409, 0x4020940d
+	a := &r.Args
+	fd, followed, changes := a[0], false, true
+	switch r.Op {
+	case kernel.SysPwrite, kernel.SysPwritev, kernel.SysWrite, kernel.SysWritev, kernel.SysFtruncate:
+		followed = r.MayPark
+	case kernel.SysPwritev2, kernel.SysSendfile:
+	case kernel.SysSplice, kernel.SysCopyFileRange:
+		fd = a[2]
+	case kernel.SysFallocate:
+		changes = a[1]&^keepSize != 0
+	case kernel.SysIoctl:
+		changes = a[1] == reflink || a[1] == reflinkRange
+	case kernel.SysOpen:
+		fd, changes = uintptr(r.Result), a[1]&kernel.OTruncate != 0
+	case kernel.SysOpenat:
+		fd, changes = uintptr(r.Result), a[2]&kernel.OTruncate != 0
+	case kernel.SysCreat, kernel.SysOpenat2:
+		fd = uintptr(r.Result)
+	case kernel.SysTruncate:
+		var stat kernel.Stat
+		r.follow()
+		if repriseRawSyscall(kernel.SysStat, a[0], uintptr(unsafe.Pointer(&stat)), 0, 0, 0, 0) == 0 {
+			repriseStopMirroring(repriseInode{stat.Dev, stat.Inode})
+		}
+		return
+	default:
+		return
+	}
+	if !changes {
+		return
+	}
+	inode, ok := repriseMirrored(fd)
+	switch written := uintptr(r.Result); {
+	case !ok:
+	case !followed:
+		repriseStopMirroring(inode)
+	case r.Op == kernel.SysPwrite:
+		lock(&repriseMappingsLock)
+		r.follow()
+		repriseStore(inode, a[3], a[3]+written, unsafe.Pointer(a[1]))
+		repriseUnlockMappings()
+	case r.Op == kernel.SysFtruncate:
+		lock(&repriseMappingsLock)
+		repriseStore(inode, a[1], ^uintptr(0), nil)
+		repriseUnlockMappings()
+	case r.Op == kernel.SysPwritev:
+		repriseLoad(repriseReaderOf(inode), inode, a[3], a[3]+written)
+	default:
+		const current = 1
+		end := uintptr(repriseRawSyscall(kernel.SysLseek, fd, 0, current, 0, 0, 0))
+		repriseLoad(repriseReaderOf(inode), inode, end-written, end)
+	}
+}
+
+// repriseMirrored returns a descriptor's inode, and whether that has a mirror. Sockets and pipes never do.
+func repriseMirrored(fd uintptr) (inode repriseInode, ok bool) {
+	if repriseFileOf(fd).watcher != 0 {
+		return inode, false
+	}
+	inode = repriseInodeOf(fd)
+	return inode, repriseReaderOf(inode) != ^uintptr(0)
+}
+
+// repriseReaderOf is the descriptor of one of a file's mirrors, or -1.
+func repriseReaderOf(inode repriseInode) (fd uintptr) {
+	fd = ^uintptr(0)
+	lock(&repriseMappingsLock)
+	for i := range repriseMappings {
+		if m := &repriseMappings[i]; m.mirror && m.inode == inode {
+			fd = m.fd
+		}
+	}
+	unlock(&repriseMappingsLock)
+	return fd
+}
+
+func repriseInodeOf(fd uintptr) repriseInode {
+	f := repriseFileOf(fd)
+	if f.inode == (repriseInode{}) {
+		var stat kernel.Stat
+		repriseRawSyscall(kernel.SysFstat, fd, uintptr(unsafe.Pointer(&stat)), 0, 0, 0, 0)
+		f.inode = repriseInode{stat.Dev, stat.Inode}
+	}
+	return f.inode
+}
+
+// repriseLoad reads part of a file into its mirrors. Other goroutines run meanwhile.
+func repriseLoad(fd uintptr, inode repriseInode, from, to uintptr) {
+	const tries = 8
+	buffer := make([]byte, min(to-from, port.MaxPayload))
+	for try := 0; from < to; {
+		stores := repriseMirrorStores
+		n := repriseSyscall(kernel.SysPread, fd, uintptr(unsafe.Pointer(&buffer[0])), min(to-from, uintptr(len(buffer))), from, 0, 0)
+		lock(&repriseMappingsLock)
+		switch try++; {
+		case n < 0 || try > tries:
+			repriseReplaceMirrors(inode)
+			from = to
+		case n == 0:
+			from = to
+		case stores == repriseMirrorStores:
+			repriseStore(inode, from, from+uintptr(n), unsafe.Pointer(&buffer[0]))
+			from, try = from+uintptr(n), 0
+		}
+		repriseUnlockMappings()
+	}
+}
+
+// repriseStore gives the mirrors of a file its bytes between two offsets; or zeros from the first on,
+// if there is no source. The table is locked.
+func repriseStore(inode repriseInode, from, to uintptr, source unsafe.Pointer) {
+	repriseMirrorStores++
+	for i := range repriseMappings {
+		m := &repriseMappings[i]
+		first, last := max(from, m.offset), min(to, m.offset+m.end-m.start)
+		if !m.mirror || m.inode != inode || first >= last {
+			continue
+		}
+		at := m.start + first - m.offset
+		if source == nil {
+			whole := alignUp(at, shim.PageSize)
+			madvise(unsafe.Pointer(whole), m.end-whole, _MADV_DONTNEED)
+			last = first + whole - at
+		}
+		start, end := alignDown(at, shim.PageSize), alignUp(at+last-first, shim.PageSize)
+		if !repriseMprotect(start, end, kernel.ProtRead|kernel.ProtWrite) {
+			m.replace()
+			continue
+		}
+		if source == nil {
+			memclrNoHeapPointers(unsafe.Pointer(at), last-first)
+		} else {
+			memmove(unsafe.Pointer(at), add(source, first-from), last-first)
+		}
+		if !repriseMprotect(start, end, kernel.ProtRead) {
+			m.replace()
+		}
+	}
+}

@@ -1,0 +1,43 @@
+package live
+
+import (
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/port"
+)
+
+// collectSignals moves the blocked signals that are pending, for the process or for this thread, to
+// where the signal handler puts the others.
+func (p *poller) collectSignals() {
+	const most = 64 // real-time signals are queued, and could keep coming
+	var info [32]uint32
+	for n := 0; n < most && kernel.Read(p.signals, kernel.BytesOf(&info)) > 0; n++ {
+		changeCaught(1<<(info[0]-1), 0)
+	}
+}
+
+func changeCaught(set, unset uint64) {
+	caught := &port.TheControl().Caught
+	for {
+		if old := kernel.Load(caught); kernel.Swap(caught, old, old&^unset|set) {
+			return
+		}
+	}
+}
+
+func signalled() bool { return kernel.Load(&port.TheControl().Caught) != 0 }
+
+// takeSignal makes r a Signal, if one has come and no Wakeups are ahead of it.
+func (d *driver) takeSignal(r *abi.Record) bool {
+	caught := kernel.Load(&port.TheControl().Caught)
+	if caught == 0 || d.poller.count > 0 {
+		return false
+	}
+	bit := 0
+	for caught>>bit&1 == 0 {
+		bit++
+	}
+	changeCaught(0, 1<<bit)
+	r.Kind, r.Result = abi.Signal, int64(bit+1)
+	return true
+}

@@ -1,0 +1,54 @@
+package port
+
+import (
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+)
+
+// A probe checks a call's pointers before a driver follows them, since a fault in a driver would
+// end the process where the kernel only says EFAULT.
+type probe struct {
+	memory *abi.Memory
+	failed bool // some memory was not usable
+}
+
+// usable reports whether size bytes at an address can be read, and if asked, written.
+func (p *probe) usable(addr, size uintptr, write bool) bool {
+	if size == 0 || p.holds(abi.Heap, addr, size) || p.holds(abi.Stack, addr, size) || p.holds(abi.Data, addr, size) {
+		return true
+	}
+	if !write && addr >= TextStart && addr+size > addr && uint64(addr+size) <= p.memory[abi.Data].Start {
+		return true
+	}
+	// Linux before 5.14 refuses this advice for any address, and then only nil is known to be bad.
+	ok := addr >= abi.PageSize && (populate(addr, size, write) || !populate(TextStart, 1, false))
+	p.failed = p.failed || !ok
+	return ok
+}
+
+func (p *probe) holds(extent int, addr, size uintptr) bool {
+	e := &p.memory[extent]
+	return e.Start <= uint64(addr) && uint64(addr) < e.End && uint64(size) <= e.End-uint64(addr)
+}
+
+// populate has the kernel fault pages in as an access would, and reports whether it could.
+func populate(addr, size uintptr, write bool) bool {
+	advice := uintptr(kernel.MadvPopulateRead)
+	if write {
+		advice = kernel.MadvPopulateWrite
+	}
+	return kernel.Call3(kernel.SysMadvise, addr&^(abi.PageSize-1), size+addr%abi.PageSize, advice) == 0
+}
+
+// textSize is the size of the C string at an address, with its zero. It stops looking at maxBuffer.
+func (p *probe) textSize(addr uintptr) uintptr {
+	for n := uintptr(0); addr != 0; n++ {
+		if (n == 0 || (addr+n)%abi.PageSize == 0) && !p.usable(addr+n, 1, false) {
+			break
+		}
+		if n == maxBuffer || *kernel.At[byte](addr + n) == 0 {
+			return n + 1
+		}
+	}
+	return 0
+}

@@ -1,0 +1,185 @@
+package conformance
+
+import (
+	"cmp"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+	"unsafe"
+
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+var probes = collect("probes")
+
+// A probe is a program that must print the same and end the same, recorded or not.
+type probe struct {
+	name    string
+	status  int
+	hole    string // a word that the cause of its first hole must hold; with none, it is exact
+	lasting bool   // that hole lasts to its end
+	env     string // one more variable
+	dump    string // something that it must write to standard error
+}
+
+func TestFileCallsAreTheKernels(t *testing.T) {
+	tryProbes(t,
+		probe{name: "long-read"},
+		probe{name: "long-append"},
+		probe{name: "direct"},
+		probe{name: "bad-pointers", hole: "bad pointer"},
+		probe{name: "clocks"},
+		probe{name: "nosplit"},
+	)
+}
+
+func TestMappingsAreTheKernels(t *testing.T) {
+	tryProbes(t,
+		probe{name: "read-only"},
+		probe{name: "no-access", hole: "mprotect"},
+		probe{name: "grown", hole: "mremap", lasting: true},
+		probe{name: "generated-code", hole: "mprotect", lasting: true},
+		probe{name: "locked-pages"},
+		probe{name: "refused-memory", hole: "refused the runtime more memory", status: 2, dump: "memory"},
+		probe{name: "reserved-memory", hole: "reserved or freed"},
+		probe{name: "freed-pages", env: "GODEBUG=efence=1"},
+		probe{name: "mapped-file"},
+		probe{name: "mapped-unlocked", hole: "mapping", lasting: true},
+		probe{name: "mapped-closed", hole: "mapping"},
+		probe{name: "mapped-punched", hole: "mapping", lasting: true},
+	)
+}
+
+func TestSignalsAreTheKernels(t *testing.T) {
+	tryProbes(t,
+		probe{name: "job-control"},
+		probe{name: "sent-fault"},
+		probe{name: "sent-fault-dumps", status: 2, dump: "main.sentFaultDumps"},
+		probe{name: "ignored"},
+		probe{name: "raise", status: -int(syscall.SIGTERM)},
+		probe{name: "exec-pending", hole: "execve"},
+	)
+}
+
+// One build takes all these flags, since each build compiles the standard library again.
+func TestBuildsThatChangeEveryPackageAreRecorded(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(dir, "go.mod"), []byte("module checked\ngo 1.26\n"), 0o600))
+	must(t, os.WriteFile(filepath.Join(dir, "main.go"), []byte(`package main
+import ("os"; "time")
+func main() { time.Sleep(time.Millisecond); os.Stdout.WriteString("ran\n") }`), 0o600))
+	var paths []string
+	for _, tool := range []binary{goTool, repriseTool} {
+		paths = append(paths, filepath.Join(t.TempDir(), "checked"))
+		build := exec.CommandContext(t.Context(), tool.path(t), "build", "-o", paths[len(paths)-1], "-cover", "-coverpkg=all", "-gcflags=all=-l=4 -d=checkptr", ".")
+		build.Dir, build.Env = dir, append(os.Environ(), "CGO_ENABLED=0", "GOTOOLCHAIN="+*goRelease)
+		run(t, build).expect(t, 0)
+	}
+	probe{name: "checked", env: "GOCOVERDIR=" + t.TempDir()}.try(t, paths[0], paths[1])
+}
+
+func tryProbes(t *testing.T, all ...probe) {
+	t.Parallel()
+	for _, p := range all {
+		t.Run(p.name, func(t *testing.T) {
+			t.Parallel()
+			probes.build(t)
+			p.try(t, probes.stock.path(t), probes.shimmed.path(t))
+		})
+	}
+}
+
+func (p probe) try(t *testing.T, stock, shimmed string) {
+	const epoch = 100 * time.Millisecond
+	want := p.run(t, os.Environ(), stock, func() bool { return true })
+
+	r := record(t, pace{epoch: epoch})
+	// A pause lasts for a checkpoint. Where there must be none, it lasts for many chances of one.
+	var first int64
+	var since time.Time
+	got := p.run(t, r.env, shimmed, func() bool {
+		if since.IsZero() {
+			first, since = r.checkpoints(), time.Now()
+		}
+		return r.checkpoints() > first+1 || p.lasting && time.Since(since) > 5*epoch
+	})
+	if got != want {
+		t.Errorf("stock Go printed\n%s\nand the recorded build\n%s", want, got)
+	}
+	p.judge(r, r.finish(), got)
+}
+
+// run returns what the program prints. If it pauses, it goes on once ready says so.
+func (p probe) run(t *testing.T, env []string, path string, ready func() bool) string {
+	t.Helper()
+	c := command(t, path, p.name)
+	c.Dir, c.Env = t.TempDir(), append(slices.Clip(env), abi.EnvProcess+"=probe", cmp.Or(p.env, "PROBE="))
+	ended := make(chan struct{})
+	go func() {
+		for paused := filepath.Join(c.Dir, "paused"); ; time.Sleep(5 * time.Millisecond) {
+			select {
+			case <-ended:
+				return
+			default:
+			}
+			if _, err := os.Stat(paused); err == nil && ready() {
+				_ = os.Remove(paused) // if this fails, the command's patience ends the test
+			}
+		}
+	}()
+	defer close(ended)
+	o := run(t, c)
+	if status(c) != p.status || !strings.Contains(o.stderr, p.dump) {
+		t.Fatalf("%s ended with %d, want %d and a mention of %q:\n%.3000v", filepath.Base(path), status(c), p.status, p.dump, o)
+	}
+	return o.stdout
+}
+
+// judge requires the holes that p names, and that all the rest replays.
+func (p probe) judge(r *recording, w *window.Window, printed string) {
+	t := r.t
+	t.Helper()
+	if p.hole == "" {
+		if again := replay(t, w.Dir()); len(again) != 1 || again[0].stdout != printed {
+			t.Errorf("it printed\n%s\nand its replay\n%v", printed, again)
+		}
+		// Without the first segment, mappings and actions come from an image.
+		if len(w.Processes[0].Segments) > 2 {
+			replay(t, rewritten(t, w, func(m *window.Manifest) {
+				segments := m.Processes[0].Segments
+				m.Processes[0].Segments = segments[len(segments)-1:]
+			}).Dir())
+		}
+		return
+	}
+	if len(w.Holes) == 0 || !strings.Contains(w.Holes[0].Cause, p.hole) {
+		t.Fatalf("want a hole that names %q, got %v", p.hole, w.Holes)
+	}
+	for _, s := range w.Processes[0].Segments {
+		if p.lasting && s.First > w.Holes[0].First && s.Last > s.First {
+			t.Errorf("recording began again at event %d, while the cause of %v lasted", s.First, w.Holes[0])
+		}
+	}
+	replay(t, rewritten(t, w, func(m *window.Manifest) { m.Holes = nil }).Dir())
+}
+
+// checkpoints is how many the recorded processes that are still running have taken.
+func (r *recording) checkpoints() (n int64) {
+	rings, _ := filepath.Glob(filepath.Join(r.host, "processes", "[^.]*.ring"))
+	for _, name := range rings {
+		if f, err := os.Open(name); err == nil {
+			var ring abi.Ring
+			_, _ = f.Read(unsafe.Slice((*byte)(unsafe.Pointer(&ring)), unsafe.Sizeof(ring))) // a short one has taken none
+			n += ring.Checkpoints
+			_ = f.Close()
+		}
+	}
+	return n
+}

@@ -1,0 +1,168 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"runtime/debug"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	. "example.com/programs/program"
+)
+
+func init() {
+	probes["read-only"] = readOnly
+	probes["no-access"] = noAccess
+	probes["grown"] = grown
+	probes["generated-code"] = generatedCode
+	probes["locked-pages"] = lockedPages
+	probes["refused-memory"] = refusedMemory
+	probes["reserved-memory"] = reservedMemory
+	probes["freed-pages"] = freedPages
+	probes["mapped-file"] = mappedFile
+	probes["mapped-unlocked"] = mappedUnlocked
+	probes["mapped-closed"] = mappedClosed
+	probes["mapped-punched"] = mappedPunched
+}
+
+const readWrite = unix.PROT_READ | unix.PROT_WRITE
+
+func anonymous(size, prot int) []byte {
+	return Must(unix.Mmap(-1, 0, size, prot, unix.MAP_PRIVATE|unix.MAP_ANON))
+}
+
+func faults(access func()) (did bool) {
+	debug.SetPanicOnFault(true)
+	defer func() { did = recover() != nil }()
+	access()
+	return false
+}
+
+func readOnly() {
+	key, guard := anonymous(2*page, readWrite), anonymous(2*page, unix.PROT_NONE)
+	copy(key, "secret")
+	Check(unix.Mprotect(key[:page], unix.PROT_READ))
+	Check(unix.Mprotect(guard[page:], readWrite))
+	Check(unix.Madvise(key, unix.MADV_DONTDUMP))
+	pause()
+	for _, b := range []*byte{&key[0], &key[page], &guard[0], &guard[page]} {
+		say(faults(func() { *b = 1 }))
+	}
+	say(string(key[:6]))
+}
+
+func noAccess() {
+	key := anonymous(page, readWrite)
+	copy(key, "secret")
+	Check(unix.Mprotect(key, unix.PROT_NONE))
+	say(faults(func() { say(key[0]) }))
+	Check(unix.Mprotect(key, unix.PROT_READ))
+	pause()
+	say(string(key[:6]))
+}
+
+func grown() {
+	first := Must(unix.Mremap(anonymous(page, readWrite), 2*page, unix.MREMAP_MAYMOVE))
+	copy(first[page:], "balance")
+	copy(anonymous(page, readWrite), "other")
+	pause()
+	say(string(first[page:][:7]))
+}
+
+func generatedCode() {
+	code := anonymous(page, readWrite)
+	copy(code, []byte{0x48, 0x01, 0xc0, 0xc3}) // ADDQ AX, AX; RET
+	Check(unix.Mprotect(code, unix.PROT_READ|unix.PROT_EXEC))
+	closure := new(uintptr(unsafe.Pointer(&code[0])))
+	pause()
+	say((*(*func(int) int)(unsafe.Pointer(&closure)))(21))
+}
+
+var kept []byte
+
+func lockedPages() {
+	kept = make([]byte, 48<<10)
+	for i := range kept {
+		kept[i] = byte(i)
+	}
+	say(unix.Mlock(kept))
+	kept = nil
+	debug.FreeOSMemory()
+	pause()
+}
+
+// freedPages runs with efence, under which the runtime protects what it frees, as it does an arena.
+func freedPages() {
+	kept = make([]byte, megabyte)
+	kept = nil
+	debug.FreeOSMemory()
+	say("freed")
+	pause()
+}
+
+func refusedMemory() {
+	say("asking")
+	Check(unix.Setrlimit(unix.RLIMIT_AS, &unix.Rlimit{Cur: 1, Max: 1}))
+	kept = make([]byte, 1<<30)
+}
+
+// reservedMemory reads the far end of the heap's first arena, which the runtime has not yet mapped.
+func reservedMemory() {
+	const arena = 64 * megabyte
+	kept = make([]byte, 100)
+	pause()
+	faulted := 0
+	for at := uintptr(unsafe.Pointer(&kept[0])) &^ (arena - 1); at < uintptr(unsafe.Pointer(&kept[0]))|(arena-1) && faulted == 0; at += megabyte {
+		if faults(func() { kept[0] = *(*byte)(unsafe.Pointer(at)) }) {
+			faulted++
+		}
+	}
+	say(faulted)
+}
+
+// lockAndMap maps a price as a database that is careful of other processes does.
+func lockAndMap() (fd int, price []byte) {
+	Check(os.WriteFile("table", []byte("100"), 0o600))
+	fd = Must(unix.Open("table", unix.O_RDWR|unix.O_CLOEXEC, 0))
+	Check(unix.Flock(fd, unix.LOCK_EX))
+	return fd, Must(unix.Mmap(fd, 0, 3, unix.PROT_READ, unix.MAP_SHARED))
+}
+
+func mappedFile() {
+	fd, price := lockAndMap()
+	pause()
+	Must(unix.Write(Must(unix.Open("table", unix.O_WRONLY, 0)), []byte("25")))
+	Check(unix.Madvise(price, unix.MADV_DONTNEED))
+	say(faults(func() { price[0] = '9' }), string(price))
+	Check(unix.Ftruncate(fd, 1))
+	say(price)
+	Check(unix.Munmap(price))
+	Check(unix.Close(fd))
+}
+
+func mappedUnlocked() {
+	fd, price := lockAndMap()
+	Check(unix.Flock(fd, unix.LOCK_UN))
+	Check(exec.Command("sh", "-c", "printf 250 1<> table").Run())
+	pause()
+	say(string(price))
+}
+
+func mappedClosed() {
+	fd, price := lockAndMap()
+	Check(unix.Close(fd))
+	Must(unix.Pwrite(Must(unix.Open("table", unix.O_WRONLY, 0)), []byte("250"), 0))
+	say(string(price))
+	Check(unix.Munmap(price))
+	pause()
+}
+
+func mappedPunched() {
+	fd, price := lockAndMap()
+	Check(os.WriteFile("table", []byte("2"), 0o600))
+	say(price)
+	Must(unix.Pwritev2(fd, [][]byte{[]byte("50")}, 1, 0))
+	say(string(price))
+	pause()
+}

@@ -1,0 +1,70 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"os/signal"
+	"runtime"
+	"syscall"
+	"time"
+
+	. "example.com/programs/program"
+)
+
+func init() {
+	probes["job-control"] = func() { hear(syscall.SIGTSTP) }
+	probes["sent-fault"] = func() { hear(syscall.SIGBUS) }
+	probes["sent-fault-dumps"] = sentFaultDumps
+	probes["ignored"] = ignored
+	probes["raise"] = raise
+	probes["exec-pending"] = execWithSignalsPending
+}
+
+// hear has a child send a signal, so that it arrives while the process waits.
+func hear(s syscall.Signal) {
+	heard := make(chan os.Signal, 1)
+	signal.Notify(heard, s)
+	Check(exec.Command("sh", "-c", map[syscall.Signal]string{syscall.SIGTSTP: "kill -TSTP $PPID", syscall.SIGBUS: "kill -BUS $PPID"}[s]).Run())
+	say(<-heard)
+	pause()
+}
+
+func sentFaultDumps() {
+	say("sending")
+	Check(syscall.Kill(os.Getpid(), syscall.SIGBUS))
+	time.Sleep(time.Hour)
+}
+
+func ignored() {
+	signal.Ignore(syscall.SIGHUP)
+	say(exec.Command("sh", "-c", "kill -HUP $$").Run())
+
+	// Once Go stops handling a signal that was ignored, it is ignored again.
+	heard := make(chan os.Signal, 1)
+	signal.Notify(heard, syscall.SIGHUP)
+	Check(syscall.Kill(os.Getpid(), syscall.SIGHUP))
+	say(<-heard)
+	signal.Stop(heard)
+	Check(syscall.Kill(os.Getpid(), syscall.SIGHUP))
+
+	signal.Ignore(syscall.SIGCHLD)
+	child := exec.Command("true")
+	Check(child.Start())
+	_, err := syscall.Wait4(child.Process.Pid, nil, 0, nil)
+	say(err)
+	pause()
+}
+
+func raise() {
+	runtime.LockOSThread()
+	say("raising")
+	Check(syscall.Tgkill(os.Getpid(), syscall.Gettid(), syscall.SIGTERM))
+}
+
+func execWithSignalsPending() {
+	var pipe [2]int
+	Check(syscall.Pipe(pipe[:]))
+	Check(syscall.Close(pipe[0]))
+	say(syscall.Write(pipe[1], []byte("unread")))
+	Check(syscall.Exec("/bin/sh", []string{"sh", "-c", "echo started"}, nil))
+}
