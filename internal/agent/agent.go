@@ -67,9 +67,13 @@ type agent struct {
 	sink     *sink
 	troubles troubles
 
+	incarnation uint64 // as in a summary
+
 	pageClock atomic.Pointer[pageClock]
 	opened    chan struct{} // closed once there is a pageClock
 
+	inherited  int64         // the last promise of an earlier boot, until it has been compared with the fleet's time
+	distrusted int64         // that promise, if it was far ahead
 	lost       string        // a loss that the next summary to be shipped must own up to
 	doubting   time.Time     // since when a majority has lacked a chunk that was shipped
 	chunksLost chan struct{} // tells the collector that what it stored before cannot be relied on
@@ -95,7 +99,7 @@ func Run(ctx context.Context, o Options) (err error) {
 		return fmt.Errorf("%s is in use; is another agent running there? %w", o.Dir, err)
 	}
 	defer lock.Close()
-	if err := hostdir.MakeFolder(o.HostDir); err != nil {
+	if a.incarnation, err = hostdir.Incarnation(o.HostDir); err != nil {
 		return err
 	}
 	if err := a.openSpool(); err != nil {
@@ -165,6 +169,9 @@ func (a *agent) openSpool() error {
 		return fmt.Errorf("%s was written with another fleet.key; put that key back, or give this agent a new data folder if the host has changed fleets", a.Dir)
 	}
 	a.sink.latest = last
+	if last.Incarnation != a.incarnation {
+		a.inherited = last.Time
+	}
 	return nil
 }
 
@@ -192,7 +199,8 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 	})
 	for ; ctx.Err() == nil; joined = 0 {
 		c, err := collect.New(dir, a.sink, collect.Config{
-			Host: a.Host, Cluster: a.Cluster, Every: a.Config.CutEvery, Last: a.sink.last(), Joined: joined, Heard: a.clock.Heard,
+			Host: a.Host, Cluster: a.Cluster, Incarnation: a.incarnation,
+			Every: a.Config.CutEvery, Last: a.sink.last(), Joined: joined, Heard: a.clock.Heard,
 		})
 		if err != nil {
 			return err
@@ -238,6 +246,9 @@ func (a *agent) collect(ctx context.Context, c *collect.Collector) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), farewell)
 	defer cancel()
 	_, err := c.Drain(ctx)
+	if err == nil {
+		err = c.Farewell(ctx)
+	}
 	if err := errors.Join(err, a.spool.AwaitEmpty(ctx)); err != nil {
 		_, unshipped := a.spool.Size()
 		a.Log.Warn("stopping with work left for the next start", "unshipped_bytes", unshipped, "error", err)

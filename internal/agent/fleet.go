@@ -18,11 +18,7 @@ import (
 	"reprise.dev/reprise/internal/recorder/client"
 )
 
-const (
-	reportEvery = 2 * time.Second
-	// rejoinEvery is how often a host makes sure that it is on the roster, unprompted.
-	rejoinEvery = time.Minute
-)
+const reportEvery = 2 * time.Second
 
 // enlist waits until the host may record: it knows the fleet's time, and is on the roster from
 // before now. A host with a past need not ask. If the host is new, enlist says when it joined.
@@ -57,7 +53,7 @@ func (a *agent) enlist(ctx context.Context) (joined int64, ok bool) {
 		}
 		return err
 	}) || !retry(func() error {
-		r, err := a.cluster.Join(ctx, a.Host)
+		r, err := a.join(ctx)
 		for _, member := range slices.Backward(r.Members) {
 			if member.Host == a.Host {
 				joined, since = member.Since, max(since, member.Since)
@@ -72,23 +68,6 @@ func (a *agent) enlist(ctx context.Context) (joined int64, ok bool) {
 		return 0, true
 	}
 	return joined, true
-}
-
-// stayOnRoster joins again if the host was fenced while it was silent.
-func (a *agent) stayOnRoster(ctx context.Context) {
-	var joined time.Time
-	every(ctx, time.Second, func() {
-		if time.Since(joined) < rejoinEvery && !slices.Contains(a.fenced(), a.Host) {
-			return
-		}
-		_, err := a.cluster.Join(ctx, a.Host)
-		if ctx.Err() == nil {
-			a.troubles.note("joining the roster", err)
-		}
-		if err == nil {
-			joined = time.Now()
-		}
-	})
 }
 
 // fenced lists the fenced hosts of every cluster.

@@ -168,7 +168,17 @@ func (a *agent) checkClock(ctx context.Context) (distrusted int64, err error) {
 			return 0, cmp.Or(err, errors.New("the host's clock is far ahead; it is set back once a majority of the recorders say so"))
 		}
 	}
-	return page.setBack, nil
+	// After a restart of the machine, the spool is all that is left of a clock that was far ahead.
+	if heard := a.clock.Heard(); a.inherited != 0 {
+		if heard == 0 {
+			return 0, errors.New("no recorder has told the time yet")
+		}
+		if a.inherited-hostdir.FarStep > max(heard, page.now) {
+			a.distrusted = a.inherited
+		}
+		a.inherited = 0
+	}
+	return max(page.setBack, a.distrusted), nil
 }
 
 // readSummary returns nil for a summary that is damaged.

@@ -25,6 +25,9 @@ const (
 	reachTimeout = 4 * time.Second
 	// slack is read beyond what a span must need, since a host's promises come seconds apart.
 	slack = 10 * time.Second
+	// nearAhead is how far beyond a span every host's summaries are kept. After that, only those of the
+	// hosts that the span lacks are.
+	nearAhead = 3 * slack
 )
 
 // A Catalog reads what a fleet has recorded. It is for one goroutine.
@@ -34,6 +37,7 @@ type Catalog struct {
 	settings config.Recording
 	parsed   map[client.ID]*format.Summary // those of the last listing, which the next mostly repeats
 	listed   seal.Stretch                  // and its time
+	wanted   func(*format.Summary) bool    // if not nil, a listing keeps only these
 }
 
 // Open returns the catalog of a fleet. It connects when first used.
@@ -90,7 +94,7 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 			v.failures[i] = errSilent(cluster)
 		}
 		if v.copies[i] = copied(v.manifests[i], v.failures[i]); v.copies[i].Needed {
-			v.manifests[i] = v.manifests[i].Merge(v.copies[i].Manifest)
+			v.manifests[i] = withArchived(v.manifests[i], v.copies[i].Manifest)
 		}
 		wg.Wait()
 	})
@@ -100,12 +104,14 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 	if err := c.checkClusters(v.manifests); err != nil {
 		return nil, err
 	}
+	v.noteSplits(nows)
 	v.now, v.sealed = slices.Max(nows), seal.Stretches{}.With(slices.Concat(sealed...)...)
 	for i, cluster := range c.fleet.Clusters {
 		v.expired = v.expired.With(expired(kept[i], v.firstHost(cluster.Name))...)
 	}
 	for _, m := range v.manifests {
 		v.now = max(v.now, m.Roster.Through)
+		v.sealed = v.sealed.Without(m.Disproved())
 	}
 	if v.now == 0 { // the recorders have only just started
 		v.now = time.Now().UnixMicro()
@@ -135,6 +141,18 @@ func (c *Catalog) checkClusters(manifests []seal.Manifest) error {
 	return nil
 }
 
+// noteSplits finds the clusters that disagree about the time, in case their recorders cannot reach
+// each other. Nows has each cluster's present, or 0.
+func (v *view) noteSplits(nows []int64) {
+	for i, now := range nows {
+		for _, other := range v.manifests {
+			if now != 0 && other.Cluster != v.manifests[i].Cluster {
+				v.manifests[i].NoteSplit(other.Cluster, other.Roster.Through, now+reachTimeout.Microseconds())
+			}
+		}
+	}
+}
+
 func (c *Catalog) eachCluster(do func(int, *client.Cluster)) {
 	var wg sync.WaitGroup
 	for i, cluster := range c.fleet.Clusters {
@@ -158,6 +176,9 @@ func (c *Catalog) glance(ctx context.Context, v *view, from, to int64) (*seal.Ve
 }
 
 func (c *Catalog) judgeBack(ctx context.Context, v *view, from, to, back int64) (*seal.Verdict, error) {
+	defer func() { c.wanted = nil }()
+	lacking := map[string]bool{}
+	c.wanted = func(s *format.Summary) bool { return s.Since <= to+nearAhead.Microseconds() || lacking[s.Host] }
 	for ahead := slack.Microseconds(); ; {
 		evidence := seal.Evidence{Horizon: from - back, RunUp: c.settings.RunUp().Microseconds()}
 		var err error
@@ -167,7 +188,11 @@ func (c *Catalog) judgeBack(ctx context.Context, v *view, from, to, back int64) 
 		evidence.Manifests = v.manifests
 		verdict := seal.Judge(evidence)
 		earlier := evidence.Horizon > v.began && verdict.WantsEarlier(from, to)
-		later := v.storedAfter(verdict.Span(from, to), to+ahead)
+		later := false
+		for host, stored := range v.lackingHosts(verdict, verdict.Span(from, to), evidence.RunUp) {
+			later = later || stored > to+ahead || !lacking[host] && stored > to+nearAhead.Microseconds()
+			lacking[host] = true
+		}
 		if !earlier && !later || v.unreachable() {
 			return verdict, nil
 		}
@@ -190,15 +215,22 @@ func (v *view) unreachable() bool {
 	return false
 }
 
-// storedAfter reports whether any host that a span lacks has stored a summary after some time.
-func (v *view) storedAfter(s seal.Span, t int64) bool {
+// lackingHosts returns how far each host is stored whose later summaries could change a span's state.
+// A host ships in order, so after its first promise beyond the span it can add only the fate of a
+// checkpoint, and no later than a run-up away.
+func (v *view) lackingHosts(verdict *seal.Verdict, s seal.Span, runUp int64) map[string]int64 {
+	hosts, promised := map[string]int64{}, map[string]int64{}
+	for _, summary := range verdict.Summaries() {
+		promised[summary.Host] = max(promised[summary.Host], summary.Time)
+	}
 	for _, m := range v.manifests {
 		for host, stored := range m.Stored {
-			awaited := func(w seal.Wait) bool { return w.Host == host || w.Host == "" }
-			if stored > t && (slices.Contains(s.Absent, host) || slices.ContainsFunc(s.Waits, awaited)) {
-				return true
+			awaited := slices.ContainsFunc(s.Waits, func(w seal.Wait) bool { return w.Host == host || w.Host == "" })
+			absent := slices.Contains(s.Absent, host)
+			if awaited && promised[host] <= s.To+runUp || absent && promised[host] <= s.To {
+				hosts[host] = max(hosts[host], stored)
 			}
 		}
 	}
-	return false
+	return hosts
 }

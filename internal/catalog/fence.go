@@ -29,7 +29,7 @@ func (p *publisher) overdue(promise, now int64, heard time.Time) bool {
 // fenceHosts takes the cluster's silent hosts off its roster.
 func (p *publisher) fenceHosts(ctx context.Context, now int64) error {
 	for _, m := range p.manifest.Roster.Members {
-		if last := p.manifest.Heard(m); m.Until == 0 && p.overdue(last, now, p.heard[m.Host]) {
+		if last := p.manifest.Heard(m); m.Until == 0 && !p.leaving(m.Host) && p.overdue(last, now, p.heard[m.Host]) {
 			p.log.Warn("fencing a silent host", "host", m.Host, "last_heard", time.UnixMicro(last).UTC())
 			if _, err := p.cluster.Fence(ctx, m.Host, last); err != nil {
 				return err
@@ -40,11 +40,18 @@ func (p *publisher) fenceHosts(ctx context.Context, now int64) error {
 }
 
 // sightOthers notes in the manifest what has been seen of the other clusters, and fences those
-// that are silent.
-func (p *publisher) sightOthers(now int64) {
+// that are silent. Now is the time of the turn, and latest the present, in case the turn was held up.
+func (p *publisher) sightOthers(now, latest int64) {
+	expected := latest
+	if p.lastNow != 0 {
+		expected = p.lastNow + time.Since(p.lastRead).Microseconds()
+	}
+	p.lastNow, p.lastRead = latest, time.Now()
 	for _, w := range p.others {
 		name := w.cluster.Name
 		seen := p.manifest.Others[name].Merge(w.latest())
+		p.manifest.NoteSplit(name, seen.Through, latest)
+		p.manifest.NoteSplit(name, now, expected) // this cluster was the one behind, and has just caught up
 		if !seen.IsFenced() && p.overdue(seen.Through, now, time.Time{}) {
 			p.log.Warn("fencing a silent cluster", "cluster", name)
 			seen.Fenced = now - p.settings.FenceAfter.Microseconds()

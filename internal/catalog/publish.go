@@ -31,17 +31,23 @@ type publisher struct {
 
 	manifest seal.Manifest
 	others   []*watch
+	lastNow  int64     // the fleet's time at its last turn
+	lastRead time.Time // and this machine's
 	// steady is since when this recorder has taken its turns, neither frozen nor failing. Nobody
 	// is blamed for silence before that.
 	steady time.Time
 	turned time.Time            // its last turn
-	heard  map[string]time.Time // when each host's last summary came
+	heard  map[string]time.Time // when each host's last summary came, and each incarnation's
+	// farewells has the Time of each incarnation's latest summary, by roster.Key, if it was a farewell.
+	farewells map[string]int64
+	promised  map[string]int64 // and that Time in any case
 }
 
 // Publish takes a recorder's turns at publishing its cluster's manifests, until ctx ends. Place is
 // the recorder's place in the cluster. No turn waits for another cluster.
 func Publish(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int, settings config.Recording, log *slog.Logger) {
 	p := &publisher{cluster: cluster, settings: settings, place: place, log: log, heard: map[string]time.Time{}}
+	p.farewells, p.promised = map[string]int64{}, map[string]int64{}
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	for _, other := range fleet.Clusters {
@@ -103,6 +109,7 @@ func (p *publisher) listen(ctx context.Context, summaries *client.Follower, whil
 			}
 			p.heard[s.Host] = time.Now()
 			p.manifest.Stored[s.Host] = max(p.manifest.Stored[s.Host], s.Time)
+			p.noteIncarnation(s)
 		}
 	}
 }
@@ -112,7 +119,7 @@ func (p *publisher) listen(ctx context.Context, summaries *client.Follower, whil
 func (p *publisher) publish(ctx context.Context, offset *time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, turnTimeout)
 	defer cancel()
-	now, err := p.cluster.Now(ctx)
+	now, err := p.cluster.AgreedNow(ctx)
 	if err != nil {
 		return err
 	}
@@ -132,11 +139,12 @@ func (p *publisher) publish(ctx context.Context, offset *time.Duration) error {
 		p.steady = time.Now()
 	}
 	p.turned = time.Now()
-	p.sightOthers(now)
+	p.sightOthers(now, time.Now().Add(*offset).UnixMicro())
+	p.noteChains()
 	if err := p.cluster.Put(ctx, client.Note(client.TopicManifests, now, p.manifest.Encode())); err != nil {
 		return err
 	}
-	return errors.Join(p.fenceHosts(ctx, now), p.announceFences(ctx, now))
+	return errors.Join(p.fenceHosts(ctx, now), p.removeHosts(ctx, now), p.announceFences(ctx, now))
 }
 
 // latestManifest returns all that a cluster has published, which may be nothing yet.

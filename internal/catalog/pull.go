@@ -77,7 +77,7 @@ func (c *Catalog) plan(ctx context.Context, r Request) (*window.Manifest, window
 	summaries, closure := verdict.Summaries(), verdict.Closure(span.From, span.To)
 	m := window.Plan(summaries, window.Span{From: span.From, To: span.To, Sealed: true, Absent: span.Absent, Holds: closure.Holds})
 	// Planning walks the logs in its own way, and so is a second opinion.
-	if err := m.Whole(); err != nil {
+	if err := cmp.Or(m.Whole(), m.Ended()); err != nil {
 		return nil, nil, err
 	}
 	if len(m.Processes) == 0 && r.needsProcess {

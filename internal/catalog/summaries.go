@@ -124,5 +124,8 @@ func (c *Catalog) parse(cluster *client.Cluster, entries []client.Entry) ([]foun
 			}
 		}
 	}
+	if c.wanted != nil {
+		list = slices.DeleteFunc(list, func(f found) bool { return !c.wanted(f.Summary) })
+	}
 	return list, nil
 }

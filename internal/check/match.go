@@ -45,6 +45,8 @@ func (m *matcher) read(s *window.Segment, r *read) error {
 		from = sender.Segment(r.sent)
 	}
 	switch {
+	case sender != nil && m.window.BeyondCut(sender, r.sent) && r.kept:
+		return wrong(s, r.seq, "its write, %v, is after the window's end", sender.Event(r.sent))
 	case r.kept && (from == nil || m.window.InPart() && !m.held[from.Epoch]):
 		return nil
 	case sender == nil:

@@ -93,7 +93,7 @@ func reportStatus(s *catalog.Status) statusReport {
 			}
 		}
 		for _, m := range c.Manifest.Roster.Members {
-			if latest, _ := c.Manifest.Roster.Latest(m.Host); latest == m {
+			if latest, _ := c.Manifest.Roster.Latest(m.Host); latest == m && c.Manifest.Removal(m).After == 0 {
 				cluster.Hosts = append(cluster.Hosts, hostReport{
 					Name: m.Host, StoredThrough: window.Time(c.Manifest.Heard(m)), Fenced: m.Until != 0,
 					UnshippedBytes: agents[m.Host].GetUnshippedBytes(), Problem: agents[m.Host].GetProblem(),

@@ -11,10 +11,14 @@ import (
 // A bookmark is how far the sink has committed.
 type bookmark struct {
 	Promised int64
-	Flushed  bool             // the sink has committed something
-	Lost     string           // for the next summary
+	Flushed  bool   // the sink has committed something
+	Lost     string // for the next summary
+	LostCode format.Code
 	Orphan   string           // if not empty, why nothing can be promised; see disown
 	Sighting hostdir.Sighting // the latest that Orphan allows for
+
+	// LostThrough is the latest stamp that an event lost with the last host folder may have had.
+	LostThrough int64
 
 	Clock   int64 // the host's, at the last flush
 	SetBack int64 // the folder's, as far as the marks allow for it
@@ -62,6 +66,8 @@ func (m *mark) damage(promised int64, cause string) {
 const (
 	lostSpool  = "the host's agent lost what it had not yet sent"
 	lostFolder = "the host restarted, or lost its host folder"
+
+	lostUnconfirmed = "the host restarted before a recorder could confirm its clock, which may have been far behind"
 )
 
 // resume works out, from the bookmark and the sink's last summary, where to carry on.
@@ -89,6 +95,9 @@ func (c *Collector) resume() error {
 		}
 		if last != nil {
 			c.saved.Promised = max(c.saved.Promised, last.Time+1)
+			if last.Unconfirmed {
+				c.saved.Lost, c.saved.LostCode = lostUnconfirmed, format.CodeClockBehind
+			}
 			// Of a process that went with its ring, nothing more is said, and Lost accounts for it. The
 			// sink may have lost its latest summaries too, and an end made from this one would belie them.
 			for _, r := range last.Reports {
@@ -96,6 +105,9 @@ func (c *Collector) resume() error {
 					c.recall(r, last.Time)
 				}
 			}
+		}
+		if c.saved.Lost != "" && c.config.Heard != nil && (last == nil || !last.Farewell) {
+			c.saved.LostThrough = c.saved.Promised + c.greatestLead(last)
 		}
 	case c.saved.aheadOf(last):
 		c.saved.Lost = lostSpool
@@ -124,7 +136,7 @@ func (b *bookmark) aheadOf(last *format.Summary) bool {
 // recall takes the sink's word for how far a process had come when the bookmark was lost.
 func (c *Collector) recall(r format.Report, promised int64) {
 	m := mark{Process: r.Process, Pending: r.Pending, Gap: r.Gap}
-	m.Next, m.Time, m.Exited = r.Next, promised, r.Exited
+	m.Next, m.Time, m.Exited = r.Next, max(promised, r.Latest), r.Exited
 	if n := len(r.Runs); n > 0 {
 		m.Time = max(m.Time, r.Runs[n-1].To)
 	}

@@ -68,7 +68,9 @@ func (f *flush) passOver(m *mark, r *abi.Record) error {
 		return f.add(m, r)
 	}
 	v := f.views[m.Process.ID]
-	if r.Kind != abi.Checkpoint || v.SetBack != f.setBack || r.Seq < v.Rewound || r.Seq == m.Next || r.Time > f.latest {
+	// Stamps fall to the floor, which may be a little below the last event that was committed.
+	inOrder := m.Time <= r.Time && r.Time <= f.latest
+	if r.Kind != abi.Checkpoint || v.SetBack != f.setBack || r.Seq < v.Rewound || r.Seq == m.Next || !inOrder {
 		m.Passed = r.Seq + 1
 		return nil
 	}
@@ -97,7 +99,8 @@ func (f *flush) promise() *format.Summary {
 		s.Time = f.time
 	case f.heard-f.now > hostdir.FarStep || leapt > f.time: // the host is behind, and is just catching up
 	case leapt > s.Since:
-		s.Since, s.Time, s.Lost, f.doubted = f.time, f.time, format.ClockBehind, 0
+		s.Since, s.Time, f.doubted = f.time, f.time, 0
+		s.Lost, s.LostCode = format.ClockBehind, format.CodeClockBehind
 	default: // the clock was right for as long as the recorders were heard
 		if s.Time = max(s.Since, min(f.time, f.heard)); f.heard >= f.doubted {
 			f.doubted = 0
@@ -108,5 +111,8 @@ func (f *flush) promise() *format.Summary {
 
 // backlog returns a summary that promises nothing new, without its reports.
 func (f *flush) backlog() *format.Summary {
-	return &format.Summary{Host: f.config.Host, Cluster: f.config.Cluster, Since: f.saved.Promised, Time: f.saved.Promised, Lost: f.saved.Lost}
+	return &format.Summary{
+		Host: f.config.Host, Cluster: f.config.Cluster, Incarnation: f.config.Incarnation,
+		Since: f.saved.Promised, Time: f.saved.Promised, Lost: f.saved.Lost, LostCode: f.saved.LostCode,
+	}
 }

@@ -29,6 +29,7 @@ import (
 // A Config says whose host folder it is, and how far the sink has come.
 type Config struct {
 	Host, Cluster string
+	Incarnation   uint64 // as in a summary
 
 	// Every is the time between flushes, 2 s by default. A ring that is filling brings one on.
 	Every time.Duration
@@ -63,6 +64,8 @@ type Collector struct {
 	saved  bookmark   // as of the last commit
 	rings  map[format.ProcessID]*hostdir.Ring
 	buffer *[hostdir.ReadBuffer]byte
+
+	leaving, left bool // a farewell is wanted, and has been committed
 }
 
 // New returns a collector that carries on where the last one in this folder left off. The folder's

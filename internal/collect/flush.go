@@ -146,7 +146,7 @@ func (f *flush) settle(id format.ProcessID) error {
 	} else if !m.Damaged {
 		m.Gap = nil
 		if v.Gap != nil && v.Gap.First >= m.Next {
-			m.Gap = &format.Hole{First: m.Next, From: v.Gap.From, Cause: v.Gap.Cause}
+			m.Gap = &format.Hole{First: m.Next, From: v.Gap.From, Cause: v.Gap.Cause, Code: format.CodeOf(v.Gap.Cause)}
 		}
 	}
 	if ring == nil {
@@ -207,12 +207,19 @@ func (f *flush) commit(ctx context.Context, s *format.Summary) error {
 			s.Reports = append(s.Reports, f.report(id))
 		}
 	}
+	f.coverUnknownStamps(s)
+	s.Unconfirmed = f.doubted != 0
 	orphan := f.disown(s)
+	s.Farewell = f.mayLeave(s)
 	if err := f.sink.Commit(ctx, s); err != nil {
 		return err
 	}
+	f.left = s.Farewell
 	clear(f.runs)
-	b := bookmark{Promised: s.Time, Flushed: true, Orphan: orphan, Sighting: f.sighting, Clock: f.now, SetBack: f.setBack, Doubted: f.doubted, Marks: maps.Clone(f.marks)}
+	b := bookmark{
+		Promised: s.Time, Flushed: true, Orphan: orphan, Sighting: f.sighting, LostThrough: f.saved.LostThrough,
+		Clock: f.now, SetBack: f.setBack, Doubted: f.doubted, Marks: maps.Clone(f.marks),
+	}
 	if err := f.save(b); err != nil {
 		return err
 	}
@@ -222,9 +229,10 @@ func (f *flush) commit(ctx context.Context, s *format.Summary) error {
 func (f *flush) report(id format.ProcessID) format.Report {
 	m, v := f.marks[id], f.views[id]
 	r := format.Report{
-		Process: m.Process, Runs: f.runs[id], Next: m.Next, Exited: m.Exited, Gap: m.Gap,
+		Process: m.Process, Runs: f.runs[id], Next: m.Next, Latest: m.Time, Exited: m.Exited, Gap: m.Gap,
 		Vitals: v.Vitals,
 	}
+	r.Host, r.Cluster = f.config.Host, f.config.Cluster // the mark may be from an agent with another name
 	if len(r.Runs) > 0 && v.TagBytes >= m.TagBytes && v.TaggedWrites >= m.TaggedWrites {
 		r.TagBytes, r.TaggedWrites = v.TagBytes-m.TagBytes, v.TaggedWrites-m.TaggedWrites
 		m.TagBytes, m.TaggedWrites = v.TagBytes, v.TaggedWrites

@@ -39,6 +39,7 @@ type Recording struct {
 	CheckpointEvery time.Duration `yaml:"checkpoint_every"`  // the length of an epoch
 	CutEvery        time.Duration `yaml:"cut_every"`         // how often each cluster publishes a cut
 	FenceAfter      time.Duration `yaml:"fence_after"`       // how long a host or cluster may stay silent
+	RemoveAfter     time.Duration `yaml:"remove_after"`      // how long a host may stay silent before time is sealed without it; 0 for ever
 	OutgrowAfter    time.Duration `yaml:"outgrow_after"`     // how long traffic may queue for one core; 0 for ever
 	RingSize        Size          `yaml:"ring_size"`         // for each process
 	SpoolSize       Size          `yaml:"spool_size"`        // for each agent
@@ -78,6 +79,7 @@ func DefaultRecording() Recording {
 		CheckpointEvery: time.Minute,
 		CutEvery:        time.Second,
 		FenceAfter:      2 * time.Minute,
+		RemoveAfter:     time.Hour,
 		OutgrowAfter:    3 * time.Second,
 		RingSize:        64 * MiB,
 		SpoolSize:       4 * GiB,
@@ -179,6 +181,7 @@ func (r Recording) Check(p yamlfile.Place) {
 		{"cut_every", r.CutEvery, 50 * time.Millisecond},
 		{"keep_for", r.KeepFor, time.Minute},
 		{"fence_after", r.FenceAfter, time.Second},
+		{"remove_after", r.RemoveAfter, 0},
 		{"outgrow_after", r.OutgrowAfter, 0},
 	} {
 		if d.value < d.least {

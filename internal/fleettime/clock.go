@@ -31,6 +31,8 @@ type Config struct {
 	// File keeps the offset, so that a node that restarts goes on from where it was, even if it
 	// can reach nobody. It is of no use after the machine restarts, and so is never synced.
 	File string
+	// Past, if not 0, is a time that the fleet is known to have reached: a recorder's last stored cut.
+	Past int64
 	// Monotonic, if not nil, stands in for CLOCK_MONOTONIC, in µs.
 	Monotonic func() int64
 }
@@ -61,8 +63,8 @@ func (c *Clock) Known() <-chan struct{} { return c.known }
 // Offset turns CLOCK_MONOTONIC into the fleet's time, in µs. It is 0 until Known.
 func (c *Clock) Offset() int64 { return c.offset.Load() }
 
-// Now returns the fleet's time in µs, or 0 until Known. It never falls, unless the node is an agent
-// that finds itself more than MaxAhead ahead.
+// Now returns the fleet's time in µs, or 0 until Known. It never falls, unless the node finds
+// itself more than MaxAhead ahead of a majority.
 func (c *Clock) Now() int64 {
 	for c.Offset() != 0 {
 		latest := c.latest.Load()
@@ -139,6 +141,9 @@ func (c *Clock) view() view {
 	defer c.mu.Unlock()
 	now := c.Monotonic()
 	v := view{peers: len(c.Sources), votes: c.Recorder, wall: c.Wall() - now}
+	if c.Past != 0 {
+		v.least = c.Past - now
+	}
 	var told []int64
 	for i := range c.histories {
 		if c.histories[i] = c.histories[i].since(now); len(c.histories[i]) > 0 {

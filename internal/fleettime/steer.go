@@ -37,6 +37,9 @@ const (
 	// foundAfter is how long a recorder waits to hear all the others before it founds the
 	// fleet's time without them.
 	foundAfter = 5 * time.Second
+	// longestGuess is how far beyond their last stored cut a minority of the recorders may set the
+	// fleet's time from wall clocks, in µs. If those are wrong, sealing stops for about that long.
+	longestGuess = 120_000_000
 )
 
 // A sample is one reading of a recorder's clocks. Fleet and Wall are offsets from our
@@ -83,6 +86,7 @@ type view struct {
 	peers int      // how many it asks
 	votes bool     // whether it is a recorder itself
 	wall  int64    // the offset of its own wall clock
+	least int64    // if not 0, the offset that gives the last cut on its disk, which is in the past
 }
 
 func (v view) fleets() []int64 {
@@ -108,10 +112,29 @@ func (v view) belie(offset int64) bool {
 	return 2*len(slices.DeleteFunc(v.fleets(), func(fleet int64) bool { return fleet >= offset })) > v.peers
 }
 
+// confirm reports whether a majority of all that are asked have an offset above this one.
+func (v view) confirm(offset int64) bool {
+	return 2*len(slices.DeleteFunc(v.fleets(), func(fleet int64) bool { return fleet <= offset })) > v.peers
+}
+
+// hearsMajority reports whether a recorder and those that it hears are a majority of all.
+func (v view) hearsMajority() bool { return 2*(len(v.heard)+1) > v.peers+1 }
+
+// outvoted reports whether a recorder should give up its offset for one far from it, which most of the
+// others have. Where that leaves two halves, its own wall clock decides.
+func (v view) outvoted(offset, theirs int64) bool {
+	if distance(offset, theirs) <= MaxAhead.Microseconds() {
+		return false
+	}
+	agreeing := len(slices.DeleteFunc(v.fleets(), func(fleet int64) bool { return distance(fleet, theirs) > leap }))
+	return 2*agreeing > v.peers+1 || 2*agreeing == v.peers+1 && distance(v.wall, theirs) < MaxAhead.Microseconds()
+}
+
 // begin chooses a first offset after some wait, or 0 if it is too soon. Where the fleet has a time,
 // that is it; but a node goes on from the offset that it saved, if that is near, or if nobody says
 // otherwise. Failing both, recorders found a time on the wall clocks of all of them, or in the end
 // of those that they can hear, if that is enough to show up a wild one: three, or two that agree.
+// That time is never before their last cut, nor long after it unless they are a majority.
 func (v view) begin(saved int64, waited time.Duration) int64 {
 	fleets := v.fleets()
 	switch {
@@ -125,7 +148,12 @@ func (v view) begin(saved int64, waited time.Duration) int64 {
 	walls := v.walls()
 	enough := len(walls) >= 3 || len(walls) == 2 && distance(walls[0], walls[1]) < MaxAhead.Microseconds()
 	if v.votes && (waited > foundAfter && enough || len(v.heard) == v.peers) {
-		return median(walls)
+		switch founded := median(walls); {
+		case v.least == 0:
+			return founded
+		case v.hearsMajority() || founded-v.least <= longestGuess:
+			return max(founded, v.least)
+		}
 	}
 	return 0
 }
@@ -138,17 +166,24 @@ func (v view) steer(offset, elapsed int64) int64 {
 	}
 	fleets := v.fleets()
 	if v.votes {
+		if len(fleets) > 0 && v.outvoted(offset, median(fleets)) {
+			return median(fleets)
+		}
 		fleets = append(fleets, offset)
 	}
 	if len(fleets) == 0 {
 		return offset
 	}
 	agreed := median(fleets)
+	// The one recorder that an agent can hear may have a wild clock, so a long step takes a majority.
+	if !v.votes && agreed-offset > MaxAhead.Microseconds() && !v.confirm(agreed-leap) {
+		return offset
+	}
 	if agreed-offset > leap || !v.votes && v.belie(offset-MaxAhead.Microseconds()) {
 		return agreed
 	}
 	change := toward(agreed, slewPPM)
-	if v.votes && 2*(len(v.heard)+1) > v.peers+1 { // a minority that is cut off holds its course
+	if v.votes && v.hearsMajority() { // a minority that is cut off holds its course
 		change += toward(median(v.walls()), pullPPM)
 	}
 	return offset + change

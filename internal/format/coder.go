@@ -13,6 +13,7 @@ type coder struct {
 	b       []byte
 	reading bool
 	failed  bool
+	old     bool // the layout is 0.1's
 }
 
 func (c *coder) fail() { c.b, c.failed = nil, true }

@@ -27,7 +27,9 @@ const (
 	imageLetter   = 'I'
 	logLetter     = 'L'
 	pieceLetter   = 'P'
-	summaryLetter = 'S'
+	summaryLetter = 'U'
+
+	oldSummaryLetter = 'S' // 0.1's summaries, which are still read
 )
 
 var (

@@ -29,7 +29,7 @@ func (p *Position) Add(runs []Run, r *abi.Record) ([]Run, error) {
 	case abi.Hole:
 		p.Segment, p.Epoch = 0, 0
 		run.From = min(r.Result, r.Time)
-		run.Hole = &Hole{First: r.Sent, Last: r.Seq, From: run.From, To: r.Time, Cause: string(r.Data)}
+		run.Hole = &Hole{First: r.Sent, Last: r.Seq, From: run.From, To: r.Time, Cause: string(r.Data), Code: CodeOf(string(r.Data))}
 	}
 	if len(runs) == 0 || r.Kind == abi.Checkpoint || r.Kind == abi.Hole {
 		run.Segment, run.Epoch = p.Segment, p.Epoch

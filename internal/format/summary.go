@@ -1,6 +1,10 @@
 package format
 
-import "reprise.dev/reprise/internal/shim/abi"
+import (
+	"strings"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
 
 // A Summary is one flush of one host: what its processes did, and the host's promise.
 //
@@ -15,13 +19,23 @@ import "reprise.dev/reprise/internal/shim/abi"
 type Summary struct {
 	Host    string
 	Cluster string
+	// Incarnation is random, and changes when the host restarts or loses its host folder. It tells
+	// apart two machines that run under one name. It is 0 in summaries that 0.1 wrote.
+	Incarnation uint64
 
 	Since, Time int64
 
 	// Lost, if not empty, says that whatever this host has not already handed over of the time
 	// up to Since will never come, and why: promises, events below each report's first run (or
 	// its Next), and images that are not Pending. Such a gap is a hole, and no longer a wait.
-	Lost string
+	Lost     string
+	LostCode Code
+
+	// Unconfirmed says that a tag came from the far future, and that no recorder has yet confirmed
+	// the host's clock. Events after Time may then be stamped before their causes.
+	Unconfirmed bool
+	// Farewell says that the agent is stopping, and that no recorded process is running or unreported.
+	Farewell bool
 
 	Log     Hash     // the chunk that holds every run here; zero if there are none
 	Reports []Report // in order of process id
@@ -33,6 +47,31 @@ const (
 	ClockBehind = "the host's clock was far behind the fleet's"
 )
 
+// A Code classifies the cause of a hole. The seal decides by the code, and only shows the text.
+type Code uint8
+
+// The codes. They are stored, so new ones go at the end.
+const (
+	CodeOther       Code = iota // events are lost, and nothing else follows from that
+	CodeFarTag                  // the process read a write whose stamp was too far ahead to follow
+	CodeClockBehind             // the host's clock was, or may have been, far behind the fleet's
+	CodeClocksSplit             // two clusters disagreed about the fleet's time
+)
+
+// Disorders reports whether any event during such a hole, of any process, may be stamped before a cause.
+func (c Code) Disorders() bool { return c != CodeOther }
+
+// CodeOf classifies a cause that comes as text alone: from a ring, or from a summary that 0.1 wrote.
+func CodeOf(cause string) Code {
+	switch {
+	case strings.HasPrefix(cause, abi.FarTag):
+		return CodeFarTag
+	case cause == ClockBehind:
+		return CodeClockBehind
+	}
+	return CodeOther
+}
+
 // A Report is what a summary says of one process. A process has a report in every summary from
 // the one with its first event until a promise has covered its exit and none of its images is Pending.
 type Report struct {
@@ -40,6 +79,7 @@ type Report struct {
 
 	Runs   []Run  // consecutive: each begins where the last ended
 	Next   uint64 // the first event that is in neither this summary nor an earlier one
+	Latest int64  // no event below Next is stamped later, even if the summary that held it is lost
 	Exited bool   // event Next-1 is the process's Exit
 	Gap    *Hole  // events from Next on are being lost; Last and To are not known yet
 
@@ -84,6 +124,7 @@ type Hole struct {
 	First, Last uint64 // inclusive
 	From, To    int64
 	Cause       string
+	Code        Code
 }
 
 // An Image is the fate of one checkpoint: the chunks that a replay needs to start from it, or
@@ -119,14 +160,18 @@ func (s *Summary) Encode() []byte {
 
 // ParseSummary decodes what Summary.Encode wrote.
 func ParseSummary(b []byte) (*Summary, error) {
-	b, err := open(b, summaryLetter, "summary")
+	letter := byte(summaryLetter)
+	if len(b) > 1 && b[1] == oldSummaryLetter {
+		letter = oldSummaryLetter
+	}
+	b, err := open(b, letter, "summary")
 	if err != nil {
 		return nil, err
 	}
 	if b, err = decompress(b); err != nil {
 		return nil, malformed("summary: %v", err)
 	}
-	c, s := coder{b: b, reading: true}, new(Summary)
+	c, s := coder{b: b, reading: true, old: letter == oldSummaryLetter}, new(Summary)
 	if c.summary(s); c.failed || len(c.b) != 0 {
 		return nil, malformed("summary")
 	}
@@ -138,6 +183,20 @@ func (c *coder) summary(s *Summary) {
 	c.ints(&s.Since, &s.Time)
 	c.hash(&s.Log)
 	list(c, &s.Reports, c.report)
+	c.code(&s.LostCode, s.Lost)
+	if !c.old {
+		c.uints(&s.Incarnation)
+		c.bool(&s.Unconfirmed)
+		c.bool(&s.Farewell)
+	}
+}
+
+func (c *coder) code(code *Code, cause string) {
+	if c.old {
+		set(c, code, CodeOf(cause))
+	} else {
+		set(c, code, Code(c.uint(uint64(*code))))
+	}
 }
 
 func (c *coder) report(r *Report) {
@@ -154,6 +213,9 @@ func (c *coder) report(r *Report) {
 	optional(c, &r.Gap, c.hole)
 	list(c, &r.Images, c.image)
 	list(c, &r.Pending, func(seq *uint64) { c.uints(seq) })
+	if !c.old {
+		c.ints(&r.Latest)
+	}
 }
 
 func (c *coder) run(r *Run) {
@@ -169,6 +231,7 @@ func (c *coder) hole(h *Hole) {
 	c.uints(&h.First, &h.Last)
 	c.ints(&h.From, &h.To)
 	c.strings(&h.Cause)
+	c.code(&h.Code, h.Cause)
 }
 
 func (c *coder) image(i *Image) {

@@ -63,7 +63,7 @@ func checkOwner(path string, info fs.FileInfo) error {
 
 // checkContents fails if another user put something in the host folder while it could be written.
 func (d *Dir) checkContents() error {
-	for _, name := range []string{hostFile, lockFile, bookmarkFile, spareFile, unusedFile, bellFile, processesFolder, binariesFolder, listenersFolder, countsFolder} {
+	for _, name := range []string{hostFile, lockFile, bookmarkFile, spareFile, unusedFile, incarnationFile, bellFile, processesFolder, binariesFolder, listenersFolder, countsFolder} {
 		info, err := os.Lstat(d.file(name))
 		if err == nil {
 			err = checkOwner(d.file(name), info)

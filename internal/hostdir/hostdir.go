@@ -1,9 +1,10 @@
 // Package hostdir is the agent's side of a host folder, whose layout and protocols package abi
-// describes. The agent adds four files of its own:
+// describes. The agent adds five files of its own:
 //
 //	lock        locked by the one agent that has the folder open
 //	bookmark    whatever the agent needs in order to carry on after a restart
 //	spare       the space for the next bookmark
+//	incarnation the random number that names the folder during this boot
 //	unused      the folder has not been opened since its host was found to be new
 //
 // Services write to the folders inside it, and are not trusted. Nothing that they put there may crash or

@@ -105,7 +105,7 @@ func clusterFigures(sheet *metrics.Sheet, now int64, c catalog.ClusterStatus) {
 		sheet.Gauge("archive_lag_seconds", "How far the archive is behind the present.", seconds(now-c.Copied.Through), "cluster", cluster)
 	}
 	for _, m := range c.Manifest.Roster.Members {
-		if latest, _ := c.Manifest.Roster.Latest(m.Host); latest == m {
+		if latest, _ := c.Manifest.Roster.Latest(m.Host); latest == m && c.Manifest.Removal(m).After == 0 {
 			labels := []string{"cluster", cluster, "host", m.Host}
 			sheet.Gauge("host_lag_seconds", "How far a host's stored promise is behind the present.", seconds(now-c.Manifest.Heard(m)), labels...)
 			sheet.Flag("host_fenced", "It was silent for too long, and is off the roster.", m.Until != 0, labels...)

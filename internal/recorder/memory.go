@@ -42,7 +42,7 @@ func openMemory(d *disk.Disk, caughtUp func() bool, runDir, name string) (*memor
 	m.note = filepath.Join(runDir, name+".roster")
 	text, _ := os.ReadFile(m.note) // a note that cannot be read proves nothing
 	noted, noteErr := strconv.ParseInt(string(text), 10, 64)
-	height, err := m.height()
+	height, err := rosterHeight(m.disk)
 	if m.whole = noteErr == nil && err == nil && height >= noted; m.whole {
 		return m, nil
 	}
@@ -74,7 +74,7 @@ func (m *memory) writeNote() error {
 	if m.note == "" {
 		return nil
 	}
-	height, err := m.height()
+	height, err := rosterHeight(m.disk)
 	if err != nil {
 		return err
 	}
@@ -91,9 +91,9 @@ func (m *memory) dropNote() error {
 	return nil
 }
 
-// height is that of the disk's latest roster, which holds all that the earlier ones did.
-func (m *memory) height() (int64, error) {
-	last, err := m.disk.List(&api.ListRequest{Topic: client.TopicRosters, To: math.MaxInt64, Last: 1})
+// rosterHeight is that of a disk's latest roster, which holds all that the earlier ones did.
+func rosterHeight(d *disk.Disk) (int64, error) {
+	last, err := d.List(&api.ListRequest{Topic: client.TopicRosters, To: math.MaxInt64, Last: 1})
 	if err != nil || len(last.Labels) == 0 {
 		return 0, err
 	}

@@ -194,6 +194,7 @@ func (r *recorder) meet(fleet *client.Fleet) (others []*client.Recorder) {
 			}
 		}
 	}
+	clock.Past, _ = rosterHeight(r.disk) // without it, the wall clocks are believed
 	r.clock = fleettime.New(clock)
 	r.board, r.forHosts = board.New(r.clock.Now), board.New(r.clock.Now)
 	return others

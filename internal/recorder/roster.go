@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,10 +35,28 @@ func (r *recorder) Roster(ctx context.Context, request *api.RosterRequest) (*api
 	if t := max(request.GetCloseThrough(), request.GetFence().GetAfter()); t > now+fleettime.MaxAhead.Microseconds() {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "that time is %d ms in the future", (t-now)/1000)
 	}
+	amendment, err := roster.Decode(request.GetAmend())
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
+	}
+	if agent, ok := r.agents.Load(request.GetRemove()); ok && now-agent.(*api.AgentHealth).Time < client.DeadAfter.Microseconds() {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "the agent of host %s is running; stop its services and then the agent, and the host leaves by itself", request.GetRemove())
+	}
+	if request.GetJoin() != "" || request.GetRemove() != "" { // these store the present, and this recorder's clock may be wrong
+		reach, cancel := context.WithTimeout(ctx, rosterTimeout)
+		defer cancel()
+		if now, err = r.cluster.AgreedNow(reach); err != nil {
+			return nil, unavailable(err)
+		}
+	}
 	mine := &rosterChange{done: make(chan struct{}), apply: func(ro roster.Roster) roster.Roster {
 		switch change := request.Change.(type) {
 		case *api.RosterRequest_Join:
-			return ro.Join(change.Join, r.clock.Now())
+			return ro.Admit(roster.Applicant{Host: change.Join, Incarnation: request.Incarnation, Asked: cmp.Or(request.Asked, math.MaxInt64), Peers: request.Peers}, now)
+		case *api.RosterRequest_Remove:
+			return ro.Remove(change.Remove, max(now, ro.Through), false)
+		case *api.RosterRequest_Amend:
+			return ro.Merge(amendment)
 		case *api.RosterRequest_Fence_:
 			return ro.Fence(change.Fence.GetHost(), change.Fence.GetAfter())
 		}
@@ -85,14 +104,23 @@ func (r *recorder) keepRoster(ctx context.Context) {
 			}
 			return ro
 		})
-		if fenced := strings.Join(changed.Fenced(), "\n"); err == nil && fenced != string(r.board.Read(board.Fenced)[r.cluster.Name]) {
-			r.post(&api.Notice{Key: board.Fenced + r.cluster.Name, Value: []byte(fenced), Posted: changed.Height(), Expires: math.MaxInt64})
+		if err == nil {
+			r.postRoster(board.Fenced, changed.Fenced(), changed.Height())
+			// Without the heading, an empty roster would look like no notice at all.
+			r.postRoster(board.Present, append([]string{"present:"}, changed.Present()...), changed.Height())
 		}
 		outcome := changed.Encode()
 		for _, change := range group {
 			change.outcome, change.err = outcome, err
 			close(change.done)
 		}
+	}
+}
+
+// postRoster tells the hosts one fact about the roster, if it is news.
+func (r *recorder) postRoster(prefix string, lines []string, height int64) {
+	if text := strings.Join(lines, "\n"); text != string(r.board.Read(prefix)[r.cluster.Name]) {
+		r.post(&api.Notice{Key: prefix + r.cluster.Name, Value: []byte(text), Posted: height, Expires: math.MaxInt64})
 	}
 }
 

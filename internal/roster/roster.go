@@ -19,6 +19,9 @@ import (
 type Roster struct {
 	Through int64    `json:"through"` // no host can still join at or before this time
 	Members []Member `json:"members"` // by host, then time; a host that was fenced and came back has several
+
+	Incarnations []Incarnation `json:"incarnations,omitempty"` // by host, then id
+	Removals     []Removal     `json:"removals,omitempty"`     // by host, then time
 }
 
 // A Member is one stretch of time for which a host must account: after Since, through Until.
@@ -38,11 +41,11 @@ func (r Roster) Latest(host string) (Member, bool) {
 	return Member{}, false
 }
 
-// Fenced lists the hosts that were fenced and have not joined again.
+// Fenced lists the hosts that were fenced, and have neither joined again nor left.
 func (r Roster) Fenced() []string {
 	var hosts []string
 	for i, m := range r.Members {
-		if latest := i+1 == len(r.Members) || r.Members[i+1].Host != m.Host; latest && m.Until != 0 {
+		if latest := i+1 == len(r.Members) || r.Members[i+1].Host != m.Host; latest && m.Until != 0 && !r.left(m) {
 			hosts = append(hosts, m.Host)
 		}
 	}
@@ -55,7 +58,7 @@ func (r Roster) Join(host string, now int64) Roster {
 	if known && latest.Until == 0 {
 		return r
 	}
-	return r.Merge(Roster{Members: []Member{{Host: host, Since: max(now, r.Through, latest.Until) + 1}}})
+	return r.Merge(Roster{Members: []Member{{Host: host, Since: max(now, r.Through, latest.Until, r.lastRemoval(host)) + 1}}})
 }
 
 // Close promises that no host will join at or before a time.
@@ -82,7 +85,10 @@ func (r Roster) Merge(other Roster) Roster {
 		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Since, b.Since), cmp.Compare(b.Until, a.Until))
 	})
 	members = slices.CompactFunc(members, func(a, b Member) bool { return a.Host == b.Host && a.Since == b.Since })
-	return Roster{Through: max(r.Through, other.Through), Members: members}
+	return Roster{
+		Through: max(r.Through, other.Through), Members: members,
+		Incarnations: mergeIncarnations(r.Incarnations, other.Incarnations), Removals: mergeRemovals(r.Removals, other.Removals),
+	}
 }
 
 // Height orders the rosters of one cluster: every change raises it. It is close to Through.
@@ -92,6 +98,12 @@ func (r Roster) Height() int64 {
 		if m.Until != 0 {
 			height++
 		}
+	}
+	for _, in := range r.Incarnations {
+		height += in.changes()
+	}
+	for _, removal := range r.Removals {
+		height += removal.changes()
 	}
 	return height
 }

@@ -14,6 +14,9 @@ type host struct {
 	name, cluster string
 	members       []roster.Member   // in order
 	summaries     []*format.Summary // in order of time
+	removals      []roster.Removal  // by membership; the zero value where none stands
+	incarnations  []roster.Incarnation
+	chains        map[string]int64 // as in a Manifest
 }
 
 // gatherHosts finds the time that some cluster or host has not accounted for.
@@ -23,15 +26,23 @@ func (v *Verdict) gatherHosts(e Evidence) {
 	for _, m := range e.Manifests {
 		seen := Sight(e.Manifests, m.Cluster)
 		v.blockCluster(m, seen)
-		for _, member := range m.Roster.Merge(roster.Roster{Members: m.forgotten(seen)}).Members {
+		v.blockSplits(m)
+		known := m.Known(seen)
+		for _, member := range known.Roster.Members {
 			if seen.IsFenced() && member.Until == 0 {
 				member.Until = m.Heard(member)
 			}
+			removal := known.Removal(member)
+			if removal.After != 0 {
+				member.Until = min(cmp.Or(member.Until, m.Heard(member)), removal.After)
+				v.firstRemoval = min(v.firstRemoval, removal.After)
+			}
 			key := m.Cluster + "/" + member.Host
 			if v.hosts[key] == nil {
-				v.hosts[key] = &host{name: member.Host, cluster: m.Cluster}
+				v.hosts[key] = &host{name: member.Host, cluster: m.Cluster, incarnations: m.Roster.IncarnationsOf(member.Host), chains: m.Chains}
 			}
 			v.hosts[key].members = append(v.hosts[key].members, member)
+			v.hosts[key].removals = append(v.hosts[key].removals, removal)
 			stored[key] = m.Stored[member.Host]
 			v.Began = min(v.Began, member.Since+1)
 		}
@@ -47,6 +58,7 @@ func (v *Verdict) gatherHosts(e Evidence) {
 			return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Since, b.Since))
 		})
 		v.tile(h)
+		v.tileIncarnations(h)
 	}
 }
 
@@ -66,10 +78,13 @@ func (v *Verdict) blockCluster(m Manifest, seen Sighting) {
 	v.block(m.Roster.Through+1, awaited, obstacle{state: Open, wait: Wait{Cluster: m.Cluster, For: "its manifest"}})
 }
 
-// sensible reports whether a summary's numbers could be those of a log. One that is not sensible
-// is no evidence, and leaves a gap.
+// sensible reports whether a summary's numbers could be those of a log, and its processes are its own
+// host's. One that is not sensible is no evidence, and leaves a gap.
 func sensible(s *format.Summary) bool {
 	for _, r := range s.Reports {
+		if cmp.Or(r.Host, s.Host) != s.Host || cmp.Or(r.Cluster, s.Cluster) != s.Cluster || r.Latest >= never {
+			return false
+		}
 		for _, run := range r.Runs {
 			if run.Segment > run.First || run.First > run.Last || run.Last >= r.Next || run.From > run.To || run.To >= never {
 				return false
@@ -81,25 +96,31 @@ func sensible(s *format.Summary) bool {
 
 // tile blocks whatever part of a host's time its promises do not cover.
 func (v *Verdict) tile(h *host) {
-	promises := slices.SortedFunc(slices.Values(h.summaries), func(a, b *format.Summary) int { return cmp.Compare(a.Since, b.Since) })
-	covered := max(h.members[0].Since, v.horizon-1)
+	covered := v.blockGaps(h, h.summaries, h.members[0].Since)
+	v.blockUnpromised(h, covered+1, never, h.awaited(""))
+}
+
+// blockGaps blocks the gaps between some of a host's promises after a time, and returns where they end.
+func (v *Verdict) blockGaps(h *host, summaries []*format.Summary, since int64) (covered int64) {
+	promises := slices.SortedFunc(slices.Values(summaries), func(a, b *format.Summary) int { return cmp.Compare(a.Since, b.Since) })
+	covered = max(since, v.horizon-1)
 	for _, s := range promises {
 		if s.Since > covered {
 			o := h.awaited("")
 			if loss := h.lossAfter(s.Since); loss != nil {
 				o = obstacle{state: Broken, hole: Hole{
 					Process: format.Process{Host: h.name, Cluster: h.cluster},
-					Hole:    format.Hole{From: covered + 1, To: s.Since, Cause: loss.Lost},
+					Hole:    format.Hole{From: covered + 1, To: s.Since, Cause: loss.Lost, Code: loss.LostCode},
 				}}
 			}
 			if o.disorders() { // even a partial window would hold its events, out of order
 				v.block(covered+1, s.Since, o)
 			}
-			v.blockUnlessFenced(h, covered+1, s.Since, o)
+			v.blockUnpromised(h, covered+1, s.Since, o)
 		}
 		covered = max(covered, s.Time)
 	}
-	v.blockUnlessFenced(h, covered+1, never, h.awaited(""))
+	return covered
 }
 
 // awaited is the obstacle that a host's next summaries would remove.

@@ -12,6 +12,7 @@ import (
 type log struct {
 	format.Process
 	host    *host
+	rival   *host    // another host that reports a process with the same id, if any
 	reports []report // in order of time
 	parts   []part   // in order; between them they hold every event number
 
@@ -65,21 +66,32 @@ func (l *log) holeAt(i int) *format.Hole {
 // gatherLogs pieces together each process's log, and blocks its holes and its missing parts.
 func (v *Verdict) gatherLogs() {
 	v.logs = map[format.ProcessID]*log{}
+	var all []*log
 	for _, h := range inOrder(v.hosts) {
+		own := map[format.ProcessID]*log{} // a host adds nothing to another's logs
 		for _, s := range h.summaries {
 			for i := range s.Reports {
 				r := &s.Reports[i]
-				if v.logs[r.ID] == nil {
-					v.logs[r.ID] = &log{Process: r.Process, host: h, images: map[uint64]*format.Image{}}
+				if own[r.ID] == nil {
+					own[r.ID] = &log{Process: r.Process, host: h, images: map[uint64]*format.Image{}}
 				}
-				v.logs[r.ID].add(report{r, s})
+				own[r.ID].add(report{r, s})
 			}
 		}
+		for _, l := range inOrder(own) {
+			if first := v.logs[l.ID]; first != nil {
+				first.rival, l.rival = h, first.host
+			} else {
+				v.logs[l.ID] = l
+			}
+			all = append(all, l)
+		}
 	}
-	for _, l := range inOrder(v.logs) {
+	slices.SortStableFunc(all, func(a, b *log) int { return cmp.Compare(a.ID, b.ID) })
+	for _, l := range all {
 		latest := l.reports[len(l.reports)-1]
 		if !latest.Exited || len(latest.Pending) > 0 {
-			l.abandoned = l.host.lossAfter(latest.in.Time + 1)
+			l.abandoned = l.host.abandons(latest.in.Time + 1)
 		}
 		v.divide(l)
 		v.blockHoles(l)
@@ -137,8 +149,8 @@ func (v *Verdict) divide(l *log) {
 
 // addHead accounts for the events before the first that the evidence speaks of.
 func (v *Verdict) addHead(l *log, last uint64, to int64) {
-	if i := slices.Index(l.host.summaries, l.reports[0].in); i > 0 { // then it was born since the one before
-		v.addMissing(l, 0, last, l.host.summaries[i-1].Time+1, to)
+	if before := l.host.before(l.reports[0].in); before != nil { // then it was born since
+		v.addMissing(l, 0, last, before.Time+1, to)
 		return
 	}
 	if joined := l.host.members[0].Since; v.horizon <= joined {
@@ -147,9 +159,14 @@ func (v *Verdict) addHead(l *log, last uint64, to int64) {
 	}
 	// These may be far later than the horizon, if an agent that was long down shipped them
 	// under its last promise.
-	o := obstacle{state: Open, earlier: true, wait: Wait{Cluster: l.Cluster, Host: l.Host, Process: l.Name, For: "its earlier log"}}
+	o := l.earlierLog()
 	v.block(forever, to, o)
 	l.parts = append(l.parts, part{last: last, from: forever, missing: &o})
+}
+
+// earlierLog is the obstacle that summaries from before the horizon would remove.
+func (l *log) earlierLog() obstacle {
+	return obstacle{state: Open, earlier: true, wait: Wait{Cluster: l.Cluster, Host: l.Host, Process: l.Name, For: "its earlier log"}}
 }
 
 // addMissing accounts for events that are known to have happened between two times. Each report
@@ -188,8 +205,9 @@ func (v *Verdict) addTail(l *log, first uint64, from int64) {
 	case slices.ContainsFunc(l.reports, func(r report) bool { return r.Exited }):
 		from = never
 	case l.abandoned != nil:
-		o = l.lost(first, first, from, l.abandoned.Since, l.abandoned.Lost)
-		v.blockUnlessFenced(l.host, from, l.abandoned.Since, o)
+		to := max(from+1, l.abandoned.Since) // its stamps may have been ahead of its host's clock
+		o = l.lost(first, first, from, to, l.abandoned.Lost)
+		v.blockUnlessFenced(l.host, from, to, o)
 	}
 	l.parts = append(l.parts, part{first: first, last: math.MaxUint64, from: from, missing: &o})
 }
@@ -208,13 +226,14 @@ func (l *log) notBefore(seq uint64, bound int64) int64 {
 	return bound
 }
 
-// notAfter bounds the time of an event by the promise after the first summary that counts it. That
-// summary's own Time will not do: events go on during a flush, and a backlog bears an old time.
+// notAfter bounds the time of an event by the latest stamp in the first report that counts it. The
+// reports of 0.1 give none, so the bound is also no earlier than the next promise. The summary's own
+// Time will not do: events go on during a flush, and a backlog bears an old time.
 func (l *log) notAfter(seq uint64) int64 {
 	if i := slices.IndexFunc(l.reports, func(r report) bool { return r.Next > seq }); i >= 0 {
 		for _, s := range l.host.summaries {
 			if s.Time > l.reports[i].in.Time {
-				return s.Time
+				return max(s.Time, l.reports[i].Latest)
 			}
 		}
 	}
@@ -233,7 +252,7 @@ func (v *Verdict) blockHoles(l *log) {
 	holes := map[uint64]format.Hole{}
 	for _, r := range l.reports {
 		if g := r.Gap; g != nil {
-			holes[g.First] = format.Hole{First: g.First, Last: g.First, From: g.From, To: max(g.From, r.in.Time), Cause: g.Cause}
+			holes[g.First] = format.Hole{First: g.First, Last: g.First, From: g.From, To: max(g.From, r.in.Time), Cause: g.Cause, Code: g.Code}
 		}
 	}
 	for _, p := range l.parts {

@@ -22,6 +22,10 @@ type Manifest struct {
 	// Stored holds, for each host, the Time of a summary that is on a quorum. A host ships in
 	// order, so its earlier summaries are too, and all the chunks that they name.
 	Stored map[string]int64 `json:"stored"`
+	// Chains is Stored for each incarnation, by its roster.Key, of the hosts that have had several.
+	Chains map[string]int64 `json:"chains,omitempty"`
+	// Splits is the time in which another cluster was seen to be far ahead of this one.
+	Splits Stretches `json:"splits,omitempty"`
 	// Others holds what this cluster last saw of each other one. It matters if one falls silent, or forgets.
 	Others map[string]Sighting `json:"others,omitempty"`
 }
@@ -40,12 +44,17 @@ type Sighting struct {
 }
 
 // Sighting is what another cluster learns from m.
-func (m Manifest) Sighting() Sighting { return Sighting{Roster: m.Roster} }
+func (m Manifest) Sighting() Sighting {
+	m.Roster.Incarnations = nil // they are of no use without the cluster's own summaries
+	return Sighting{Roster: m.Roster}
+}
 
-// Hosts lists every host that the cluster is known to have had.
+// Hosts lists every host that the cluster is known to have had, and has not removed.
 func (s Sighting) Hosts() (hosts []string) {
 	for _, member := range s.Members {
-		hosts = append(hosts, member.Host)
+		if _, removed := s.RemovalOf(member); !removed {
+			hosts = append(hosts, member.Host)
+		}
 	}
 	return slices.Compact(hosts)
 }
@@ -91,8 +100,11 @@ func Sight(manifests []Manifest, cluster string) (s Sighting) {
 
 // Merge returns all that either of a cluster's manifests says.
 func (m Manifest) Merge(other Manifest) Manifest {
-	stored, others := map[string]int64{}, map[string]Sighting{}
+	stored, chains, others := map[string]int64{}, map[string]int64{}, map[string]Sighting{}
 	for _, from := range []Manifest{m, other} {
+		for key, t := range from.Chains {
+			chains[key] = max(chains[key], t)
+		}
 		for host, t := range from.Stored {
 			stored[host] = max(stored[host], t)
 		}
@@ -101,6 +113,7 @@ func (m Manifest) Merge(other Manifest) Manifest {
 		}
 	}
 	m.Roster, m.Stored, m.Others = m.Roster.Merge(other.Roster), stored, others
+	m.Chains, m.Splits = chains, m.Splits.With(other.Splits...)
 	return m
 }
 
@@ -109,7 +122,7 @@ func (m Manifest) Merge(other Manifest) Manifest {
 func (m Manifest) Settled() int64 {
 	t := m.Roster.Through
 	for _, member := range m.Roster.Members {
-		if member.Until == 0 {
+		if _, removed := m.Roster.RemovalOf(member); member.Until == 0 && !removed {
 			t = min(t, m.Heard(member))
 		}
 	}

@@ -1,6 +1,7 @@
 package seal_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -93,7 +94,8 @@ func (t twin) replay(span seal.Span) error {
 			return fmt.Errorf("%v: event %d of %s, at %d, cannot replay (follows: %v, fed: %v)", span, e.Seq, e.of.Name, e.Time, follows, fed)
 		}
 	}
-	return window.Plan(t.verdict.Summaries(), window.Span{From: span.From, To: span.To, Sealed: true, Absent: span.Absent, Holds: closure.Holds}).Whole()
+	m := window.Plan(t.verdict.Summaries(), window.Span{From: span.From, To: span.To, Sealed: true, Absent: span.Absent, Holds: closure.Holds})
+	return errors.Join(m.Whole(), m.Ended())
 }
 
 // A storm drives a world at random.

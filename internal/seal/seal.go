@@ -100,7 +100,7 @@ type obstacle struct {
 	state    State
 	hole     Hole // if Broken
 	wait     Wait // if Open; if Partial, its Host is the absentee
-	earlier  bool // it is Open only for want of evidence from before the horizon
+	earlier  bool // it stands only for want of evidence from before the horizon
 }
 
 // A Verdict is what the evidence shows, for any time from its horizon on.
@@ -109,6 +109,7 @@ type Verdict struct {
 	Began int64
 
 	horizon, runUp int64
+	firstRemoval   int64 // no host was removed before this time
 	hosts          map[string]*host
 	logs           map[format.ProcessID]*log
 	segments       []*segment // by process, then in order
@@ -117,7 +118,7 @@ type Verdict struct {
 
 // Judge weighs the evidence.
 func Judge(e Evidence) *Verdict {
-	v := &Verdict{Began: never, horizon: e.Horizon, runUp: e.RunUp}
+	v := &Verdict{Began: never, horizon: e.Horizon, runUp: e.RunUp, firstRemoval: never}
 	v.gatherHosts(e)
 	v.gatherLogs()
 	v.spoil()

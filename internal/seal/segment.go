@@ -4,12 +4,10 @@ import (
 	"container/heap"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/shim/abi"
 )
 
 // linger is how long a segment that cannot be replayed stays in the way after each of its runs.
@@ -110,6 +108,7 @@ func (v *Verdict) spoil() {
 	v.spread(Broken)
 	for _, s := range v.segments {
 		v.blockSpoiled(s)
+		v.checkRemoved(s)
 	}
 }
 
@@ -150,6 +149,9 @@ func (v *Verdict) checkLog(s *segment) {
 		}
 	}
 	v.lacks(s, s.from+v.runUp, s.flaw(v.tooOld()))
+	if l.rival != nil {
+		v.lacks(s, s.from, s.flaw(fmt.Sprintf("host %s reports a process with the same id", l.rival.name)))
+	}
 }
 
 // checkStart finds where a replay of the segment can start.
@@ -177,6 +179,7 @@ func (v *Verdict) checkStart(s *segment) {
 func (v *Verdict) checkHeard(s *segment, settled int64) {
 	for _, run := range s.runs {
 		for _, h := range run.Heard {
+			v.checkCause(s, run, h)
 			if h.LastNeeded == 0 {
 				continue
 			}
@@ -193,7 +196,7 @@ func (v *Verdict) checkHeard(s *segment, settled int64) {
 				case hole != nil && hole.From < run.To && (i == first || i == last):
 					v.lacks(s, max(run.From, hole.From), sender.lost(hole.First, hole.Last, hole.From, hole.To, hole.Cause))
 				case p.from >= run.To, p.run != nil && p.segment == nil && (i == first || i == last):
-					v.lacks(s, run.From, s.flaw(fmt.Sprintf("it read writes of %s that its log denies", sender.Name)))
+					v.lacks(s, run.From, s.flaw(sender.denial()))
 				case p.missing != nil:
 					v.lacks(s, max(run.From, p.from), *p.missing)
 				case p.segment != nil:
@@ -204,13 +207,30 @@ func (v *Verdict) checkHeard(s *segment, settled int64) {
 	}
 }
 
-// disorders reports whether any event in o's time, whoever's it is, may be stamped before a cause.
-func (o *obstacle) disorders() bool {
-	return o.hole.Cause == format.ClockBehind || strings.HasPrefix(o.hole.Cause, abi.FarTag)
+// checkCause verifies by event numbers that the last write that a run read of one sender came before
+// the run ended. This applies to a payload that was kept, too.
+func (v *Verdict) checkCause(s *segment, run run, h format.Heard) {
+	sender := v.logs[h.Sender]
+	if sender == nil || h.Highest == h.LastNeeded {
+		return
+	}
+	if i := sender.find(h.Highest); sender.parts[i].from >= run.To && sender.holeAt(i) == nil {
+		v.lacks(s, run.From, s.flaw(sender.denial()))
+	}
 }
+
+func (l *log) denial() string { return fmt.Sprintf("it read writes of %s that its log denies", l.Name) }
+
+// disorders reports whether any event in o's time, whoever's it is, may be stamped before a cause.
+func (o *obstacle) disorders() bool { return o.hole.Code.Disorders() }
 
 // checkOrder keeps such events out of the run-up of any later window.
 func (v *Verdict) checkOrder(s *segment, disorder []obstacle) {
+	// A host that promised nothing for a while hands over old events under a late promise. Whether
+	// any clock was wrong at their own time shows only in the evidence of that time.
+	if s.from < v.horizon && v.horizon > v.Began {
+		v.lacks(s, s.from, s.log.earlierLog())
+	}
 	for _, o := range disorder {
 		if i := slices.IndexFunc(s.runs, func(r run) bool { return r.To >= o.from }); i >= 0 && s.runs[i].From <= o.to {
 			v.lacks(s, max(s.runs[i].From, o.from), o)

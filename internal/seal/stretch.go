@@ -39,6 +39,18 @@ func (s Stretches) Around(from, to int64) Stretches {
 	return rest.With(Stretch{from, to})
 }
 
+// Without returns the instants that are in s and not in other.
+func (s Stretches) Without(other Stretches) Stretches {
+	if len(other) == 0 {
+		return s
+	}
+	var rest Stretches
+	for _, in := range s {
+		rest = append(rest, other.Around(in.From, in.To)...)
+	}
+	return rest
+}
+
 // Join puts spans that do not overlap in order, and makes one of those that touch and agree.
 func Join(spans []Span) []Span {
 	var joined []Span

@@ -77,6 +77,9 @@ func (w *Writer) fetch(ctx context.Context, m *Manifest, source Source) (int64, 
 	if err == nil {
 		err = m.cut(func(name format.Hash) ([]byte, error) { h, _ := w.packs.Fetched(name); return w.packs.Get(h) })
 	}
+	if err == nil {
+		err = m.closed()
+	}
 	if err != nil {
 		return 0, err
 	}

@@ -2,7 +2,7 @@ package simulation
 
 import (
 	"fmt"
-	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,9 +16,12 @@ const firstAstray = 1_000_000
 // longestHole is that which one tag from the future makes.
 const longestHole = abi.LongestWait * fleettime.MaxAhead
 
+// These seeds once showed a bug: a run-up from before the horizon held an effect before its cause.
+var keptAstray = []int{1070219}
+
 func TestAHostGoesAstray(t *testing.T) {
-	var all []int
-	for i := range max(12, *seeds/64, runtime.NumCPU()) {
+	all := slices.Clone(keptAstray)
+	for i := range *astray {
 		all = append(all, firstAstray+*first+i)
 	}
 	runSeeds(t, all)

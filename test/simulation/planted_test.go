@@ -84,7 +84,7 @@ var plantedInClocks = map[string]bug{
 		{"collect/clock.go", "cmp.Or(m.Astray, promised+1)", "cmp.Or(m.Astray, 0*promised)"},
 	}},
 	"what a fast clock spooled is shipped": {"", []edit{
-		{"agent/ship.go", "return page.setBack, nil", "return 0, nil"},
+		{"agent/ship.go", "return max(page.setBack, a.distrusted), nil", "return 0, nil"},
 	}},
 	"a host that was behind promises that time": {"before one of its causes", []edit{
 		{"collect/clock.go", "case f.doubted == 0:", "case true:"},

@@ -26,12 +26,14 @@ import (
 )
 
 var (
-	seeds = flag.Int("seeds", 64*runtime.NumCPU(), "how many seeds TestSeeds runs")
-	first = flag.Int("first", 1, "the first of them")
-	seed  = flag.Int("seed", 0, "the seed whose story TestStory tells")
+	seeds  = flag.Int("seeds", 256, "how many seeds TestSeeds runs")
+	first  = flag.Int("first", 1, "the first of them")
+	astray = flag.Int("astray", 32, "how many seeds TestAHostGoesAstray runs")
+	jobs   = flag.Int("jobs", runtime.NumCPU(), "how many seeds run at once")
+	seed   = flag.Int("seed", 0, "the seed whose story TestStory tells")
 )
 
-// These seeds once showed a bug, and are run whatever the number of cores. A seed's run changes with
+// These seeds once showed a bug, and are in every run. A seed's run changes with
 // the code, so each bug is also among those that are planted.
 var kept = map[int]string{
 	25:   "a process that was killed in a hole ran on in sealed time",
@@ -108,7 +110,7 @@ const envSeed = "REPRISE_SIMULATION_SEED"
 func runEach(ctx context.Context, program string, seeds []int, report func(seed int, output string, err error)) {
 	var reporting sync.Mutex
 	var running errgroup.Group
-	running.SetLimit(runtime.NumCPU())
+	running.SetLimit(*jobs)
 	for _, seed := range seeds {
 		if ctx.Err() != nil {
 			break // those that have begun are not killed, or they would leave their folders behind

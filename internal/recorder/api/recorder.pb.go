@@ -991,7 +991,13 @@ type RosterRequest struct {
 	//	*RosterRequest_Join
 	//	*RosterRequest_CloseThrough
 	//	*RosterRequest_Fence_
-	Change        isRosterRequest_Change `protobuf_oneof:"change"`
+	//	*RosterRequest_Remove
+	//	*RosterRequest_Amend
+	Change isRosterRequest_Change `protobuf_oneof:"change"`
+	// These go with join.
+	Incarnation   uint64   `protobuf:"fixed64,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Asked         int64    `protobuf:"varint,7,opt,name=asked,proto3" json:"asked,omitempty"` // when the request was made
+	Peers         []string `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty"`  // the hosts that the agent last saw on the roster
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1060,6 +1066,45 @@ func (x *RosterRequest) GetFence() *RosterRequest_Fence {
 	return nil
 }
 
+func (x *RosterRequest) GetRemove() string {
+	if x != nil {
+		if x, ok := x.Change.(*RosterRequest_Remove); ok {
+			return x.Remove
+		}
+	}
+	return ""
+}
+
+func (x *RosterRequest) GetAmend() []byte {
+	if x != nil {
+		if x, ok := x.Change.(*RosterRequest_Amend); ok {
+			return x.Amend
+		}
+	}
+	return nil
+}
+
+func (x *RosterRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *RosterRequest) GetAsked() int64 {
+	if x != nil {
+		return x.Asked
+	}
+	return 0
+}
+
+func (x *RosterRequest) GetPeers() []string {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
+}
+
 type isRosterRequest_Change interface {
 	isRosterRequest_Change()
 }
@@ -1076,11 +1121,23 @@ type RosterRequest_Fence_ struct {
 	Fence *RosterRequest_Fence `protobuf:"bytes,3,opt,name=fence,proto3,oneof"`
 }
 
+type RosterRequest_Remove struct {
+	Remove string `protobuf:"bytes,4,opt,name=remove,proto3,oneof"` // a host's name
+}
+
+type RosterRequest_Amend struct {
+	Amend []byte `protobuf:"bytes,5,opt,name=amend,proto3,oneof"` // a roster to merge in, which only a recorder may send
+}
+
 func (*RosterRequest_Join) isRosterRequest_Change() {}
 
 func (*RosterRequest_CloseThrough) isRosterRequest_Change() {}
 
 func (*RosterRequest_Fence_) isRosterRequest_Change() {}
+
+func (*RosterRequest_Remove) isRosterRequest_Change() {}
+
+func (*RosterRequest_Amend) isRosterRequest_Change() {}
 
 type RosterResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2001,11 +2058,16 @@ const file_recorder_proto_rawDesc = "" +
 	"\x06labels\x18\x02 \x03(\v2\x1a.reprise.recorder.v1.LabelR\x06labels\x12/\n" +
 	"\x04next\x18\x03 \x01(\v2\x1b.reprise.recorder.v1.CursorR\x04next\x12\x12\n" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12\x12\n" +
-	"\x04lost\x18\x05 \x01(\bR\x04lost\"\xcb\x01\n" +
+	"\x04lost\x18\x05 \x01(\bR\x04lost\"\xcb\x02\n" +
 	"\rRosterRequest\x12\x14\n" +
 	"\x04join\x18\x01 \x01(\tH\x00R\x04join\x12%\n" +
 	"\rclose_through\x18\x02 \x01(\x03H\x00R\fcloseThrough\x12@\n" +
-	"\x05fence\x18\x03 \x01(\v2(.reprise.recorder.v1.RosterRequest.FenceH\x00R\x05fence\x1a1\n" +
+	"\x05fence\x18\x03 \x01(\v2(.reprise.recorder.v1.RosterRequest.FenceH\x00R\x05fence\x12\x18\n" +
+	"\x06remove\x18\x04 \x01(\tH\x00R\x06remove\x12\x16\n" +
+	"\x05amend\x18\x05 \x01(\fH\x00R\x05amend\x12 \n" +
+	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x12\x14\n" +
+	"\x05asked\x18\a \x01(\x03R\x05asked\x12\x14\n" +
+	"\x05peers\x18\b \x03(\tR\x05peers\x1a1\n" +
 	"\x05Fence\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05afterB\b\n" +
@@ -2192,6 +2254,8 @@ func file_recorder_proto_init() {
 		(*RosterRequest_Join)(nil),
 		(*RosterRequest_CloseThrough)(nil),
 		(*RosterRequest_Fence_)(nil),
+		(*RosterRequest_Remove)(nil),
+		(*RosterRequest_Amend)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

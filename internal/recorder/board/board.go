@@ -21,6 +21,7 @@ import (
 const (
 	Listeners = "listeners/" // then a host's name; its agent posts it
 	Fenced    = "fenced/"    // then a cluster's name; its recorders post the hosts' names, one a line
+	Present   = "present/"   // then a cluster's name; its recorders post a heading and then roster.Present, one a line
 	Faults    = "faults/"    // then anything; an operator posts a fault.Bulletin
 	Receipts  = "receipts/"  // then a host's name; its agent posts a fault.Receipt
 )

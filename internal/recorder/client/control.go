@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"time"
 
 	"reprise.dev/reprise/internal/recorder/api"
 	"reprise.dev/reprise/internal/roster"
@@ -18,6 +20,24 @@ func (c *Cluster) Roster(ctx context.Context, through int64) (roster.Roster, err
 // Join puts a host on the roster, unless it is there already.
 func (c *Cluster) Join(ctx context.Context, host string) (roster.Roster, error) {
 	return c.changeRoster(ctx, &api.RosterRequest{Change: &api.RosterRequest_Join{Join: host}})
+}
+
+// Apply is Join for an agent, which also has an incarnation.
+func (c *Cluster) Apply(ctx context.Context, a roster.Applicant) (roster.Roster, error) {
+	return c.changeRoster(ctx, &api.RosterRequest{Change: &api.RosterRequest_Join{Join: a.Host}, Incarnation: a.Incarnation, Asked: a.Asked, Peers: a.Peers})
+}
+
+// DeadAfter is how long a host's agent must have been silent before the host can be removed.
+const DeadAfter = 5 * time.Second
+
+// Remove decides that time from now on is sealed without a host. It is refused while its agent runs.
+func (c *Cluster) Remove(ctx context.Context, host string) (roster.Roster, error) {
+	return c.changeRoster(ctx, &api.RosterRequest{Change: &api.RosterRequest_Remove{Remove: host}})
+}
+
+// Amend merges a recorder's decisions into the roster.
+func (c *Cluster) Amend(ctx context.Context, decisions roster.Roster) (roster.Roster, error) {
+	return c.changeRoster(ctx, &api.RosterRequest{Change: &api.RosterRequest_Amend{Amend: decisions.Encode()}})
 }
 
 // Fence decides that a silent host is absent after a time. If its agent is heard from again, it
@@ -37,19 +57,55 @@ func (c *Cluster) changeRoster(ctx context.Context, request *api.RosterRequest) 
 	return roster.Decode(answer.Roster)
 }
 
-// Now returns the fleet's time in µs. It is behind by as long as the answer took to arrive.
-func (c *Cluster) Now(ctx context.Context) (int64, error) {
-	now, failures := first(ctx, c, 0, func(ctx context.Context, r *Recorder) (int64, error) {
+// Now returns the fleet's time in µs: the median of the recorders that answer. It is behind by as
+// long as an answer took to arrive.
+func (c *Cluster) Now(ctx context.Context) (int64, error) { return c.medianTime(ctx, 1) }
+
+// AgreedNow is Now for a time that is to be stored. It needs a quorum, so that it is never later than
+// the time of a recorder whose clock is right.
+func (c *Cluster) AgreedNow(ctx context.Context) (int64, error) { return c.medianTime(ctx, c.Quorum()) }
+
+func (c *Cluster) medianTime(ctx context.Context, needed int) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	began := time.Now()
+	replies := ask(ctx, c, func(ctx context.Context, r *Recorder) (int64, error) {
 		answer, err := r.Clock(ctx, &api.ClockRequest{})
 		if err == nil && answer.Fleet == 0 {
 			err = errors.New("it is still learning the fleet's time")
 		}
-		return answer.GetFleet(), err
+		return answer.GetFleet() - time.Since(began).Microseconds(), err
 	})
-	if failures != nil {
+	var times []int64 // as of began
+	var failures []error
+	var impatient <-chan time.Time
+	for waiting := true; waiting && len(times)+len(failures) < len(c.Recorders); {
+		select {
+		case reply := <-replies:
+			if reply.err != nil {
+				failures = append(failures, reply.err)
+				continue
+			}
+			times = append(times, reply.value)
+			slices.Sort(times)
+			agree := times[len(times)-1]-times[0] < time.Second.Microseconds()
+			waiting = len(times) < c.Quorum() || !agree
+			if len(times) == needed {
+				impatient = time.After(patience)
+			}
+		case <-impatient:
+			waiting = false
+		case <-ctx.Done():
+			failures, waiting = append(failures, ctx.Err()), false
+		}
+	}
+	if len(times) == 0 && len(failures) >= len(c.Recorders) {
 		return 0, c.failed(failures)
 	}
-	return now, nil
+	if len(times) < needed {
+		return 0, fmt.Errorf("cluster %s: %w; check that they are running and can be reached: %w", c.Name, ErrNoQuorum, errors.Join(failures...))
+	}
+	return times[(len(times)-1)/2] + time.Since(began).Microseconds(), nil
 }
 
 // A Health is how one recorder is doing. Its response is nil if it did not answer.

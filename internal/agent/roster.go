@@ -1,0 +1,96 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"io"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"reprise.dev/reprise/internal/recorder/board"
+	"reprise.dev/reprise/internal/roster"
+)
+
+// rejoinEvery is how often a host makes sure that it is on the roster, unprompted.
+const rejoinEvery = time.Minute
+
+// join puts the host and its incarnation on the roster.
+func (a *agent) join(ctx context.Context) (roster.Roster, error) {
+	r, err := a.cluster.Apply(ctx, roster.Applicant{Host: a.Host, Incarnation: a.incarnation, Asked: a.clock.Now(), Peers: a.readPeers()})
+	if err == nil && !slices.Contains(r.Present(), roster.Key(a.Host, a.incarnation)) {
+		err = errors.New("another agent has just joined under this host's name")
+	}
+	return r, err
+}
+
+// stayOnRoster joins again whenever the roster lacks this incarnation: it was fenced, removed or
+// presumed replaced, or the recorders have all lost their disks.
+func (a *agent) stayOnRoster(ctx context.Context) {
+	var joined time.Time
+	var remembered []string
+	own := roster.Key(a.Host, a.incarnation)
+	check := func() {
+		notice := string(a.board.Read(board.Present)[a.Cluster])
+		present := strings.Split(notice, "\n")[1:]
+		listed := slices.Contains(present, own)
+		if listed && !slices.Equal(present, remembered) && a.writePeers(present) == nil {
+			remembered = present
+		}
+		var twin error
+		if listed && slices.ContainsFunc(present, func(key string) bool { return key != own && hostOf(key) == a.Host }) {
+			twin = errors.New("another machine runs an agent under this name; give each its own --host")
+		}
+		a.troubles.note("keeping the host's name unique", twin)
+		if time.Since(joined) < rejoinEvery && (listed || notice == "") {
+			return
+		}
+		_, err := a.join(ctx)
+		if ctx.Err() == nil {
+			a.troubles.note("joining the roster", err)
+		}
+		if err == nil {
+			joined = time.Now()
+		}
+	}
+	check()
+	every(ctx, time.Second, check)
+}
+
+// hostOf returns the host in a roster.Key.
+func hostOf(key string) string { return key[:max(0, strings.LastIndexByte(key, ' '))] }
+
+// The agent keeps the names on the roster in a file, from which a cluster that has lost all its
+// recorders' disks learns whom to wait for.
+
+func (a *agent) peersFile() string { return filepath.Join(a.Dir, "peers") }
+
+func (a *agent) writePeers(present []string) error {
+	var text strings.Builder
+	for _, key := range present {
+		text.WriteString(hostOf(key) + "\n")
+	}
+	f, err := a.FS.Create(a.peersFile()+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write([]byte(text.String()))
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return a.FS.Rename(a.peersFile()+".new", a.peersFile())
+}
+
+func (a *agent) readPeers() []string {
+	f, err := a.FS.Open(a.peersFile())
+	if err != nil {
+		return nil
+	}
+	defer f.Close()
+	text, _ := io.ReadAll(f) // any whole line is of use
+	lines := strings.Split(string(text), "\n")
+	return lines[:len(lines)-1]
+}

@@ -1,0 +1,192 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/roster"
+	"reprise.dev/reprise/internal/seal"
+)
+
+// leaveAfter is how long a host stays on the roster after its agent's farewell. The agent may only be
+// restarting, and a service may start meanwhile.
+const leaveAfter = 15 * time.Second
+
+// noteIncarnation is told of each summary that reaches a quorum.
+func (p *publisher) noteIncarnation(s *format.Summary) {
+	key := roster.Key(s.Host, s.Incarnation)
+	if p.heard[key] = time.Now(); s.Time < p.promised[key] {
+		return
+	}
+	if p.promised[key] = s.Time; s.Farewell {
+		p.farewells[key] = s.Time
+	} else if s.Time > p.farewells[key] {
+		delete(p.farewells, key)
+	}
+}
+
+// noteChains puts in the manifest how far each incarnation has come, where a host has had several.
+func (p *publisher) noteChains() {
+	for _, in := range p.manifest.Roster.Incarnations {
+		if key := roster.Key(in.Host, in.ID); p.promised[key] != 0 && len(p.manifest.Roster.IncarnationsOf(in.Host)) > 1 {
+			p.manifest.Chains[key] = max(p.manifest.Chains[key], p.promised[key])
+		}
+	}
+}
+
+// unended returns the incarnations of a host that have not been replaced or removed.
+func (p *publisher) unended(host string) []roster.Incarnation {
+	return slices.DeleteFunc(slices.Clone(p.manifest.Roster.IncarnationsOf(host)), func(in roster.Incarnation) bool { return in.Until != 0 })
+}
+
+// leaving reports whether the last thing that a host said was a farewell.
+func (p *publisher) leaving(host string) bool {
+	own := p.unended(host)
+	return len(own) == 1 && p.farewells[roster.Key(host, own[0].ID)] >= max(1, p.manifest.Stored[host])
+}
+
+// silentFor reports whether this recorder has heard nothing from a host or an incarnation for some time.
+func (p *publisher) silentFor(d time.Duration, key string, promise, now int64) bool {
+	return now-promise > d.Microseconds() && min(time.Since(p.heard[key]), time.Since(p.steady)) > min(d, p.settings.FenceAfter)
+}
+
+// expired reports whether a host or an incarnation has been silent for remove_after.
+func (p *publisher) expired(key string, promise, now int64) bool {
+	return p.settings.RemoveAfter > 0 && p.silentFor(p.settings.RemoveAfter, key, promise, now)
+}
+
+// removeHosts removes the hosts that said farewell, and those that have been silent for remove_after.
+func (p *publisher) removeHosts(ctx context.Context, now int64) error {
+	before := p.manifest.Roster
+	decided := before
+	for i, m := range before.Members {
+		latest := i+1 == len(before.Members) || before.Members[i+1].Host != m.Host
+		if _, removed := before.RemovalOf(m); removed || !latest {
+			continue
+		}
+		switch last := p.manifest.Heard(m); {
+		case m.Until == 0 && p.leaving(m.Host) && p.silentFor(leaveAfter, m.Host, last, now):
+			p.log.Info("a host has left", "host", m.Host)
+			decided = decided.Remove(m.Host, last, true)
+		case m.Until != 0 && p.expired(m.Host, last, now):
+			p.log.Warn("removing a silent host", "host", m.Host, "last_heard", time.UnixMicro(last).UTC())
+			decided = decided.Remove(m.Host, now, false)
+		case m.Until == 0:
+			decided = p.endTwin(decided, m.Host, now)
+		}
+	}
+	if decided.Height() == before.Height() {
+		return nil
+	}
+	_, err := p.cluster.Amend(ctx, decided)
+	return err
+}
+
+// endTwin fences or ends one of the incarnations that run under a host's name, if it has fallen silent.
+func (p *publisher) endTwin(r roster.Roster, host string, now int64) roster.Roster {
+	twins := p.unended(host)
+	if len(twins) < 2 {
+		return r
+	}
+	for _, in := range twins {
+		key := roster.Key(host, in.ID)
+		switch last := max(in.Since, p.manifest.Chains[key]); {
+		case p.farewells[key] >= last && p.silentFor(leaveAfter, key, last, now):
+			in.Until = last
+		case in.Fenced != 0 && p.expired(key, last, now):
+			in.Until = now
+		case in.Fenced == 0 && p.overdue(last, now, p.heard[key]):
+			in.Fenced = last
+		default:
+			continue
+		}
+		return r.Merge(roster.Roster{Incarnations: []roster.Incarnation{in}})
+	}
+	return r
+}
+
+// A Host is one entry of a cluster's roster.
+type Host struct {
+	Name    string `json:"name"`
+	Cluster string `json:"cluster"`
+	State   string `json:"state"` // active, fenced, left or removed
+	Heard   int64  `json:"-"`     // how far it has accounted for itself
+}
+
+// Hosts lists every host that is on a roster, or has been.
+func (c *Catalog) Hosts(ctx context.Context) ([]Host, error) {
+	v, err := c.look(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var hosts []Host
+	for _, m := range v.manifests {
+		m = m.Known(seal.Sight(v.manifests, m.Cluster))
+		for _, member := range m.Roster.Members {
+			h := Host{Name: member.Host, Cluster: m.Cluster, State: "active", Heard: m.Heard(member)}
+			switch removal := m.Removal(member); {
+			case removal.Left:
+				h.State = "left"
+			case removal.After != 0:
+				h.State = "removed"
+			case member.Until != 0:
+				h.State = "fenced"
+			}
+			if n := len(hosts); n > 0 && hosts[n-1].Name == h.Name && hosts[n-1].Cluster == h.Cluster {
+				hosts = hosts[:n-1]
+			}
+			hosts = append(hosts, h)
+		}
+	}
+	return hosts, nil
+}
+
+// RemoveHost drops a dead host from its roster, and returns once a manifest says so.
+func (c *Catalog) RemoveHost(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	// A host that has only just died is refused until it has been silent for long enough.
+	patience := time.Now().Add(client.DeadAfter + 2*time.Second)
+	for asked := map[string]bool{}; ; client.Sleep(ctx, poll) {
+		hosts, err := c.Hosts(ctx)
+		if err != nil {
+			return err
+		}
+		hosts = slices.DeleteFunc(hosts, func(h Host) bool { return h.Name != name })
+		if len(hosts) == 0 {
+			return fmt.Errorf("no roster has a host %q; `reprise hosts` lists them", name)
+		}
+		i := slices.IndexFunc(hosts, func(h Host) bool { return h.State == "active" || h.State == "fenced" })
+		if i < 0 {
+			return nil
+		}
+		if cluster := hosts[i].Cluster; !asked[cluster] {
+			_, err := c.fleet.Cluster(cluster).Remove(ctx, name)
+			if err != nil && (!errors.Is(err, client.ErrRefused) || time.Now().After(patience)) {
+				return err
+			}
+			asked[cluster] = err == nil
+		}
+	}
+}
+
+// withArchived returns a cluster's manifest with all that its archive adds. Recorders that were all
+// emptied never fence the hosts that they have forgotten, so those count as fenced.
+func withArchived(live, archived seal.Manifest) seal.Manifest {
+	merged := live.Merge(archived)
+	if live.Roster.Through == 0 {
+		return merged
+	}
+	for i, m := range merged.Roster.Members {
+		remembered := slices.ContainsFunc(live.Roster.Members, func(l roster.Member) bool { return l.Host == m.Host && l.Since == m.Since })
+		if m.Until == 0 && !remembered && m.Since < live.Roster.Through {
+			merged.Roster.Members[i].Until = archived.Heard(m)
+		}
+	}
+	return merged
+}

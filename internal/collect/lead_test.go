@@ -1,0 +1,94 @@
+package collect_test
+
+import (
+	"testing"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// reboot replaces the host folder with an empty one, and keeps the sink.
+func (h *host) reboot() {
+	h.open(h.t.TempDir())
+	h.restart(h.last())
+}
+
+func TestAReportGivesItsLatestStamp(t *testing.T) {
+	h := newHost(t)
+	p := h.start("a")
+	ahead := p.Add(abi.Record{Kind: abi.Clock, Time: p.Now() + 4e6})
+	h.drain()
+	if got := h.flush().Reports[0].Latest; got != ahead.Time {
+		t.Errorf("got %d, want %d", got, ahead.Time)
+	}
+}
+
+func TestTheHoleOfALostFolderCoversStampsThatWereAhead(t *testing.T) {
+	h := newHost(t)
+	h.heard = func() int64 { return h.dir.Now() }
+	p := h.start("a")
+	h.drain()
+	lost := p.Add(abi.Record{Kind: abi.Clock, Time: p.Now() + 4e6})
+	p.Kill()
+	h.reboot()
+	for range 8 {
+		if s := h.flush(); s.Since < lost.Time && lost.Time <= s.Time {
+			t.Fatalf("%+v promises the time of a lost event, %d", s, lost.Time)
+		}
+		h.shiftClock(1e6)
+	}
+	if s := h.flush(); s.Lost != "" || s.Since == s.Time {
+		t.Errorf("promises have not resumed: %+v", s)
+	}
+}
+
+func TestARestartDoesNotSettleADoubtAboutTheClock(t *testing.T) {
+	h, _ := newFleetHost(t)
+	p := h.start("a")
+	h.drain()
+	p.HearFar(p.Now() + 1)
+	p.Recover()
+	p.Checkpoint()
+	h.flush()
+	p.Kill()
+	h.heard = func() int64 { return h.dir.Now() }
+	h.reboot()
+	if s := h.flush(); !s.LostCode.Disorders() {
+		t.Errorf("got %+v, whose loss would let a partial window hold events out of order", s)
+	}
+}
+
+func TestStampsThatFallBelowTheLogDoNotDamageIt(t *testing.T) {
+	h, _ := newFleetHost(t)
+	p := h.start("a")
+	p.Add(abi.Record{Kind: abi.Clock, Time: p.Now() + 4e6})
+	h.drain()
+	h.shiftClock(-hour)
+	h.flush()
+	p.Rewind()
+	p.Recover()
+	p.Checkpoint() // at the floor, which is below the event above
+	h.flush()
+	h.shiftClock(hour + 5e6)
+	p.Checkpoint()
+	if r := h.drain().Reports[0]; r.Gap != nil {
+		t.Errorf("the process is still in a hole: %+v", *r.Gap)
+	}
+}
+
+func TestOnlyAnIdleHostSaysFarewell(t *testing.T) {
+	h := newHost(t)
+	p := h.start("a")
+	farewell := func() *format.Summary {
+		h.drain()
+		ok(t, h.collector.Farewell(t.Context()))
+		return h.last()
+	}
+	if s := farewell(); s.Farewell {
+		t.Errorf("with a process running, it said %+v", s)
+	}
+	p.Kill()
+	if s := farewell(); !s.Farewell {
+		t.Errorf("with no process running, it said %+v", s)
+	}
+}

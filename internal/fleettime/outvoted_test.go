@@ -1,0 +1,49 @@
+package fleettime
+
+import (
+	"slices"
+	"testing"
+)
+
+const day = 86400_000_000
+
+// hearing returns n samples of recorders whose clocks both have one offset.
+func hearing(n int, offset int64) []sample {
+	return slices.Repeat([]sample{{Fleet: offset, Wall: offset}}, n)
+}
+
+func TestAWrongClockGivesWayOnlyToAMajority(t *testing.T) {
+	const right, wrong = epoch, epoch + day
+	for name, c := range map[string]struct {
+		view
+		offset, want int64
+	}{
+		"one recorder of three":           {view{peers: 2, votes: true, wall: right, heard: hearing(2, right)}, wrong, right},
+		"one cluster of three":            {view{peers: 8, votes: true, wall: wrong, heard: slices.Concat(hearing(2, wrong), hearing(6, right))}, wrong, right},
+		"one of two, its walls corrected": {view{peers: 5, votes: true, wall: right, heard: slices.Concat(hearing(2, wrong), hearing(3, right))}, wrong, right},
+		"the other of those two":          {view{peers: 5, votes: true, wall: right, heard: slices.Concat(hearing(2, right), hearing(3, wrong))}, right, right},
+		"an agent that hears a wild one":  {view{peers: 3, wall: right, heard: hearing(1, wrong)}, right, right},
+		"an agent that was suspended":     {view{peers: 3, wall: right, heard: hearing(2, right)}, right - day, right},
+	} {
+		if got := c.steer(c.offset, 100_000); distance(got, c.want) > 1000 {
+			t.Errorf("%s: it is %d µs out", name, got-c.want)
+		}
+	}
+}
+
+func TestACutOffClusterDoesNotGuessATimeFarFromItsLastCut(t *testing.T) {
+	for _, c := range []struct {
+		heard      int
+		wall, want int64
+	}{
+		{2, epoch + 30e6, epoch + 30e6},
+		{2, epoch + day, 0},
+		{2, epoch - day, epoch},
+		{8, epoch + day, epoch + day},
+	} {
+		v := view{peers: 8, votes: true, wall: c.wall, least: epoch, heard: slices.Repeat([]sample{{Wall: c.wall}}, c.heard)}
+		if got := v.begin(0, 2*foundAfter); got != c.want {
+			t.Errorf("%+v: it began at %d", c, got)
+		}
+	}
+}

@@ -1,0 +1,140 @@
+package roster
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// An Incarnation is one host folder on one boot of a machine. A host usually has one at a time. It
+// has two if a machine is cloned, or is replaced while it still runs, and each must then account
+// for its own time.
+//
+// A new incarnation is presumed to replace the others of its host. One that is still running sees
+// that, and joins again, which undoes the replacement.
+type Incarnation struct {
+	Host  string `json:"host"`
+	ID    uint64 `json:"id,string"`
+	Since int64  `json:"since"`
+	// Fenced, if not 0, says that it fell silent while another ran on, and is absent after this time.
+	Fenced int64 `json:"fenced,omitempty"`
+	// Until, if not 0, says that it was replaced or removed. Nothing is expected of it after this time.
+	Until int64 `json:"until,omitempty"`
+	// Returns counts the times that it joined again, each of which cleared Fenced and Until.
+	Returns int64 `json:"returns,omitempty"`
+}
+
+// Key names an incarnation of a host.
+func Key(host string, id uint64) string { return fmt.Sprintf("%s %x", host, id) }
+
+// An Applicant is an agent that asks to be on the roster.
+type Applicant struct {
+	Host        string
+	Incarnation uint64
+	Asked       int64    // when it made the request
+	Peers       []string // the hosts that it last saw on the roster
+}
+
+// Admit joins an agent's host and its incarnation.
+func (r Roster) Admit(a Applicant, now int64) Roster {
+	own := r.IncarnationsOf(a.Host)
+	if slices.ContainsFunc(own, func(in Incarnation) bool { return in.ID != a.Incarnation && in.Since >= a.Asked }) {
+		return r // the request was delayed, and its sender may have been replaced since
+	}
+	latest, known := r.Latest(a.Host)
+	i := slices.IndexFunc(own, func(in Incarnation) bool { return in.ID == a.Incarnation })
+	var news Roster
+	if removal, removed := r.RemovalOf(latest); removed && i >= 0 {
+		removal.Void = true
+		news.Removals = []Removal{removal}
+	}
+	switch since := max(now, r.Through) + 1; {
+	case a.Incarnation == 0: // the agent is of version 0.1
+	case i < 0:
+		news.Incarnations = []Incarnation{{Host: a.Host, ID: a.Incarnation, Since: since}}
+		for _, in := range own {
+			if in.Until == 0 {
+				in.Until = since
+				news.Incarnations = append(news.Incarnations, in)
+			}
+		}
+	case !own[i].Current():
+		news.Incarnations = []Incarnation{{Host: a.Host, ID: a.Incarnation, Since: own[i].Since, Returns: own[i].Returns + 1}}
+	}
+	// An agent remembers a roster that lacks it only if every recorder has lost its disk. The other
+	// hosts may still be running, and must be awaited though they have yet to find that out.
+	for _, peer := range a.Peers {
+		if !known && peer != a.Host && !r.knows(peer) {
+			news.Members = append(news.Members, Member{Host: peer, Since: max(now, r.Through) + 1})
+		}
+	}
+	return r.Merge(news).Join(a.Host, now)
+}
+
+func (r Roster) knows(host string) bool {
+	_, known := r.Latest(host)
+	return known || r.lastRemoval(host) != 0
+}
+
+// Current reports whether the incarnation is neither fenced nor ended.
+func (in Incarnation) Current() bool { return in.Fenced == 0 && in.Until == 0 }
+
+// Overlaps reports whether two incarnations of a host were on the roster at the same time.
+func (in Incarnation) Overlaps(other Incarnation) bool {
+	return in.ID != other.ID && (other.Until == 0 || in.Since < other.Until) && (in.Until == 0 || other.Since < in.Until)
+}
+
+// IncarnationsOf returns a host's incarnations. The result must not be changed.
+func (r Roster) IncarnationsOf(host string) []Incarnation {
+	first, _ := slices.BinarySearchFunc(r.Incarnations, host, func(in Incarnation, host string) int { return cmp.Compare(in.Host, host) })
+	end := first
+	for end < len(r.Incarnations) && r.Incarnations[end].Host == host {
+		end++
+	}
+	return r.Incarnations[first:end:end]
+}
+
+// Present returns the Key of each current incarnation of each host that is a member now. A host that
+// has none has the incarnation 0.
+func (r Roster) Present() (keys []string) {
+	for _, m := range r.Members {
+		if m.Until != 0 {
+			continue
+		}
+		before := len(keys)
+		for _, in := range r.IncarnationsOf(m.Host) {
+			if in.Current() {
+				keys = append(keys, Key(in.Host, in.ID))
+			}
+		}
+		if len(keys) == before {
+			keys = append(keys, Key(m.Host, 0))
+		}
+	}
+	return keys
+}
+
+// changes rises with each change to the incarnation.
+func (in Incarnation) changes() int64 {
+	return 1 + 3*in.Returns + min(max(in.Fenced, 0), 1) + min(max(in.Until, 0), 1)
+}
+
+func mergeIncarnations(a, b []Incarnation) (merged []Incarnation) {
+	all := slices.Concat(a, b)
+	slices.SortFunc(all, func(a, b Incarnation) int {
+		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.ID, b.ID), cmp.Compare(b.Returns, a.Returns))
+	})
+	for _, next := range all {
+		n := len(merged)
+		if n == 0 || merged[n-1].Host != next.Host || merged[n-1].ID != next.ID {
+			merged = append(merged, next)
+			continue
+		}
+		last := &merged[n-1]
+		last.Since = min(last.Since, next.Since)
+		if last.Returns == next.Returns {
+			last.Fenced, last.Until = max(last.Fenced, next.Fenced), max(last.Until, next.Until)
+		}
+	}
+	return merged
+}

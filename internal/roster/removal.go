@@ -1,0 +1,89 @@
+package roster
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A Removal is the decision to seal time without a host, from After until the host next joins. It
+// needs no Member beside it, so a cluster can remove a host that only its archive remembers.
+type Removal struct {
+	Host  string `json:"host"`
+	After int64  `json:"after"`
+	// Left says that the host asked for this, and that it had accounted for all its time.
+	Left bool `json:"left,omitempty"`
+	// Void says that the host was still running: it joined again without having restarted.
+	Void bool `json:"void,omitempty"`
+}
+
+// Remove takes a host off the roster after a time, unless it has been removed already.
+func (r Roster) Remove(host string, after int64, left bool) Roster {
+	latest, known := r.Latest(host)
+	if last := r.lastRemoval(host); last != 0 && (!known || last >= latest.Since) {
+		return r
+	}
+	if left {
+		r = r.Fence(host, after)
+	} else {
+		r = r.Fence(host, latest.Since) // its promises count all the same
+	}
+	return r.Merge(Roster{Removals: []Removal{{Host: host, After: max(after, latest.Since), Left: left}}})
+}
+
+// RemovalOf returns the removal that ended a membership, if any did.
+func (r Roster) RemovalOf(m Member) (Removal, bool) {
+	first, _ := slices.BinarySearchFunc(r.Removals, Removal{Host: m.Host, After: m.Since}, compareRemovals)
+	if first == len(r.Removals) || r.Removals[first].Host != m.Host {
+		return Removal{}, false
+	}
+	removal := r.Removals[first]
+	i, found := slices.BinarySearchFunc(r.Members, m, func(a, b Member) int {
+		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Since, b.Since))
+	})
+	if found {
+		i++
+	}
+	if i < len(r.Members) && r.Members[i].Host == m.Host && r.Members[i].Since <= removal.After {
+		return Removal{}, false // it ended a later membership
+	}
+	return removal, true
+}
+
+func (r Roster) left(m Member) bool {
+	removal, _ := r.RemovalOf(m)
+	return removal.Left
+}
+
+// lastRemoval returns the After of a host's latest removal, or 0.
+func (r Roster) lastRemoval(host string) int64 {
+	for _, removal := range slices.Backward(r.Removals) {
+		if removal.Host == host {
+			return removal.After
+		}
+	}
+	return 0
+}
+
+// changes counts the changes of the roster that made r what it is.
+func (r Removal) changes() int64 {
+	if r.Void {
+		return 2
+	}
+	return 1
+}
+
+func compareRemovals(a, b Removal) int {
+	return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.After, b.After))
+}
+
+func mergeRemovals(a, b []Removal) (merged []Removal) {
+	for _, next := range slices.SortedFunc(slices.Values(slices.Concat(a, b)), compareRemovals) {
+		if n := len(merged); n > 0 && compareRemovals(merged[n-1], next) == 0 {
+			merged[n-1].Left = merged[n-1].Left && next.Left
+			merged[n-1].Void = merged[n-1].Void || next.Void
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	return merged
+}

@@ -1,0 +1,181 @@
+package seal
+
+import (
+	"slices"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/roster"
+)
+
+// UnknownHost stands among the absent hosts for that of a sender which no summary names.
+const UnknownHost = "unknown"
+
+// Known returns m with all that the fleet remembers of its cluster's hosts.
+func (m Manifest) Known(seen Sighting) Manifest {
+	m.Roster = m.Roster.Merge(roster.Roster{Members: m.forgotten(seen), Removals: seen.Removals})
+	return m
+}
+
+// Removal returns the removal that ended a membership, or the zero value if none stands. A removal
+// is disproved by a later promise from the host.
+func (m Manifest) Removal(member roster.Member) roster.Removal {
+	removal, removed := m.Roster.RemovalOf(member)
+	if !removed || m.disproves(removal) {
+		return roster.Removal{}
+	}
+	return removal
+}
+
+func (m Manifest) disproves(removal roster.Removal) bool {
+	if removal.Void || m.Stored[removal.Host] <= removal.After {
+		return removal.Void
+	}
+	return m.returned(removal) == never
+}
+
+// returned is when a removed host next joined, or never.
+func (m Manifest) returned(removal roster.Removal) int64 {
+	for _, member := range m.Roster.Members {
+		if member.Host == removal.Host && member.Since > removal.After {
+			return member.Since
+		}
+	}
+	return never
+}
+
+// Disproved is the time that may have been found sealed on a premise that m shows to be false: a
+// removed host was running, or two clusters disagreed about the time.
+func (m Manifest) Disproved() Stretches {
+	doubted := slices.Clone(m.Splits)
+	for _, removal := range m.Roster.Removals {
+		if m.disproves(removal) {
+			doubted = append(doubted, Stretch{From: removal.After + 1, To: m.returned(removal)})
+		}
+	}
+	return Stretches{}.With(doubted...)
+}
+
+// blockUnpromised is blockUnlessFenced for time of which a host has said nothing. That is no obstacle
+// while the host was removed.
+func (v *Verdict) blockUnpromised(h *host, from, to int64, o obstacle) {
+	for i, removal := range h.removals {
+		if removal.After == 0 {
+			continue
+		}
+		v.blockUnlessFenced(h, from, min(to, removal.After), o)
+		if i+1 == len(h.members) {
+			return
+		}
+		from = max(from, h.members[i+1].Since+1)
+	}
+	v.blockUnlessFenced(h, from, to, o)
+}
+
+// abandons returns the summary that gives up on whatever the host had not stored by time t. A removal
+// does that too, and is returned in the form of a summary.
+func (h *host) abandons(t int64) *format.Summary {
+	loss := h.lossAfter(t)
+	for _, removal := range h.removals {
+		if removal.After >= t && (loss == nil || removal.After < loss.Since) {
+			return &format.Summary{Since: removal.After, Time: removal.After, Lost: "the host was removed from the roster"}
+		}
+	}
+	return loss
+}
+
+// checkRemoved finds the runs that read from a host that was removed, and is running all the same.
+func (v *Verdict) checkRemoved(s *segment) {
+	for _, run := range s.runs {
+		if run.To <= v.firstRemoval {
+			continue
+		}
+		for _, h := range run.Heard {
+			o := obstacle{state: Partial, wait: Wait{Host: UnknownHost}}
+			if sender := v.logs[h.Sender]; sender == nil { // or else it died before the horizon
+				o.earlier = run.From-v.horizon < v.runUp
+			} else if sender.parts[sender.find(h.Highest)].missing != nil && sender.host.removedBy(run.To) {
+				o.wait.Host = sender.Host
+			} else {
+				continue
+			}
+			v.block(max(run.From, v.firstRemoval+1), run.To, o)
+		}
+	}
+}
+
+// removedBy reports whether the host's last membership had been removed by a time.
+func (h *host) removedBy(t int64) bool {
+	last := h.removals[len(h.removals)-1]
+	return last.After != 0 && last.After < t
+}
+
+// tileIncarnations keeps one machine's promises from standing for another's of the same name.
+func (v *Verdict) tileIncarnations(h *host) {
+	if len(h.incarnations) < 2 {
+		return
+	}
+	for _, in := range h.incarnations {
+		if in.Until != 0 && in.Until < v.horizon {
+			continue
+		}
+		stored := h.chains[roster.Key(h.name, in.ID)]
+		own := slices.DeleteFunc(slices.Clone(h.summaries), func(s *format.Summary) bool { return s.Incarnation != in.ID || s.Time > stored })
+		from := v.blockGaps(h, own, in.Since) + 1
+		absent := obstacle{state: Partial, wait: Wait{Host: h.name}}
+		switch {
+		case in.Until != 0 && h.hasTwin(in.ID):
+			v.blockUnpromised(h, from, in.Until, absent)
+		case in.Until != 0: // its successor has accounted for its end
+		case in.Fenced != 0:
+			v.blockUnpromised(h, from, in.Fenced, h.awaited(""))
+			v.blockUnpromised(h, max(from, in.Fenced+1), never, absent)
+		default:
+			v.blockUnpromised(h, from, never, h.awaited(""))
+		}
+	}
+}
+
+// hasTwin reports whether another incarnation of the host ran at the same time as this one.
+func (h *host) hasTwin(id uint64) bool {
+	i := slices.IndexFunc(h.incarnations, func(in roster.Incarnation) bool { return in.ID == id })
+	return i >= 0 && slices.ContainsFunc(h.incarnations, h.incarnations[i].Overlaps)
+}
+
+// before returns the summary that the same machine made before s, or nil if the evidence has none.
+func (h *host) before(s *format.Summary) *format.Summary {
+	twinned := h.hasTwin(s.Incarnation)
+	for _, earlier := range slices.Backward(h.summaries[:slices.Index(h.summaries, s)]) {
+		if !twinned || earlier.Incarnation == s.Incarnation {
+			return earlier
+		}
+	}
+	return nil
+}
+
+// splitLead is how far another cluster's cut must be ahead to show a split, in µs. Up to twice that, a
+// process that reads such a stamp waits for it, in a hole of its own.
+const splitLead = 15_000_000
+
+// NoteSplit adds to Splits if another cluster's cut is far beyond this cluster's present. It must be
+// called before that cut is merged into Others.
+func (m *Manifest) NoteSplit(cluster string, cut, now int64) {
+	if cut-now <= splitLead {
+		return
+	}
+	from := now
+	if last := m.Others[cluster].Through; last != 0 && now-last > splitLead {
+		from = last + 1 // their processes may have talked since, though their recorders could not
+	}
+	m.Splits = m.Splits.With(Stretch{From: from, To: cut + splitLead/3})
+}
+
+// blockSplits blocks the time in which a cluster saw another's clock far ahead of its own. Processes
+// do not follow such tags, so events of that time may be stamped before their causes.
+func (v *Verdict) blockSplits(m Manifest) {
+	for _, s := range m.Splits {
+		v.block(s.From, s.To, obstacle{state: Broken, hole: Hole{
+			Process: format.Process{Host: m.Cluster, Cluster: m.Cluster},
+			Hole:    format.Hole{From: s.From, To: s.To, Cause: "another cluster's clocks were far ahead of this one's", Code: format.CodeClocksSplit},
+		}})
+	}
+}
