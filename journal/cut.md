@@ -41,7 +41,7 @@ Those are from `BenchmarkJudge`, on invented summaries and a shared, busy machin
 With 120 real processes under load, `status` was sealed a median of 1.7 s behind, and at most 2.4 s, in 49 readings.
 
 **Who stores the seal.** Recorders could judge the whole fleet all the time, but each would read every cluster's summaries over the long
-links, for an answer that is seldom asked for. Whoever asks judges, and stores the sealed spans on a quorum before showing them. They
+links, for an answer that is seldom asked for. Whoever asks judges, and has one recorder judge the newly sealed spans too and store them under its signature, before showing them. They
 then stay sealed while a link is cut, and are not judged twice.
 
 **How much is read.** For a pull, the span, two epochs before it, and ten seconds after; for `status` and `windows`, back to the last checkpoints. The verdict says if earlier evidence could change it, and

@@ -10,7 +10,7 @@ Recorders now look inside those three calls: at an item's topic, a notice's key,
 `TestRightsAreSeparate` tries 22 deeds in each of the four roles.
 
 A disk keeps the first of two items with one id. A client that may store seals could therefore have stored one under the id of a binary that is yet to be deployed.
-So an item with a topic must be named by its own hash. An agent can still do it with a chunk, whose name is keyed so that recorders cannot check it.
+So an item with a topic must be named by its own hash. A chunk is named by the hash of its encrypted bytes, which recorders check too.
 
 ## Who writes the audit log
 

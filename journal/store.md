@@ -75,7 +75,7 @@ The real faults came from striking a running fleet at random, and from reading i
 
 - **Recorders panicked seven times in 115 faults**, with `tocommit is out of range`. We had let a member resume whenever fewer than two peers were serving, reasoning that one alone has no quorum.
   But a leader goes on leading for a second or two, and remembers how long our log was. Now a member never resumes beside a peer that has a leader. `TestAMemberIsRolledBackAsAnotherDies` panics without that.
-  A leader that was frozen, and wakes, can still cause one panic; the restart heals it.
+  A leader that was frozen, and woke, could still cause one panic, until [a member that resumes raised its term](bugs/K27-etcd-panics.md).
 - **A new member often took 8 s more to be ready**, which is what held that gap open. etcd's sign of readiness waits for a proposal that is repeated only after that long. We now
   wait for one linearizable read. Of 50 kills, 11 took from 7 to 27 s to be ready again; now the longest takes 3.4 s, of which 1 s is the stand-in's pause.
 - **A thousand hosts joining** took 5 s and stored 22 MB, one roster each. Made in groups, it is 0.5 s and 75 kB.

@@ -4,8 +4,6 @@ import (
 	"context"
 	"sync"
 
-	"lukechampine.com/blake3"
-
 	"reprise.dev/reprise/internal/agent/spool"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/recorder/client"
@@ -23,19 +21,18 @@ type sink struct {
 	seen   tally
 }
 
-// Put names a chunk by a keyed hash of its plain bytes. So equal chunks are stored once in a
-// whole cluster, and a recorder, which lacks the key, cannot test a guess at what one holds.
+// Put names a chunk by its encrypted bytes, which are the same on every host with the fleet's keys.
+// So equal chunks are stored once in a whole cluster.
 func (s *sink) Put(ctx context.Context, chunk []byte) (format.Hash, error) {
-	var name format.Hash
-	h := blake3.New(len(name), s.hashKey[:])
-	_, _ = h.Write(chunk) // a hash never fails
-	h.Sum(name[:0])
-
+	wrapped, err := s.cluster.WrapChunk(s.hashKey, chunk)
+	if err != nil {
+		return format.Hash{}, err
+	}
 	lane := spool.Pieces
 	if format.IsLog(chunk) {
 		lane = spool.Logs
 	}
-	return name, s.add(ctx, lane, client.Item{ID: name, Body: chunk})
+	return format.Hash(wrapped.Label.Id), s.spool.Add(ctx, lane, wrapped)
 }
 
 func (s *sink) Commit(ctx context.Context, summary *format.Summary) error {

@@ -35,6 +35,7 @@ type Catalog struct {
 	fleet    *client.Fleet
 	archives []*archive.Archive // by cluster, or nil
 	settings config.Recording
+	signs    bool                          // it is a recorder's, and stores seals itself
 	parsed   map[client.ID]*format.Summary // those of the last listing, which the next mostly repeats
 	listed   seal.Stretch                  // and its time
 	wanted   func(*format.Summary) bool    // if not nil, a listing keeps only these
@@ -46,9 +47,13 @@ func Open(cfg *config.Config) (*Catalog, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Catalog{fleet: fleet, settings: cfg.Recording}
-	for i := 0; cfg.Archive != "" && i < len(fleet.Clusters); i++ {
-		a, err := archive.Open(cfg.Archive, fleet.Clusters[i])
+	return open(fleet, cfg.Recording)
+}
+
+func open(fleet *client.Fleet, settings config.Recording) (*Catalog, error) {
+	c := &Catalog{fleet: fleet, settings: settings}
+	for i := 0; settings.Archive != "" && i < len(fleet.Clusters); i++ {
+		a, err := archive.Open(settings.Archive, fleet.Clusters[i])
 		if err != nil {
 			return nil, err
 		}
@@ -60,6 +65,10 @@ func Open(cfg *config.Config) (*Catalog, error) {
 // Close closes the catalog's connections.
 func (c *Catalog) Close() {
 	c.fleet.Close()
+	c.closeArchives()
+}
+
+func (c *Catalog) closeArchives() {
 	for _, a := range c.archives {
 		a.Close()
 	}
@@ -74,6 +83,8 @@ type view struct {
 	copies    []Copied        // by cluster
 	sealed    seal.Stretches  // what was found sealed before
 	expired   seal.Stretches  // what some cluster no longer keeps
+
+	sealsStored int64
 }
 
 // look reads every cluster's manifest. It fails only if none can be had, even from the archive.

@@ -41,8 +41,9 @@ type past struct {
 func (p past) at(minutes float64) int64 { return p.began + int64(minutes*float64(minute)) }
 
 func newPast(t *testing.T) past {
-	f := recordertest.Start(t, "us")
-	f.Config.CheckpointEvery = time.Minute
+	f := recordertest.New(t, "us")
+	f.Config.CheckpointEvery, f.Judge = time.Minute, Judge
+	f.StartAll()
 	c, err := Open(f.Config)
 	must.Do(t, err)
 	t.Cleanup(c.Close)

@@ -3,8 +3,6 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"encoding/json"
-	"math"
 	"slices"
 	"time"
 
@@ -15,8 +13,6 @@ import (
 const (
 	// page is the most time that is judged at once, which bounds the evidence in memory.
 	page = 10 * time.Minute
-	// maxSeals bounds the stretches that a stored seal lists. Older ones are judged afresh.
-	maxSeals = 1024
 	// usualLag is how far a host or a cluster must lag before it is said to hold the seal back.
 	usualLag = 6 * time.Second
 )
@@ -63,52 +59,6 @@ func (c *Catalog) spans(ctx context.Context, v *view, from, to int64) ([]seal.Sp
 	spans = seal.Join(spans)
 	c.storeSeals(ctx, v, spans...)
 	return spans, nil
-}
-
-// storeSeals records which spans are sealed, before anyone is told. They are then still known
-// to be sealed while the evidence is behind a cut link, and are not judged twice.
-//
-// The evidence is on a quorum already, so a seal that cannot be stored is true all the same.
-func (c *Catalog) storeSeals(ctx context.Context, v *view, spans ...seal.Span) {
-	var found []seal.Stretch
-	for _, s := range spans {
-		if s.State == seal.Sealed {
-			found = append(found, seal.Stretch{From: s.From, To: s.To})
-		}
-	}
-	sealed := v.sealed.With(found...)
-	if slices.Equal(sealed, v.sealed) {
-		return
-	}
-	v.sealed = sealed
-	text, err := json.Marshal(sealed[max(0, len(sealed)-maxSeals):])
-	if err != nil {
-		panic(err) // integers always encode
-	}
-	for i, cluster := range c.fleet.Clusters {
-		if v.failures[i] != nil {
-			continue
-		}
-		put, cancel := context.WithTimeout(ctx, reachTimeout)
-		err := cluster.Put(put, client.Note(client.TopicSeals, v.now, text))
-		if cancel(); err == nil {
-			return
-		}
-	}
-}
-
-// storedSeals returns what storeSeals has recorded in a cluster, as far as it can be read.
-func storedSeals(ctx context.Context, cluster *client.Cluster) seal.Stretches {
-	const racing = 8 // readers that store at once do not know of each other's finds
-	listing, _ := cluster.Last(ctx, client.TopicSeals, math.MaxInt64, racing)
-	var sealed seal.Stretches
-	for _, e := range listing.Entries {
-		var stretches []seal.Stretch
-		if json.Unmarshal(e.Summary, &stretches) == nil {
-			sealed = sealed.With(stretches...)
-		}
-	}
-	return sealed
 }
 
 // Settle returns once every host has accounted for all that has happened so far, and a manifest

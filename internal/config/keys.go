@@ -23,7 +23,7 @@ import (
 //	hosts/HOST.pem        x                               the host's own certificate
 //	issuer.pem                                            makes those, and is given to no node
 //	fleet.key             x       x        x              marks tags and summaries as this fleet's
-//	hash.key              x                               keys the hashes of plain bytes
+//	hash.key              x                               makes equal chunks encrypt alike
 //	data.recipient        x                               encrypts chunks
 //	data.identity                          x              decrypts them
 type Keys string

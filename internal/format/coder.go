@@ -1,7 +1,9 @@
 package format
 
 import (
+	"cmp"
 	"encoding/binary"
+	"reflect"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -14,6 +16,8 @@ type coder struct {
 	reading bool
 	failed  bool
 	old     bool // the layout is 0.1's
+	memory  int  // what the elements of its lists take once they are decoded
+	limit   int  // if not 0, a lower bound on that than maxLists
 }
 
 func (c *coder) fail() { c.b, c.failed = nil, true }
@@ -113,10 +117,15 @@ func (c *coder) hash(p *Hash) {
 }
 
 // list codes a count and then each element. It grows the list only as elements arrive, so a
-// false count costs nothing.
+// false count costs nothing, and fails at the coder's limit, since a few zeros decode to a large struct.
 func list[T any](c *coder, p *[]T, each func(*T)) {
-	n := c.uint(uint64(len(*p)))
+	n, size := c.uint(uint64(len(*p))), int(reflect.TypeFor[T]().Size())
 	for i := uint64(0); i < n && !c.failed; i++ {
+		c.memory += size
+		if c.reading && c.memory > cmp.Or(c.limit, maxLists) {
+			c.fail()
+			return
+		}
 		if c.reading {
 			*p = append(*p, *new(T))
 		}
@@ -137,6 +146,9 @@ func optional[T any](c *coder, p **T, each func(*T)) {
 // maxDecoded bounds what any compressed part may grow to, so that a hostile chunk cannot take
 // all of a reader's memory.
 const maxDecoded = 64 << 20
+
+// maxLists bounds the memory of all the lists that one stored form decodes to.
+const maxLists = 32 << 20
 
 // An agent compresses one log and one image at a time. The quickest level is for images and
 // payloads, which it makes only 1 to 4% larger.

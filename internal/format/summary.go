@@ -1,6 +1,7 @@
 package format
 
 import (
+	"encoding/binary"
 	"strings"
 
 	"reprise.dev/reprise/internal/shim/abi"
@@ -155,11 +156,27 @@ func (s *Summary) Chunks() []Hash {
 func (s *Summary) Encode() []byte {
 	var c coder
 	c.summary(s)
-	return compress([]byte{Version, summaryLetter}, c.b)
+	stored := compress([]byte{Version, summaryLetter}, c.b)
+	// One that compresses too well is padded with a frame that zstd skips.
+	if size := max(c.memory, len(c.b)); size > summaryLimit(len(stored)) && size <= maxLists {
+		const skippable = 0x184d2a50
+		padding := size/summaryExpansion - len(stored)
+		stored = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(stored, skippable), uint32(padding))
+		stored = append(stored, make([]byte, padding)...)
+	}
+	return stored
 }
+
+// summaryExpansion is how many times its stored size a summary may take in memory. Readers keep
+// many, so a bound on each alone would not stop a host from filling them with small ones.
+const summaryExpansion = 128
+
+// summaryLimit bounds the text of a summary that is stored in so many bytes, and also its lists.
+func summaryLimit(stored int) int { return min(maxLists, 64<<10+summaryExpansion*stored) }
 
 // ParseSummary decodes what Summary.Encode wrote.
 func ParseSummary(b []byte) (*Summary, error) {
+	limit := summaryLimit(len(b))
 	letter := byte(summaryLetter)
 	if len(b) > 1 && b[1] == oldSummaryLetter {
 		letter = oldSummaryLetter
@@ -171,7 +188,10 @@ func ParseSummary(b []byte) (*Summary, error) {
 	if b, err = decompress(b); err != nil {
 		return nil, malformed("summary: %v", err)
 	}
-	c, s := coder{b: b, reading: true, old: letter == oldSummaryLetter}, new(Summary)
+	if len(b) > limit {
+		return nil, malformed("summary: it is larger than any is")
+	}
+	c, s := coder{b: b, reading: true, limit: limit, old: letter == oldSummaryLetter}, new(Summary)
 	if c.summary(s); c.failed || len(c.b) != 0 {
 		return nil, malformed("summary")
 	}

@@ -12,6 +12,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"reprise.dev/reprise/internal/connlimit"
+)
+
+// Anyone may connect to a page, and must gain no hold over the node by that.
+const (
+	maxConnections = 64
+	timeout        = 30 * time.Second // for reading a request, and for writing its answer
 )
 
 // A Page serves /metrics, /healthz and /readyz. A nil Page shows nothing, so a node need not ask
@@ -35,15 +43,15 @@ func Listen(address string) (*Page, error) {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collector{p}, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError}))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError, MaxRequestsInFlight: maxConnections}))
 	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if !p.ready.Load() {
 			http.Error(w, "not ready; its log says what it waits for", http.StatusServiceUnavailable)
 		}
 	})
-	p.server = &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
-	go func() { _ = p.server.Serve(listener) }() // it ends only by Close
+	p.server = &http.Server{Handler: mux, ReadTimeout: timeout, WriteTimeout: timeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10}
+	go func() { _ = p.server.Serve(connlimit.New(listener, maxConnections)) }() // it ends only by Close
 	return p, nil
 }
 

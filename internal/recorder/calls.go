@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/recorder/api"
@@ -32,8 +33,8 @@ func (r *recorder) Put(ctx context.Context, request *api.PutRequest) (*api.PutRe
 		if err := r.cluster.Verify(it); err != nil {
 			return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 		}
-		if caller := callerOf(ctx); !mayStore(caller, it.Label) {
-			return nil, forbidden(caller, fmt.Sprintf("store item %x in the topic %q", it.Label.Id, it.Label.Topic))
+		if caller := callerOf(ctx); !r.mayStore(caller, it.Label) {
+			return nil, forbidden(caller, fmt.Sprintf("store item %x in the topic %.40q", it.Label.Id, it.Label.Topic))
 		}
 	}
 	put := r.disk.Put
@@ -157,14 +158,23 @@ func (r *recorder) Post(ctx context.Context, request *api.PostRequest) (*api.Pos
 		if !mayPost(caller, n.Key) {
 			return nil, forbidden(caller, fmt.Sprintf("post %q", n.Key))
 		}
+		if size := proto.Size(n); size > maxNotice && caller.Role != config.RoleRecorder {
+			return nil, connect.Errorf(connect.CodeInvalidArgument, "the notice is of %d bytes, and may be of %d at most", size, maxNotice)
+		}
 		if caller.Role == config.RoleInjector {
 			if err := r.auditFaults(ctx, n); err != nil {
 				return nil, unavailable(fmt.Errorf("the faults cannot be put in the audit log: %w", err))
 			}
 		}
 	}
-	r.post(request.Notices...)
+	r.hear(request.Notices...)
 	return &api.PostResponse{}, nil
+}
+
+// hear posts notices, and then stores those that must outlast a restart.
+func (r *recorder) hear(notices ...*api.Notice) {
+	r.post(notices...)
+	r.storeFaults(notices)
 }
 
 func (r *recorder) post(notices ...*api.Notice) {
@@ -218,7 +228,7 @@ func (r *recorder) Health(context.Context, *api.HealthRequest) (*api.HealthRespo
 		health.Problem = err.Error()
 	}
 	if r.member != nil {
-		health.Etcd = r.member.State()
+		health.Etcd, health.EtcdNonce = r.member.State(), r.member.Nonce()
 		if health.Problem == "" && r.member.Crowded() {
 			health.Problem = "a retiring recorder is still a member of etcd"
 		}

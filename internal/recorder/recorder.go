@@ -23,11 +23,13 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
+	"connectrpc.com/connect/v2/connectproto"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"reprise.dev/reprise/internal/audit"
 	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/connlimit"
 	"reprise.dev/reprise/internal/fleettime"
 	"reprise.dev/reprise/internal/metrics"
 	"reprise.dev/reprise/internal/recorder/api"
@@ -49,6 +51,8 @@ type Options struct {
 	// Serve is called once the recorder is ready: it knows the time, and can change the roster.
 	// It is given the recorder's cluster and its place there, and must return when ctx ends.
 	Serve func(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int)
+	// Judge, if not nil, judges the time from through to, and stores what is sealed.
+	Judge func(ctx context.Context, fleet *client.Fleet, settings config.Recording, from, to int64) error
 
 	// Only a simulation sets these, in place of the machine's disk, its monotonic clock in µs, its
 	// port, and etcd. Listen passes calls to a handler until ctx ends.
@@ -74,6 +78,9 @@ type recorder struct {
 	kv      func() (clientv3.KV, error)
 	changes chan *rosterChange
 
+	judging  chan struct{} // holds a value while Judge runs
+	stopping <-chan struct{}
+
 	pulls    pulls
 	caughtUp atomic.Int32 // with how many peers, since it started
 	repaired atomic.Int64
@@ -98,6 +105,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	defer fleet.Close()
 
 	r := &recorder{Options: o, fleet: fleet, cluster: fleet.Cluster(cluster.Name), changes: make(chan *rosterChange, 1024)}
+	r.judging = make(chan struct{}, 1)
 	r.pulls.logged = map[audit.Deed]*loggedPull{}
 	if r.identity, err = newIdentity(o.Config, o.Name, cluster.Name); err != nil {
 		return err
@@ -110,6 +118,9 @@ func Run(ctx context.Context, o Options) (err error) {
 		return err
 	}
 	others := r.meet(fleet)
+	if err := r.restoreFaults(); err != nil {
+		return err
+	}
 	if r.memory, err = openMemory(r.disk, r.current, o.RunDir, o.Name); err != nil {
 		return err
 	}
@@ -134,7 +145,7 @@ func Run(ctx context.Context, o Options) (err error) {
 			return err
 		}
 		r.Listen = func(ctx context.Context, calls http.Handler) error {
-			return r.listen(ctx, tls.NewListener(listener, secure), calls)
+			return r.listen(ctx, tls.NewListener(connlimit.New(listener, maxConnections), secure), calls)
 		}
 	}
 	o.Log.Info("listening", "address", self.Address, "disk", r.disk.ID(), "stored_bytes", r.disk.Bytes())
@@ -147,6 +158,7 @@ func (r *recorder) run(ctx context.Context, others []*client.Recorder) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancel()
+	r.stopping = ctx.Done()
 	served := make(chan error, 1)
 	tasks.Go(func() { served <- r.serve(ctx) })
 	tasks.Go(func() { r.clock.Run(ctx) })
@@ -164,7 +176,7 @@ func (r *recorder) run(ctx context.Context, others []*client.Recorder) error {
 		}
 	}
 	for _, other := range others {
-		tasks.Go(func() { other.WatchBoard(ctx, r.post) })
+		tasks.Go(func() { other.WatchBoard(ctx, r.hear) })
 	}
 	select {
 	case err := <-served:
@@ -201,7 +213,7 @@ func (r *recorder) meet(fleet *client.Fleet) (others []*client.Recorder) {
 }
 
 func (r *recorder) embedEtcd(cluster *config.Cluster) {
-	c := etcd.Config{Name: r.Name, Cluster: cluster, Keys: r.Config.Keys, Dir: filepath.Join(r.Dir, "etcd"), Whole: r.memory.isWhole, Log: r.Log}
+	c := etcd.Config{Name: r.Name, Cluster: cluster, Keys: r.Config.Keys, Dir: filepath.Join(r.Dir, "etcd"), Whole: r.memory.isWhole, Room: r.disk.HasWorkingRoom, Log: r.Log}
 	for _, peer := range r.peers {
 		c.Peers = append(c.Peers, peer)
 	}
@@ -230,18 +242,25 @@ func (r *recorder) serve(ctx context.Context) error {
 	calls := connect.NewServer()
 	api.RegisterRecorderHandler(calls, r)
 	mux := http.NewServeMux()
-	connecthttp.Mount(mux, calls, client.Options()...)
+	codecs := connecthttp.WithCodecs(boundedProto{connectproto.NewBinaryCodec()}, boundedJSON{connectproto.NewJSONCodec()})
+	connecthttp.Mount(mux, calls, append(client.Options(), codecs)...)
 
 	intake, refusals := newIntake(), connecthttp.NewErrorWriter()
 	var open sync.RWMutex
 	defer open.Lock() // and never unlock
 	return r.Listen(ctx, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		caller := config.CallerOf(request.TLS)
-		switch path := request.URL.Path; {
+		countConn(request.Context(), caller)
+		path := request.URL.Path
+		if caller.Role == config.RoleRecorder && r.member != nil && !strings.HasPrefix(path, "/"+api.RecorderName) {
+			r.member.ServeHTTP(w, request) // its streams have no limit of time
+			return
+		}
+		switch tooLarge := limitCall(w, request, caller.Role); {
 		case !mayCall(caller.Role, path):
 			_ = refusals.Write(w, request, forbidden(caller, "call "+path)) // it fails only if the caller has gone
-		case r.member != nil && !strings.HasPrefix(path, "/"+api.RecorderName):
-			r.member.ServeHTTP(w, request)
+		case tooLarge != nil:
+			_ = refusals.Write(w, request, tooLarge)
 		case open.TryRLock():
 			defer open.RUnlock()
 			if err := r.identity.checkCall(caller.Role, path, client.EnvelopeOf(request.Header)); err != nil {
@@ -260,6 +279,8 @@ func (r *recorder) serve(ctx context.Context) error {
 func (r *recorder) listen(ctx context.Context, listener net.Listener, calls http.Handler) error {
 	server := &http.Server{
 		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       withConn,
+		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: client.CallTimeout,
 		IdleTimeout:       2 * time.Minute, // longer than the callers', so that they are the ones to close
 		ErrorLog:          slog.NewLogLogger(r.Log.Handler(), slog.LevelDebug),

@@ -33,12 +33,14 @@ func forbidden(caller config.Caller, what string) error {
 // mayCall says who may call what. Only recorders speak to etcd.
 func mayCall(role config.Role, path string) bool {
 	switch path {
-	case api.RecorderPutProcedure, api.RecorderRosterProcedure, api.RecorderPostProcedure, // see below
+	case api.RecorderRosterProcedure, api.RecorderPostProcedure, // see below
 		api.RecorderClockProcedure, api.RecorderWatchProcedure, api.RecorderHealthProcedure:
 		return role != ""
-	case api.RecorderHasProcedure:
+	case api.RecorderPutProcedure:
 		return role != "" && role != config.RoleInjector
-	case api.RecorderGetProcedure, api.RecorderFetchProcedure, api.RecorderListProcedure, api.RecorderFeedProcedure:
+	case api.RecorderHasProcedure: // which delays the deletion of what it asks after
+		return role == config.RoleAgent || role == config.RoleRecorder
+	case api.RecorderGetProcedure, api.RecorderFetchProcedure, api.RecorderListProcedure, api.RecorderFeedProcedure, api.RecorderSealProcedure:
 		return role == config.RoleClient || role == config.RoleRecorder
 	case api.RecorderReportProcedure:
 		return role == config.RoleAgent
@@ -46,22 +48,27 @@ func mayCall(role config.Role, path string) bool {
 	return role == config.RoleRecorder
 }
 
-// mayStore says who may store what. An item with a topic must be named by its own hash, so that it
-// cannot take the place of one that is yet to come.
-func mayStore(caller config.Caller, l *api.Label) bool {
+// mayStore says who may store what. A disk keeps the first of two items with one id. So an item must
+// be named by its own hash, and be of a form that no other party's item has: then it cannot take the
+// place of one that is yet to come.
+func (r *recorder) mayStore(caller config.Caller, l *api.Label) bool {
 	role := caller.Role
 	switch {
 	case role == config.RoleRecorder:
 		return true
 	case l.Topic == "":
-		return role == config.RoleAgent
+		return role == config.RoleAgent && api.ID(l.Id) == api.ChunkID(l.BodyHash) && len(l.Summary) == 0
 	case api.ID(l.Id) != format.Sum(l.Summary) || l.BodySize > 0:
 		return false
-	case l.Topic == client.TopicSummaries:
+	case l.Topic == client.TopicSummaries && role == config.RoleAgent:
 		s, err := format.ParseSummary(l.Summary)
-		return role == config.RoleAgent && err == nil && s.Host == caller.Host
+		return err == nil && s.Host == caller.Host && s.Cluster == r.cluster.Name && s.Time == l.Time
+	case l.Topic == retention.TopicPins && role == config.RoleClient:
+		// The clock bounds the turn so that there is always a higher one, with which to remove the pin.
+		p, err := retention.ParsePin(l.Summary)
+		return err == nil && p.Turn == l.Time && p.Turn > 0 && p.Turn <= r.clock.Wall()
 	}
-	return role == config.RoleClient && (l.Topic == client.TopicSeals || l.Topic == retention.TopicPins)
+	return false
 }
 
 // mayPost says who may post under a key.

@@ -37,7 +37,9 @@ func TestRightsAreSeparate(t *testing.T) {
 		return func(c *client.Cluster) error { return c.PutWrapped(ctx, must.Get(signer.Wrap(it))) }
 	}
 	post := func(n *api.Notice) try { return func(c *client.Cluster) error { return c.Post(ctx, n) } }
-	squatter := note("seals")
+	chunk := must.Get(insider.WrapChunk([32]byte{}, []byte("chunk")))
+	pin := client.Note("pins", 1, []byte(`{"name":"p","from":1,"to":2,"state":"held","turn":1}`))
+	squatter := pin
 	squatter.ID[0]++
 	summary := func(host string) try {
 		text := (&format.Summary{Host: host, Cluster: "us", Time: 1}).Encode()
@@ -54,7 +56,8 @@ func TestRightsAreSeparate(t *testing.T) {
 		try
 		roles string
 	}{
-		"store a chunk":      {store(client.Item{ID: client.ID{1}}), "agent recorder"},
+		"store a chunk":      {func(c *client.Cluster) error { return c.PutWrapped(ctx, chunk) }, "agent recorder"},
+		"misname a chunk":    {store(client.Item{ID: client.ID{1}}), "recorder"},
 		"store a summary":    {summary("host"), "agent recorder"},
 		"forge a summary":    {summary("other"), "recorder"},
 		"join for another":   {enlist("other"), "recorder"},
@@ -64,8 +67,10 @@ func TestRightsAreSeparate(t *testing.T) {
 		"store a manifest":   {store(note("manifests")), "recorder"},
 		"store an entry":     {store(note("audit")), "recorder"},
 		"expire the past":    {store(note("horizons")), "recorder"},
-		"pin":                {store(note("pins")), "client recorder"},
-		"store a seal":       {store(note("seals")), "client recorder"},
+		"pin":                {store(pin), "client recorder"},
+		"store a seal":       {store(note("sealed")), "recorder"},
+		"store an old seal":  {store(note("seals")), "recorder"},
+		"delay deletion":     {func(c *client.Cluster) error { _, err := c.Copies(ctx, []client.ID{data.ID}); return err }, "agent recorder"},
 		"take another's id":  {store(squatter), "recorder"},
 		"inject":             {post(bulletin(orders)), "injector"},
 		"post listeners":     {post(&api.Notice{Key: "listeners/host"}), "agent"},

@@ -19,6 +19,7 @@ const internal = "reprise.dev/reprise/internal/"
 // A part is a folder of internal/, with everything below it that is not a part itself.
 // It may import only the parts of earlier layers.
 var layers = [][]string{
+	{"connlimit"},
 	{"shim/abi", "yamlfile", "causal", "fleettime", "metrics", "parallel"},
 	{"shim", "format", "fault", "config", "roster"},
 	{"instrument", "hostdir", "recorder/api", "window"},

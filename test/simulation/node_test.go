@@ -84,6 +84,7 @@ func (w *world) newRecorder(name string, c *cluster) *node {
 				w.locked(func() { l.calls = nil })
 				return nil
 			},
+			Judge: catalog.Judge,
 			Serve: func(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int) {
 				catalog.Publish(ctx, fleet, cluster, place, cfg.Recording, log)
 			},

@@ -55,3 +55,9 @@ func HashBody(body []byte) []byte {
 	sum := blake3.Sum256(body)
 	return sum[:]
 }
+
+// ChunkID returns the id that an agent must give a chunk whose body has a hash. The prefix keeps it
+// from being that of an item with a topic, which is the hash of a text that never begins so.
+func ChunkID(bodyHash []byte) ID {
+	return blake3.Sum256(append([]byte("reprise chunk 1 "), bodyHash...))
+}

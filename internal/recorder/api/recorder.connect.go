@@ -40,6 +40,8 @@ const (
 	RecorderFeedProcedure = "/reprise.recorder.v1.Recorder/Feed"
 	// RecorderRosterProcedure is the procedure name of the Recorder's Roster RPC.
 	RecorderRosterProcedure = "/reprise.recorder.v1.Recorder/Roster"
+	// RecorderSealProcedure is the procedure name of the Recorder's Seal RPC.
+	RecorderSealProcedure = "/reprise.recorder.v1.Recorder/Seal"
 	// RecorderAdmitProcedure is the procedure name of the Recorder's Admit RPC.
 	RecorderAdmitProcedure = "/reprise.recorder.v1.Recorder/Admit"
 	// RecorderClockProcedure is the procedure name of the Recorder's Clock RPC.
@@ -104,6 +106,13 @@ var (
 			Procedure:  RecorderRosterProcedure,
 		}
 	})
+	recorderSealSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_recorder_proto.Services().ByName("Recorder").Methods().ByName("Seal"),
+			Procedure:  RecorderSealProcedure,
+		}
+	})
 	recorderAdmitSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -166,6 +175,8 @@ type RecorderClient interface {
 	Feed(context.Context, *FeedRequest) (*FeedResponse, error)
 	// Roster changes or reads the cluster's roster.
 	Roster(context.Context, *RosterRequest) (*RosterResponse, error)
+	// Seal has the recorder judge some time from the evidence, and store what it finds to be sealed.
+	Seal(context.Context, *SealRequest) (*SealResponse, error)
 	// Admit replaces a peer's embedded etcd member with a new one, under a new id.
 	Admit(context.Context, *AdmitRequest) (*AdmitResponse, error)
 	// Clock reads the recorder's clocks.
@@ -204,6 +215,8 @@ type RecorderHandler interface {
 	Feed(context.Context, *FeedRequest) (*FeedResponse, error)
 	// Roster changes or reads the cluster's roster.
 	Roster(context.Context, *RosterRequest) (*RosterResponse, error)
+	// Seal has the recorder judge some time from the evidence, and store what it finds to be sealed.
+	Seal(context.Context, *SealRequest) (*SealResponse, error)
 	// Admit replaces a peer's embedded etcd member with a new one, under a new id.
 	Admit(context.Context, *AdmitRequest) (*AdmitResponse, error)
 	// Clock reads the recorder's clocks.
@@ -230,6 +243,7 @@ func RegisterRecorderHandler(server *connect.Server, svc RecorderHandler) {
 		connect.Method{Spec: recorderListSpec(), Handler: adapter.list},
 		connect.Method{Spec: recorderFeedSpec(), Handler: adapter.feed},
 		connect.Method{Spec: recorderRosterSpec(), Handler: adapter.roster},
+		connect.Method{Spec: recorderSealSpec(), Handler: adapter.seal},
 		connect.Method{Spec: recorderAdmitSpec(), Handler: adapter.admit},
 		connect.Method{Spec: recorderClockSpec(), Handler: adapter.clock},
 		connect.Method{Spec: recorderPostSpec(), Handler: adapter.post},
@@ -268,6 +282,10 @@ func (UnimplementedRecorderHandler) Feed(context.Context, *FeedRequest) (*FeedRe
 
 func (UnimplementedRecorderHandler) Roster(context.Context, *RosterRequest) (*RosterResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "reprise.recorder.v1.Recorder.Roster is not implemented")
+}
+
+func (UnimplementedRecorderHandler) Seal(context.Context, *SealRequest) (*SealResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "reprise.recorder.v1.Recorder.Seal is not implemented")
 }
 
 func (UnimplementedRecorderHandler) Admit(context.Context, *AdmitRequest) (*AdmitResponse, error) {
@@ -349,6 +367,14 @@ func (c *recorderClient) Feed(ctx context.Context, req *FeedRequest) (*FeedRespo
 func (c *recorderClient) Roster(ctx context.Context, req *RosterRequest) (*RosterResponse, error) {
 	var res RosterResponse
 	if err := c.client.CallUnary(ctx, recorderRosterSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *recorderClient) Seal(ctx context.Context, req *SealRequest) (*SealResponse, error) {
+	var res SealResponse
+	if err := c.client.CallUnary(ctx, recorderSealSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -482,6 +508,18 @@ func (h recorderHandler) roster(ctx context.Context, _ connect.Spec, stream conn
 		return err
 	}
 	res, err := h.svc.Roster(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h recorderHandler) seal(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req SealRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Seal(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -1183,6 +1183,94 @@ func (x *RosterResponse) GetRoster() []byte {
 	return nil
 }
 
+type SealRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"` // inclusive
+	To            int64                  `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`     // inclusive
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealRequest) Reset() {
+	*x = SealRequest{}
+	mi := &file_recorder_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealRequest) ProtoMessage() {}
+
+func (x *SealRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recorder_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
+func (*SealRequest) Descriptor() ([]byte, []int) {
+	return file_recorder_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SealRequest) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *SealRequest) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+type SealResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealResponse) Reset() {
+	*x = SealResponse{}
+	mi := &file_recorder_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealResponse) ProtoMessage() {}
+
+func (x *SealResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_recorder_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealResponse.ProtoReflect.Descriptor instead.
+func (*SealResponse) Descriptor() ([]byte, []int) {
+	return file_recorder_proto_rawDescGZIP(), []int{18}
+}
+
 type AdmitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Recorder      string                 `protobuf:"bytes,1,opt,name=recorder,proto3" json:"recorder,omitempty"`
@@ -1192,7 +1280,7 @@ type AdmitRequest struct {
 
 func (x *AdmitRequest) Reset() {
 	*x = AdmitRequest{}
-	mi := &file_recorder_proto_msgTypes[17]
+	mi := &file_recorder_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1292,7 @@ func (x *AdmitRequest) String() string {
 func (*AdmitRequest) ProtoMessage() {}
 
 func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[17]
+	mi := &file_recorder_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1305,7 @@ func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitRequest.ProtoReflect.Descriptor instead.
 func (*AdmitRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{17}
+	return file_recorder_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AdmitRequest) GetRecorder() string {
@@ -1236,7 +1324,7 @@ type AdmitResponse struct {
 
 func (x *AdmitResponse) Reset() {
 	*x = AdmitResponse{}
-	mi := &file_recorder_proto_msgTypes[18]
+	mi := &file_recorder_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1336,7 @@ func (x *AdmitResponse) String() string {
 func (*AdmitResponse) ProtoMessage() {}
 
 func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[18]
+	mi := &file_recorder_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1349,7 @@ func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitResponse.ProtoReflect.Descriptor instead.
 func (*AdmitResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{18}
+	return file_recorder_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AdmitResponse) GetMembers() []string {
@@ -1279,7 +1367,7 @@ type ClockRequest struct {
 
 func (x *ClockRequest) Reset() {
 	*x = ClockRequest{}
-	mi := &file_recorder_proto_msgTypes[19]
+	mi := &file_recorder_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1379,7 @@ func (x *ClockRequest) String() string {
 func (*ClockRequest) ProtoMessage() {}
 
 func (x *ClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[19]
+	mi := &file_recorder_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1392,7 @@ func (x *ClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockRequest.ProtoReflect.Descriptor instead.
 func (*ClockRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{19}
+	return file_recorder_proto_rawDescGZIP(), []int{21}
 }
 
 type ClockResponse struct {
@@ -1317,7 +1405,7 @@ type ClockResponse struct {
 
 func (x *ClockResponse) Reset() {
 	*x = ClockResponse{}
-	mi := &file_recorder_proto_msgTypes[20]
+	mi := &file_recorder_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1417,7 @@ func (x *ClockResponse) String() string {
 func (*ClockResponse) ProtoMessage() {}
 
 func (x *ClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[20]
+	mi := &file_recorder_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1430,7 @@ func (x *ClockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockResponse.ProtoReflect.Descriptor instead.
 func (*ClockResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{20}
+	return file_recorder_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ClockResponse) GetFleet() int64 {
@@ -1372,7 +1460,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_recorder_proto_msgTypes[21]
+	mi := &file_recorder_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1472,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[21]
+	mi := &file_recorder_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1485,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{21}
+	return file_recorder_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Notice) GetKey() string {
@@ -1437,7 +1525,7 @@ type PostRequest struct {
 
 func (x *PostRequest) Reset() {
 	*x = PostRequest{}
-	mi := &file_recorder_proto_msgTypes[22]
+	mi := &file_recorder_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1537,7 @@ func (x *PostRequest) String() string {
 func (*PostRequest) ProtoMessage() {}
 
 func (x *PostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[22]
+	mi := &file_recorder_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1550,7 @@ func (x *PostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostRequest.ProtoReflect.Descriptor instead.
 func (*PostRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{22}
+	return file_recorder_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PostRequest) GetNotices() []*Notice {
@@ -1480,7 +1568,7 @@ type PostResponse struct {
 
 func (x *PostResponse) Reset() {
 	*x = PostResponse{}
-	mi := &file_recorder_proto_msgTypes[23]
+	mi := &file_recorder_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1580,7 @@ func (x *PostResponse) String() string {
 func (*PostResponse) ProtoMessage() {}
 
 func (x *PostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[23]
+	mi := &file_recorder_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1593,7 @@ func (x *PostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostResponse.ProtoReflect.Descriptor instead.
 func (*PostResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{23}
+	return file_recorder_proto_rawDescGZIP(), []int{25}
 }
 
 type WatchRequest struct {
@@ -1518,7 +1606,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_recorder_proto_msgTypes[24]
+	mi := &file_recorder_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1618,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[24]
+	mi := &file_recorder_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1631,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{24}
+	return file_recorder_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WatchRequest) GetBoard() uint64 {
@@ -1571,7 +1659,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_recorder_proto_msgTypes[25]
+	mi := &file_recorder_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1671,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[25]
+	mi := &file_recorder_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1684,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{25}
+	return file_recorder_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WatchResponse) GetBoard() uint64 {
@@ -1629,7 +1717,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_recorder_proto_msgTypes[26]
+	mi := &file_recorder_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1729,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[26]
+	mi := &file_recorder_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1742,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{26}
+	return file_recorder_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReportRequest) GetAgent() *AgentHealth {
@@ -1672,7 +1760,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_recorder_proto_msgTypes[27]
+	mi := &file_recorder_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1772,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[27]
+	mi := &file_recorder_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1785,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{27}
+	return file_recorder_proto_rawDescGZIP(), []int{29}
 }
 
 type AgentHealth struct {
@@ -1714,7 +1802,7 @@ type AgentHealth struct {
 
 func (x *AgentHealth) Reset() {
 	*x = AgentHealth{}
-	mi := &file_recorder_proto_msgTypes[28]
+	mi := &file_recorder_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1814,7 @@ func (x *AgentHealth) String() string {
 func (*AgentHealth) ProtoMessage() {}
 
 func (x *AgentHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[28]
+	mi := &file_recorder_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1827,7 @@ func (x *AgentHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentHealth.ProtoReflect.Descriptor instead.
 func (*AgentHealth) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{28}
+	return file_recorder_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AgentHealth) GetHost() string {
@@ -1792,7 +1880,7 @@ type HealthRequest struct {
 
 func (x *HealthRequest) Reset() {
 	*x = HealthRequest{}
-	mi := &file_recorder_proto_msgTypes[29]
+	mi := &file_recorder_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1892,7 @@ func (x *HealthRequest) String() string {
 func (*HealthRequest) ProtoMessage() {}
 
 func (x *HealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[29]
+	mi := &file_recorder_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1905,7 @@ func (x *HealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthRequest.ProtoReflect.Descriptor instead.
 func (*HealthRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{29}
+	return file_recorder_proto_rawDescGZIP(), []int{31}
 }
 
 type HealthResponse struct {
@@ -1835,13 +1923,14 @@ type HealthResponse struct {
 	Recorders     []string       `protobuf:"bytes,9,rep,name=recorders,proto3" json:"recorders,omitempty"` // its cluster's, as its config has them
 	// By peer, retiring ones too: a time such that all that the peer held then is here, or is wanted.
 	Followed      map[string]int64 `protobuf:"bytes,10,rep,name=followed,proto3" json:"followed,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	EtcdNonce     string           `protobuf:"bytes,11,opt,name=etcd_nonce,json=etcdNonce,proto3" json:"etcd_nonce,omitempty"` // its part of the token with which an etcd is founded
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HealthResponse) Reset() {
 	*x = HealthResponse{}
-	mi := &file_recorder_proto_msgTypes[30]
+	mi := &file_recorder_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +1942,7 @@ func (x *HealthResponse) String() string {
 func (*HealthResponse) ProtoMessage() {}
 
 func (x *HealthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[30]
+	mi := &file_recorder_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +1955,7 @@ func (x *HealthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthResponse.ProtoReflect.Descriptor instead.
 func (*HealthResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{30}
+	return file_recorder_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *HealthResponse) GetDisk() string {
@@ -1939,6 +2028,13 @@ func (x *HealthResponse) GetFollowed() map[string]int64 {
 	return nil
 }
 
+func (x *HealthResponse) GetEtcdNonce() string {
+	if x != nil {
+		return x.EtcdNonce
+	}
+	return ""
+}
+
 type RosterRequest_Fence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
@@ -1949,7 +2045,7 @@ type RosterRequest_Fence struct {
 
 func (x *RosterRequest_Fence) Reset() {
 	*x = RosterRequest_Fence{}
-	mi := &file_recorder_proto_msgTypes[31]
+	mi := &file_recorder_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2057,7 @@ func (x *RosterRequest_Fence) String() string {
 func (*RosterRequest_Fence) ProtoMessage() {}
 
 func (x *RosterRequest_Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[31]
+	mi := &file_recorder_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2169,11 @@ const file_recorder_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\x03R\x05afterB\b\n" +
 	"\x06change\"(\n" +
 	"\x0eRosterResponse\x12\x16\n" +
-	"\x06roster\x18\x01 \x01(\fR\x06roster\"*\n" +
+	"\x06roster\x18\x01 \x01(\fR\x06roster\"1\n" +
+	"\vSealRequest\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\x0e\n" +
+	"\fSealResponse\"*\n" +
 	"\fAdmitRequest\x12\x1a\n" +
 	"\brecorder\x18\x01 \x01(\tR\brecorder\")\n" +
 	"\rAdmitResponse\x12\x18\n" +
@@ -2108,7 +2208,7 @@ const file_recorder_proto_rawDesc = "" +
 	"\x0funshipped_bytes\x18\x04 \x01(\x03R\x0eunshippedBytes\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x1c\n" +
 	"\trecorders\x18\x06 \x03(\tR\trecorders\"\x0f\n" +
-	"\rHealthRequest\"\xdf\x03\n" +
+	"\rHealthRequest\"\xfe\x03\n" +
 	"\x0eHealthResponse\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\tR\x04disk\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x12!\n" +
@@ -2120,7 +2220,9 @@ const file_recorder_proto_rawDesc = "" +
 	"\x06agents\x18\b \x03(\v2 .reprise.recorder.v1.AgentHealthR\x06agents\x12\x1c\n" +
 	"\trecorders\x18\t \x03(\tR\trecorders\x12M\n" +
 	"\bfollowed\x18\n" +
-	" \x03(\v21.reprise.recorder.v1.HealthResponse.FollowedEntryR\bfollowed\x1a;\n" +
+	" \x03(\v21.reprise.recorder.v1.HealthResponse.FollowedEntryR\bfollowed\x12\x1d\n" +
+	"\n" +
+	"etcd_nonce\x18\v \x01(\tR\tetcdNonce\x1a;\n" +
 	"\rFollowedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01*\x85\x01\n" +
@@ -2129,7 +2231,7 @@ const file_recorder_proto_rawDesc = "" +
 	"\x10ETCD_STATE_FRESH\x10\x01\x12\x16\n" +
 	"\x12ETCD_STATE_STOPPED\x10\x02\x12\x16\n" +
 	"\x12ETCD_STATE_WAITING\x10\x03\x12\x16\n" +
-	"\x12ETCD_STATE_SERVING\x10\x042\x88\b\n" +
+	"\x12ETCD_STATE_SERVING\x10\x042\xd5\b\n" +
 	"\bRecorder\x12H\n" +
 	"\x03Put\x12\x1f.reprise.recorder.v1.PutRequest\x1a .reprise.recorder.v1.PutResponse\x12H\n" +
 	"\x03Get\x12\x1f.reprise.recorder.v1.GetRequest\x1a .reprise.recorder.v1.GetResponse\x12N\n" +
@@ -2137,7 +2239,8 @@ const file_recorder_proto_rawDesc = "" +
 	"\x03Has\x12\x1f.reprise.recorder.v1.HasRequest\x1a .reprise.recorder.v1.HasResponse\x12K\n" +
 	"\x04List\x12 .reprise.recorder.v1.ListRequest\x1a!.reprise.recorder.v1.ListResponse\x12K\n" +
 	"\x04Feed\x12 .reprise.recorder.v1.FeedRequest\x1a!.reprise.recorder.v1.FeedResponse\x12Q\n" +
-	"\x06Roster\x12\".reprise.recorder.v1.RosterRequest\x1a#.reprise.recorder.v1.RosterResponse\x12N\n" +
+	"\x06Roster\x12\".reprise.recorder.v1.RosterRequest\x1a#.reprise.recorder.v1.RosterResponse\x12K\n" +
+	"\x04Seal\x12 .reprise.recorder.v1.SealRequest\x1a!.reprise.recorder.v1.SealResponse\x12N\n" +
 	"\x05Admit\x12!.reprise.recorder.v1.AdmitRequest\x1a\".reprise.recorder.v1.AdmitResponse\x12N\n" +
 	"\x05Clock\x12!.reprise.recorder.v1.ClockRequest\x1a\".reprise.recorder.v1.ClockResponse\x12K\n" +
 	"\x04Post\x12 .reprise.recorder.v1.PostRequest\x1a!.reprise.recorder.v1.PostResponse\x12N\n" +
@@ -2158,7 +2261,7 @@ func file_recorder_proto_rawDescGZIP() []byte {
 }
 
 var file_recorder_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_recorder_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_recorder_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_recorder_proto_goTypes = []any{
 	(EtcdState)(0),              // 0: reprise.recorder.v1.EtcdState
 	(*Label)(nil),               // 1: reprise.recorder.v1.Label
@@ -2178,22 +2281,24 @@ var file_recorder_proto_goTypes = []any{
 	(*FeedResponse)(nil),        // 15: reprise.recorder.v1.FeedResponse
 	(*RosterRequest)(nil),       // 16: reprise.recorder.v1.RosterRequest
 	(*RosterResponse)(nil),      // 17: reprise.recorder.v1.RosterResponse
-	(*AdmitRequest)(nil),        // 18: reprise.recorder.v1.AdmitRequest
-	(*AdmitResponse)(nil),       // 19: reprise.recorder.v1.AdmitResponse
-	(*ClockRequest)(nil),        // 20: reprise.recorder.v1.ClockRequest
-	(*ClockResponse)(nil),       // 21: reprise.recorder.v1.ClockResponse
-	(*Notice)(nil),              // 22: reprise.recorder.v1.Notice
-	(*PostRequest)(nil),         // 23: reprise.recorder.v1.PostRequest
-	(*PostResponse)(nil),        // 24: reprise.recorder.v1.PostResponse
-	(*WatchRequest)(nil),        // 25: reprise.recorder.v1.WatchRequest
-	(*WatchResponse)(nil),       // 26: reprise.recorder.v1.WatchResponse
-	(*ReportRequest)(nil),       // 27: reprise.recorder.v1.ReportRequest
-	(*ReportResponse)(nil),      // 28: reprise.recorder.v1.ReportResponse
-	(*AgentHealth)(nil),         // 29: reprise.recorder.v1.AgentHealth
-	(*HealthRequest)(nil),       // 30: reprise.recorder.v1.HealthRequest
-	(*HealthResponse)(nil),      // 31: reprise.recorder.v1.HealthResponse
-	(*RosterRequest_Fence)(nil), // 32: reprise.recorder.v1.RosterRequest.Fence
-	nil,                         // 33: reprise.recorder.v1.HealthResponse.FollowedEntry
+	(*SealRequest)(nil),         // 18: reprise.recorder.v1.SealRequest
+	(*SealResponse)(nil),        // 19: reprise.recorder.v1.SealResponse
+	(*AdmitRequest)(nil),        // 20: reprise.recorder.v1.AdmitRequest
+	(*AdmitResponse)(nil),       // 21: reprise.recorder.v1.AdmitResponse
+	(*ClockRequest)(nil),        // 22: reprise.recorder.v1.ClockRequest
+	(*ClockResponse)(nil),       // 23: reprise.recorder.v1.ClockResponse
+	(*Notice)(nil),              // 24: reprise.recorder.v1.Notice
+	(*PostRequest)(nil),         // 25: reprise.recorder.v1.PostRequest
+	(*PostResponse)(nil),        // 26: reprise.recorder.v1.PostResponse
+	(*WatchRequest)(nil),        // 27: reprise.recorder.v1.WatchRequest
+	(*WatchResponse)(nil),       // 28: reprise.recorder.v1.WatchResponse
+	(*ReportRequest)(nil),       // 29: reprise.recorder.v1.ReportRequest
+	(*ReportResponse)(nil),      // 30: reprise.recorder.v1.ReportResponse
+	(*AgentHealth)(nil),         // 31: reprise.recorder.v1.AgentHealth
+	(*HealthRequest)(nil),       // 32: reprise.recorder.v1.HealthRequest
+	(*HealthResponse)(nil),      // 33: reprise.recorder.v1.HealthResponse
+	(*RosterRequest_Fence)(nil), // 34: reprise.recorder.v1.RosterRequest.Fence
+	nil,                         // 35: reprise.recorder.v1.HealthResponse.FollowedEntry
 }
 var file_recorder_proto_depIdxs = []int32{
 	1,  // 0: reprise.recorder.v1.Item.label:type_name -> reprise.recorder.v1.Label
@@ -2205,13 +2310,13 @@ var file_recorder_proto_depIdxs = []int32{
 	3,  // 6: reprise.recorder.v1.FeedRequest.after:type_name -> reprise.recorder.v1.Cursor
 	1,  // 7: reprise.recorder.v1.FeedResponse.labels:type_name -> reprise.recorder.v1.Label
 	3,  // 8: reprise.recorder.v1.FeedResponse.next:type_name -> reprise.recorder.v1.Cursor
-	32, // 9: reprise.recorder.v1.RosterRequest.fence:type_name -> reprise.recorder.v1.RosterRequest.Fence
-	22, // 10: reprise.recorder.v1.PostRequest.notices:type_name -> reprise.recorder.v1.Notice
-	22, // 11: reprise.recorder.v1.WatchResponse.notices:type_name -> reprise.recorder.v1.Notice
-	29, // 12: reprise.recorder.v1.ReportRequest.agent:type_name -> reprise.recorder.v1.AgentHealth
+	34, // 9: reprise.recorder.v1.RosterRequest.fence:type_name -> reprise.recorder.v1.RosterRequest.Fence
+	24, // 10: reprise.recorder.v1.PostRequest.notices:type_name -> reprise.recorder.v1.Notice
+	24, // 11: reprise.recorder.v1.WatchResponse.notices:type_name -> reprise.recorder.v1.Notice
+	31, // 12: reprise.recorder.v1.ReportRequest.agent:type_name -> reprise.recorder.v1.AgentHealth
 	0,  // 13: reprise.recorder.v1.HealthResponse.etcd:type_name -> reprise.recorder.v1.EtcdState
-	29, // 14: reprise.recorder.v1.HealthResponse.agents:type_name -> reprise.recorder.v1.AgentHealth
-	33, // 15: reprise.recorder.v1.HealthResponse.followed:type_name -> reprise.recorder.v1.HealthResponse.FollowedEntry
+	31, // 14: reprise.recorder.v1.HealthResponse.agents:type_name -> reprise.recorder.v1.AgentHealth
+	35, // 15: reprise.recorder.v1.HealthResponse.followed:type_name -> reprise.recorder.v1.HealthResponse.FollowedEntry
 	4,  // 16: reprise.recorder.v1.Recorder.Put:input_type -> reprise.recorder.v1.PutRequest
 	6,  // 17: reprise.recorder.v1.Recorder.Get:input_type -> reprise.recorder.v1.GetRequest
 	8,  // 18: reprise.recorder.v1.Recorder.Fetch:input_type -> reprise.recorder.v1.FetchRequest
@@ -2219,27 +2324,29 @@ var file_recorder_proto_depIdxs = []int32{
 	12, // 20: reprise.recorder.v1.Recorder.List:input_type -> reprise.recorder.v1.ListRequest
 	14, // 21: reprise.recorder.v1.Recorder.Feed:input_type -> reprise.recorder.v1.FeedRequest
 	16, // 22: reprise.recorder.v1.Recorder.Roster:input_type -> reprise.recorder.v1.RosterRequest
-	18, // 23: reprise.recorder.v1.Recorder.Admit:input_type -> reprise.recorder.v1.AdmitRequest
-	20, // 24: reprise.recorder.v1.Recorder.Clock:input_type -> reprise.recorder.v1.ClockRequest
-	23, // 25: reprise.recorder.v1.Recorder.Post:input_type -> reprise.recorder.v1.PostRequest
-	25, // 26: reprise.recorder.v1.Recorder.Watch:input_type -> reprise.recorder.v1.WatchRequest
-	27, // 27: reprise.recorder.v1.Recorder.Report:input_type -> reprise.recorder.v1.ReportRequest
-	30, // 28: reprise.recorder.v1.Recorder.Health:input_type -> reprise.recorder.v1.HealthRequest
-	5,  // 29: reprise.recorder.v1.Recorder.Put:output_type -> reprise.recorder.v1.PutResponse
-	7,  // 30: reprise.recorder.v1.Recorder.Get:output_type -> reprise.recorder.v1.GetResponse
-	9,  // 31: reprise.recorder.v1.Recorder.Fetch:output_type -> reprise.recorder.v1.FetchResponse
-	11, // 32: reprise.recorder.v1.Recorder.Has:output_type -> reprise.recorder.v1.HasResponse
-	13, // 33: reprise.recorder.v1.Recorder.List:output_type -> reprise.recorder.v1.ListResponse
-	15, // 34: reprise.recorder.v1.Recorder.Feed:output_type -> reprise.recorder.v1.FeedResponse
-	17, // 35: reprise.recorder.v1.Recorder.Roster:output_type -> reprise.recorder.v1.RosterResponse
-	19, // 36: reprise.recorder.v1.Recorder.Admit:output_type -> reprise.recorder.v1.AdmitResponse
-	21, // 37: reprise.recorder.v1.Recorder.Clock:output_type -> reprise.recorder.v1.ClockResponse
-	24, // 38: reprise.recorder.v1.Recorder.Post:output_type -> reprise.recorder.v1.PostResponse
-	26, // 39: reprise.recorder.v1.Recorder.Watch:output_type -> reprise.recorder.v1.WatchResponse
-	28, // 40: reprise.recorder.v1.Recorder.Report:output_type -> reprise.recorder.v1.ReportResponse
-	31, // 41: reprise.recorder.v1.Recorder.Health:output_type -> reprise.recorder.v1.HealthResponse
-	29, // [29:42] is the sub-list for method output_type
-	16, // [16:29] is the sub-list for method input_type
+	18, // 23: reprise.recorder.v1.Recorder.Seal:input_type -> reprise.recorder.v1.SealRequest
+	20, // 24: reprise.recorder.v1.Recorder.Admit:input_type -> reprise.recorder.v1.AdmitRequest
+	22, // 25: reprise.recorder.v1.Recorder.Clock:input_type -> reprise.recorder.v1.ClockRequest
+	25, // 26: reprise.recorder.v1.Recorder.Post:input_type -> reprise.recorder.v1.PostRequest
+	27, // 27: reprise.recorder.v1.Recorder.Watch:input_type -> reprise.recorder.v1.WatchRequest
+	29, // 28: reprise.recorder.v1.Recorder.Report:input_type -> reprise.recorder.v1.ReportRequest
+	32, // 29: reprise.recorder.v1.Recorder.Health:input_type -> reprise.recorder.v1.HealthRequest
+	5,  // 30: reprise.recorder.v1.Recorder.Put:output_type -> reprise.recorder.v1.PutResponse
+	7,  // 31: reprise.recorder.v1.Recorder.Get:output_type -> reprise.recorder.v1.GetResponse
+	9,  // 32: reprise.recorder.v1.Recorder.Fetch:output_type -> reprise.recorder.v1.FetchResponse
+	11, // 33: reprise.recorder.v1.Recorder.Has:output_type -> reprise.recorder.v1.HasResponse
+	13, // 34: reprise.recorder.v1.Recorder.List:output_type -> reprise.recorder.v1.ListResponse
+	15, // 35: reprise.recorder.v1.Recorder.Feed:output_type -> reprise.recorder.v1.FeedResponse
+	17, // 36: reprise.recorder.v1.Recorder.Roster:output_type -> reprise.recorder.v1.RosterResponse
+	19, // 37: reprise.recorder.v1.Recorder.Seal:output_type -> reprise.recorder.v1.SealResponse
+	21, // 38: reprise.recorder.v1.Recorder.Admit:output_type -> reprise.recorder.v1.AdmitResponse
+	23, // 39: reprise.recorder.v1.Recorder.Clock:output_type -> reprise.recorder.v1.ClockResponse
+	26, // 40: reprise.recorder.v1.Recorder.Post:output_type -> reprise.recorder.v1.PostResponse
+	28, // 41: reprise.recorder.v1.Recorder.Watch:output_type -> reprise.recorder.v1.WatchResponse
+	30, // 42: reprise.recorder.v1.Recorder.Report:output_type -> reprise.recorder.v1.ReportResponse
+	33, // 43: reprise.recorder.v1.Recorder.Health:output_type -> reprise.recorder.v1.HealthResponse
+	30, // [30:44] is the sub-list for method output_type
+	16, // [16:30] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
 	16, // [16:16] is the sub-list for extension extendee
 	0,  // [0:16] is the sub-list for field type_name
@@ -2263,7 +2370,7 @@ func file_recorder_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recorder_proto_rawDesc), len(file_recorder_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

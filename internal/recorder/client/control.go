@@ -108,6 +108,22 @@ func (c *Cluster) medianTime(ctx context.Context, needed int) (int64, error) {
 	return times[(len(times)-1)/2] + time.Since(began).Microseconds(), nil
 }
 
+// Seal has one recorder judge the time from through to, and store what is sealed. That is much work,
+// so a second recorder is asked only if the first fails.
+func (c *Cluster) Seal(ctx context.Context, from, to int64) (err error) {
+	for _, slow := range []bool{false, true} {
+		for _, r := range c.Recorders {
+			if r.slow.Load() != slow {
+				continue
+			}
+			if _, err = r.Seal(ctx, &api.SealRequest{From: from, To: to}); err == nil || ctx.Err() != nil {
+				return err
+			}
+		}
+	}
+	return err
+}
+
 // A Health is how one recorder is doing. Its response is nil if it did not answer.
 type Health struct {
 	Recorder string

@@ -44,7 +44,9 @@ const (
 	TopicSummaries = "summaries" // all that an agent says about what it recorded
 	TopicRosters   = "rosters"   // each roster that was handed out, by its Height
 	TopicManifests = "manifests" // each cut that a recorder published
-	TopicSeals     = "seals"     // the time that a client has found to be sealed
+	TopicSealed    = "sealed"    // the time that a recorder has found to be sealed
+	TopicSeals     = "seals"     // the time that a client of 0.1 said was sealed; nobody writes or believes these
+	TopicFaults    = "faults"    // the notices of faults that a recorder has heard, by their expiry
 	TopicAudit     = "audit"     // the pulls and faults that a recorder has served
 	TopicMarks     = "marks"     // how much is copied; these are only in the archive
 )

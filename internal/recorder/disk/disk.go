@@ -21,6 +21,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -64,6 +65,7 @@ type Disk struct {
 	bytes   atomic.Int64
 	damaged atomic.Int64
 
+	closing atomic.Bool
 	failing sync.Once
 	failed  chan struct{}
 	failure error
@@ -120,8 +122,9 @@ func identify(fsys vfs.FS, folder string) (string, error) {
 
 // Close must come after every other call has returned.
 func (d *Disk) Close() error {
+	d.closing.Store(true)
 	err := d.packs.Finish()
-	if d.Err() == nil {
+	if d.Err() == nil && d.HasWorkingRoom() { // or else the next start scans the packs
 		err = errors.Join(err, d.index.Flush())
 	}
 	err = errors.Join(err, d.index.Close())
@@ -253,6 +256,19 @@ func (d *Disk) commit(group []*put) error {
 // Writable says why the disk takes no items, or is nil. It is full while there is still room for
 // the index, for etcd and for dropping a pack, so that a full recorder can be read, and recover.
 func (d *Disk) Writable() error { return errors.Join(d.hasRoom(reserve), d.Err()) }
+
+// HasWorkingRoom reports whether the index and etcd can still write. Only another program, which
+// fills the reserve too, can make it false.
+func (d *Disk) HasWorkingRoom() bool { return d.hasRoom(reserve/16) == nil }
+
+// awaitRoom holds up a write of the index that found the disk full. Pebble tries it again afterwards,
+// and would panic if it were a write of its manifest that failed.
+func (d *Disk) awaitRoom() {
+	d.log.Warn("the disk is full; the index waits for room")
+	for !d.HasWorkingRoom() && !d.closing.Load() {
+		time.Sleep(100 * time.Millisecond)
+	}
+}
 
 // hasRoom fails if less than so many bytes are free. A small disk is held to a share of that.
 func (d *Disk) hasRoom(bytes uint64) error {

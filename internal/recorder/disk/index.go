@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"reprise.dev/reprise/internal/recorder/api"
 	"reprise.dev/reprise/internal/recorder/pack"
@@ -117,7 +118,7 @@ func (d *Disk) tryIndex() (err error) {
 	}
 	var opened atomic.Bool
 	options := &pebble.Options{
-		FS: d.fs, DisableWAL: true, Logger: pebbleLog{d.log}, CacheSize: 16 << 20,
+		FS: vfs.OnDiskFull(d.fs, d.awaitRoom), DisableWAL: true, Logger: pebbleLog{d.log}, CacheSize: 16 << 20,
 		FormatMajorVersion: pebble.FormatNewest,
 		EventListener: &pebble.EventListener{
 			// Readers are told of damage by their errors. This is for what compactions find.

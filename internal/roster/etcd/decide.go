@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"slices"
 	"time"
 
 	"reprise.dev/reprise/internal/recorder/api"
@@ -70,10 +71,15 @@ func (s situation) decide() action {
 		// If that peer needs us after all, it will refuse, and soon lose its leader. Until then we
 		// stay out: a leader remembers how far our log went, and finding it shorter is fatal to us.
 		return rejoin
-	case s.own == fresh && count[fresh] == len(s.peers):
+	case s.allFresh():
 		return found
 	case s.own == stopped && s.whole && (count[waiting] < quorum || s.lasted > electionAllowance):
 		return resume
 	}
 	return wait
+}
+
+// allFresh reports whether the member and all its peers are up, and none has been part of a working cluster.
+func (s situation) allFresh() bool {
+	return s.own == fresh && !slices.ContainsFunc(s.peers, func(peer State) bool { return peer != fresh })
 }

@@ -45,6 +45,7 @@ type Config struct {
 	Dir     string
 	Peers   []api.RecorderClient // the cluster's other recorders
 	Whole   func() bool          // whether the recorder's disk is known not to have been rolled back
+	Room    func() bool          // whether that disk has room for etcd's files
 	Log     *slog.Logger
 }
 
@@ -52,6 +53,7 @@ type Config struct {
 // passes it the requests of its peers, and calls it directly.
 type Member struct {
 	Config
+	founding
 	server      atomic.Pointer[server] // nil unless it is running
 	established atomic.Bool            // its data is from a cluster that worked
 	admitting   sync.Mutex
@@ -61,6 +63,8 @@ type server struct {
 	*embed.Etcd
 	peers  http.Handler
 	client *clientv3.Client
+	token  string
+	hook   *fatalHook
 }
 
 // NewMember returns a member, which takes part while Run runs.
@@ -89,6 +93,8 @@ func (m *Member) State() State {
 func (s *server) led() bool {
 	select {
 	case <-s.Server.StopNotify():
+		return false
+	case <-s.hook.full:
 		return false
 	default:
 		return s.Server.Lead() != 0
@@ -128,12 +134,17 @@ func (m *Member) Run(ctx context.Context) {
 	defer m.stop()
 	var last situation
 	for since := time.Now(); ctx.Err() == nil; {
+		if s := m.server.Load(); s != nil && s.hook.fired() {
+			m.stop() // its files may still be locked, so they are never used again
+			m.Log.Warn("etcd has stopped because the disk is full, and will start again when there is room", "error", m.wipe())
+		}
 		if s := m.server.Load(); s != nil && s.led() && !m.established.Load() && s.inQuorum(ctx) == nil {
 			m.established.Store(config.WriteFile(m.marker(), nil) == nil)
 		}
 		now := situation{own: m.State(), running: m.server.Load() != nil, whole: m.Whole()}
+		var nonces []string
 		if now.own != serving {
-			now.peers = m.survey(ctx)
+			now.peers, nonces = m.survey(ctx)
 		}
 		if now.own != last.own || now.running != last.running || !slices.Equal(now.peers, last.peers) {
 			last, since = now, time.Now()
@@ -147,9 +158,13 @@ func (m *Member) Run(ctx context.Context) {
 				m.Log.Warn("cannot take a retiring recorder out of etcd; still trying", "error", err)
 			}
 		}
-		if a := now.decide(); a != wait && ctx.Err() == nil {
+		a := now.decide()
+		if s := m.server.Load(); s != nil && now.allFresh() && s.token != m.token(nonces) {
+			a = found // a peer has given up on this attempt
+		}
+		if a != wait && ctx.Err() == nil && m.Room() {
 			m.Log.Info("etcd member acts", "action", a, "state", now.own.String())
-			if err := m.act(ctx, a, now.peers); err != nil {
+			if err := m.act(ctx, a, now.peers, nonces); err != nil {
 				m.Log.Warn("etcd member will try again", "action", a, "error", err)
 				pause *= 2
 			}
@@ -161,22 +176,23 @@ func (m *Member) Run(ctx context.Context) {
 	}
 }
 
-func (m *Member) survey(ctx context.Context) []State {
+// survey returns each peer's state and nonce.
+func (m *Member) survey(ctx context.Context) ([]State, []string) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	states := make([]State, len(m.Peers))
+	states, nonces := make([]State, len(m.Peers)), make([]string, len(m.Peers))
 	var asking sync.WaitGroup
 	for i, peer := range m.Peers {
 		asking.Go(func() {
 			health, _ := peer.Health(ctx, &api.HealthRequest{}) // no answer reads as unreachable
-			states[i] = health.GetEtcd()
+			states[i], nonces[i] = health.GetEtcd(), health.GetEtcdNonce()
 		})
 	}
 	asking.Wait()
-	return states
+	return states, nonces
 }
 
-func (m *Member) act(ctx context.Context, a action, peers []State) error {
+func (m *Member) act(ctx context.Context, a action, peers []State, nonces []string) error {
 	m.stop()
 	var members []string
 	for _, r := range m.Cluster.Recorders {
@@ -188,7 +204,11 @@ func (m *Member) act(ctx context.Context, a action, peers []State) error {
 	case forget:
 		return m.wipe()
 	case resume:
-		if err := m.start(embed.ClusterStateFlagExisting, members); err != nil {
+		err := raiseTerm(m.Dir)
+		if err == nil {
+			err = m.start(embed.ClusterStateFlagExisting, m.Cluster.Name, members)
+		}
+		if err != nil {
 			return errors.Join(err, m.wipe()) // data that cannot be read is no better than none
 		}
 		return nil
@@ -205,9 +225,14 @@ func (m *Member) act(ctx context.Context, a action, peers []State) error {
 		return err
 	}
 	if a == found {
-		return m.start(embed.ClusterStateFlagNew, members)
+		token := m.unused(nonces)
+		err := m.start(embed.ClusterStateFlagNew, token, members)
+		if err == nil {
+			m.use(token)
+		}
+		return err
 	}
-	return m.start(embed.ClusterStateFlagExisting, members)
+	return m.start(embed.ClusterStateFlagExisting, m.Cluster.Name, members)
 }
 
 func (m *Member) wipe() error {
@@ -220,10 +245,10 @@ func (m *Member) wipe() error {
 
 func peerURL(r config.Recorder) url.URL { return url.URL{Scheme: "https", Host: r.Address} }
 
-func (m *Member) start(clusterState string, urls []string) (err error) {
+func (m *Member) start(clusterState, token string, urls []string) error {
 	c := embed.NewConfig()
 	c.Name, c.Dir, c.ClusterState = m.Name, m.Dir, clusterState
-	c.InitialClusterToken = m.Cluster.Name
+	c.InitialClusterToken = token
 	c.ListenPeerUrls, c.ListenClientUrls = nil, nil
 	own := peerURL(m.Cluster.Recorders[m.place(m.Name)])
 	c.AdvertisePeerUrls, c.AdvertiseClientUrls = []url.URL{own}, []url.URL{own}
@@ -247,27 +272,37 @@ func (m *Member) start(clusterState string, urls []string) (err error) {
 	c.EnableGRPCGateway = false
 
 	// etcd meets damaged data with a panic or a fatal message, neither of which need end a recorder.
+	hook := newFatalHook()
 	log := zap.New(zapcore.NewCore(zapcore.NewJSONEncoder(zapcore.EncoderConfig{MessageKey: "msg"}), zapcore.AddSync(logWriter{m.Log}), zap.ErrorLevel),
-		zap.WithFatalHook(zapcore.WriteThenPanic))
+		zap.WithFatalHook(hook), zap.WithPanicHook(hook))
 	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(log)
-	defer func() {
-		if p := recover(); p != nil {
-			err = fmt.Errorf("starting etcd: %v", p)
-		}
-	}()
-	e, err := embed.StartEtcd(c)
+	var e *embed.Etcd
+	var err error
+	returned := hook.run(func() {
+		defer func() {
+			if p := recover(); p != nil {
+				err = fmt.Errorf("%v", p)
+			}
+		}()
+		e, err = embed.StartEtcd(c)
+	})
+	if !returned {
+		return errors.New("starting etcd: the disk is full")
+	}
 	if err != nil {
 		return fmt.Errorf("starting etcd: %w", err)
 	}
-	m.server.Store(&server{Etcd: e, peers: etcdhttp.NewPeerHandler(log, e.Server), client: v3client.New(e.Server)})
+	m.server.Store(&server{Etcd: e, peers: etcdhttp.NewPeerHandler(log, e.Server), client: v3client.New(e.Server), token: token, hook: hook})
 	return nil
 }
 
 func (m *Member) stop() {
 	if s := m.server.Swap(nil); s != nil {
 		_ = s.client.Close() // it has no connection, and reports only that it was cancelled
-		s.Server.HardStop()  // handing over the lead can wait for seconds on peers that are stopping too
-		s.Close()
+		s.hook.run(func() {
+			s.Server.HardStop() // handing over the lead can wait for seconds on peers that are stopping too
+			s.Close()
+		})
 	}
 }
 

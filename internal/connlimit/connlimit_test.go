@@ -1,0 +1,30 @@
+package connlimit
+
+import (
+	"net"
+	"testing"
+
+	"reprise.dev/reprise/internal/must"
+)
+
+func TestAConnectionDisplacesOnlyItsOwnGroupsOldest(t *testing.T) {
+	l := New(must.Get(net.Listen("tcp", "127.0.0.1:0")), 1)
+	defer l.Close()
+	accept := func() *Conn {
+		peer := must.Get(net.Dial("tcp", l.Addr().String()))
+		t.Cleanup(func() { _ = peer.Close() })
+		return must.Get(l.Accept()).(*Conn)
+	}
+	known := accept()
+	known.Assign("host", 1)
+	older, newer := accept(), accept()
+	for i, conn := range []*Conn{known, older, newer} {
+		if _, err := conn.Write([]byte("x")); (err != nil) != (conn == older) {
+			t.Errorf("writing to connection %d: %v", i, err)
+		}
+		_ = conn.Close()
+	}
+	if len(l.groups) > 0 {
+		t.Errorf("closed connections still count: %v", l.groups)
+	}
+}

@@ -1,0 +1,71 @@
+package etcd
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"go.uber.org/zap/zapcore"
+)
+
+// stopTimeout is how long a server that has met a full disk is given to stop. It may never, since
+// the goroutine that was ended may have held a lock.
+const stopTimeout = 3 * time.Second
+
+// A fatalHook is called for etcd's fatal messages and panics. If the cause is a full disk, it ends
+// only the goroutine that wrote, which acknowledges nothing more. The member is then stopped, and
+// the recorder goes on serving what it holds.
+type fatalHook struct {
+	once sync.Once
+	full chan struct{} // closed once that has happened
+}
+
+func newFatalHook() *fatalHook { return &fatalHook{full: make(chan struct{})} }
+
+func (h *fatalHook) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
+	text := entry.Message
+	for _, f := range fields {
+		if f.Type == zapcore.ErrorType {
+			text += fmt.Sprint(": ", f.Interface)
+		}
+	}
+	// etcd does not always wrap the error, so its text is all there is to go by.
+	if !strings.Contains(text, syscall.ENOSPC.Error()) && !strings.Contains(text, syscall.EDQUOT.Error()) {
+		panic(text)
+	}
+	h.once.Do(func() { close(h.full) })
+	runtime.Goexit()
+}
+
+func (h *fatalHook) fired() bool {
+	select {
+	case <-h.full:
+		return true
+	default:
+		return false
+	}
+}
+
+// run calls f in a goroutine of its own, and reports whether it returned. Once the hook has fired,
+// it waits only for stopTimeout.
+func (h *fatalHook) run(f func()) (returned bool) {
+	done := make(chan struct{})
+	go func() {
+		f()
+		close(done)
+	}()
+	select {
+	case <-done:
+		return true
+	case <-h.full:
+	}
+	select {
+	case <-done:
+		return true
+	case <-time.After(stopTimeout):
+		return false
+	}
+}

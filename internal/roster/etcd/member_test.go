@@ -1,0 +1,83 @@
+package etcd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"testing"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/must"
+)
+
+// newMember returns one of so many recorders' members. Nothing listens at the others' addresses.
+func newMember(t *testing.T, recorders int) *Member {
+	t.Parallel()
+	keys, cluster := config.Keys(filepath.Join(t.TempDir(), "keys")), &config.Cluster{Name: "us"}
+	must.Do(t, keys.Generate())
+	for i := range recorders {
+		cluster.Recorders = append(cluster.Recorders, config.Recorder{Name: fmt.Sprint("us-", i), Address: fmt.Sprint("127.0.0.1:", i+1)})
+	}
+	yes := func() bool { return true }
+	m := NewMember(Config{Name: "us-0", Cluster: cluster, Keys: keys, Dir: t.TempDir(), Whole: yes, Room: yes, Log: slog.New(slog.DiscardHandler)})
+	t.Cleanup(m.stop)
+	return m
+}
+
+func TestALeaderThatWakesCannotCrashAMemberThatWasRolledBack(t *testing.T) {
+	m := newMember(t, 1)
+	must.Do(t, m.act(t.Context(), found, nil, nil))
+	await := func() { must.Eventually(t, "serving", func() error { return m.server.Load().inQuorum(t.Context()) }) }
+	await()
+	must.Do(t, m.act(t.Context(), resume, nil, nil))
+	await()
+
+	// The leader is of a later term than the member's copy, and remembers a longer log.
+	s := m.server.Load().Server
+	must.Do(t, s.Process(t.Context(), &raftpb.Message{
+		Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(7)), To: new(uint64(s.MemberID())), Term: new(uint64(50)), Commit: new(uint64(1000)),
+	}))
+	await()
+}
+
+func TestAMemberNeverStartsAnEmptyLogUnderAnOldID(t *testing.T) {
+	m, seen := newMember(t, 3), map[types.ID]bool{}
+	for _, nonces := range [][]string{{"a", "b"}, {"a", "b"}, {"a", "c"}, {"a", "b"}} {
+		must.Do(t, m.act(t.Context(), found, []State{fresh, fresh}, nonces))
+		id := m.server.Load().Server.MemberID()
+		if seen[id] {
+			t.Fatalf("with the nonces %v, it is %v again", nonces, id)
+		}
+		seen[id] = true
+	}
+}
+
+func TestAFullDiskStopsTheMemberAndNotTheRecorder(t *testing.T) {
+	m := newMember(t, 1)
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	running.Go(func() { m.Run(ctx) })
+	awaitOtherThan := func(old *server) (s *server) {
+		must.Eventually(t, "serving", func() error {
+			if s = m.server.Load(); s == nil || s == old || m.State() != serving {
+				return errors.New("not yet")
+			}
+			return nil
+		})
+		return s
+	}
+	first := awaitOtherThan(nil)
+	go first.GetLogger().Fatal("failed to save Raft hard state and entries", zap.Error(&fs.PathError{Op: "write", Path: "wal", Err: syscall.ENOSPC}))
+	awaitOtherThan(first)
+}
