@@ -77,6 +77,8 @@ type agent struct {
 	lost       string        // a loss that the next summary to be shipped must own up to
 	doubting   time.Time     // since when a majority has lacked a chunk that was shipped
 	chunksLost chan struct{} // tells the collector that what it stored before cannot be relied on
+
+	spoolDamaged atomic.Bool // some chunk may have left the spool without being shipped
 }
 
 // Run runs an agent until ctx ends or its disk fails.

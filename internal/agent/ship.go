@@ -26,7 +26,8 @@ const (
 // batchItems bounds the items that are shipped in one call.
 const batchItems = 256
 
-// lastCopyWait is how long a silent recorder is waited for, when it may hold the last copy of a chunk.
+// lastCopyWait is how long a silent recorder is waited for, when a chunk that the others lack may
+// have been damaged in the spool, and never shipped.
 const lastCopyWait = 45 * time.Second
 
 // ship empties one lane of the spool, batch by batch, until ctx ends. It never gives up on one.
@@ -58,6 +59,7 @@ func (a *agent) sendLogs(ctx context.Context, batch []*spool.Entry) (int, error)
 		it, err := a.spool.Read(e)
 		if errors.Is(err, pack.ErrDamaged) {
 			a.Log.Error("a chunk in the spool is damaged", "error", err)
+			a.spoolDamaged.Store(true)
 			continue
 		} else if err != nil {
 			return 0, err
@@ -103,6 +105,9 @@ func (a *agent) sendSummaries(ctx context.Context, batch []*spool.Entry) (int, e
 		s, err := a.readSummary(e)
 		if err != nil {
 			return 0, err
+		}
+		if e.AfterDamage {
+			a.spoolDamaged.Store(true)
 		}
 		var ids []api.ID
 		if s != nil {
@@ -197,7 +202,8 @@ func (a *agent) readSummary(e *spool.Entry) (*format.Summary, error) {
 // while any is short of a quorum and may yet reach one, as the recorders repair themselves.
 //
 // A majority's word is not enough to give a chunk up: one of them may have been emptied, and the
-// other copy be on the recorder that is silent. So that one is waited for, though not for ever.
+// other copy be on the recorder that is silent. So that one is waited for, until it answers, if only
+// from an empty disk. The wait has a limit only if the spool was damaged, which explains the loss.
 func (a *agent) missing(ctx context.Context, ids []api.ID) (map[format.Hash]bool, error) {
 	short := func(copies int) bool { return copies < a.cluster.Quorum() }
 	if copies, err := a.cluster.Copies(ctx, ids); err != nil || !slices.ContainsFunc(copies, short) {
@@ -210,13 +216,13 @@ func (a *agent) missing(ctx context.Context, ids []api.ID) (map[format.Hash]bool
 	if a.doubting.IsZero() || answered < a.cluster.Quorum() {
 		a.doubting = time.Now()
 	}
-	sure := answered == len(a.cluster.Recorders) || time.Since(a.doubting) > lastCopyWait
+	sure := answered == len(a.cluster.Recorders) || a.spoolDamaged.Load() && time.Since(a.doubting) > lastCopyWait
 	missing := map[format.Hash]bool{}
 	for i, n := range copies {
 		if n == 0 && sure {
 			missing[ids[i]] = true
 		} else if short(n) {
-			return nil, fmt.Errorf("chunk %x is on %d of the %d recorders that answer", ids[i], n, answered)
+			return nil, fmt.Errorf("chunk %x is on %d of the %d recorders that answer; start the others, on empty folders if need be", ids[i], n, answered)
 		}
 	}
 	a.doubting = time.Time{}

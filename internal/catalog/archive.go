@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -34,6 +35,24 @@ func Copy(ctx context.Context, cluster *client.Cluster, place int, settings conf
 	}
 	defer a.Close()
 	(&archive.Copier{Archive: a, Place: place, Every: cutsPerCopy * settings.CutEvery, Log: log, Latest: latestManifest}).Run(ctx)
+}
+
+// ArchivedThrough returns the time through which a cluster is surely in its archive. That is all time
+// if there is no archive, and none if it cannot be read.
+func ArchivedThrough(ctx context.Context, cluster *client.Cluster, settings config.Recording) (int64, error) {
+	if settings.Archive == "" {
+		return math.MaxInt64, nil
+	}
+	a, err := archive.Open(settings.Archive, cluster)
+	if err != nil {
+		return 0, err
+	}
+	defer a.Close()
+	mark, err := a.Mark(ctx)
+	if err != nil {
+		return 0, fmt.Errorf("only keep_size applies until the archive can be read: %w", err)
+	}
+	return mark.Through, nil
 }
 
 // A Copied is what the archive holds of one cluster.

@@ -26,18 +26,19 @@ type identity struct {
 	disk.Owner
 	name      string
 	recipient string   // the fingerprint of data.recipient, if the recorder was given that file
+	members   []string // the cluster's recorders
 	clusters  []string // the config's
 
 	mu      sync.Mutex
 	callers map[string]time.Time // by cluster, when one of its recorders last called
 }
 
-func newIdentity(cfg *config.Config, name, cluster string) (*identity, error) {
+func newIdentity(cfg *config.Config, name string, cluster *client.Cluster) (*identity, error) {
 	fleet, err := cfg.Keys.Fleet()
 	if err != nil {
 		return nil, err
 	}
-	id := &identity{Owner: disk.Owner{Fleet: fleet, Cluster: cluster}, name: name, callers: map[string]time.Time{}}
+	id := &identity{Owner: disk.Owner{Fleet: fleet, Cluster: cluster.Name}, name: name, members: cluster.Names(), callers: map[string]time.Time{}}
 	if id.recipient, err = cfg.Keys.RecipientFingerprint(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -60,6 +61,8 @@ func (id *identity) checkCall(role config.Role, path string, e client.Envelope) 
 			e.Recorder, e.Cluster, id.name, id.Cluster)
 	case e.Fleet != id.Fleet && role != config.RoleInjector:
 		return fmt.Errorf("the caller is of fleet %s, and this recorder of fleet %s; give every node the same fleet.key", e.Fleet, id.Fleet)
+	case countsCopies(path) && changes(e.Members, id.members) > 1:
+		return fmt.Errorf("the caller's config lists the recorders %v, and this recorder's %v; restart the one that is behind with the current config", e.Members, id.members)
 	case role == config.RoleAgent && id.recipient != "" && e.Recipient != id.recipient:
 		return fmt.Errorf("the agent's data.recipient is %s, and the fleet's is %s; copy it from the fleet's keys", e.Recipient, id.recipient)
 	}
@@ -79,6 +82,11 @@ func (id *identity) checkCall(role config.Role, path string, e client.Envelope) 
 		}
 	}
 	return nil
+}
+
+// countsCopies reports whether a caller counts the answers to a call towards a quorum.
+func countsCopies(path string) bool {
+	return path == api.RecorderPutProcedure || path == api.RecorderHasProcedure || path == api.RecorderListProcedure
 }
 
 // claimDisk fails if the disk is another cluster's or another fleet's, and otherwise marks it as this one's.

@@ -77,3 +77,33 @@ func TestAnotherClustersDiskIsRefused(t *testing.T) {
 	f.StartAll()
 	must.Get(f.Dial(config.RoleRecorder).Cluster("eu").Recorders[0].Get(t.Context(), &api.GetRequest{Id: manifest.ID[:]}))
 }
+
+func TestTwoChangesToTheRecordersAtOnceAreRefused(t *testing.T) {
+	f := startOne(t)
+	with := func(more ...string) *config.Config {
+		cfg := *f.Config
+		cfg.Clusters = slices.Clone(cfg.Clusters)
+		for _, name := range more {
+			cfg.Clusters[0].Recorders = append(slices.Clip(cfg.Clusters[0].Recorders), config.Recorder{Name: name, Address: "127.0.0.1:1"})
+		}
+		return &cfg
+	}
+	list := func(cfg *config.Config) error {
+		fleet := must.Get(client.Dial(cfg, config.RoleClient, "us"))
+		defer fleet.Close()
+		_, err := fleet.Cluster("us").Recorders[0].List(t.Context(), &api.ListRequest{Topic: client.TopicRosters})
+		return err
+	}
+	must.Do(t, list(with("us-2")))
+	wantError(t, "a caller that is two changes away", list(with("us-2", "us-3")), "[us-1 us-2 us-3]", "[us-1]")
+
+	f.StopAll()
+	run := func(cfg *config.Config) error {
+		ctx, stop := context.WithCancel(t.Context())
+		stop()
+		return recorder.Run(ctx, recorder.Options{Config: cfg, Name: "us-1", Dir: f.Dir("us-1"), Log: slog.New(slog.DiscardHandler)})
+	}
+	wantError(t, "two changes while it was down", run(with("us-2", "us-3")), "one at a time")
+	must.Do(t, run(with("us-2")))
+	wantError(t, "a second change before it caught up", run(with("us-2", "us-3")), "one at a time")
+}

@@ -53,6 +53,8 @@ type Options struct {
 	Serve func(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int)
 	// Judge, if not nil, judges the time from through to, and stores what is sealed.
 	Judge func(ctx context.Context, fleet *client.Fleet, settings config.Recording, from, to int64) error
+	// Archived, if not nil, returns the time through which the cluster is in its archive. No later window expires by age.
+	Archived func(ctx context.Context, cluster *client.Cluster, settings config.Recording) (int64, error)
 
 	// Only a simulation sets these, in place of the machine's disk, its monotonic clock in µs, its
 	// port, and etcd. Listen passes calls to a handler until ctx ends.
@@ -83,6 +85,7 @@ type recorder struct {
 
 	pulls    pulls
 	caughtUp atomic.Int32 // with how many peers, since it started
+	noted    sync.Once    // the config's recorders, on the disk
 	repaired atomic.Int64
 	followed sync.Map // by peer, a time at which it held nothing that this disk has not fetched or wanted
 	agents   sync.Map // by host, the latest *api.AgentHealth
@@ -107,7 +110,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	r := &recorder{Options: o, fleet: fleet, cluster: fleet.Cluster(cluster.Name), changes: make(chan *rosterChange, 1024)}
 	r.judging = make(chan struct{}, 1)
 	r.pulls.logged = map[audit.Deed]*loggedPull{}
-	if r.identity, err = newIdentity(o.Config, o.Name, cluster.Name); err != nil {
+	if r.identity, err = newIdentity(o.Config, o.Name, r.cluster); err != nil {
 		return err
 	}
 	if r.disk, err = disk.Open(cmp.Or(o.FS, vfs.Default), o.Dir, o.Log); err != nil {
@@ -118,6 +121,9 @@ func Run(ctx context.Context, o Options) (err error) {
 		return err
 	}
 	others := r.meet(fleet)
+	if err := r.checkMembers(); err != nil {
+		return err
+	}
 	if err := r.restoreFaults(); err != nil {
 		return err
 	}

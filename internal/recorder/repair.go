@@ -30,19 +30,17 @@ const (
 // rolled back while the recorder was down, so it must first have caught up with enough peers to
 // include a second holder of whatever it helped to save.
 func (r *recorder) current() bool {
-	needed := min(len(r.peers), len(r.peers)+2-r.cluster.Quorum())
 	wanted, err := r.disk.Wanted(1)
-	return int(r.caughtUp.Load()) >= needed && len(wanted) == 0 && err == nil
+	return int(r.caughtUp.Load()) >= r.peersNeeded() && len(wanted) == 0 && err == nil
 }
+
+func (r *recorder) peersNeeded() int { return min(len(r.peers), len(r.peers)+2-r.cluster.Quorum()) }
 
 // follow fetches whatever a peer has and this disk lacks, until ctx ends.
 func (r *recorder) follow(ctx context.Context, peer *client.Recorder) {
 	for caughtUp, failing := false, false; ctx.Err() == nil; {
 		asked := r.clock.Now()
 		more, err := r.followPage(ctx, peer, caughtUp)
-		if err == nil && !more {
-			r.followed.Store(peer.Name, asked)
-		}
 		if err != nil {
 			if !failing && ctx.Err() == nil {
 				r.Log.Warn("cannot follow a peer", "peer", peer.Name, "error", err)
@@ -52,8 +50,12 @@ func (r *recorder) follow(ctx context.Context, peer *client.Recorder) {
 			caughtUp = true
 			if slices.Contains(r.peers, peer) {
 				r.caughtUp.Add(1)
+				r.noteMembers()
 			}
 			r.Log.Info("caught up", "peer", peer.Name, "repaired_items", r.repaired.Load())
+		}
+		if err == nil && !more { // after noteMembers, since 'reprise settle' goes by this
+			r.followed.Store(peer.Name, asked)
 		}
 		failing = err != nil
 	}

@@ -6,4 +6,4 @@ State: fixed
 **Cause.** No call named its recorder, and all recorders share a certificate. The foreign manifest was merged into one that only grows.
 **Fix.** Every call names its fleet, cluster and recorder in headers, and a recorder refuses one that is not for it with an error that names both. A manifest of another cluster is never merged. A notice needs no headers, since the board is the whole fleet's. Manifests that 0.1 has already spoiled are not repaired.
 **Test.** `TestACallForAnotherClusterIsRefused` in `recorder`, `TestAnotherClustersManifestIsNotMerged` in `catalog`
-**Cost.** Protocol: about 150 bytes a call, and nodes of 0.1 are refused, so recorders are upgraded together and agents spool until they are too (reasoned).
+**Cost.** Protocol: about 150 bytes a call, and nodes of 0.1 are refused, so all nodes are upgraded together (reasoned).

@@ -13,6 +13,7 @@ type Envelope struct {
 	Fleet     string // see config.Keys.Fleet; an injector has no key, and leaves it empty
 	Cluster   string
 	Recorder  string
+	Members   []string // the cluster's recorders, as the caller's config lists them
 	From      string   // the caller's cluster
 	Clusters  []string // all that the caller's config lists
 	Recipient string   // an agent's; see config.Keys.RecipientFingerprint
@@ -35,7 +36,7 @@ func newEnvelope(cfg *config.Config, role config.Role, from string) (e Envelope,
 // EnvelopeOf reads a call's envelope from its headers.
 func EnvelopeOf(h http.Header) Envelope {
 	return Envelope{
-		Fleet: h.Get("Reprise-Fleet"), Cluster: h.Get("Reprise-Cluster"), Recorder: h.Get("Reprise-Recorder"),
+		Fleet: h.Get("Reprise-Fleet"), Cluster: h.Get("Reprise-Cluster"), Recorder: h.Get("Reprise-Recorder"), Members: strings.Fields(h.Get("Reprise-Members")),
 		From: h.Get("Reprise-From"), Clusters: strings.Fields(h.Get("Reprise-Clusters")), Recipient: h.Get("Reprise-Recipient"),
 	}
 }
@@ -51,6 +52,7 @@ func (a addressed) Do(request *http.Request) (*http.Response, error) {
 	h.Set("Reprise-Fleet", a.Fleet)
 	h.Set("Reprise-Cluster", a.Cluster)
 	h.Set("Reprise-Recorder", a.Recorder)
+	h.Set("Reprise-Members", strings.Join(a.Members, " "))
 	h.Set("Reprise-From", a.From)
 	h.Set("Reprise-Clusters", strings.Join(a.Clusters, " "))
 	h.Set("Reprise-Recipient", a.Recipient)

@@ -122,6 +122,10 @@ func dialAs(cfg *config.Config, role config.Role, tlsConfig *tls.Config, from st
 		return recorders
 	}
 	for _, cluster := range cfg.Clusters {
+		envelope.Members = nil
+		for _, r := range cluster.Recorders {
+			envelope.Members = append(envelope.Members, r.Name)
+		}
 		f.Clusters = append(f.Clusters, &Cluster{Name: cluster.Name, Recorders: dial(cluster.Name, cluster.Recorders), Retiring: dial(cluster.Name, cluster.Retiring), keys: keys})
 	}
 	return f, nil

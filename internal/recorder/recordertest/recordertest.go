@@ -23,8 +23,9 @@ type Fleet struct {
 	Path   string // of the config file
 	// Monotonic may hold a clock for a recorder to use, from when it is next started.
 	Monotonic map[string]func() int64
-	// Judge is given to each recorder as it starts; see recorder.Options.
-	Judge func(ctx context.Context, fleet *client.Fleet, settings config.Recording, from, to int64) error
+	// These are given to each recorder as it starts; see recorder.Options.
+	Judge    func(ctx context.Context, fleet *client.Fleet, settings config.Recording, from, to int64) error
+	Archived func(ctx context.Context, cluster *client.Cluster, settings config.Recording) (int64, error)
 
 	t       testing.TB
 	running map[string]*node
@@ -95,7 +96,7 @@ func (f *Fleet) Start(name string) {
 	go func() {
 		defer close(n.done)
 		log := slog.New(slog.NewTextHandler(f.t.Output(), nil)).With("recorder", name)
-		o := recorder.Options{Config: f.Config, Name: name, Dir: f.Dir(name), RunDir: f.Dir("run"), Log: log, Monotonic: monotonic, Judge: f.Judge}
+		o := recorder.Options{Config: f.Config, Name: name, Dir: f.Dir(name), RunDir: f.Dir("run"), Log: log, Monotonic: monotonic, Judge: f.Judge, Archived: f.Archived}
 		o.Serve = func(context.Context, *client.Fleet, *client.Cluster, int) { close(n.ready) }
 		if err := recorder.Run(ctx, o); err != nil {
 			f.t.Errorf("recorder %s: %v", name, err)
