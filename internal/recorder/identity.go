@@ -59,7 +59,7 @@ func (id *identity) checkCall(role config.Role, path string, e client.Envelope) 
 	case e.Cluster != id.Cluster || e.Recorder != id.name:
 		return fmt.Errorf("the call is for recorder %s of cluster %s, and reached %s of cluster %s; correct its address, or its 'via', in the caller's config",
 			e.Recorder, e.Cluster, id.name, id.Cluster)
-	case e.Fleet != id.Fleet && role != config.RoleInjector:
+	case e.Fleet != id.Fleet && e.Fleet != "": // `reprise fault` has no fleet.key
 		return fmt.Errorf("the caller is of fleet %s, and this recorder of fleet %s; give every node the same fleet.key", e.Fleet, id.Fleet)
 	case countsCopies(path) && changes(e.Members, id.members) > 1:
 		return fmt.Errorf("the caller's config lists the recorders %v, and this recorder's %v; restart the one that is behind with the current config", e.Members, id.members)

@@ -83,3 +83,16 @@ func (s situation) decide() action {
 func (s situation) allFresh() bool {
 	return s.own == fresh && !slices.ContainsFunc(s.peers, func(peer State) bool { return peer != fresh })
 }
+
+// insteadOfResuming is for a member whose disk has caught up with its peers, which does not bring its
+// log up to date. That log could help elect a leader that lacks entries which a third member knows to be
+// committed, and such a leader panics. So it is used only if a peer stays away.
+func (s situation) insteadOfResuming() action {
+	switch {
+	case !slices.Contains(s.peers, unreachable):
+		return forget
+	case s.lasted > electionAllowance:
+		return resume
+	}
+	return wait
+}

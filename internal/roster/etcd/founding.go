@@ -14,7 +14,7 @@ import (
 	"go.uber.org/zap"
 )
 
-// Raft panics if a member's log is shorter than another member remembers. This file closes the two
+// Raft panics if a member's log is shorter than another member remembers. This file closes two
 // ways in which a member could come back under its old id with less than it had acknowledged.
 
 // A founding chooses the token from which etcd derives the ids of a new cluster and its members. The

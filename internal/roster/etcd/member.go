@@ -56,6 +56,7 @@ type Member struct {
 	founding
 	server      atomic.Pointer[server] // nil unless it is running
 	established atomic.Bool            // its data is from a cluster that worked
+	doubtful    bool                   // its data was on a disk that was not known to be whole
 	admitting   sync.Mutex
 }
 
@@ -69,7 +70,7 @@ type server struct {
 
 // NewMember returns a member, which takes part while Run runs.
 func NewMember(c Config) *Member {
-	m := &Member{Config: c}
+	m := &Member{Config: c, doubtful: !c.Whole()}
 	_, err := os.Stat(m.marker())
 	m.established.Store(err == nil)
 	return m
@@ -159,6 +160,9 @@ func (m *Member) Run(ctx context.Context) {
 			}
 		}
 		a := now.decide()
+		if a == resume && m.doubtful {
+			a = now.insteadOfResuming()
+		}
 		if s := m.server.Load(); s != nil && now.allFresh() && s.token != m.token(nonces) {
 			a = found // a peer has given up on this attempt
 		}
@@ -236,6 +240,7 @@ func (m *Member) act(ctx context.Context, a action, peers []State, nonces []stri
 }
 
 func (m *Member) wipe() error {
+	m.doubtful = false
 	m.established.Store(false)
 	if err := os.RemoveAll(m.marker()); err != nil { // first, so that half of the data is never resumed
 		return err

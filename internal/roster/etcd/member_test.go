@@ -17,6 +17,7 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/must"
+	"reprise.dev/reprise/internal/recorder/api"
 )
 
 // newMember returns one of so many recorders' members. Nothing listens at the others' addresses.
@@ -80,4 +81,40 @@ func TestAFullDiskStopsTheMemberAndNotTheRecorder(t *testing.T) {
 	first := awaitOtherThan(nil)
 	go first.GetLogger().Fatal("failed to save Raft hard state and entries", zap.Error(&fs.PathError{Op: "write", Path: "wal", Err: syscall.ENOSPC}))
 	awaitOtherThan(first)
+}
+
+type peerIn struct {
+	api.RecorderClient
+	state State
+}
+
+func (p peerIn) Health(context.Context, *api.HealthRequest) (*api.HealthResponse, error) {
+	return &api.HealthResponse{Etcd: p.state}, nil
+}
+
+// The disk was rolled back, and has just caught up with two peers, one of which lags in etcd too.
+func TestALogThatMayBeRolledBackElectsNobodyWhileAllAreUp(t *testing.T) {
+	old := newMember(t, 3)
+	must.Do(t, old.act(t.Context(), found, []State{fresh, fresh}, []string{"a", "b"}))
+	old.stop()
+	must.Do(t, config.WriteFile(old.marker(), nil))
+
+	c, caughtUp := old.Config, false
+	c.Whole, c.Peers = func() bool { return caughtUp }, []api.RecorderClient{peerIn{state: stopped}, peerIn{state: waiting}}
+	m := NewMember(c)
+	caughtUp = true
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	running.Go(func() { m.Run(ctx) })
+	must.Eventually(t, "forgetting the log", func() error {
+		if m.server.Load() != nil {
+			t.Fatal("it has resumed")
+		}
+		if m.State() != fresh {
+			return errors.New("not yet")
+		}
+		return nil
+	})
 }
