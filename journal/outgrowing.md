@@ -30,8 +30,8 @@ To gather, it has every other thread **end**, and waits for the last word that e
 But nothing says when a thread that is going to sleep has made its last store, and one store after the checkpoint is a divergence. A sleeping
 thread would also keep rights that the service later dropped.
 
-Some things need the one thread: `LockOSThread`, a call for all threads such as `setuid`, and the list of the service's mappings. These
-gather the process first, and the first and last keep it gathered for good. So a service that uses bbolt never outgrows.
+Some things need the one thread: `LockOSThread`, and the list of the service's mappings. These
+gather the process first, and keep it gathered for good. So a service that uses bbolt never outgrows.
 
 ## When
 

@@ -24,6 +24,7 @@ type-checking each package would be a second compilation:
 
 - A recursion with one call back into its cycle, which is bounded by its stack. Matching methods by name is what finds recursion
   through an interface, but it also makes every `func (w T) Len() int { return w.x.Len() }` look recursive. Asking for two calls spares those.
+  A call of a function value may lead back to any function; outside the standard library, so may a call of a method or of another package. The table below was measured before that rule.
 - In the standard library, a counted innermost loop that calls nothing: one pass over some data, like a copy.
 - Loops that the compiler turns into a clear.
 
@@ -60,6 +61,6 @@ checks fit in one slice. The rule reads only recorded time, so it replays. How l
 
 - One long call that has no ticks: assembly, a copy, or a single pass in the standard library. Stock Go cannot preempt the first two either.
 - The first 64 slow ticks of a goroutine, before its tank shrinks.
-- A branching recursion that goes round through another package, or through a function passed as an argument, with no loop anywhere on the way.
+- A recursion with no loop anywhere on the way, whose only branching is a standard library method that calls two methods of other names.
 
-None of these costs exactness, only latency. Who runs next after a preemption is the subject of [gc-tail.md](gc-tail.md).
+None of these costs exactness. Who runs next after a preemption is the subject of [gc-tail.md](gc-tail.md).

@@ -53,7 +53,7 @@ func Ticks(p Package) (changed map[string][]byte, declarations []byte) {
 	}
 
 	changed = map[string][]byte{}
-	recursive := branchingRecursion(files)
+	recursive := branchingRecursion(files, p.Standard)
 	for _, f := range files {
 		places := tickPlaces(f, recursive, p.Standard)
 		if len(places) == 0 {

@@ -115,8 +115,11 @@ func (st *student) read(r *abi.Record) {
 		}
 	case abi.Pending:
 		st.pending[r.Result] = *r
-		if r.Op == unix.SYS_READ {
+		if r.Op == unix.SYS_READ && r.Flags&abi.Late == 0 {
 			st.opening(r).Blocks = true
+		}
+		if r.Op == unix.SYS_CLOSE {
+			st.syscall(r)
 		}
 	case abi.Poll:
 		st.poll(r)
@@ -148,7 +151,7 @@ func (st *student) poll(r *abi.Record) {
 		if w := abi.Wakeup(binary.LittleEndian.Uint32(b)); w&abi.JobDone != 0 {
 			n := int64(w >> abi.WakeupShift)
 			began, ok := st.pending[n]
-			if delete(st.pending, n); ok {
+			if delete(st.pending, n); ok && began.Flags&abi.Late == 0 { // a late call is not typical of its kind
 				st.durations[began.Op] = append(st.durations[began.Op], r.Time-began.Time)
 			}
 			st.Jobs = append(st.Jobs, Job{Number: n, Began: began.Seq, End: r.Seq, EndedAt: r.Time})
@@ -250,6 +253,7 @@ func (st *student) syscall(r *abi.Record) {
 		if o := st.open[r.FD]; o != nil && o.Type == abi.Stream {
 			o.Randoms = append(o.Randoms, inputOf(r))
 		}
+	case r.Op == unix.SYS_CLOSE && r.Flags&abi.Collect != 0: // the descriptor was freed before the call blocked
 	case r.Op == unix.SYS_CLOSE:
 		o := st.opening(r)
 		if o.descriptors--; o.descriptors == 0 {

@@ -108,6 +108,13 @@ func (p *process) socketOpenedBy(r *abi.Record) *socket {
 
 // apply does to the model what a recorded event did to the kernel, and returns a Read's payload.
 func (p *process) apply(r *abi.Record, q *Question) []byte {
+	if r.Op == unix.SYS_CLOSE {
+		// A close that blocks has freed its descriptor already, and the number may be in use again when it ends.
+		if r.Flags&abi.Collect == 0 {
+			p.close(r.FD)
+		}
+		return nil
+	}
 	if r.Kind != abi.Read && r.Kind != abi.Write && r.Kind != abi.Syscall || r.Op >= abi.OpClock {
 		return nil
 	}
@@ -118,8 +125,6 @@ func (p *process) apply(r *abi.Record, q *Question) []byte {
 		p.bind(int32(r.Result), s)
 	case past.IsOpen(r.Op) && ok:
 		p.bind(int32(r.Result), p.openFile(atForm(q), p.opened[r.Seq]))
-	case r.Op == unix.SYS_CLOSE:
-		p.close(r.FD)
 	case q != nil && duplicates(q):
 		if d := p.descriptors[r.FD]; d != nil && ok && int32(r.Result) != r.FD {
 			p.close(int32(r.Result))

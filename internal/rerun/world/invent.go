@@ -178,7 +178,9 @@ func (p *process) answer(q *Question, r *abi.Record) []byte {
 		}
 		r.Result = p.add(&socket{owner: p, family: uint16(q.Args[0]), kind: socketType(q.Args[1])})
 	case unix.SYS_CLOSE:
-		p.close(q.FD)
+		if q.Flags&abi.Collect == 0 {
+			p.close(q.FD)
+		}
 	case unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
 		r.Result = failure(unix.EINVAL) // as the live driver says
 	case unix.SYS_GETTIMEOFDAY:

@@ -110,6 +110,7 @@ const (
 	Unmade // the agent took this Write or Output while, for all that it could tell, the bytes had not left
 
 	Opening // an OpDeliver is for the start of a stream of requests: its OpeningPlace, or its first item
+	Late    // this Pending call is usually quick, and became a job only because it did not return in time
 )
 
 // An Op is a question: a Linux amd64 system call's number, or one of these.
@@ -144,8 +145,8 @@ const (
 	JobDone
 
 	WakeupShift = 4
-	MaxWakeups  = 256  // in one Poll
-	MaxJobs     = 1024 // jobs are numbered below this
+	MaxWakeups  = 256   // in one Poll
+	MaxJobs     = 10240 // jobs are numbered below this; stock Go dies at 10,000 blocked threads
 )
 
 // Tidy is the one Wakeup with no bits. It says that a checkpoint is near, so that the process

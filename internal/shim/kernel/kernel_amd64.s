@@ -100,8 +100,10 @@ TEXT ·Swap(SB),NOSPLIT,$0-25
 TEXT ·StartWorker(SB),NOSPLIT|NOFRAME,$0-16
 	MOVQ	j+0(FP), BX
 	MOVL	$const_SysClone, AX
-	MOVL	$0x50f00, DI // share memory, files, signal handlers and the process id
+	MOVL	$0x350f00, DI // share memory, files, signal handlers and the process id; set the id until it ends
 	XORL	SI, SI
+	LEAQ	Job_Thread(BX), DX
+	MOVQ	DX, R10
 	SYSCALL
 	TESTQ	AX, AX
 	JZ	wait
@@ -135,9 +137,10 @@ work:
 	SYSCALL
 	JMP	wait
 
-TEXT ·startThread(SB),NOSPLIT|NOFRAME,$0-40
+TEXT ·startThread(SB),NOSPLIT|NOFRAME,$0-48
 	MOVL	$const_SysClone, AX
 	MOVL	$0x3d0b00, DI // as a worker, less the files; and set the TLS, and the id until it ends
+	ORQ	flags+32(FP), DI
 	MOVQ	stack+0(FP), SI
 	MOVQ	id+8(FP), DX
 	MOVQ	DX, R10
@@ -146,7 +149,7 @@ TEXT ·startThread(SB),NOSPLIT|NOFRAME,$0-40
 	SYSCALL
 	TESTQ	AX, AX
 	JZ	live
-	MOVQ	AX, ret+32(FP)
+	MOVQ	AX, ret+40(FP)
 	RET
 live:
 	MOVQ	-8(R8), R14

@@ -44,6 +44,7 @@ type driver struct {
 	poller      poller
 	workers     workers
 	longCalls   longCalls
+	standby     standby
 	sockets     sockets
 	buffers     buffers
 	faults      faults
@@ -110,6 +111,7 @@ func Answer(c *port.Call) {
 		return
 	}
 
+	d.handBack()
 	x := exchange{call: c}
 	x.shape.Describe(c, kernel.At[abi.Memory](d.setup.Memory))
 	x.record = c.Question(&x.shape)

@@ -15,6 +15,7 @@ type socket struct {
 	copied        bool  // it has had more than one, as when it is about to be given away
 	fd            int32 // the descriptor that Wakeups are for
 	watched       bool
+	modeSet       bool // the process has set its flags, so it may block
 	kind          socketKind
 	family        uint16
 	local, target address // its own and its peer's, as the process was told them

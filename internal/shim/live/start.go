@@ -9,7 +9,7 @@ import (
 // Hindrance returns why the limits on the process rule out recording, or "". It comes before the
 // driver has any memory, since the service may need all that it is allowed.
 func Hindrance() string {
-	const reserved = port.Size + copierSize + maxWorkers*workerSize + maxBuffers*bufferSize + maxSockets*abi.PageSize
+	const reserved = port.Size + copierSize + 1024*workerSize + maxBuffers*bufferSize + maxSockets*abi.PageSize
 	if min(kernel.Limit(kernel.LimitAddressSpace), kernel.Limit(kernel.LimitData)) < 8*reserved {
 		return "its address space is limited (LimitAS or LimitDATA)"
 	}
@@ -30,7 +30,7 @@ func (d *driver) open(setup *port.Setup) int64 {
 	case why != "":
 	case kernel.Limit(kernel.LimitFileSize) < abi.RingHeader+host().RingSize:
 		why = "the limit on the size of its files (LimitFSIZE) is less than a ring"
-	case !mapAside(copierAt, copierSize) || !mapAside(workersAt, maxWorkers*workerSize) ||
+	case !mapAside(copierAt, copierSize) ||
 		!mapAside(buffersAt, maxBuffers*bufferSize) || !mapAside(controlsAt, maxSockets*abi.PageSize):
 		why = "there is not enough address space"
 	case !d.poller.open() || !d.alive.open():
@@ -141,6 +141,7 @@ func (d *driver) fork(x *exchange) {
 	}
 	st := &d.stage
 	st.Args[0] &^= kernel.CloneVM | kernel.CloneVfork
+	d.standby.isParent = true
 	d.run(x)
 	if x.record.Result == 0 {
 		d.forked, x.recorded = true, true

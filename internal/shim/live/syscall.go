@@ -60,19 +60,14 @@ func (d *driver) syscall(x *exchange) {
 		x.long = d.longCalls.find(c.Asker)
 	}
 	switch {
-	case x.shape.Wild && c.Flags&abi.Collect != 0:
-		d.workers.collect(c.Result)
-		fallthrough
+	case c.Flags&abi.Collect != 0:
+		d.collect(x)
+		return
 	case x.shape.Traits&port.Modelled == 0:
 		d.unmodelled(x)
 		return
 	case x.long != 0 && c.Done > 0:
 		d.nextPart(x)
-		return
-	case c.Flags&abi.Collect != 0:
-		st, result := d.workers.collect(c.Result)
-		d.took(x, st, result)
-		d.faultCollect(x, c.Result)
 		return
 	}
 
@@ -87,8 +82,11 @@ func (d *driver) syscall(x *exchange) {
 	case kernel.SysClone:
 		d.fork(x)
 	case kernel.SysClose:
+		quick := d.socketOf(r.FD) != nil && !lingers(r.FD)
 		d.forget(r.FD)
-		d.run(x)
+		if quick || !d.guard(x) {
+			d.run(x)
+		}
 	case kernel.SysDup, kernel.SysDup2, kernel.SysDup3, kernel.SysFcntl:
 		d.duplicate(x)
 	case kernel.SysSocket:
@@ -103,7 +101,9 @@ func (d *driver) syscall(x *exchange) {
 		d.run(x)
 	default:
 		if s := d.socketOf(r.FD); s != nil && x.shape.Traits&port.OnFD != 0 {
-			d.socketCall(x, s)
+			if !s.waitsFor(x) || !d.offload(x) {
+				d.socketCall(x, s)
+			}
 		} else {
 			d.fileCall(x)
 		}
@@ -112,8 +112,7 @@ func (d *driver) syscall(x *exchange) {
 		d.poller.collectSignals()
 	}
 	if x.shape.Traits&port.Identity != 0 {
-		d.workers.retire()
-		d.abandonCopier()
+		d.changedIdentity(x)
 	}
 }
 
@@ -126,9 +125,49 @@ func (d *driver) fileCall(x *exchange) {
 	case !d.faults.Idle() && d.faultDisk(x):
 	case isOutput(x) && !x.shape.Long:
 		d.output(x)
-	case !d.mayWait(x) || !d.offload(x):
-		d.run(x)
+	default:
+		d.runOrOffload(x)
 	}
+}
+
+// runOrOffload makes a call that needs nothing of the driver, without letting it hold up other goroutines.
+func (d *driver) runOrOffload(x *exchange) {
+	switch traits := x.shape.Traits; {
+	case d.mayWait(x):
+		if !d.offload(x) {
+			d.run(x)
+		}
+	case traits&port.WaitsOnFD != 0 && d.mannerOf(x.record.FD) == nonblocking, traits&(port.OnFD|port.OnPath) == 0:
+		d.run(x)
+	default:
+		d.runGuarded(x)
+	}
+}
+
+// collect answers the second asking of a Pending call.
+func (d *driver) collect(x *exchange) {
+	c, r := x.call, &x.record
+	if c.Direct {
+		r.Result = c.Result
+		d.noteDescriptor(x)
+		return
+	}
+	n := c.Result
+	if d.standby.awayJob == n {
+		d.standby.awayJob = -1
+	}
+	st, result := d.workers.collect(n)
+	if d.workers.state[n].unmodelled {
+		r.Result = result
+		d.checkpoints.unshared--
+		return
+	}
+	if x.shape.Wild {
+		d.unmodelled(x)
+		return
+	}
+	d.took(x, st, result)
+	d.faultCollect(x, n)
 }
 
 // run makes the staged call here and now.
@@ -145,12 +184,7 @@ func (d *driver) took(x *exchange, st *port.Stage, result int64) {
 		return
 	}
 	x.payload, x.pieces = spanOf(st.Taken(&x.shape, result)), spanOf(st.Pieces(&x.shape, d.pieces[:]))
-	switch op := x.call.Op; {
-	case op == kernel.SysOpenat, op == kernel.SysOpen:
-		d.opened(result)
-	case x.shape.Traits&port.OnFD != 0 && op != kernel.SysClose:
-		d.opened(int64(x.record.FD))
-	}
+	d.noteDescriptor(x)
 	if isOutput(x) && result > 0 {
 		x.record.Kind = abi.Output
 	}
@@ -160,6 +194,18 @@ func (d *driver) took(x *exchange, st *port.Stage, result int64) {
 	}
 }
 
+// noteDescriptor notes the descriptor that an answered call has shown to be open.
+func (d *driver) noteDescriptor(x *exchange) {
+	switch op := x.call.Op; {
+	case x.record.Result < 0:
+	case op == kernel.SysOpenat, op == kernel.SysOpen:
+		d.opened(x.record.Result)
+	case x.shape.Traits&port.OnFD != 0 && op != kernel.SysClose:
+		d.opened(int64(x.record.FD))
+	}
+}
+
+// offload makes x a job, and reports whether it could.
 func (d *driver) offload(x *exchange) bool {
 	return x.call.MayPark && (x.long == 0 || !movable(x)) && d.workers.start(x, d.poller.bell)
 }
@@ -169,7 +215,7 @@ func (d *driver) mayWait(x *exchange) bool {
 	const long = 256 << 10
 	traits := x.shape.Traits
 	if traits&port.WaitsOnFD == 0 {
-		return traits&port.Waits != 0 || opensFIFO(x.call)
+		return traits&port.Waits != 0
 	}
 	switch d.mannerOf(x.record.FD) {
 	case cached:
@@ -180,12 +226,11 @@ func (d *driver) mayWait(x *exchange) bool {
 	return true
 }
 
-// opensFIFO reports whether c opens a named pipe, and so waits for its other end.
-func opensFIFO(c *port.Call) bool {
-	var stat kernel.Stat
-	return c.Op == kernel.SysOpenat && c.Args[2]&kernel.ONonblock == 0 &&
-		kernel.Call(kernel.SysFstatat, c.Args[0], c.Args[1], kernel.Addr(&stat), 0, 0, 0) == 0 &&
-		stat.Mode&kernel.ModeFormat == kernel.ModeFIFO
+// waitsFor reports whether x would wait on a socket that has been made to block, as File.Fd does. All
+// descriptors of a socket share that mode, those of other processes too, so only the kernel knows it.
+func (s *socket) waitsFor(x *exchange) bool {
+	return x.shape.Traits&port.WaitsOnFD != 0 && !s.tagged && (s.modeSet || s.copied || s.kind == listener) &&
+		kernel.Call3(kernel.SysFcntl, uintptr(x.record.FD), kernel.FGetFlags, 0)&kernel.ONonblock == 0
 }
 
 // unmodelled lets a call through unrecorded. A replay could not know what it wrote to memory.
@@ -216,7 +261,14 @@ func (d *driver) unmodelled(x *exchange) {
 		x.record.Result = -kernel.EFAULT // the call has been made, and its memory was unmapped meanwhile
 		return
 	}
+	if x.shape.Traits&port.Modelled == 0 && mayBlock(c.Op) && !lasts(c) && d.guard(x) {
+		if r := &x.record; r.Kind == abi.Pending && r.Result != port.OwnThread {
+			k.unshared++ // until it returns, the call may write to Go's memory at any time
+		}
+		return
+	}
 	if c.Op == kernel.SysClone3 {
+		d.standby.isParent = true
 		*kernel.At[uint64](c.Args[0]) &^= kernel.CloneVM | kernel.CloneVfork
 	}
 	call := *c
@@ -253,6 +305,17 @@ func lasts(c *port.Call) bool {
 
 const sysShmat, sysShmdt = 30, 67
 
+// mayBlock reports false for the unmodelled calls that must return to the driver on the thread that made them.
+func mayBlock(op abi.Op) bool {
+	const sysFork, sysVfork, sysExecveat = 57, 58, 322
+	switch op {
+	case kernel.SysMmap, kernel.SysMunmap, kernel.SysMremap, sysShmat, sysShmdt,
+		sysFork, sysVfork, kernel.SysClone3, kernel.SysExecve, sysExecveat, kernel.SysExit:
+		return false
+	}
+	return true
+}
+
 // duplicate keeps the table of files true through dup and fcntl.
 func (d *driver) duplicate(x *exchange) {
 	c, from := x.call, x.record.FD
@@ -260,6 +323,9 @@ func (d *driver) duplicate(x *exchange) {
 		if command := c.Args[1]; command != kernel.FDupFD && command != kernel.FDupFDCloexec {
 			if command == kernel.FSetFlags && uint32(from) < maxFiles {
 				d.files[from].manner, d.files[from].whence = unknown, unlocated
+				if s := d.socketOf(from); s != nil {
+					s.modeSet = true
+				}
 			}
 			if !d.mayWait(x) || !d.offload(x) {
 				d.run(x)

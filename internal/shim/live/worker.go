@@ -18,6 +18,7 @@ type workers struct {
 type workerState struct {
 	started, busy, announced bool
 	stale                    bool  // the process has changed identity since this thread began
+	unmodelled               bool  // the job's arguments point into Go's memory
 	large                    bool  // a job has touched much of its stage
 	notBefore                int64 // if not 0, a fault keeps the job from ending until this monotonic time
 }
@@ -35,32 +36,63 @@ const (
 
 func workerAt(n int64) *worker { return kernel.At[worker](workersAt + uintptr(n)*workerSize) }
 
-// start makes x a job, and reports whether a worker could be had.
-func (w *workers) start(x *exchange, bell int64) bool {
-	n := 0
-	for n < maxWorkers && (w.state[n].busy || w.state[n].stale) {
+// load puts x in the place of a job that is free, and reports whether there was one.
+func (w *workers) load(x *exchange, bell int64) (n int64, ok bool) {
+	for n < int64(w.count) && !w.free(n) {
 		n++
 	}
-	if n == maxWorkers {
+	wk := workerAt(n)
+	if n == int64(w.count) {
+		if n == maxWorkers || !mapAside(kernel.Addr(wk), workerSize) {
+			return 0, false
+		}
+		wk.job.Bell, wk.job.One = bell, 1
+		w.count++
+	}
+	state := &w.state[n]
+	wk.job.Nr, wk.job.Args = uintptr(x.call.Op), x.call.Args
+	if state.unmodelled = x.shape.Traits&port.Modelled == 0; !state.unmodelled {
+		wk.stage.Load(x.call, &x.shape)
+		kernel.At[driver](port.State).loadPayload(x, &wk.stage)
+		wk.job.Nr, wk.job.Args = wk.stage.Nr, wk.stage.Args
+		state.large = state.large || x.shape.Room > 4*abi.PageSize
+	}
+	return n, true
+}
+
+// free reports whether job n's place can be used. That of a retired worker can, once its thread has ended.
+func (w *workers) free(n int64) bool {
+	state := &w.state[n]
+	if job := &workerAt(n).job; !state.busy && state.stale && kernel.Load(&job.Thread) == 0 {
+		state.started, state.stale, job.State = false, false, kernel.JobIdle
+	}
+	return !state.busy && !state.stale
+}
+
+// start makes x a job, and reports whether a worker could be had.
+func (w *workers) start(x *exchange, bell int64) bool {
+	n, ok := w.load(x, bell)
+	if !ok {
 		return false
 	}
-	state, wk := &w.state[n], workerAt(int64(n))
+	state, wk := &w.state[n], workerAt(n)
 	if !state.started {
-		wk.job = kernel.Job{Bell: bell, One: 1}
 		// A worker has no stack for a signal, and the asker may be a thread that takes them.
 		mask := kernel.SetSignalMask(^uint64(0))
 		state.started = kernel.StartWorker(&wk.job) > 0
 		if kernel.SetSignalMask(mask); !state.started {
 			return false
 		}
-		w.count = max(w.count, n+1)
 	}
-	wk.stage.Load(x.call, &x.shape)
-	kernel.At[driver](port.State).loadPayload(x, &wk.stage)
-	wk.ask(wk.stage.Nr, wk.stage.Args)
-	state.busy, state.announced, state.large = true, false, state.large || x.shape.Room > 4*abi.PageSize
-	x.record.Kind, x.record.Result = abi.Pending, int64(n)
+	wk.ask(wk.job.Nr, wk.job.Args)
+	w.pend(x, n)
 	return true
+}
+
+// pend answers that x is running as job n.
+func (w *workers) pend(x *exchange, n int64) {
+	w.state[n].busy, w.state[n].announced = true, false
+	x.record.Kind, x.record.Result = abi.Pending, n
 }
 
 func (wk *worker) ask(nr uintptr, args [6]uintptr) {

@@ -17,6 +17,7 @@ type Call struct {
 	MayPark bool      // the asker can wait for a job, so Pending is an acceptable answer
 	Kind    abi.Kind  // of the answer
 	More    bool      // of the answer: it is one part of a long call, and the asker must ask for the next
+	Direct  bool      // the asker can make the call on its own thread; see OwnThread
 	Args    [6]uintptr
 
 	// A read or write of more than MaxPayload bytes is one system call, and one question for each
@@ -56,6 +57,10 @@ const (
 	Waiting  = 3
 	Outgrown = ^uintptr(0)
 )
+
+// OwnThread is the Result of a Pending answer that has a Direct asker make the call itself, as stock Go
+// would. It then asks again with Collect, and the call's result as Result. This too happens only in a hole.
+const OwnThread = -1
 
 // The instructions that OpInstruction stands in for.
 const (

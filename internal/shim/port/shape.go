@@ -39,6 +39,7 @@ const (
 	Waits                        // it may take long
 	WaitsOnFD                    // it may take long if its descriptor blocks
 	Identity                     // it changes who the calling thread is
+	OnPath                       // it takes a path
 	vectored
 	message
 	plain // it is a read or a write, and the payload is all that it moves
@@ -100,6 +101,7 @@ func (s *Shape) describe(c *Call, memory *probe) {
 			}
 			continue
 		case text:
+			s.Traits |= OnPath
 			size = memory.textSize(addr)
 		case counted:
 			size *= c.Args[p.by]

@@ -19,14 +19,16 @@ import (
 // opens a hole before it says to spread, and ends it after the gathering; so no replay comes here.
 
 var repriseGrowth struct {
-	procs    int32        // how many Ps stock Go would have had
-	claims   atomic.Int64 // reasons to keep to one thread, whatever it costs
-	porter   guintptr     // while it is parked
-	outgrown bool         // from the driver's word until the porter has gathered
-	spread   bool         // the driver's latest word
-	epoll    int32        // the driver's, to sleep on
-	netpolls bool         // the runtime's own poller has been made, for its timers
-	leaving  atomic.Bool  // threads are to end
+	procs    int32                         // how many Ps stock Go would have had
+	claims   atomic.Int64                  // reasons to keep to one thread, whatever it costs
+	direct   atomic.Int64                  // calls that may be made on Go's threads, which cannot end meanwhile
+	errand   atomic.Pointer[repriseErrand] // for the porter to run
+	porter   guintptr                      // while it is parked
+	outgrown bool                          // from the driver's word until the porter has gathered
+	spread   bool                          // the driver's latest word
+	epoll    int32                         // the driver's, to sleep on
+	netpolls bool                          // the runtime's own poller has been made, for its timers
+	leaving  atomic.Bool                   // threads are to end
 }
 
 func init() {
@@ -58,6 +60,59 @@ func repriseHeedLoad(c *port.Call) {
 	}
 }
 
+// repriseBeginDirect reports whether a call may be made on the caller's thread. If so, the caller must
+// take one from repriseGrowth.direct afterwards.
+func repriseBeginDirect() bool {
+	w, mp := &repriseGrowth, acquirem()
+	direct := !repriseAlone && repriseWantsCores()
+	if direct {
+		w.direct.Add(1)
+	}
+	releasem(mp)
+	return direct
+}
+
+func repriseWantsCores() bool {
+	w := &repriseGrowth
+	return w.spread && w.claims.Load() == 0
+}
+
+// A repriseErrand is a function that must run on the process's first thread.
+type repriseErrand struct {
+	run  func()
+	done uint32
+}
+
+// repriseOnLastingThread runs f on a thread that a gathering will not end. Linux sends a child its
+// Pdeathsig when the thread that started it ends.
+//
+//go:linkname repriseOnLastingThread
+func repriseOnLastingThread(f func()) {
+	defer repriseReleaseThreads(repriseHoldThreads())
+	if repriseAlone {
+		f()
+		return
+	}
+	errand := &repriseErrand{run: f}
+	for !repriseGrowth.errand.CompareAndSwap(nil, errand) {
+		timeSleep(1e5)
+	}
+	semacquire(&errand.done)
+}
+
+// repriseHoldThreads keeps the process on one thread, or on many, whichever it is, until its result is released.
+func repriseHoldThreads() (hold *atomic.Int64) {
+	mp := acquirem()
+	if hold = &repriseGrowth.direct; repriseAlone {
+		hold = &repriseGrowth.claims
+	}
+	hold.Add(1)
+	releasem(mp)
+	return hold
+}
+
+func repriseReleaseThreads(hold *atomic.Int64) { hold.Add(-1) }
+
 // reprisePorter spreads the process, brings in its input meanwhile, and gathers it again.
 func reprisePorter() {
 	w := &repriseGrowth
@@ -69,11 +124,15 @@ func reprisePorter() {
 		if !repriseSpread() {
 			continue
 		}
-		for w.spread && w.claims.Load() == 0 {
+		for repriseWantsCores() || w.direct.Load() != 0 || !repriseGather() {
 			repriseAwaitInput()
 			systemstack(func() { reprisePoll(shim.OpPreempt, 0) })
+			if errand := w.errand.Load(); errand != nil {
+				errand.run()
+				w.errand.Store(nil)
+				semrelease(&errand.done)
+			}
 		}
-		repriseGather()
 	}
 }
 
@@ -107,6 +166,8 @@ func repriseSpread() bool {
 	repriseBack.old = 0
 	unlock(&sched.lock)
 	dolockOSThread()
+	m0.procid = uint64(gettid()) // a standby may have the first thread's place
+	repriseMaskSignal(_SIG_UNBLOCK, sigPerThreadSyscall)
 	systemstack(func() { newm(sysmon, nil, -1) })
 	newprocs = w.procs
 	return true
@@ -122,8 +183,12 @@ func repriseTwoDescriptorsFree() bool {
 
 // repriseGather ends every other thread. One that only slept could still write to Go's memory
 // after the next checkpoint, and would keep rights that the service later gave up.
-func repriseGather() {
+// It reports false if one of them is still needed.
+func repriseGather() bool {
 	defer startTheWorldGC(stopTheWorldGC(stwGOMAXPROCS))
+	if repriseGrowth.direct.Load() != 0 {
+		return false
+	}
 	repriseGrowth.leaving.Store(true)
 	for repriseDismiss() {
 		netpollBreak()
@@ -132,8 +197,10 @@ func repriseGather() {
 	repriseGrowth.leaving.Store(false)
 	repriseNow = max(repriseNow, nanotime())
 	repriseAlone, repriseFuel, debug.asyncpreemptoff = true, repriseTank, 1
+	repriseMaskSignal(_SIG_BLOCK, sigPerThreadSyscall)
 	dounlockOSThread()
 	newprocs = 1
+	return true
 }
 
 // repriseDismiss wakes the threads that sleep, and reports whether any has yet to end.
@@ -204,3 +271,9 @@ func repriseInPort() bool {
 
 // repriseMaskSignals gives a new thread the first one's mask, but lets it be preempted.
 func repriseMaskSignals() { kernel.SetSignalMask(port.AsyncSignals &^ (1 << (sigPreempt - 1))) }
+
+func repriseMaskSignal(how int32, signal int) {
+	var set sigset
+	sigaddset(&set, signal)
+	sigprocmask(how, &set, nil)
+}

@@ -3,6 +3,7 @@
 package runtime
 
 import (
+	"internal/runtime/atomic"
 	"internal/runtime/sys"
 	"unsafe"
 
@@ -116,11 +117,20 @@ func repriseIdle(until int64) {
 // repriseDeadlocked reports whether an idle process's goroutines all wait for each other. Stock Go
 // learns that as its last thread goes to sleep, which ours never does.
 func repriseDeadlocked() bool {
+	// A service may have many goroutines, and is idle often. Nearly always one of them waits for input.
+	if netpollAnyWaiters() || repriseAwaited.Load() != 0 {
+		return false
+	}
+	for i := range repriseSleepers {
+		if repriseSleepers[i].waiter != 0 {
+			return false
+		}
+	}
 	for _, gp := range allgs {
 		if readgstatus(gp) == _Gdead || isSystemGoroutine(gp, false) {
 			continue
 		}
-		if why := gp.waitreason; !why.isChanWait() && !why.isSyncWait() && why != waitReasonSelectNoCases {
+		if why := gp.waitreason; !why.isChanWait() && !why.isSyncWait() && why != waitReasonSelectNoCases && why != waitReasonCoroutine {
 			return false
 		}
 	}
@@ -184,6 +194,9 @@ type repriseJob struct {
 }
 
 var repriseJobs [shim.MaxJobs]repriseJob
+
+// repriseAwaited counts the system calls that goroutines are waiting for.
+var repriseAwaited atomic.Int32
 
 // repriseWaitersLock guards the jobs and the sleepers, in a process that has spread.
 var repriseWaitersLock mutex

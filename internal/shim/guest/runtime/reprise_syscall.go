@@ -3,6 +3,7 @@
 package runtime
 
 import (
+	"internal/runtime/syscall/linux"
 	"unsafe"
 
 	shim "reprise.dev/reprise/internal/shim/abi"
@@ -171,15 +172,56 @@ func (r *repriseRequest) ask() int64 {
 	return repriseAsk(&r.Call)
 }
 
-// await asks, and if the call blocks lets other goroutines run until it is done.
+// await asks, and if the call blocks lets other goroutines run until it is done. A job that is not
+// modelled has addresses on this stack, so the stack may neither grow nor shrink until the job ends.
 func (r *repriseRequest) await() int64 {
-	flags := r.Flags
-	if job := r.ask(); r.Kind == shim.Pending {
-		repriseJobs[job%shim.MaxJobs].await()
+	if !r.MayPark {
+		return r.ask()
+	}
+	gp, flags := getg(), r.Flags
+	gp.reprisePinned = true
+	repriseReserveStack(0)
+	r.Direct = !repriseAlone && repriseBeginDirect()
+	job := r.ask()
+	if r.Kind == shim.Pending && job == port.OwnThread {
+		r.runDirectly()
 		r.Flags = flags | shim.Collect
 		r.ask()
 	}
+	if r.Direct {
+		r.Direct = false
+		repriseGrowth.direct.Add(-1)
+	}
+	if r.Kind == shim.Pending {
+		repriseAwaited.Add(1)
+		repriseJobs[job%shim.MaxJobs].await()
+		repriseAwaited.Add(-1)
+		r.Flags = flags | shim.Collect
+		r.ask()
+	}
+	gp.reprisePinned = false
 	return r.Result
+}
+
+// repriseReserveStack grows the stack, if need be, so that its caller can park without another move.
+//
+//go:noinline
+func repriseReserveStack(i uint8) byte {
+	var frame [384]byte
+	frame[int(i)+1] = i
+	return frame[i]
+}
+
+// runDirectly makes the call as stock Go does, on this thread and outside the port.
+func (r *repriseRequest) runDirectly() {
+	r.follow()
+	a := &r.Args
+	entersyscall()
+	result, _, errno := linux.Syscall6(uintptr(r.Op), a[0], a[1], a[2], a[3], a[4], a[5])
+	exitsyscall()
+	if r.Result = int64(result); errno != 0 {
+		r.Result = -int64(errno)
+	}
 }
 
 // awaitWhole is await for a call that may be answered in parts.
@@ -279,10 +321,12 @@ func repriseFcntl(fd, cmd, arg int32) (ret, errno int32) {
 	return max(result, -1), max(-result, 0)
 }
 
+// repriseAllThreads makes a call for all threads on the caller's, and the driver sees to its own.
 func repriseAllThreads(nr, a1, a2, a3, a4, a5, a6 uintptr) (r1, r2, errno uintptr) {
-	repriseClaim()
+	if !repriseOn {
+		return linux.Syscall6(nr, a1, a2, a3, a4, a5, a6)
+	}
 	result := repriseRawSyscall(nr, a1, a2, a3, a4, a5, a6)
-	repriseDropClaim()
 	if result < 0 {
 		return ^uintptr(0), 0, uintptr(-result)
 	}

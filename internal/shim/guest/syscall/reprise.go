@@ -43,3 +43,17 @@ func repriseGettimeofday(tv *Timeval) Errno {
 }
 
 func repriseStockGettimeofday(tv *Timeval) Errno
+
+//go:linkname repriseOnLastingThread runtime.repriseOnLastingThread
+func repriseOnLastingThread(f func())
+
+// repriseForkAndExec stands in for forkAndExecInChild.
+func repriseForkAndExec(argv0 *byte, argv, envv []*byte, chroot, dir *byte, attr *ProcAttr, sys *SysProcAttr, pipe int) (int, Errno) {
+	if !repriseOn || sys.Pdeathsig == 0 {
+		return forkAndExecInChild(argv0, argv, envv, chroot, dir, attr, sys, pipe)
+	}
+	var pid int
+	var err Errno
+	repriseOnLastingThread(func() { pid, err = forkAndExecInChild(argv0, argv, envv, chroot, dir, attr, sys, pipe) })
+	return pid, err
+}

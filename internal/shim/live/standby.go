@@ -1,0 +1,184 @@
+package live
+
+import (
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/port"
+)
+
+// Most calls on files are quick, and a trip to a worker would cost many times the call. So the thread
+// that runs Go makes them itself, while a standby thread watches. If one blocks, the standby takes over
+// the driver's stack and runs Go from there on, and the call becomes a job like any other. Go's memory
+// sees only a Pending answer, so a false alarm on a busy machine costs two events and no hole.
+//
+// The process's first thread takes its place back when its call returns, since /proc/self and signals
+// go by that thread.
+type standby struct {
+	relay   kernel.Relay
+	asleep  uint64 // 1 while the standby must be woken for the next call
+	retired uint64 // 1 once it must end
+	ready   bool   // it has been started, and has neither taken over nor been retired
+
+	away     bool  // the first thread is blocked, or waits to have its place back
+	awayJob  int64 // its call, or -1 once that is collected
+	forGood  bool  // it has missed too many changes of identity to return
+	isParent bool  // the thread that runs Go in its place has started a child
+	missed   int
+	changes  [16]int64 // jobs whose stages hold the changes of identity that it has missed
+
+	thread kernel.Thread
+}
+
+const (
+	// standbyPeriod is the time between looks, in µs. A call that is seen twice is taken to be blocked.
+	standbyPeriod = 600
+	// standbyLooks is how many looks in a row find no call before the standby sleeps.
+	standbyLooks = 2
+)
+
+// runGuarded answers a call that is usually quick, and lets other goroutines run if it is not.
+func (d *driver) runGuarded(x *exchange) {
+	if !d.guard(x) {
+		d.run(x)
+	}
+}
+
+// guard is runGuarded, but reports false and does nothing if the asker cannot wait for a job.
+func (d *driver) guard(x *exchange) bool {
+	s, w := &d.standby, &d.workers
+	switch {
+	case !x.call.MayPark || !d.begun:
+		return false
+	case x.call.Direct:
+		x.record.Kind, x.record.Result = abi.Pending, port.OwnThread
+		return true
+	case d.outgrown: // the asker may be any of Go's threads, and no other can stand in for that
+		return x.shape.Traits&port.Modelled != 0 && d.offload(x)
+	}
+	n, ok := w.load(x, d.poller.bell)
+	if !ok || !s.start() {
+		return false
+	}
+	wk := workerAt(n)
+	kernel.Swap(&s.relay.Phase, s.relay.Phase, s.relay.Phase+1)
+	if kernel.Swap(&s.asleep, 1, 0) {
+		kernel.Wake(&s.asleep)
+	}
+	if s.relay.Run(&wk.job, s.afterwards()) {
+		if x.record.Result = wk.job.Result; !w.state[n].unmodelled {
+			d.took(x, &wk.stage, wk.job.Result)
+		}
+		return true
+	}
+
+	if !s.away {
+		s.away, s.awayJob = true, n
+	}
+	s.ready, s.isParent = false, false
+	d.clock.read()
+	w.pend(x, n)
+	x.record.Flags |= abi.Late
+	return true
+}
+
+// afterwards is what the thread that runs Go does once another has its place.
+func (s *standby) afterwards() kernel.Afterwards {
+	switch {
+	case !s.away:
+		return kernel.AwaitReturn
+	case s.isParent:
+		return kernel.SleepForEver
+	}
+	return kernel.EndThread
+}
+
+// start reports whether there is a standby.
+func (s *standby) start() bool {
+	if s.ready {
+		return true
+	}
+	for s.thread.Running() {
+		kernel.Sleep(20) // the last one is ending
+	}
+	s.asleep, s.retired = 0, 0
+	s.ready = s.thread.StartSharingFiles(standBy)
+	return s.ready
+}
+
+// retire ends the standby, whose identity is out of date.
+func (s *standby) retire() {
+	if s.ready {
+		s.ready = false
+		kernel.Swap(&s.retired, 0, 1)
+		kernel.Swap(&s.asleep, 1, 0)
+		kernel.Wake(&s.asleep)
+	}
+}
+
+// standBy is the life of a standby, until it takes over.
+func standBy() {
+	d := kernel.At[driver](port.State)
+	s := &d.standby
+	mask := kernel.SetSignalMask(^uint64(0))
+	for last, quiet := uint64(1), 0; kernel.Load(&s.retired) == 0; {
+		phase := kernel.Load(&s.relay.Phase)
+		if phase == last && phase%4 == 2 && kernel.Swap(&s.relay.Phase, phase, phase+2) {
+			s.thread.Release()
+			stack := [3]uintptr{port.SignalStack, 0, port.SignalStackSize}
+			kernel.Call3(kernel.SysSigaltstack, kernel.Addr(&stack), 0, 0)
+			kernel.SetSignalMask(mask)
+			s.relay.TakeOver(d.setup.TLS)
+		}
+		if quiet++; phase != last || phase%4 != 0 {
+			quiet = 0
+		}
+		last = phase
+		if quiet < standbyLooks {
+			kernel.Sleep(standbyPeriod)
+			continue
+		}
+		kernel.Swap(&s.asleep, 0, 1)
+		if kernel.Load(&s.relay.Phase) == phase && kernel.Load(&s.retired) == 0 {
+			kernel.Await(&s.asleep, 1)
+		}
+	}
+}
+
+// handBack continues on the process's first thread, if that is away and its call has returned.
+func (d *driver) handBack() {
+	s := &d.standby
+	if !s.away || s.forGood || d.outgrown || s.awayJob >= 0 && kernel.Load(&workerAt(s.awayJob).job.State) != kernel.JobDone {
+		return
+	}
+	s.relay.HandBack(s.afterwards())
+	s.away, s.isParent = false, false
+	for _, n := range s.changes[:s.missed] {
+		workerAt(n).stage.Run()
+		d.workers.state[n].busy = false
+	}
+	s.missed = 0
+}
+
+// changedIdentity follows a call that has changed the rights of the thread that runs Go. Linux keeps
+// them for each thread, and no other may go on with rights that the service has given up.
+func (d *driver) changedIdentity(x *exchange) {
+	s, w := &d.standby, &d.workers
+	w.retire()
+	s.retire()
+	d.abandonCopier()
+	if !s.away || s.forGood || x.record.Result < 0 {
+		return
+	}
+	n, ok := w.load(x, d.poller.bell)
+	if s.forGood = !ok || s.missed == len(s.changes); !s.forGood {
+		w.state[n].busy, w.state[n].announced = true, true
+		s.changes[s.missed] = n
+		s.missed++
+	}
+}
+
+// lingers reports whether closing a socket waits for its bytes to leave.
+func lingers(fd int32) bool {
+	const soLinger = 13
+	return kernel.Option(int64(fd), kernel.SolSocket, soLinger) > 0
+}

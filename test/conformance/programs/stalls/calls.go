@@ -1,0 +1,245 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"iter"
+	"net"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	. "example.com/programs/program"
+	"golang.org/x/sys/unix"
+)
+
+// onceBlocked waits until another thread is in a system call, and then calls release on another goroutine.
+func onceBlocked(call int, release func()) {
+	go func() {
+		for threadsIn(call) == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		release()
+	}()
+}
+
+func threadsIn(call int) (n int) {
+	for _, task := range Must(os.ReadDir("/proc/self/task")) {
+		state, _ := os.ReadFile("/proc/self/task/" + task.Name() + "/syscall") // it may have ended
+		if strings.HasPrefix(string(state), fmt.Sprint(call, " ")) {
+			n++
+		}
+	}
+	return n
+}
+
+// makeBlocking does to a socket what reading one of its options by way of File does.
+func makeBlocking(socket interface{ File() (*os.File, error) }) {
+	file := Must(socket.File())
+	Check(syscall.SetNonblock(int(file.Fd()), false))
+	Check(file.Close())
+}
+
+// bareSocket is one that package net knows nothing of, and so is never tagged.
+func bareSocket() int { return Must(syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)) }
+
+func dial(fd int, listener net.Listener) {
+	Check(syscall.Connect(fd, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}, Port: listener.Addr().(*net.TCPAddr).Port}))
+}
+
+func blockingAccept() {
+	listener := Must(net.Listen("tcp4", "127.0.0.1:0"))
+	makeBlocking(listener.(*net.TCPListener))
+	onceBlocked(unix.SYS_ACCEPT4, func() { dial(bareSocket(), listener) })
+	Check(Must(listener.Accept()).Close())
+	fmt.Println("done")
+}
+
+func blockingRead() {
+	listener, client := Must(net.Listen("tcp4", "127.0.0.1:0")), bareSocket()
+	dial(client, listener)
+	conn := Must(listener.Accept())
+	makeBlocking(conn.(*net.TCPConn))
+	time.AfterFunc(10*time.Millisecond, func() { Must(syscall.Write(client, []byte("done\n"))) })
+	Must(io.CopyN(os.Stdout, conn, 5))
+}
+
+// leased makes a file whose next open waits until it is released, as though its server were slow.
+func leased(name string) (awaitOpen, release func()) {
+	Check(os.WriteFile(name, []byte(name), 0o644))
+	file := Must(os.OpenFile(name, os.O_RDWR, 0))
+	// A checkpoint may hold the descriptor that wrote the file for a moment more.
+	for _, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK); err != nil; _, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK) {
+		Assert(err == syscall.EAGAIN, "%v", err)
+	}
+	awaitOpen = func() {
+		for Must(unix.FcntlInt(file.Fd(), unix.F_GETLEASE, 0)) == unix.F_WRLCK {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	return awaitOpen, func() { Check(file.Close()) }
+}
+
+// slowOpen reads a file on which the test holds a lease until this process has printed.
+func slowOpen() {
+	onceBlocked(unix.SYS_OPENAT, func() { fmt.Println("other goroutines run") })
+	text := Must(os.ReadFile("leased"))
+	fmt.Printf("%s", text)
+}
+
+// slowOpensAndAnotherUser has three opens wait at once, and changes user meanwhile. Afterwards every
+// thread must have that user, the first above all.
+func slowOpensAndAnotherUser() {
+	var readers sync.WaitGroup
+	var releases []func()
+	for _, name := range []string{"a", "b", "c"} {
+		awaitOpen, release := leased(name)
+		readers.Go(func() { Assert(string(Must(os.ReadFile(name))) == name, "%s has other contents", name) })
+		awaitOpen()
+		releases = append(releases, release)
+	}
+	group := os.Getegid()
+	if os.Geteuid() == 0 {
+		group = 4242
+	}
+	Check(syscall.Setegid(group))
+	for _, release := range releases {
+		release()
+	}
+	readers.Wait()
+	status := string(Must(os.ReadFile("/proc/self/status")))
+	Assert(strings.Contains(status, fmt.Sprintf("Gid:\t%d\t%d\t", os.Getgid(), group)), "the first thread has its old group:\n%s", status)
+	Assert(os.Getegid() == group, "the group is %d", os.Getegid())
+	fmt.Println("done")
+}
+
+func lingeringClose() {
+	peer := bareSocket()
+	Check(syscall.SetsockoptInt(peer, syscall.SOL_SOCKET, syscall.SO_RCVBUF, 4096))
+	Check(syscall.Bind(peer, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
+	Check(syscall.Listen(peer, 1))
+	port := Must(syscall.Getsockname(peer)).(*syscall.SockaddrInet4).Port
+	conn := Must(net.DialTCP("tcp", nil, &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port}))
+	Check(conn.SetLinger(3600))
+	Must(conn.Write(make([]byte, 32<<10)))
+	time.AfterFunc(10*time.Millisecond, func() {
+		accepted, _, err := syscall.Accept(peer)
+		Check(err)
+		Must(io.Copy(io.Discard, os.NewFile(uintptr(accepted), "peer")))
+	})
+	Check(conn.Close())
+	fmt.Println("done")
+}
+
+// unmodelledWait has the kernel write to the waiting goroutine's stack, after collections that would shrink it.
+func unmodelledWait() {
+	queue, _, errno := syscall.Syscall(unix.SYS_MSGGET, unix.IPC_PRIVATE, 0o600, 0)
+	Assert(errno == 0, "%v", errno)
+	defer syscall.Syscall(unix.SYS_MSGCTL, queue, unix.IPC_RMID, 0)
+	onceBlocked(unix.SYS_MSGRCV, func() {
+		for range 4 {
+			runtime.GC()
+		}
+		sent := [2]int64{1, 42}
+		syscall.Syscall6(unix.SYS_MSGSND, queue, uintptr(unsafe.Pointer(&sent)), 8, 0, 0, 0)
+	})
+	deepen(1000)
+	var got [2]int64
+	_, _, errno = syscall.Syscall6(unix.SYS_MSGRCV, queue, uintptr(unsafe.Pointer(&got)), 8, 0, 0, 0)
+	Assert(errno == 0 && got[1] == 42, "received %v: %v", got, errno)
+	fmt.Println("done")
+}
+
+func deepen(n int) int {
+	if n == 0 {
+		return 0
+	}
+	return deepen(n-1) + 1
+}
+
+func lock() *os.File {
+	file := Must(os.OpenFile("lock", os.O_RDONLY|os.O_CREATE, 0o600))
+	Check(syscall.Flock(int(file.Fd()), syscall.LOCK_EX))
+	return file
+}
+
+func manyWaits() {
+	const waits = 1100
+	held := lock()
+	var asking atomic.Int32
+	Together(waits, func(int) {
+		file := Must(os.Open("lock"))
+		if asking.Add(1) == waits {
+			time.AfterFunc(10*time.Millisecond, func() { Check(held.Close()) })
+		}
+		Check(syscall.Flock(int(file.Fd()), syscall.LOCK_SH))
+	})
+	fmt.Println("done")
+}
+
+func waitAfterManyIdentities() {
+	held := lock()
+	for range 1100 {
+		Check(syscall.Seteuid(os.Geteuid()))
+		Check(syscall.Flock(int(held.Fd()), syscall.LOCK_EX))
+	}
+	onceBlocked(unix.SYS_FLOCK, func() { Check(held.Close()) })
+	lock()
+	fmt.Println("done")
+}
+
+var outOfTime atomic.Bool
+
+func eachChoice(depth int, try func(int)) {
+	try(depth - 1)
+	try(depth - 1)
+}
+
+func search(depth int) {
+	if depth > 0 && !outOfTime.Load() {
+		eachChoice(depth, search)
+	}
+}
+
+func indirectRecursion() {
+	time.AfterFunc(20*time.Millisecond, func() { outOfTime.Store(true) })
+	search(60)
+	fmt.Println("done")
+}
+
+func deadlockInPull() {
+	next, _ := iter.Pull(func(func(int) bool) { select {} })
+	next()
+}
+
+// childrenWithPdeathsig starts children while it has several cores, until it has lost those three times.
+func childrenWithPdeathsig() {
+	var children []*exec.Cmd
+	var inputs []io.Closer
+	for gatherings := 0; gatherings < 3; gatherings++ {
+		for runtime.GOMAXPROCS(0) == 1 {
+			time.Sleep(time.Millisecond)
+		}
+		for range 3 {
+			child := exec.Command("cat")
+			child.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+			inputs = append(inputs, Must(child.StdinPipe()))
+			Check(child.Start())
+			children = append(children, child)
+		}
+		for runtime.GOMAXPROCS(0) > 1 {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	for i, child := range children {
+		Check(inputs[i].Close())
+		Check(child.Wait())
+	}
+	fmt.Println("done")
+}

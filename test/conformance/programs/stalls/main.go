@@ -1,0 +1,28 @@
+// Stalls holds programs in which one goroutine blocks or computes until another has run. If the first
+// holds up the second, the program never ends; so none of them depends on how long anything takes.
+package main
+
+import (
+	"flag"
+	"time"
+)
+
+var programs = map[string]func(){
+	"accept":    blockingAccept,
+	"read":      blockingRead,
+	"lease":     slowOpen,
+	"leases":    slowOpensAndAnotherUser,
+	"linger":    lingeringClose,
+	"semaphore": unmodelledWait,
+	"locks":     manyWaits,
+	"users":     waitAfterManyIdentities,
+	"recursion": indirectRecursion,
+	"pull":      deadlockInPull,
+	"children":  childrenWithPdeathsig,
+}
+
+func main() {
+	flag.Duration("for", time.Hour, "not used: each program ends by itself")
+	flag.Parse()
+	programs[flag.Arg(0)]()
+}
