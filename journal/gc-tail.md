@@ -50,7 +50,7 @@ Beside two hogs, the baseline added 0.8 to 0.9 ms at p99, and the lanes add none
 
 An assist is the collector's only defence against a heap without bound, so it cannot simply go. Instead a cycle starts with at least an eighth of the room between the live heap and its goal
 still free, and the front lane is excused until half of that is used. After that everyone pays at Go's own rate, in slices. The goal is unchanged, so `GOGC` and
-`GOMEMLIMIT` mean what they did; `TestLanes` allocates twenty times the live heap on a thread that is never idle, and checks its size. (It first held the heap's arenas to three times the live heap. Stock Go on one thread fails that in 4 runs of 16, so it now holds the objects to it. That came to 2.77 to 2.97 in 72 runs, and the spread was all from the one cycle that began while the live heap was still being built. With a collection in between it is 2.78 every time, as in stock Go; a runtime that excuses every assist reaches 20.) In one traced run with 1 GB, the cycle under load
+`GOMEMLIMIT` mean what they did (while Go's limiter is on, that takes [two more rules](bugs/L18-heap-outruns-limit.md)); `TestLanes` allocates twenty times the live heap on a thread that is never idle, and checks its size. (It first held the heap's arenas to three times the live heap. Stock Go on one thread fails that in 4 runs of 16, so it now holds the objects to it. That came to 2.77 to 2.97 in 72 runs, and the spread was all from the one cycle that began while the live heap was still being built. With a collection in between it is 2.78 every time, as in stock Go; a runtime that excuses every assist reaches 20.) In one traced run with 1 GB, the cycle under load
 marked for 309 ms of idle time, with no assists.
 
 The cost is up to a seventh more cycles, by arithmetic. It did not show in the CPU of a small service, and was not measured for a large one.

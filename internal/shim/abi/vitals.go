@@ -63,6 +63,7 @@ const (
 	Cramped
 	Untracked
 	Restless
+	Limited
 )
 
 func (p PutOff) String() string {
@@ -75,6 +76,8 @@ func (p PutOff) String() string {
 		return "it is too large to fork in time, and may not track its writes; allow userfaultfd (Linux 6.7), or set " + EnvPause
 	case Restless:
 		return "its memory is too large, or changes too fast, to be caught in time; if that lasts, set " + EnvPause
+	case Limited:
+		return "its image would not fit within its cgroup's memory limit; allow it three times its size"
 	}
 	return ""
 }

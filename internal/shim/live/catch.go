@@ -18,7 +18,10 @@ func (d *driver) startCopier(began int64) {
 	k.misses, k.resume = 0, 0
 	ring().User = uint64(kernel.User())
 	stood := d.standBack()
-	k.copying = c.thread.Start(copyAhead)
+	*heldByHelper() = 1
+	if k.copying = c.thread.Start(copyAhead); !k.copying {
+		*heldByHelper() = 0
+	}
 	stepForward(stood)
 	d.stalled(abi.ByCopier, began)
 }
@@ -31,6 +34,7 @@ func (d *driver) tendCopier(call *port.Call, idleUntil int64) {
 	if remaps := d.remaps(); remaps != c.remaps {
 		kernel.Swap(&c.remaps, c.remaps, remaps)
 	}
+	d.watchGrowth()
 	switch state := kernel.Load(&c.state); state {
 	case parked:
 		switch {

@@ -35,6 +35,10 @@ type checkpoints struct {
 	thwarted bool  // the last could not keep up, or could not write
 	misses   int64 // how often this one has parked in vain
 	resume   int64 // if not 0, when it goes on, by the monotonic clock
+	largest  int64 // if not 0, the size at which the process and its copy would come near a cgroup's limit
+	sizedAt  int64
+
+	swept int32 // if not 0, the next descriptor that the sweep before a checkpoint will describe
 }
 
 const (
@@ -75,6 +79,12 @@ func (d *driver) keepCheckpoints(c *port.Call, idleUntil int64) {
 	}
 	now := max(d.clock.fleet(), d.log.time)
 	if k.copying || k.writer != 0 || d.outgrown || now < d.nextCheckpoint() {
+		k.swept = 0
+		return
+	}
+	if k.unshared > 0 {
+		k.swept = 0
+	} else if k.taken && !d.sweep(c) {
 		return
 	}
 	k.retry = now + min(host().Epoch/4, 1e6)
@@ -88,6 +98,8 @@ func (d *driver) keepCheckpoints(c *port.Call, idleUntil int64) {
 		d.putOff(abi.Backlogged)
 	case size > large && !d.hasRoomFor(size):
 		d.putOff(abi.Cramped)
+	case !d.fitsItsLimit(size):
+		d.putOff(abi.Limited)
 	case (k.thwarted || d.log.lost || !k.safe) && d.forkable(size):
 		d.forkCheckpoint(c, size, began)
 	case k.tracked:
@@ -166,6 +178,8 @@ func (d *driver) untilCheckpoint() int64 {
 	switch k := &d.checkpoints; {
 	case k.writer != 0:
 		return writerPoll
+	case k.swept != 0:
+		return 0
 	case k.copying && k.resume > d.clock.mono:
 		return k.resume - d.clock.mono
 	case k.copying:

@@ -3,6 +3,7 @@ package live
 import (
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/port"
 )
 
 // descriptors lists what is open, for a Checkpoint's Data. Sockets are told from memory, since
@@ -14,11 +15,40 @@ func (d *driver) descriptors() []byte {
 			entry := s.descriptor(fd)
 			n += abi.PutDescriptor(d.data[n:], &entry, s.local.bytes[:s.local.size], s.target.bytes[:s.target.size])
 		} else if s == nil && d.files[fd].open {
-			entry := fileDescriptor(fd)
-			n += abi.PutDescriptor(d.data[n:], &entry, nil, nil)
+			if fd < fewFiles || !d.files[fd].described {
+				d.describe(fd)
+			}
+			n += abi.PutDescriptor(d.data[n:], &d.descriptions[fd], nil, nil)
 		}
 	}
 	return d.data[:n]
+}
+
+// Describing a file takes three system calls. The lowest descriptors are described while the process
+// stands still, and so is any that it has used since the sweep.
+const fewFiles = 128
+
+// sweep describes the other files ahead of a checkpoint, a few at each look for input. It reports
+// whether it has finished.
+func (d *driver) sweep(c *port.Call) bool {
+	const perLook = 64
+	k := &d.checkpoints
+	k.swept = max(k.swept, fewFiles)
+	for n := 0; k.swept <= d.highest; k.swept++ {
+		if f := &d.files[k.swept]; !f.open || f.socket != 0 {
+			continue
+		}
+		if n++; n > perLook || c.Op != abi.OpWait && c.Op != abi.OpPreempt {
+			return false
+		}
+		d.describe(k.swept)
+	}
+	k.swept = 0
+	return true
+}
+
+func (d *driver) describe(fd int32) {
+	d.descriptions[fd], d.files[fd].described = fileDescriptor(fd), true
 }
 
 func (s *socket) descriptor(fd int32) abi.Descriptor {

@@ -39,9 +39,12 @@ func (d *driver) forkCheckpoint(c *port.Call, size, began int64) {
 // forkWriter starts a child that has no exit signal, so the service's own SIGCHLD and wait never see it.
 func (d *driver) forkWriter(fd int64, seq uint64) {
 	stood := d.standBack()
+	*heldByHelper() = 1
 	pid := kernel.Call3(kernel.SysClone, 0, 0, 0)
 	if pid == 0 {
 		d.writeImage(fd, seq)
+	} else if pid < 0 {
+		*heldByHelper() = 0
 	}
 	stepForward(stood)
 	d.checkpoints.writer, d.checkpoints.askedAt = max(pid, 0), d.clock.mono
@@ -95,6 +98,30 @@ func closeAllBut(kept ...int64) {
 		}
 		from = to + 1
 	}
+	*heldByHelper() = 0
+}
+
+// heldByHelper is not 0 while a copier or a writer has a copy of each of the process's descriptors.
+// It is in memory that a fork shares.
+func heldByHelper() *uint64 { return kernel.At[uint64](sharedAt) }
+
+// awaitRelease comes before the process closes a descriptor or exits. Otherwise a port would stay in use,
+// or a file locked, until the helper got a core. The wait gives the helper this thread's.
+func awaitRelease() {
+	const patience, poll = 2_000_000, 20 // in µs; the helper may have been killed or stopped
+	if kernel.Load(heldByHelper()) == 0 {
+		return
+	}
+	end := kernel.Now(0, kernel.ClockMonotonic)/1000 + patience
+	for kernel.Load(heldByHelper()) != 0 && kernel.Now(0, kernel.ClockMonotonic)/1000 < end {
+		kernel.Sleep(poll)
+	}
+	*heldByHelper() = 0
+}
+
+func mapShared() bool {
+	const prot, flags = kernel.ProtRead | kernel.ProtWrite, kernel.MapShared | kernel.MapAnonymous | kernel.MapFixed
+	return kernel.Call(kernel.SysMmap, sharedAt, abi.PageSize, prot, flags, ^uintptr(0), 0) == sharedAt
 }
 
 // standBack makes this a thread that never takes a core from another by waking, unless its operator

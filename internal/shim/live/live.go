@@ -19,6 +19,7 @@ import (
 // a fork, which keeps the checkpoint's pause independent of these.
 const (
 	hostAt     = abi.DriverBase + 1<<30
+	sharedAt   = hostAt + 1<<20
 	ringAt     = abi.DriverBase + 1<<32
 	copierAt   = abi.DriverBase + 1<<31
 	workersAt  = abi.DriverBase + 1<<40
@@ -38,19 +39,20 @@ type driver struct {
 	binary    kernel.Text // the name of the binary's copy
 	born      int64       // when the log began, by the monotonic clock
 
-	clock       clock
-	log         log
-	checkpoints checkpoints
-	poller      poller
-	workers     workers
-	longCalls   longCalls
-	standby     standby
-	sockets     sockets
-	buffers     buffers
-	faults      faults
-	load        strain.Gauge
-	files       [maxFiles]file
-	highest     int32 // no higher descriptor has been open
+	clock        clock
+	log          log
+	checkpoints  checkpoints
+	poller       poller
+	workers      workers
+	longCalls    longCalls
+	standby      standby
+	sockets      sockets
+	buffers      buffers
+	faults       faults
+	load         strain.Gauge
+	files        [maxFiles]file
+	descriptions [maxFiles]abi.Descriptor // of those that are not sockets; see sweep
+	highest      int32                    // no higher descriptor has been open
 
 	stage  port.Stage
 	pieces [abi.MaxData - port.MaxPayload - abi.PieceOverhead]byte

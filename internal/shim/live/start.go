@@ -30,7 +30,7 @@ func (d *driver) open(setup *port.Setup) int64 {
 	case why != "":
 	case kernel.Limit(kernel.LimitFileSize) < abi.RingHeader+host().RingSize:
 		why = "the limit on the size of its files (LimitFSIZE) is less than a ring"
-	case !mapAside(copierAt, copierSize) ||
+	case !mapAside(copierAt, copierSize) || !mapShared() ||
 		!mapAside(buffersAt, maxBuffers*bufferSize) || !mapAside(controlsAt, maxSockets*abi.PageSize):
 		why = "there is not enough address space"
 	case !d.poller.open() || !d.alive.open():
@@ -116,6 +116,7 @@ func (d *driver) exit(x *exchange) {
 	x.record.Kind, x.record.Result = abi.Exit, code
 	d.record(x)
 	d.awaitCopier()
+	awaitRelease()
 	die(code)
 }
 

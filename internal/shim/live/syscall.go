@@ -10,11 +10,12 @@ const maxFiles = 1 << 20
 
 // A file is what the driver has learnt about one descriptor.
 type file struct {
-	socket uint16 // its number among the sockets, or 0
-	open   bool
-	manner manner
-	failed bool // a write that was recorded as done was not, so the next must tell the truth
-	whence whence
+	socket    uint16 // its number among the sockets, or 0
+	open      bool
+	manner    manner
+	failed    bool // a write that was recorded as done was not, so the next must tell the truth
+	whence    whence
+	described bool // the driver's description of it is from after the last call on it
 }
 
 // A manner says whether reading or writing a descriptor may take long.
@@ -59,6 +60,9 @@ func (d *driver) syscall(x *exchange) {
 	if c.Done > 0 || x.shape.Long {
 		x.long = d.longCalls.find(c.Asker)
 	}
+	if uint32(r.FD) < maxFiles {
+		d.files[r.FD].described = false
+	}
 	switch {
 	case c.Flags&abi.Collect != 0:
 		d.collect(x)
@@ -89,6 +93,13 @@ func (d *driver) syscall(x *exchange) {
 		}
 	case kernel.SysDup, kernel.SysDup2, kernel.SysDup3, kernel.SysFcntl:
 		d.duplicate(x)
+	case sysMlockall:
+		// The kernel would fill all that the shim has reserved. This way each page is locked once it exists.
+		const currentOrFuture, onFault = 3, 4
+		if d.stage.Args[0]&currentOrFuture != 0 {
+			d.stage.Args[0] |= onFault
+		}
+		d.run(x)
 	case kernel.SysSocket:
 		d.newSocket(x)
 	case kernel.SysEpollCreate, kernel.SysEpollCreate1:
@@ -303,7 +314,7 @@ func lasts(c *port.Call) bool {
 	return false
 }
 
-const sysShmat, sysShmdt = 30, 67
+const sysShmat, sysShmdt, sysMlockall = 30, 67, 151
 
 // mayBlock reports false for the unmodelled calls that must return to the driver on the thread that made them.
 func mayBlock(op abi.Op) bool {
@@ -348,6 +359,7 @@ func (d *driver) forget(fd int32) {
 	if uint32(fd) >= maxFiles {
 		return
 	}
+	awaitRelease()
 	if s := d.socketOf(fd); s != nil {
 		d.closeSocket(s, fd)
 	}

@@ -17,6 +17,7 @@ func repriseMarker(pp *p) *g {
 		gcController.removeIdleMarkWorker()
 		return nil
 	}
+	repriseBack.unmarked = 0
 	pp.gcMarkWorkerMode = gcMarkWorkerIdleMode
 	gp := node.gp.ptr()
 	trace := traceAcquire()
@@ -64,6 +65,17 @@ func repriseExcused(gp *g) bool {
 	}
 	gp.gcAssistBytes = 4 << 10
 	return true
+}
+
+// repriseFarOverGoal reports whether assists must go on although Go's limiter would stop them. On one
+// stock thread the marker keeps goroutines waiting for 10 ms at a time, which slows allocation; here it
+// does not. The margin leaves a service whose live heap is over its limit room to make progress.
+func repriseFarOverGoal() bool {
+	if !repriseAlone {
+		return false
+	}
+	goal := gcController.heapGoal()
+	return gcController.heapLive.Load() > goal+goal/4
 }
 
 // repriseLeastAssist is the least marking that a goroutine in debt does, in bytes.

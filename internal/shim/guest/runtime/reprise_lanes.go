@@ -17,10 +17,11 @@ const (
 )
 
 var repriseBack struct {
-	queue   gQueue
-	old     int32 // how many of those are old
-	starved int   // slices that have ended since it last had the thread
-	marked  bool  // the marker had the last turn
+	queue    gQueue
+	old      int32 // how many of those are old
+	starved  int   // slices that have ended since it last had the thread
+	unmarked int   // and since the marker did
+	marked   bool  // the marker had the last turn
 }
 
 // repriseSetBack is told of a goroutine that has yielded or been preempted. It reports whether it
@@ -42,6 +43,12 @@ func repriseSetBack(gp *g) bool {
 
 // repriseOverdue is the back lane's next goroutine, if its share is due.
 func repriseOverdue(pp *p) *g {
+	// Go's limiter stops all assists and counts on the marker, which must then have every other slice.
+	if repriseAlone && repriseBack.unmarked > 1 && gcCPULimiter.limiting() {
+		if gp := repriseMarker(pp); gp != nil {
+			return gp
+		}
+	}
 	if !repriseAlone || repriseBack.starved < repriseBackShare {
 		return nil
 	}
@@ -73,6 +80,7 @@ func repriseWaiting(pp *p) uintptr {
 // keep waking each other would otherwise never let a third in.
 func repriseEndSlice(pp *p) {
 	repriseBack.starved++
+	repriseBack.unmarked++
 	if gp := pp.runnext.ptr(); gp != nil {
 		pp.runnext = 0
 		runqput(pp, gp, false)

@@ -330,7 +330,7 @@ func repriseAllThreads(nr, a1, a2, a3, a4, a5, a6 uintptr) (r1, r2, errno uintpt
 	if result < 0 {
 		return ^uintptr(0), 0, uintptr(-result)
 	}
-	return uintptr(result), 0, 0
+	return uintptr(result), a3, 0 // the kernel leaves DX as it was
 }
 
 // repriseInstruction asks what an instruction that depends on the machine would put in

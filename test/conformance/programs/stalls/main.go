@@ -1,5 +1,6 @@
 // Stalls holds programs in which one goroutine blocks or computes until another has run. If the first
 // holds up the second, the program never ends; so none of them depends on how long anything takes.
+// Others use much of something: memory, files or goroutines.
 package main
 
 import (
@@ -19,6 +20,12 @@ var programs = map[string]func(){
 	"recursion": indirectRecursion,
 	"pull":      deadlockInPull,
 	"children":  childrenWithPdeathsig,
+
+	"mlockall":   lockMemory,
+	"reopen":     reopen,
+	"files":      manyFiles,
+	"goroutines": manyGoroutines,
+	"limit":      withinLimit,
 }
 
 func main() {

@@ -1,0 +1,9 @@
+# L19: open files lengthen a checkpoint's stop
+
+State: fixed
+
+**How it showed.** With 15,000 open files, every try at a checkpoint stopped the process for over 4 ms.
+**Cause.** A checkpoint describes each file for reruns, by three system calls, and made them all while the process stood still.
+**Fix.** Files above descriptor 127 are described beforehand, 64 at each look for input. The stop describes the low descriptors, and those that were used since.
+**Test.** `TestManyFilesAreDescribedWhileTheProcessRuns` in `test/conformance`
+**Cost.** The size of a high-numbered file that the process is not using is from shortly before the checkpoint. The stop still copies 52 bytes for each file. Reasoned.

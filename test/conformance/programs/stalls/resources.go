@@ -1,0 +1,138 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	. "example.com/programs/program"
+	"golang.org/x/sys/unix"
+)
+
+// lockMemory prints how many MB are resident after mlockall.
+func lockMemory() {
+	Check(syscall.Mlockall(syscall.MCL_CURRENT | syscall.MCL_FUTURE))
+	var pages [2]int
+	Must(fmt.Sscan(string(Must(os.ReadFile("/proc/self/statm"))), &pages[0], &pages[1]))
+	fmt.Println(pages[1] >> 8)
+}
+
+var sink int
+
+func compute(steps int) {
+	for i := range steps {
+		sink += i
+	}
+}
+
+// reopen closes a listener and a locked file and opens them again, until it is killed. It keeps to one core
+// and never sleeps, so a checkpoint's helper is late to run.
+func reopen() {
+	var cores unix.CPUSet
+	Check(unix.SchedGetaffinity(0, &cores))
+	for core := os.Getpid() % cores.Count(); cores.Count() > 1; core = (core + 1) % 1024 {
+		cores.Clear(core)
+	}
+	Check(unix.SchedSetaffinity(0, &cores))
+	fmt.Println("running")
+	for {
+		listener := Must(net.Listen("unix", fmt.Sprint("@reopen-", os.Getpid())))
+		file := Must(os.OpenFile("lock", os.O_RDONLY|os.O_CREATE, 0o600))
+		Check(syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB))
+		compute(500_000)
+		Check(file.Close())
+		Check(listener.Close())
+	}
+}
+
+// manyFiles has 3,000 descriptors of one file, and appends to it through the last until it is killed.
+func manyFiles() {
+	var files []*os.File
+	for range 3000 {
+		files = append(files, Must(os.OpenFile("segment", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)))
+	}
+	fmt.Println("running")
+	for {
+		Must(files[len(files)-1].WriteString("."))
+		compute(20_000)
+	}
+}
+
+// cpuOfWaits is the CPU time of many short waits, made by the newest goroutine.
+func cpuOfWaits() time.Duration {
+	used := func() time.Duration {
+		var t unix.Timespec
+		Check(unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &t))
+		return time.Duration(t.Nano())
+	}
+	before := used()
+	Together(1, func(int) {
+		for range 2000 {
+			_ = syscall.Nanosleep(&syscall.Timespec{Nsec: 1}, nil) // a signal may cut it short
+		}
+	})
+	return used() - before
+}
+
+func manyGoroutines() {
+	debug.SetGCPercent(-1)
+	few, never := cpuOfWaits(), make(chan bool)
+	var blocked atomic.Int32
+	const many = 100_000
+	for range many {
+		go func() {
+			blocked.Add(1)
+			<-never
+		}()
+	}
+	for blocked.Load() < many {
+		runtime.Gosched()
+	}
+	crowded := cpuOfWaits()
+	Assert(crowded < 10*few+time.Second, "waiting took %v of CPU time beside %d blocked goroutines, and %v alone", crowded, many, few)
+	fmt.Println("done")
+}
+
+type node struct {
+	left, right *node
+	_           [32]byte
+}
+
+func tree(depth int) *node {
+	if depth == 0 {
+		return &node{}
+	}
+	return &node{left: tree(depth - 1), right: tree(depth - 1)}
+}
+
+var latest atomic.Pointer[[]byte]
+
+// withinLimit has 100 MB of small objects and handlers that allocate quickly, so that Go's limiter stops
+// the assists. After four more collections it prints the largest heap, in MB.
+func withinLimit() {
+	debug.SetMemoryLimit(250 << 20)
+	cache := tree(20)
+	var limited, largest atomic.Uint64
+	Together(20, func(int) {
+		samples := []metrics.Sample{{Name: "/gc/limiter/last-enabled:gc-cycle"}, {Name: "/gc/cycles/total:gc-cycles"}, {Name: "/memory/classes/heap/objects:bytes"}}
+		for done := false; !done; time.Sleep(2 * time.Millisecond) {
+			buffer := make([]byte, 1<<20)
+			for i := 0; i < len(buffer); i += 4096 {
+				buffer[i] = 1
+			}
+			latest.Store(&buffer)
+			metrics.Read(samples)
+			limited.CompareAndSwap(0, samples[0].Value.Uint64())
+			largest.Store(max(largest.Load(), samples[2].Value.Uint64()))
+			done = samples[1].Value.Uint64() >= 40 || limited.Load() != 0 && samples[1].Value.Uint64() >= limited.Load()+4
+		}
+	})
+	fmt.Println(largest.Load() >> 20)
+	runtime.KeepAlive(cache)
+}
