@@ -1,54 +1,51 @@
-# How two processes agree to use tags
+# How tags travel between processes
 
 ## The problem
 
-Bytes between recorded processes carry tags, and an outside peer must never see one. Both ends have to know before the first byte,
-with no extra round trip. Three cases break the obvious answers: a server that speaks first, as gRPC's does; a proxy between two
-recorded services; and an address that a recorded service held a moment ago and an unrecorded one holds now.
+A read must name the write that it came from, and its process's clock must pass that write's. An outside peer must never see a tag, and
+recording must not change what a service's sockets do.
 
-## The options
+## What 0.1 did, and why it was replaced
 
-These were weighed by reasoning against those cases; only the chosen one was built.
+It put each tag in front of its bytes, and had recorded clients dial a second TCP port, so that both ends knew that the stream was framed.
+That needed a driver which read ahead, buffered writes and made up their results. Bytes were lost at exit, failed writes seemed to succeed, a child that was given a
+socket read tags as data, firewall rules and listener options were bypassed, and the fleet's secret went to whoever connected.
+The files in `bugs/` for K7, G6, K8, Y1 and Y3 give the details.
 
-| Option | Server first | Proxy | Reused address | Other cost |
-|---|---|---|---|---|
-| A directory, and a preamble from the client | Must wait to learn who called | Safe | **The preamble reaches a stranger** while the directory is stale | |
-| A mark in the TCP handshake (an odd MSS) | Safe | Safe | Safe | MSS clamping erases it one way only, and the two ends then disagree and corrupt the stream |
-| Start plain, and switch once the agents have matched the two ends | Safe | Safe | Safe | The first messages have no tags, and short connections never do |
-| No tags; match streams offline by byte offset | Safe | Safe | Safe | No logical clock, and no way to know live which payloads to keep |
-| **A companion port, found in a directory** | Safe: whoever reaches the companion is recorded | Safe: it dials the real port | Safe: the companion died with its owner, so the client is refused and falls back | A second port to allow through firewalls |
+We had rejected "no tags in the stream; match by byte offset", since offline matching gives no logical clock. Matching by offset *live* does.
 
-A stale entry costs a companion one round trip, and costs every other scheme a wrong byte. That decided it.
+## The design
+
+- **Each process has one UDP socket for tags**, at a port from `companion_ports`. A listener's entry in the directory gives that port.
+- **The service's call is made as it was asked**, and gets the kernel's result. The driver holds no bytes.
+- **A tag is sent just before its write.** It names the connection by a keyed hash of its addresses, and the write by its offset in the stream. Both ends count bytes from the
+  start, so tags can begin late and a lost one does not affect the next. A read takes bytes of one write at most.
+- **A datagram's tag** is matched by a keyed hash of its bytes and source port.
+- **Every message has a MAC** (SipHash-2-4, under the fleet's secret) that covers the connection's number. `shim/tag` has the layouts.
+- **A close, a shutdown or an exit is announced too**, so the end of a stream is stamped after it.
+
+On one machine a tag is in the reader's queue before the bytes are. Between machines it can be late, so a read waits up to 1 ms for it, and after one wait in vain
+no read of that process waits for 50 ms. A read with no tag keeps its payload and is flagged `Unlinked`; `why` then says `unknown`, and never `concurrent`.
 
 ## Details that mattered
 
-- On one machine an entry counts only while its owner holds a lock on it, so it is never stale, and needs no agent. A restarted
-  listener takes the companion port that the old entry names, so other machines' copies stay true across restarts, when clients
-  reconnect fastest.
-- We guessed that the second which a new entry takes to reach other machines would cost a few stored payloads. With Larkspur on three network
-  namespaces it cost most of the causality: every gRPC connection between them was made in that second, and so stayed untagged for good. Now a process
-  that is starting holds its first `listen` at a new address for 1.5 s, if the fleet has more than one machine. Clients are refused meanwhile, and retry.
-  A listener opened later in a process's life does not wait, since that would stall live traffic.
-- A client gives up on a companion after 3 s, in case a firewall swallows it. On real machines that made every dial that was under way when a cut healed land on the
-  service's own port, untagged for life: a third of the HTTP calls, 15 s after two cuts. Now the companion gets one more try, once the
-  own port answers. The server sees one connection that is reset at once. Never giving up on a companion would be simpler, but a new firewall rule would then cut the service off.
-- At first only a companion that had answered this process before got that try, so that a firewall would cost nothing more. That left out a first dial during a cut, and a dial whose server
-  came back between the companion's refusal and the own port's answer. Since the companion opens first, an own port that answers is always reason to try again; so the memory is now the other way
-  round, of addresses whose second try failed. The price is behind a firewall: a process's first dial to each address waits for the companion twice, and not once.
-  `TestADialKeepsItsTagsThroughTrouble` has a caller for each case, in network namespaces. With no second try all four end up outside; with the first rule, three; now only the one behind the firewall.
-- Over a Unix socket the directory is always exact, so the client just binds its end to a marked name, which `accept` shows.
-- A datagram has no handshake to fall back on, so it is tagged only where the directory is exact: on the same machine. **UDP between
-  machines is treated as outside.** It replays exactly, its payloads are kept, and `why` says `unknown` across it.
-- A write is recorded before its bytes leave, yet the kernel may take only part of a frame. Reporting the short write would put later
-  bytes under an earlier tag, and stamp a delivery before its send. So the write succeeds whole, up to 64 KB, and the rest waits in the
-  driver as in a larger socket buffer; a `close` or an exit waits for it.
+- **A write is recorded before it is made, but only the kernel knows its result.** If they differ, the process appends a second record with the same number, and the agent
+  stores only that one. The agent does not read past a write that is being made. It waits up to 100 ms for it; if the process is stopped for longer and the result then differs, there is a hole.
+- To make amendments rare, a write from package net that may not fit is shortened to half of the free buffer, and to no less than 16 KB. A write that may still be cut short has its tag marked unsure and confirmed
+  afterwards. Bytes that are read under an unsure tag are kept.
+- **A server may speak first.** Only `connect` chooses the client's port, so the client cannot name the connection until the server may have accepted it. It therefore says beforehand that it
+  is dialling. `accept` waits up to 1 ms for the rest, and until then the server sends its tags to every process that is dialling.
+- The client of a Unix stream binds its end to an abstract name, which stands in for its address. The driver hides that name from both ends.
+- **Offsets are wrong if another process uses the socket.** Tags stop when a copied socket meets a fork, or a socket is sent away or made blocking. In case that is missed, a tag has a hash of the
+  write's first 512 bytes, and a mismatch stops the tags as well.
+- A service with an edge-triggered loop of its own takes a short read or write to mean that the socket is empty or full. Its calls are never shortened. A read of several writes names none, but the clock passes them all.
+- A closed connection's entry stays for the next 8,000 connections or more, so its messages are not accepted again for another between the same addresses.
+- Over loopback most tags have a short form of about 11 bytes, which is coded against the previous one. Between machines each stands alone, in about 40.
+- A process asks for the same UDP port in each life, so other machines' entries stay true across a restart.
 
 ## What it does not handle
 
-A service with an epoll loop of its own would never hear of staged bytes or of the companion, so it gets no tags. A listener with
-`SO_REUSEPORT` gets none either, since its port may be shared with anything. A tagged connection handed to a child process shows that
-child the tags. A listener that is copied and then meets a fork stops inviting tags, since the child may be the one to accept; so does one
-that is sent to another process over a Unix socket.
-
-A client that gets in before its host has heard of the listener is outside for that connection's life: one that was opened late in a process's life, or for the first time during a cut.
-Looking again when the handshake ends would help only if the news had won that race, and was not built.
+- Tags are not sent again. Those that a cut link or a full queue drops leave their reads unlinked, and only the clocks order such a read after its write.
+- A listener with `SO_REUSEPORT` is not listed, since its port may be shared with anything. Address translation makes the two ends name a connection differently. Both count as outside.
+- A process that is killed announces nothing, so only the clocks order what its peers then see.
+- Someone who can capture tags, and connect from the same address and port to the server's *next* life, can replay them. They apply only to writes that begin with the same 512 bytes.

@@ -50,7 +50,7 @@ func timeToSpread(c *config.Config) time.Duration {
 // listeners holds entries of a listeners folder, by their names.
 type listeners = map[string]abi.Listener
 
-// A directory spreads TCP listeners between machines. A client that does not know of one yet
+// A directory spreads TCP and UDP listeners between machines. A client that does not know of one yet
 // treats it as an outside peer, which costs stored bytes and never a wrong answer.
 type directory struct {
 	*agent
@@ -129,7 +129,8 @@ func (d *directory) wholeTurn(ctx context.Context, machine []netip.Addr, present
 	// Many machines have some addresses in common, a container bridge's for one. Here they are ours.
 	maps.DeleteFunc(wanted, func(name string, _ abi.Listener) bool {
 		ip, _, ok := parseListener(name)
-		return !ok || !ip.IsValid() || ip.IsLoopback() || slices.Contains(machine, ip)
+		// A false UDP entry costs only a tag for each datagram, which nobody reads.
+		return !ok || !ip.IsValid() || ip.IsLoopback() || slices.Contains(machine, ip) && strings.HasPrefix(name, "tcp-")
 	})
 	for name, l := range local {
 		l.Process, l.Pid = 0, 0 // no other machine needs them, and a restart is then no news
@@ -183,10 +184,10 @@ func reachable(name string) bool {
 	return ok && !ip.IsLoopback()
 }
 
-// parseListener takes apart the name of a TCP listener. For "any", the address is not valid.
+// parseListener takes apart the name of a TCP or UDP listener. For "any", the address is not valid.
 func parseListener(name string) (ip netip.Addr, port string, ok bool) {
 	parts := strings.Split(name, "-")
-	if len(parts) != 3 || parts[0] != "tcp" {
+	if len(parts) != 3 || parts[0] != "tcp" && parts[0] != "udp" {
 		return ip, "", false
 	}
 	if parts[1] == "any" {
@@ -205,7 +206,7 @@ func dialledAs(name string, l abi.Listener, machine []netip.Addr) (names []strin
 	}
 	for _, ip := range machine {
 		if b := ip.As16(); ip.Is4() && l.Families&1 != 0 || ip.Is6() && l.Families&2 != 0 {
-			names = append(names, "tcp-"+hex.EncodeToString(b[:])+"-"+port)
+			names = append(names, name[:len("tcp-")]+hex.EncodeToString(b[:])+"-"+port)
 		}
 	}
 	return names

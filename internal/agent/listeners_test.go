@@ -16,9 +16,12 @@ func TestAListenerOnAnyAddressIsDialledByEachThatItHears(t *testing.T) {
 			t.Errorf("with families %d: %v", families, got)
 		}
 	}
-	for _, name := range []string{"udp-any-80", "tcp-../x-80", "tcp-00-80", "unix-1"} {
+	if got := dialledAs("udp-any-80", abi.Listener{Families: 1}, machine); !slices.Equal(got, []string{"udp" + four[3:]}) {
+		t.Errorf("a UDP socket is reached as %v", got)
+	}
+	for _, name := range []string{"sctp-any-80", "tcp-../x-80", "tcp-00-80", "unix-1"} {
 		if _, _, ok := parseListener(name); ok {
-			t.Errorf("%s was taken for a TCP listener", name)
+			t.Errorf("%s was taken for a TCP or UDP listener", name)
 		}
 	}
 }

@@ -39,9 +39,10 @@ type StepKind uint8
 
 // The kinds of step.
 const (
-	Hear   StepKind = iota + 1 // takes in what another recorded event gave out
-	Leave                      // tells the outside something: an unrecorded peer, or a file
-	Return                     // learns something from the outside
+	Hear     StepKind = iota + 1 // takes in what another recorded event gave out
+	Leave                        // tells the outside something: an unrecorded peer, or a file
+	Return                       // learns something from the outside
+	Unlinked                     // takes in what a recorded event may have given out, and does not know which
 )
 
 // A Relation says how a first event stands to a second.
@@ -68,7 +69,8 @@ type Answer struct {
 
 // A Detour is a possible path through the outside.
 type Detour struct {
-	// Left is in the future of one event. It is nil if the history lacks part of that future.
+	// Left is in the future of one event. It is nil if the history lacks part of that future, or if
+	// Returned is Unlinked.
 	Left *Step
 	// Returned is in the past of the other.
 	Returned Step

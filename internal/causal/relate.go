@@ -130,6 +130,9 @@ func (h History) detour(a Stamp, past []Span) *Detour {
 		return nil
 	}
 	d := &Detour{Returned: slices.MaxFunc(returns, func(a, b Step) int { return Compare(a.Stamp, b.Stamp) })}
+	if unlinked := h.Last(Unlinked, past); len(unlinked) > 0 {
+		return &Detour{Returned: unlinked[0]}
+	}
 	limit := d.Returned.Time + h.Uncertainty
 	if a.Time < h.From {
 		return d

@@ -70,11 +70,12 @@ func (f *flush) look() error {
 	f.views, f.runs = map[format.ProcessID]view{}, map[format.ProcessID][]format.Run{}
 	for id, ring := range f.rings {
 		// A dead process's floor is left alone, since its Exit is stamped from it.
-		alive := ring.Alive()
-		if alive {
+		if ring.Alive() {
 			ring.RaiseFloor(f.time)
+			f.views[id] = view{State: ring.SettledState(), alive: true}
+		} else {
+			f.views[id] = view{State: ring.State()}
 		}
-		f.views[id] = view{State: ring.State(), alive: alive}
 		if _, marked := f.marks[id]; !marked {
 			f.marks[id] = mark{Process: ring.Process}
 		}
@@ -106,7 +107,7 @@ func (f *flush) read(id format.ProcessID) (full bool) {
 		case r.Time > f.latest:
 			refused = errors.New("its clock is far ahead of the fleet's")
 		default:
-			if making := f.views[id].Making; making != 0 && making == r.Seq && !ring.Made(r, maps.Values(f.rings)) {
+			if making := f.views[id].Making; making != 0 && making == r.Seq && r.Kind != abi.Syscall && !ring.Made(r, maps.Values(f.rings)) {
 				r.Flags |= abi.Unmade // a collector that says this again may know better, and both are true
 			}
 			refused = f.add(&m, r)

@@ -29,7 +29,10 @@ func Outside(r *abi.Record) (leaves, returns bool) {
 	const eagain = 11
 	switch {
 	case r.Flags&abi.Tagged != 0:
-		return false, false
+		// A datagram to another machine names no reader, and may have gone to an outside one.
+		return r.Kind == abi.Write && r.Conn == 0 && r.Peer == 0, false
+	case (r.Op == 3 || r.Op == 48) && r.Conn != 0: // a close or a shutdown: the peer's end of stream does not name it
+		return true, false
 	case r.Kind != abi.Syscall && r.Kind != abi.Pending || r.Result == -eagain:
 		return r.Kind == abi.Write, r.Kind == abi.Read || r.Kind == abi.Signal
 	}

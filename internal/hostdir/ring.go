@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"strings"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -150,6 +151,41 @@ func (r *Ring) State() (s State) {
 	return s
 }
 
+// settleWait is how long SettledState waits for a process that is making a call that it has recorded.
+const settleWait = 100 * time.Millisecond
+
+// SettledState is State for a living process, with a Head before which no record will be amended.
+func (r *Ring) SettledState() State {
+	const spins = 100
+	for try, began := 0, time.Now(); ; try++ {
+		first, s := r.State(), r.State()
+		taken := false
+		r.touch(func(h *abi.Ring) { taken = atomic.LoadUint64(&h.Taken) == first.Making })
+		if first.Head == s.Head && (first.Making == 0 || taken) {
+			return s
+		}
+		if try > spins && time.Since(began) > settleWait {
+			return r.take()
+		} else if try > spins {
+			time.Sleep(100 * time.Microsecond)
+		}
+	}
+}
+
+// take forbids the amendment of the record that is being made. See abi.Ring.Taken.
+func (r *Ring) take() (s State) {
+	const tries = 1000 // only a damaged ring needs more than a few
+	for range tries {
+		first := r.State()
+		r.touch(func(h *abi.Ring) { atomic.StoreUint64(&h.Taken, first.Making) })
+		r.RaiseFloor(first.Floor) // which changes the turn
+		if s = r.State(); s.Head == first.Head {
+			break
+		}
+	}
+	return s
+}
+
 // ReadBuffer is the size of a buffer that holds any record.
 const ReadBuffer = abi.MaxOverhead + abi.MaxData
 
@@ -177,6 +213,14 @@ func (r *Ring) Read(from, head uint64, buffer *[ReadBuffer]byte, each func(*abi.
 			}
 			if size <= 0 || len(record.Data) > abi.MaxData {
 				return from, fmt.Errorf("its ring holds no record at position %d", from)
+			}
+			if rest := b[size:]; len(record.Data) == 0 {
+				if len(rest) < abi.MaxOverhead && len(b) < whole && from+uint64(len(b)) != head {
+					break // the buffer may end inside its amendment
+				}
+				if next, n := abi.Parse(rest); n > 0 && next.Seq == record.Seq && next.Op == record.Op && next.Time == record.Time {
+					record, size = next, size+n
+				}
 			}
 			if !each(&record) {
 				return from, nil

@@ -90,7 +90,7 @@ func (l *logs) steps(at place) []causal.Step {
 			leaves, returns := format.Outside(r)
 			leaves = leaves || r.Kind == abi.Exit // it resets the process's connections, and no tag goes with that
 			returns = returns || hears && !l.in.holds(step.From) || r.Seq == at.segment.First && followsAGap(at.segment)
-			for kind, is := range [...]bool{causal.Hear: hears, causal.Leave: leaves, causal.Return: returns} {
+			for kind, is := range [...]bool{causal.Hear: hears, causal.Leave: leaves, causal.Return: returns, causal.Unlinked: r.Flags&abi.Unlinked != 0} {
 				if step.Kind = causal.StepKind(kind); is {
 					steps = append(steps, step)
 				}
@@ -161,7 +161,7 @@ func (l *logs) Last(kind causal.StepKind, spans []causal.Span) []causal.Step {
 	parallel.For(len(spans), func(i int) {
 		span := spans[i]
 		for at := range l.parts(span, true) {
-			if kind == causal.Leave && at.Leaves == 0 && !at.isLast() || kind == causal.Return && !l.mayReturn(at, span.Since) {
+			if kind == causal.Unlinked && at.Returns == 0 || kind == causal.Leave && at.Leaves == 0 && !at.isLast() || kind == causal.Return && !l.mayReturn(at, span.Since) {
 				continue
 			}
 			for _, s := range slices.Backward(l.steps(at)) {

@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	encoding "encoding/binary"
 	"fmt"
 	"math"
 	"net"
@@ -40,16 +41,39 @@ func forgeTags(t *testing.T) (r *recording, forge func(when int64)) {
 	forger, err := net.Dial("udp", read(t, r.in("work/address")))
 	must(t, err)
 	t.Cleanup(func() { must(t, forger.Close()) })
+	server, own := forger.RemoteAddr().(*net.UDPAddr), forger.LocalAddr().(*net.UDPAddr)
+	channel, seq := r.channelOf("udp", server.Port), uint64(0)
 	return r, func(when int64) {
-		b := make([]byte, tag.Overhead+1)
-		n := (&tag.Hello{Secret: host.Secret, Process: 7}).Put(b)
-		n += (&tag.Tag{Size: 1, Seq: 1, Time: when}).Put(b[n:], &tag.Tag{})
-		_, err = forger.Write(b[:n+1])
+		b := []byte{1}
+		seq++
+		sendTag(t, channel, host.Secret, &tag.Message{
+			Kind: tag.Datagram, Flags: tag.Greets, Flow: tag.PortFlow(host.Secret, tag.Datagram, uint16(server.Port)),
+			Hello: tag.Hello{Sender: tag.Sender{Process: 7, Port: 9}},
+			Tag:   tag.Tag{Size: 1, Seq: seq, Time: when, Sum: tag.DatagramSum(host.Secret, uint16(own.Port), b)},
+		})
+		_, err = forger.Write(b)
 		must(t, err)
 		must(t, forger.SetReadDeadline(time.Now().Add(patience)))
 		_, err = forger.Read(b)
 		must(t, err)
 	}
+}
+
+// channelOf connects to the port at which the process that listens at a loopback port receives tags.
+func (r *recording) channelOf(network string, port int) net.Conn {
+	var entry abi.Listener
+	file := read(r.t, r.host, "listeners", fmt.Sprintf("%s-00000000000000000000ffff7f000001-%d", network, port))
+	must(r.t, encoding.Read(strings.NewReader(file), encoding.LittleEndian, &entry))
+	c, err := net.Dial("udp", fmt.Sprint("127.0.0.1:", entry.Companion))
+	must(r.t, err)
+	r.t.Cleanup(func() { must(r.t, c.Close()) })
+	return c
+}
+
+func sendTag(t *testing.T, channel net.Conn, secret uint64, m *tag.Message) {
+	var b [tag.MaxMessage]byte
+	_, err := channel.Write(b[:m.Put(&b, secret)])
+	must(t, err)
 }
 
 func TestAForgedTagMakesOnlyAShortHole(t *testing.T) {

@@ -25,8 +25,7 @@ processes:
   - {name: walled, host: eu-1, command: [$PEER, await, walled, "tcp://10.99.0.11:7001"]}
 `
 
-// A dial that lands on a recorded listener's own port has no tags for life. Each caller here would
-// land there in its own way, and only the one behind a firewall should.
+// Each caller here dials through a different kind of trouble. Only the one whose tags a firewall drops should lose them.
 func TestADialKeepsItsTagsThroughTrouble(t *testing.T) {
 	t.Parallel()
 	dir := t.ArtifactDir()
@@ -53,7 +52,7 @@ func TestADialKeepsItsTagsThroughTrouble(t *testing.T) {
 	const (
 		cut      = "from 10.99.0.11 ipproto tcp blackhole"
 		mute     = "from 10.99.0.11 sport 7001 blackhole"
-		firewall = "from 10.99.0.11 sport 61000-65534 blackhole"
+		firewall = "ipproto udp sport 61000-65534 blackhole"
 	)
 	says := func(caller, what string, times int) {
 		t.Helper()
@@ -82,12 +81,12 @@ func TestADialKeepsItsTagsThroughTrouble(t *testing.T) {
 	says("regular", "heard", 1)
 	us.ip("rule add " + cut)
 	eu.signal(syscall.SIGUSR1, eu.node("regular"), eu.node("newcomer"))
-	eu.eventually("both give up on the companion", func() bool { return eu.sockets("syn-sent", "dport = :7001") == 2 })
+	eu.eventually("both are dialling", func() bool { return eu.sockets("syn-sent", "dport = :7001") == 2 })
 	us.ip("rule del " + cut)
 	says("regular", "heard", 2)
 	says("newcomer", "heard", 1)
 
-	// The server comes back between this caller's two dials. To stretch that instant, its own port is mute.
+	// The server restarts during this caller's dial. To stretch that instant, its port is mute.
 	hasty, server := eu.node("hasty"), us.node("server")
 	us.ip("rule add " + mute)
 	us.signal(syscall.SIGKILL, server)

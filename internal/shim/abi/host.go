@@ -70,7 +70,7 @@ func (m *Memory) Mirrored(extent int, address uint64) int64 {
 // it gets its name, and is never replaced: the agent changes single words in place.
 type Host struct {
 	Magic   uint64
-	Secret  uint64 // the same across a fleet; marks its tags, so that two fleets never mix
+	Secret  uint64 // the same across a fleet; the key that authenticates its tags, and is never sent
 	ID      uint64 // a hash of the host's name; never 0
 	Cluster uint64 // the place of its cluster in the fleet's list
 
@@ -89,7 +89,7 @@ type Host struct {
 	Stagger  int64  // checkpoints are spread over this many µs at the start of an epoch
 	RingSize uint64 // a multiple of RingBlock, at least MinRingSize
 
-	// Companion listeners take their ports from this range, inclusive.
+	// Each process receives tags at a UDP port in this range, inclusive.
 	FirstPort, LastPort uint64
 
 	Links  [MaxClusters]Link // from each cluster to this host; only the stand-in sets them
@@ -192,6 +192,12 @@ type Ring struct {
 
 	// User owns the images that the process now writes. At first it is the owner of the ring's file.
 	User uint64
+
+	// A call that was recorded before it was made may have another result. The process then appends a
+	// record with the same Seq, which replaces the first. So the agent reads no further than a record
+	// that Making names, unless the process is dead or has stalled there. In that case it stores the
+	// number here and then changes Commit's turn, and the process makes a hole in place of an amendment.
+	Taken uint64
 }
 
 // An OutputFile says where a process's output goes, if that is a regular file.
@@ -221,16 +227,16 @@ const Baseline Features = 0 |
 //
 // where PORT is decimal, and IP is 32 hex digits (IPv4 is mapped into IPv6) or "any".
 // A local entry counts only while its owner holds an flock on it. The file stays afterwards,
-// so that the next process to listen there takes the same companion port, and entries on
-// other machines stay true across a restart. "any" is tried only for loopback addresses, so the
+// so that the next process to listen there knows whether the entries on other machines are
+// still true. "any" is tried only for loopback addresses, so the
 // agent writes a Remote entry for each of a machine's other addresses, on that machine too.
 type Listener struct {
-	Secret    uint64
+	Fleet     uint64 // tag.Fleet of the secret
 	Process   uint64
 	Pid       uint64
-	Companion uint64 // TCP only: the port that speaks tags
+	Companion uint64 // the UDP port at which the process receives tags
 	Families  uint64 // for "any": 1 if it hears IPv4, plus 2 if it hears IPv6
-	Remote    uint64 // not 0 if an agent wrote this; TCP only, where a stale entry is harmless
+	Remote    uint64 // not 0 if an agent wrote this; it may be stale, which can cost only tags
 }
 
 // LongestWait bounds the hole that one tag from the future makes, in multiples of MaxAhead. A tag

@@ -111,6 +111,8 @@ const (
 
 	Opening // an OpDeliver is for the start of a stream of requests: its OpeningPlace, or its first item
 	Late    // this Pending call is usually quick, and became a job only because it did not return in time
+
+	Unlinked // a Read whose tag is missing: it is Kept and not Tagged, though its Write may be
 )
 
 // An Op is a question: a Linux amd64 system call's number, or one of these.

@@ -71,6 +71,7 @@ const (
 	SysUnlinkat          = 263
 	SysRenameat          = 264
 	SysFaccessat         = 269
+	SysPpoll             = 271
 	SysSplice            = 275
 	SysFallocate         = 285
 	SysAccept4           = 288
@@ -194,22 +195,27 @@ const (
 	SockDatagram = 2
 	ShutRead     = 0
 
-	SolSocket   = 1
-	SoReuseAddr = 2
-	SoType      = 3
-	SoError     = 4
-	SoReusePort = 15
-	SoDomain    = 39
-	SolTCP      = 6
-	TCPSynCount = 7
-	SolIPv6     = 41
-	IPv6Only    = 26
+	SolSocket            = 1
+	SoType               = 3
+	SoError              = 4
+	SoSendBuffer         = 7
+	SoReceiveBuffer      = 8
+	SoSendBufferForce    = 32
+	SoReceiveBufferForce = 33
+	SoMemoryInfo         = 55
+	BytesQueued          = 0x541b // FIONREAD
+	SoReusePort          = 15
+	SoDomain             = 39
+	SolIPv6              = 41
+	IPv6Only             = 26
 
-	MsgPeek           = 0x2
-	MsgTruncated      = 0x20
-	MsgDontWait       = 0x40
-	MsgNoSignal       = 0x4000
-	MsgControlCloexec = 0x40000000
+	MsgOutOfBand  = 0x1
+	MsgErrorQueue = 0x2000
+	MsgMore       = 0x8000
+	MsgPeek       = 0x2
+	MsgTruncated  = 0x20
+	MsgDontWait   = 0x40
+	MsgNoSignal   = 0x4000
 )
 
 // IsHint reports whether a piece of advice to madvise leaves memory as it is, in a fork too.

@@ -3,164 +3,281 @@ package live
 import (
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
-	"reprise.dev/reprise/internal/shim/port"
 	"reprise.dev/reprise/internal/shim/tag"
 )
 
-// A datagram is tagged when the directory shows a live recorded process at its destination,
-// and the receiver knows a tag by the fleet's secret. Only this machine's entries are exact
-// enough for that: a datagram to another machine goes as to an outside peer.
-
-const maxDatagram = 65507
+// A datagram has a tag if the directory lists its destination, or if it answers one that had a tag.
+// Datagrams have no offsets, so the reader finds the tag by a keyed hash of the bytes and the source port.
 
 func (d *driver) bind(x *exchange, s *socket) {
 	if d.run(x); x.record.Result == 0 && s.kind == datagram {
-		d.invite(s)
+		asked := addressAt(x.call.Args[1], x.call.Args[2])
+		d.list(s, asked.named())
+		d.expectTags(s)
 	}
 }
 
-// invite lists a socket, so that datagrams to it are tagged.
-func (d *driver) invite(s *socket) {
-	if a := localAddress(s.fd); a.named() {
-		if _, ok := d.claim(s, &a); ok {
-			d.announce(s, &a, 0)
-		}
+// expectTags gives a datagram socket its flow, once it has an address.
+func (d *driver) expectTags(s *socket) {
+	if s.flow != 0 || d.channel.fd <= 0 {
+		return
 	}
+	own := localAddress(s.fd)
+	if !own.named() {
+		return
+	}
+	id := datagramFlow(&own)
+	f := theFlows().find(id)
+	if f == nil || f.closed {
+		f = d.newFlow(id)
+	}
+	s.attach(f)
+	s.ownPort = sourcePort(&own)
+}
+
+// datagramFlow names the flow of what is sent to an address. The sender cannot tell whether the socket
+// there is bound to one IP address or to all, so only the port counts.
+func datagramFlow(to *address) uint64 {
+	if to.internet() {
+		return tag.PortFlow(host().Secret, tag.Datagram, to.port())
+	}
+	name := entryName(datagram, to, false)
+	return tag.Hash(host().Secret, tag.ForFlow, 0, name.Bytes())
+}
+
+func sourcePort(a *address) uint16 {
+	if !a.internet() {
+		return 0
+	}
+	return a.port()
+}
+
+func (t *flows) routeOf(a *address) (*route, uint64) {
+	id := a.hash(0)
+	return &t.routes[id%uint64(len(t.routes))], id
+}
+
+// routeTo finds the recorded process that receives what s sends to an address.
+func (d *driver) routeTo(s *socket, to *address) (route, bool) {
+	if entry, ok := d.lookUp(s, to); ok {
+		return route{to: tag.Sender{Process: entry.Process, Port: uint16(entry.Companion)}, local: entry.Remote == 0}, true
+	}
+	known, id := theFlows().routeOf(to)
+	return *known, to.internet() && known.address == id && !known.missed && d.clock.mono < known.until
 }
 
 func (d *driver) writeDatagram(x *exchange, s *socket) {
 	st, r, to := &d.stage, &x.record, s.target
-	if !s.flush() {
-		r.Result, s.out.wanted = -kernel.EAGAIN, true
-		return
-	}
 	if x.call.Op == kernel.SysSendto && st.Args[4] != 0 {
 		to = addressAt(st.Args[4], st.Args[5])
 	} else if x.call.Op == kernel.SysSendmsg && st.Msg.Name != 0 {
 		to = addressAt(st.Msg.Name, uintptr(st.Msg.NameLen))
 	}
-	size := int(x.shape.Room)
-	// A control message may ask the kernel to split the bytes, which would leave parts with no tag.
-	plain := to.named() && size+tag.Overhead <= maxDatagram && flagsOf(x) == 0 &&
-		(x.call.Op != kernel.SysSendmsg || st.Msg.ControlLen == 0)
-	var entry abi.Listener
-	if plain {
-		entry, plain = d.lookUp(s, &to)
+	var way route
+	tagged := to.named() && x.shape.Room <= uintptr(len(theFlows().peeked)) && flagsOf(x)&kernel.MsgMore == 0 && !d.mayWait(x)
+	if tagged {
+		to = s.resolve(&to)
+		way, tagged = d.routeTo(s, &to)
 	}
-	if !plain || entry.Remote != 0 {
+	if !tagged || !d.openChannel() {
 		d.writeOutside(x, s)
 		return
 	}
-	if s.entry == 0 {
-		d.invite(s) // for the reply
+	if d.expectTags(s); s.flow == 0 && to.internet() {
+		// The socket has no port. The kernel would choose one as it sent, and the tag must name it.
+		wildcard := address{size: 28, bytes: [112]byte{byte(s.family)}}
+		wildcard.call(kernel.SysBind, int64(s.fd))
+		d.expectTags(s)
 	}
 
-	r.Kind, r.Result, r.Peer = abi.Write, int64(size), entry.Process
+	r.Kind, r.Result = abi.Write, int64(x.shape.Room)
 	r.Flags |= abi.Tagged
-	d.recordFirst(x)
-	hello, t := d.hello(s), tag.Tag{Size: size, Seq: r.Seq, Time: r.Time, Epoch: d.epoch()}
-	n := hello.Put(st.Payload[:])
-	n += t.Put(st.Payload[n:], &tag.Tag{})
-	countTag(n)
-	x.shape.Gather(st.Payload[n:][:size])
-	if s.out.to = to; !s.sendDatagram(st.Payload[:n+size]) {
-		s.out.keep(st.Payload[:n+size])
-		d.holdUntil(s, d.clock.fleet()+resend)
-		return
+	m := tag.Message{Kind: tag.Datagram, Flow: datagramFlow(&to)}
+	// Between machines the entry may be stale and a message may be lost. So the write names no
+	// reader, and the reader keeps the payload.
+	if way.local {
+		r.Peer = way.to.Process
 	}
-	made()
+	d.recordFirst(x)
+	st.LoadPayload(&x.shape)
+	m.Tag = tag.Tag{Size: uint64(r.Result), Seq: r.Seq, Time: r.Time, Sum: tag.DatagramSum(host().Secret, s.ownPort, st.Payload[:r.Result])}
+	if way.local {
+		m.Tag.Epoch = d.epoch()
+	}
+	d.greet(&m)
+	d.sendTag(&m, &to, way.to.Port)
+	ring().TaggedWrites++
+
+	result := st.Run()
+	if d.settle(x, result); result < 0 {
+		m.Kind = tag.Unsent
+		d.sendTag(&m, &to, way.to.Port)
+	}
 }
 
-// resend is how often a datagram is offered to a receiver whose queue is full, in µs. The
-// kernel gives no sign of room to a socket that is not connected.
-const resend = 500
-
-// sendDatagram reports false if the receiver has no room for b yet.
-func (s *socket) sendDatagram(b []byte) bool {
-	result := int64(-kernel.ECONNREFUSED)
-	// A refusal may be news of an earlier datagram. Any other error is this one's loss.
-	for try := 0; try < 2 && result == -kernel.ECONNREFUSED; try++ {
-		to := &s.out.to
-		addr, size := kernel.Addr(&to.bytes), uintptr(to.size)
-		if *to == s.target {
-			addr, size = 0, 0
+// takeDatagramTag acts on an authentic message about a datagram, and reports whether it was new.
+func (d *driver) takeDatagramTag(m *tag.Message, f *flow) bool {
+	const maxQueued = 1 << 14
+	t := theFlows()
+	switch from := t.senderOf(m.Hello.Process); {
+	case f == nil || f.sockets == 0:
+	case m.Kind == tag.Unsent:
+		for before, n := int32(0), f.first; n != 0; before, n = n, t.arrivals[n].next {
+			if a := &t.arrivals[n]; a.Seq == m.Tag.Seq && a.from.Process == m.Hello.Process {
+				t.remove(f, before)
+				break
+			}
 		}
-		result = kernel.Call(kernel.SysSendto, uintptr(s.fd), kernel.Base(b), uintptr(len(b)), kernel.MsgDontWait, addr, size)
+	case m.Tag.Seq <= from.datagram:
+		return false
+	default:
+		if from.datagram = m.Tag.Seq; f.queued >= maxQueued {
+			t.remove(f, 0)
+		}
+		t.insert(f, f.last, &arrival{Tag: m.Tag, from: m.Hello.Sender})
 	}
-	return result != -kernel.EAGAIN
+	return true
+}
+
+// match returns the number of a datagram's tag, or 0. Of equal datagrams it takes the first, but passes
+// over those that were probably lost.
+func (f *flow) match(size, sum uint64) (found int32) {
+	t := theFlows()
+	for n := f.first; n != 0; n = t.arrivals[n].next {
+		if a := &t.arrivals[n]; a.Sum == sum && a.Size == size {
+			if found = n; a.missed == 0 {
+				break
+			}
+		}
+	}
+	return found
+}
+
+// consume drops a datagram's tag, and its sender's earlier ones, whose datagrams were lost or overtaken.
+func (f *flow) consume(number int32) {
+	t := theFlows()
+	process := t.arrivals[number].from.Process
+	for before, n := int32(0), int32(0); n != number; {
+		if n = *t.after(f, before); n == number || f.sockets == 1 && t.arrivals[n].from.Process == process {
+			t.remove(f, before)
+		} else {
+			before = n
+		}
+	}
+}
+
+// markMissed notes that a socket is empty, so that the datagrams of its queued tags are lost or still on their way.
+func (f *flow) markMissed(now int64) {
+	const patience = 5_000_000 // µs
+	t := theFlows()
+	for f.first != 0 && t.arrivals[f.first].missed != 0 && now-t.arrivals[f.first].missed > patience {
+		t.remove(f, 0)
+	}
+	for n := f.first; n != 0 && t.arrivals[f.last].missed == 0; n = t.arrivals[n].next {
+		if t.arrivals[n].missed == 0 {
+			t.arrivals[n].missed = now
+		}
+	}
+}
+
+// A peeked datagram is the next one that a read would take.
+type peeked struct {
+	present  bool
+	unlinked bool // it has no tag, though earlier ones from its source had
+	size     int64
+	source   address
+	tag      int32 // its number among the arrivals, or 0
+}
+
+// peekDatagram looks at the next datagram, and finds its tag. It leaves an error for the process to find.
+func (d *driver) peekDatagram(s *socket) (p peeked) {
+	t := theFlows()
+	if p.present = kernel.Poll(int64(s.fd), kernel.PollIn, 0) == kernel.PollIn; !p.present || s.flow == 0 {
+		return p
+	}
+	p.source.size = uint32(len(p.source.bytes))
+	p.size = kernel.Call(kernel.SysRecvfrom, uintptr(s.fd), kernel.Addr(&t.peeked), uintptr(len(t.peeked)),
+		kernel.MsgPeek|kernel.MsgDontWait|kernel.MsgTruncated, kernel.Addr(&p.source.bytes), kernel.Addr(&p.source.size))
+	if p.size < 0 || p.size > int64(len(t.peeked)) {
+		return p
+	}
+	d.receiveTags()
+	f, sum := s.inbound(), tag.DatagramSum(host().Secret, sourcePort(&p.source), t.peeked[:p.size])
+	p.tag = f.match(uint64(p.size), sum)
+	if known, id := t.routeOf(&p.source); p.tag == 0 && known.address == id && d.clock.mono < known.until {
+		for deadline := d.tagDeadline(); p.tag == 0 && !known.local && !known.missed && d.awaitTags(deadline); {
+			p.tag = f.match(uint64(p.size), sum)
+		}
+		known.missed, p.unlinked = p.tag == 0, p.tag == 0
+	}
+	return p
 }
 
 func (d *driver) readDatagram(x *exchange, s *socket) {
-	st, r := &d.stage, &x.record
-	if d.heldDatagram(s) {
+	r, t := &x.record, theFlows()
+	if s.flow == 0 || flagsOf(x)&kernel.MsgErrorQueue != 0 || d.mayWait(x) {
+		d.readOutside(x, s)
+		return
+	}
+	p, held := d.heldDatagram(s)
+	if !held && !p.present && s.readable() { // an error, or a datagram that has only just come
+		p, held = d.heldDatagram(s)
+	} else if !p.present {
+		s.inbound().markMissed(d.clock.mono)
+		held = true
+	}
+	if held {
 		r.Result = -kernel.EAGAIN
 		return
 	}
-	st.SetPayload(&x.shape, st.Payload[:min(x.shape.Room+tag.Overhead, port.MaxPayload)])
-	isCopy := d.keepCopy(x, s)
-	if r.Result = st.Run(); r.Result < 0 {
+	d.keepCopy(x, s)
+	if d.run(x); r.Result < 0 {
 		return
 	}
-	d.clock.read()
-	payload := st.Payload[:r.Result]
-	from, t, n := parseDatagram(payload)
-	// A write has one reading, so a duplicate is kept, as if it had come from outside.
-	if payload = payload[n:]; n > 0 && !isCopy {
-		d.hear(r, &from, &t)
-	} else if len(payload) > 0 {
-		r.Kind, r.Flags = abi.Read, r.Flags|abi.Kept
+	// If another process shares the socket, what was read may not be what was peeked.
+	payload := x.payload.bytes()
+	if p.tag == 0 || int64(len(payload)) != min(p.size, int64(x.shape.Room)) || string(payload) != string(t.peeked[:len(payload)]) {
+		if r.Result > 0 {
+			r.Kind, r.Flags = abi.Read, r.Flags|abi.Kept
+		}
+		if r.Result > 0 && p.unlinked {
+			r.Flags |= abi.Unlinked
+		}
+		return
 	}
-	if room := int(x.shape.Room); len(payload) > room {
-		payload, st.Msg.Flags = payload[:room], st.Msg.Flags|kernel.MsgTruncated
+	a := &t.arrivals[p.tag]
+	if d.hear(r, &a.from, &a.Tag); r.Result > int64(len(payload)) {
+		r.Flags |= abi.Kept
 	}
-	r.Result = int64(len(payload))
-	x.payload, x.pieces = spanOf(payload), spanOf(st.Pieces(&x.shape, d.pieces[:]))
-}
-
-// parseDatagram finds the tag at the start of b. Its size is 0 if there is none.
-func parseDatagram(b []byte) (from tag.Hello, t tag.Tag, size int) {
-	from, n := tag.ParseHello(b)
-	if n == 0 || from.Secret != host().Secret {
-		return tag.Hello{}, t, 0
+	if p.source.internet() {
+		const life = 60_000_000 // µs
+		known, id := t.routeOf(&p.source)
+		*known = route{address: id, to: a.from, local: p.source.local() || a.from.Host == host().ID, until: d.clock.mono + life}
 	}
-	if t, size = tag.Parse(b[n:], &tag.Tag{}); size <= 0 {
-		return tag.Hello{}, t, 0
+	// The first reading of a duplicated datagram takes its tag, so the second is kept, as if from outside.
+	if flagsOf(x)&kernel.MsgPeek == 0 {
+		s.inbound().consume(p.tag)
 	}
-	return from, t, n + size
 }
 
 // heldDatagram applies the stand-in's links to the next datagram, and reports whether it must wait.
-func (d *driver) heldDatagram(s *socket) bool {
-	if host().Links == [abi.MaxClusters]abi.Link{} {
-		return false
-	}
+func (d *driver) heldDatagram(s *socket) (p peeked, held bool) {
 	for {
-		from, t, _ := s.peek()
-		if from.Process == 0 {
-			return false
+		if p = d.peekDatagram(s); p.tag == 0 || !s.mayHold() {
+			return p, false
 		}
-		if host().Links[from.Cluster%abi.MaxClusters].Cut == 0 {
-			return d.hold(s, &from, &t)
+		a := &theFlows().arrivals[p.tag]
+		if host().Links[a.from.Cluster].Cut == 0 {
+			return p, d.hold(s, &a.from, a.Time)
 		}
-		s.discard()
+		s.discard(p.tag)
 	}
 }
 
-// peek reports whether the kernel has bytes for s, and returns their tag if they are a datagram
-// that has one. It leaves an error for the process to find.
-func (s *socket) peek() (from tag.Hello, t tag.Tag, ok bool) {
-	if kernel.Poll(int64(s.fd), kernel.PollIn, 0) != kernel.PollIn {
-		return from, t, false
-	}
-	var head [tag.Overhead]byte
-	n := kernel.Call(kernel.SysRecvfrom, uintptr(s.fd), kernel.Addr(&head), tag.Overhead, kernel.MsgPeek|kernel.MsgDontWait, 0, 0)
-	if s.kind == datagram {
-		from, t, _ = parseDatagram(head[:max(n, 0)])
-	}
-	return from, t, n > 0
-}
-
-// discard loses the next datagram.
-func (s *socket) discard() {
+// discard loses the next datagram, and its tag unless that is 0.
+func (s *socket) discard(tag int32) {
 	kernel.Call(kernel.SysRecvfrom, uintptr(s.fd), 0, 0, kernel.MsgDontWait, 0, 0)
+	if tag != 0 {
+		s.inbound().consume(tag)
+	}
 }

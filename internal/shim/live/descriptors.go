@@ -11,10 +11,10 @@ import (
 func (d *driver) descriptors() []byte {
 	n := 0
 	for fd := int32(0); fd <= d.highest && n+abi.MaxDescriptor <= len(d.data); fd++ {
-		if s := d.socketOf(fd); s != nil && !s.out.lingering {
+		if s := d.socketOf(fd); s != nil {
 			entry := s.descriptor(fd)
 			n += abi.PutDescriptor(d.data[n:], &entry, s.local.bytes[:s.local.size], s.target.bytes[:s.target.size])
-		} else if s == nil && d.files[fd].open {
+		} else if d.files[fd].open {
 			if fd < fewFiles || !d.files[fd].described {
 				d.describe(fd)
 			}
@@ -54,7 +54,7 @@ func (d *driver) describe(fd int32) {
 func (s *socket) descriptor(fd int32) abi.Descriptor {
 	entry := abi.Descriptor{
 		FD: fd, Family: s.family, Conn: s.conn, Peer: s.peer.Process,
-		Wrote: s.out.tag.Seq, Heard: s.in.tag.Seq, Offset: int64(s.in.tag.Size - s.in.left),
+		Wrote: s.wrote, Heard: s.heard.Seq, Offset: int64(min(s.received-s.heard.Offset, s.heard.Size)),
 	}
 	switch s.kind {
 	case stream:

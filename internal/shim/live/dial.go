@@ -3,89 +3,98 @@ package live
 import (
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/tag"
 )
 
-// This file is the client's side of what meet.go tells. A connection that lands on a recorded
-// listener's own port is outside for life, so a TCP dial takes up to four steps to avoid that:
-//
-//  1. It dials the companion.
-//  2. If that fails, it scouts: it dials the listener's own port, to learn when that can be reached.
-//  3. The companion opens before that port, so it should answer too now, if it was only restarting
-//     or behind a cut link. The scout is reset, and the companion is dialled once more.
-//  4. If that fails, a firewall or a stale entry is to blame, and the own port is dialled for good.
-//
-// Later dials to that address go from the first step to the last, until the companion answers or
-// the own port fails too. The process sees one handshake throughout.
+// This file is the client's side of what meet.go describes.
 
 func (d *driver) connect(x *exchange, s *socket) {
-	r := &x.record
-	s.target = addressAt(x.call.Args[1], x.call.Args[2])
-	if s.kind != stream || s.dialled {
-		d.run(x)
+	r, to := &x.record, addressAt(x.call.Args[1], x.call.Args[2])
+	if s.kind != stream || s.dialled || s.connected {
+		if d.run(x); s.kind == stream && r.Result == 0 && to.family() == 0 {
+			d.stopCounting(s) // the service has dissolved the connection
+		} else if s.kind != stream && r.Result == 0 {
+			s.target = to
+		}
 		return
 	}
-	entry, recorded := d.lookUp(s, &s.target)
-	if !recorded {
-		// A recorded listener may have opened since we looked, as when two services start together.
-		// Its entry is there before its port, so a second look tells. Left so, the connection would
-		// count as outside for life.
-		if r.Result = d.stage.Run(); s.target.internet() && r.Result == -kernel.EINPROGRESS {
-			entry, recorded = d.lookUp(s, &s.target)
-		}
-		if recorded = recorded && entry.Companion != 0; recorded {
-			s.dissolve()
-		}
+	s.target = to
+	s.detach()
+	entry, listed := d.lookUp(s, &to)
+	switch listed = listed && d.openChannel(); {
+	case listed && s.family == kernel.FamilyUnix:
+		s.nameOwnEnd()
+		d.introduce(s, &entry)
+	case listed:
+		// Only connect chooses our port, and the server may write before we can tell it which that is.
+		m := tag.Message{Kind: tag.Dialling, Flow: tag.PortFlow(host().Secret, tag.Dialling, to.port()), Hello: tag.Hello{Conn: s.conn}}
+		d.greet(&m)
+		peer := s.resolve(&to)
+		d.sendTag(&m, &peer, uint16(entry.Companion))
 	}
-	switch {
-	case !recorded:
-	case s.family == kernel.FamilyUnix:
-		r.Result = d.dialUnix(s, &entry)
-	case entry.Companion != 0:
-		slot, sum := d.sockets.slotOf(&s.target)
-		s.mayScout = *slot != sum
-		r.Result = s.dialCompanion(uint16(entry.Companion))
-	default:
-		r.Result = d.stage.Run()
-	}
+	r.Result = d.stage.Run()
 	s.connected, s.dialling = r.Result == 0, r.Result == -kernel.EINPROGRESS
 	s.dialled = s.connected || s.dialling
-	s.tagged = s.tagged && s.dialled
+	s.counting, s.dialledAt, s.refused = s.dialled, d.clock.mono, s.dialling
+	if to.internet() && listed {
+		d.introduce(s, &entry)
+	} else if to.internet() {
+		d.lookAgain(s) // an entry is made before its port opens, so a listener that has just opened is found now
+	}
+	if !s.dialled {
+		d.stopCounting(s)
+	}
 	s.describe(r)
 	d.clock.read()
 }
 
-func (s *socket) dialCompanion(port uint16) int64 {
-	companion := s.target
-	companion.setPort(port)
-	// If a firewall swallows the companion's port, give up on it in seconds, not minutes.
-	kernel.SetOption(int64(s.fd), kernel.SolTCP, kernel.TCPSynCount, 1)
-	s.tagged, s.port = true, s.target.port()
-	if result := companion.call(kernel.SysConnect, int64(s.fd)); result == 0 || result == -kernel.EINPROGRESS {
-		return result
-	}
-	return s.fallBack()
-}
-
-// slotOf is an address's place among the walled, and what that holds if it is one of them.
-func (ss *sockets) slotOf(a *address) (slot *uint32, sum uint32) {
-	sum = kernel.CRC(0, a.bytes[:a.size])
-	return &ss.walled[sum%uint32(len(ss.walled))], sum
-}
-
-func (d *driver) dialUnix(s *socket, entry *abi.Listener) int64 {
-	name := markOfFleet()
+// nameOwnEnd gives a Unix socket a name, unless it has one, by which both ends know the connection.
+func (s *socket) nameOwnEnd() {
+	var name kernel.Text
+	name.Add(ownEndPrefix)
 	name.AddHex(s.conn, 16)
 	own := addressAt(name.C(), uintptr(len(name.Bytes())))
-	s.tagged = own.call(kernel.SysBind, int64(s.fd)) == 0
-	result := s.target.call(kernel.SysConnect, int64(s.fd))
-	if after, ok := d.lookUp(s, &s.target); s.tagged && result == 0 && (!ok || after.Process != entry.Process) {
-		// The address changed hands as we dialled, so we cannot know who answered.
-		return -kernel.ECONNREFUSED
-	}
-	return result
+	s.named = own.call(kernel.SysBind, int64(s.fd)) == 0 || s.named
 }
 
-// dissolve resets a TCP connection or gives up an attempt at one, and leaves the socket as new.
+// ownEndPrefix is the address family, the zero that begins an abstract name, and a mark.
+const ownEndPrefix = "\x01\x00\x00reprise-"
+
+// introduce tells a listener's process of the connection that s has dialled, and begins to tag it.
+func (d *driver) introduce(s *socket, entry *abi.Listener) {
+	own := localAddress(s.fd)
+	s.remote = s.resolve(&s.target)
+	in, out := flowIDs(&own, &s.remote)
+	f := d.newFlow(in)
+	f.conn, f.since = s.conn, d.clock.fleet()
+	s.attach(f)
+	s.outID, s.tagPort, s.distant, s.tagged = out, uint16(entry.Companion), entry.Remote != 0, true
+	s.introducedAt = d.clock.mono
+	d.tell(s, &tag.Message{Kind: tag.Open})
+}
+
+// flowIDs names the two directions of a connection.
+func flowIDs(client, server *address) (toClient, toServer uint64) {
+	if !client.internet() {
+		return client.hash(toDialler), client.hash(toListener)
+	}
+	return server.hash(client.hash(toDialler)), server.hash(client.hash(toListener))
+}
+
+// lookAgain begins to tag a connection whose listener was not in the directory when it was dialled.
+// Both ends count bytes from the start, so tags can begin at any offset.
+func (d *driver) lookAgain(s *socket) {
+	if s.flow != 0 || !s.dialled || !s.counting || !s.target.internet() || d.clock.mono < s.lookAfter {
+		return
+	}
+	const rarest = 1_000_000 // µs
+	s.lookAfter = d.clock.mono + min((d.clock.mono-s.dialledAt)/8, rarest)
+	if entry, listed := d.lookUp(s, &s.target); listed && d.openChannel() {
+		d.introduce(s, &entry)
+	}
+}
+
+// dissolve resets a TCP connection, and leaves the socket as new.
 func (s *socket) dissolve() {
 	fd := int64(s.fd)
 	kernel.Option(fd, kernel.SolSocket, kernel.SoError)
@@ -93,45 +102,18 @@ func (s *socket) dissolve() {
 	kernel.Option(fd, kernel.SolSocket, kernel.SoError)
 }
 
-// fallBack dials the address that the process asked for: as a scout, or else as an outside peer.
-func (s *socket) fallBack() int64 {
-	const defaultSynCount = 6
-	fd := int64(s.fd)
-	s.dissolve()
-	kernel.SetOption(fd, kernel.SolTCP, kernel.TCPSynCount, defaultSynCount)
-	result := s.target.call(kernel.SysConnect, fd)
-	s.scouting, s.mayScout = s.mayScout && result == -kernel.EINPROGRESS, false
-	s.tagged = s.scouting // while it counts as tagged, the process can neither read nor write it
-	return result
+// noticeDial notes the end of a handshake.
+func (d *driver) noticeDial(s *socket, e kernel.EpollEvent) {
+	s.dialling, s.connected = false, e.Events&kernel.PollErr == 0
+	// If the first SYN was lost, the listener may now be another process than the one that we greeted.
+	if s.connected && s.flow != 0 && s.peer.Process == 0 && d.clock.mono-s.dialledAt > shortestRetransmit {
+		s.detach()
+		s.tagged = false
+	}
+	if s.lookAfter = 0; s.connected {
+		d.lookAgain(s)
+	}
 }
 
-// noticeDial follows a handshake, and returns the Wakeup that the process should get.
-func (d *driver) noticeDial(s *socket, e kernel.EpollEvent, bits abi.Wakeup) abi.Wakeup {
-	failed := e.Events&kernel.PollErr != 0
-	slot, sum := d.sockets.slotOf(&s.target)
-	switch {
-	case !failed && bits&abi.Writable == 0:
-		return 0
-	case s.scouting && !failed:
-		s.scouting, s.tagged = false, false
-		// The address may have changed hands meanwhile, and its companion with it.
-		if entry, ok := d.lookUp(s, &s.target); ok && entry.Companion != 0 {
-			*slot = sum // until the companion answers
-			if s.dissolve(); s.dialCompanion(uint16(entry.Companion)) == -kernel.EINPROGRESS {
-				return 0
-			}
-			failed = true
-		}
-	case s.scouting:
-		s.scouting, s.tagged = false, false
-	case s.tagged && failed:
-		if s.fallBack() == -kernel.EINPROGRESS {
-			return 0
-		}
-	case (s.tagged || failed) && *slot == sum:
-		*slot = 0
-	}
-	s.dialling, s.connected, s.out.wanted = false, !failed, false
-	s.hungUp = e.Events&(kernel.PollReadHup|kernel.PollHup) != 0
-	return bits
-}
+// shortestRetransmit is a little less than the time after which Linux first sends a SYN again, in µs.
+const shortestRetransmit = 900_000

@@ -3,6 +3,7 @@ package live
 import (
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/tag"
 )
 
 // An address is a socket's, as the kernel lays it out.
@@ -16,9 +17,12 @@ func addressAt(addr, size uintptr) (a address) {
 	return a
 }
 
-func localAddress(fd int32) (a address) {
+func localAddress(fd int32) address { return askAddress(kernel.SysGetsockname, fd) }
+func peerAddress(fd int32) address  { return askAddress(kernel.SysGetpeername, fd) }
+
+func askAddress(call uintptr, fd int32) (a address) {
 	a.size = uint32(len(a.bytes))
-	kernel.Call3(kernel.SysGetsockname, uintptr(fd), kernel.Addr(&a.bytes), kernel.Addr(&a.size))
+	kernel.Call3(call, uintptr(fd), kernel.Addr(&a.bytes), kernel.Addr(&a.size))
 	return a
 }
 
@@ -60,8 +64,12 @@ func (a *address) wildcard() bool {
 
 // local reports whether the address surely means this machine.
 func (a *address) local() bool {
+	return a.wildcard() || a.loopback()
+}
+
+func (a *address) loopback() bool {
 	high, low := a.ip()
-	return a.wildcard() || high == 0 && (low == 1 || low>>24 == 0xffff7f)
+	return high == 0 && (low == 1 || low>>24 == 0xffff7f)
 }
 
 // call gives the address to bind or connect.
@@ -128,7 +136,7 @@ func (s *socket) resolve(to *address) address {
 // usesDirectory reports whether the process may take tagged traffic, and believe what others announce.
 // Were it in another network namespace, it would take a neighbour's 127.0.0.1 for its own.
 func (d *driver) usesDirectory() bool {
-	if !d.begun || d.ownPoller {
+	if !d.begun {
 		return false
 	}
 	var path kernel.Text
@@ -164,7 +172,7 @@ func (d *driver) readEntry(name *kernel.Text) (entry abi.Listener, ok bool) {
 		return entry, false
 	}
 	b := kernel.BytesOf(&entry)
-	ok = kernel.ReadAt(fd, b, 0) == int64(len(b)) && entry.Secret == host().Secret &&
+	ok = kernel.ReadAt(fd, b, 0) == int64(len(b)) && entry.Fleet == tag.Fleet(host().Secret) &&
 		(entry.Remote != 0 || kernel.Call3(kernel.SysFlock, uintptr(fd), kernel.LockShared|kernel.LockNonblock, 0) == -kernel.EAGAIN)
 	kernel.Close(fd)
 	return entry, ok
@@ -195,8 +203,8 @@ func (d *driver) claim(s *socket, a *address) (last abi.Listener, ok bool) {
 }
 
 // announce fills in the entry that s has claimed.
-func (d *driver) announce(s *socket, a *address, companion uint16) {
-	entry := abi.Listener{Secret: host().Secret, Process: d.log.process, Pid: ring().Pid, Companion: uint64(companion), Families: hears4}
+func (d *driver) announce(s *socket) {
+	entry := abi.Listener{Fleet: tag.Fleet(host().Secret), Process: d.log.process, Pid: ring().Pid, Companion: uint64(d.channel.port), Families: hears4}
 	if s.family == kernel.FamilyInet6 {
 		if entry.Families |= hears6; kernel.Option(int64(s.fd), kernel.SolIPv6, kernel.IPv6Only) > 0 {
 			entry.Families = hears6
@@ -206,8 +214,7 @@ func (d *driver) announce(s *socket, a *address, companion uint16) {
 	kernel.Call(kernel.SysPwrite, uintptr(s.entry), kernel.Base(b), uintptr(len(b)), 0, 0, 0)
 }
 
-// handOver withdraws the listeners that a control message passes to another process, which
-// will accept on their own ports and never on their companions.
+// handOver is told of a control message, and ends the tags of each socket that it passes to another process.
 func (d *driver) handOver(control []byte) {
 	const head, rights = 16, 1
 	for len(control) >= head {
@@ -220,26 +227,28 @@ func (d *driver) handOver(control []byte) {
 		}
 		for at := uint64(head); at+4 <= h.size && h.level == kernel.SolSocket && h.kind == rights; at += 4 {
 			if s := d.socketOf(*kernel.At[int32](kernel.Base(control[at:]))); s != nil {
-				d.withdraw(s)
+				d.share(s)
 			}
 		}
 		control = control[min((h.size+7)&^7, uint64(len(control))):]
 	}
 }
 
+// share ends the tags of a socket that another process may use.
+func (d *driver) share(s *socket) {
+	d.withdraw(s)
+	d.stopCounting(s)
+}
+
 // withdraw stops inviting tags to s's address.
 func (d *driver) withdraw(s *socket) {
 	if s.entry != 0 {
-		if s.companion == 0 { // then there is no port to remember
+		if !s.public { // or else the next owner must know which port other machines have heard of
 			s.entryName.Remove(d.folder)
 		}
 		// A fork may hold the file for a moment yet, and the lock must not last that long.
 		kernel.Call3(kernel.SysFlock, uintptr(s.entry), kernel.LockRelease, 0)
 		kernel.Close(s.entry)
 	}
-	if s.companion != 0 {
-		d.poller.remove(s.companion)
-		kernel.Close(s.companion)
-	}
-	s.entry, s.companion = 0, 0
+	s.entry = 0
 }

@@ -113,12 +113,10 @@ type batch struct {
 
 // beginBatch makes a batch of what is in s, and returns when that came, if it was before now.
 func (s *socket) beginBatch(now int64) (arrived int64) {
-	const fionread = 0x541b
 	if arrived = s.batch.next; arrived == 0 {
 		arrived = now
 	}
-	s.batch = batch{}
-	kernel.Call3(kernel.SysIoctl, uintptr(s.fd), fionread, kernel.Addr(&s.batch.left))
+	s.batch = batch{left: s.queued()}
 	return arrived
 }
 
@@ -232,7 +230,7 @@ func (d *driver) faultRead(x *exchange, s *socket) bool {
 		s.judged = now
 	case rule.Kind == abi.Crash:
 	case s.kind == datagram:
-		s.discard()
+		s.discard(d.peekDatagram(s).tag)
 	case rule.Kind == abi.Partition:
 		wake = rule.Until
 	default:
@@ -246,16 +244,24 @@ func (d *driver) faultRead(x *exchange, s *socket) bool {
 // nextArrival describes the write that a read would begin to take, if there is one. A delay counts
 // from when it came, so that those behind a delayed write are as late as it, and no later.
 func (d *driver) nextArrival(s *socket) (from tag.Hello, at int64, ok bool) {
-	var t tag.Tag
+	var a *arrival
 	switch {
-	case s.kind == stream && s.tagged:
-		ok = !s.dialling && d.advance(s) && s.in.waiting() && s.in.left == s.in.tag.Size
-		from, t = s.peer, s.in.tag
-	case s.kind == stream || s.kind == datagram && !(s.entry != 0 && d.heldDatagram(s)):
-		from, t, ok = s.peek()
+	case s.kind == stream && s.queued() > 0 && !d.heldStream(s):
+		if s.flow != 0 {
+			a, _ = d.findWrite(s)
+		}
+		if ok = a == nil || a.Offset == s.received; s.tagged || a != nil {
+			from = s.peer
+		}
+	case s.kind == datagram:
+		p, held := d.heldDatagram(s)
+		if ok = p.present && !held; p.tag != 0 {
+			a = &theFlows().arrivals[p.tag]
+			from = theFlows().helloOf(&a.from)
+		}
 	}
-	if at = d.clock.fleet(); from.Process != 0 {
-		at = min(at, t.Time+host().Links[from.Cluster%abi.MaxClusters].Delay)
+	if at = d.clock.fleet(); a != nil {
+		at = min(at, a.Time+host().Links[from.Cluster%abi.MaxClusters].Delay)
 	}
 	return from, at, ok
 }
@@ -263,27 +269,24 @@ func (d *driver) nextArrival(s *socket) (from tag.Hello, at int64, ok bool) {
 // reset ends a stream at both ends, and loses whatever was on its way.
 func (d *driver) reset(s *socket) {
 	const both = 2
+	d.announceEnd(s)
 	if s.family == kernel.FamilyUnix {
 		kernel.Call3(kernel.SysShutdown, uintptr(s.fd), both, 0)
 	} else {
 		s.dissolve()
 	}
-	s.in.refuse()
-	s.out.clear()
-	s.out.err, s.hungUp = -kernel.ECONNRESET, true
+	s.wasReset, s.hungUp, s.readErr, s.writeErr = true, true, -kernel.ECONNRESET, -kernel.ECONNRESET
 	d.holdUntil(s, d.clock.fleet())
 }
 
 // keepCopy makes the staged read leave a duplicated datagram in the kernel, to be read again.
-// It reports whether this is that second reading.
-func (d *driver) keepCopy(x *exchange, s *socket) (second bool) {
+func (d *driver) keepCopy(x *exchange, s *socket) {
 	if s.copies == 0 {
-		return false
+		return
 	}
 	st := &d.stage
 	switch s.copies--; {
 	case s.copies == 0:
-		return true
 	case x.call.Op == kernel.SysRecvmsg:
 		st.Args[2] |= kernel.MsgPeek
 	case x.call.Op == kernel.SysRecvfrom:
@@ -291,7 +294,6 @@ func (d *driver) keepCopy(x *exchange, s *socket) (second bool) {
 	case x.call.Op == kernel.SysRead:
 		st.Nr, st.Args[3], st.Args[4], st.Args[5] = kernel.SysRecvfrom, kernel.MsgPeek, 0, 0
 	}
-	return false
 }
 
 // faultDisk applies the plan to a call about a file, and reports whether it has answered.

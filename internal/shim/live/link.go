@@ -6,17 +6,33 @@ import (
 )
 
 // The stand-in runs several clusters on one machine, without root. It has no way to slow the
-// kernel's loopback, so the receiver holds each frame until a long link would have brought it.
+// kernel's loopback, so the receiver leaves each write unread until a long link would have brought it.
 
-// hold reports whether a frame is still on its way, and if so arranges a Wakeup for it.
-func (d *driver) hold(s *socket, from *tag.Hello, t *tag.Tag) bool {
+// mayHold reports whether there are simulated links, and whether the process would hear of a release.
+func (s *socket) mayHold() bool {
+	return s.watched && !s.polled && host().Links != [abi.MaxClusters]abi.Link{}
+}
+
+// heldStream reports whether a stream's next bytes are still on their way.
+func (d *driver) heldStream(s *socket) bool {
+	if s.flow == 0 || !s.mayHold() || s.queued() == 0 {
+		return false
+	}
+	if a, _ := d.findWrite(s); a != nil {
+		return d.hold(s, &a.from, a.Time)
+	}
+	return s.peer.Process != 0 && d.hold(s, &s.peer.Sender, 0)
+}
+
+// hold reports whether what was sent at a time is still on its way, and if so arranges a Wakeup for it.
+func (d *driver) hold(s *socket, from *tag.Sender, sent int64) bool {
 	const recheck = 20_000 // µs between looks at a link that is cut
 	link, now := host().Links[from.Cluster%abi.MaxClusters], d.clock.fleet()
 	switch {
 	case link.Cut != 0:
 		d.holdUntil(s, now+recheck)
-	case link.Delay > 0 && now < t.Time+link.Delay && t.Time-now <= host().MaxAhead:
-		d.holdUntil(s, t.Time+link.Delay)
+	case link.Delay > 0 && now < sent+link.Delay && sent-now <= host().MaxAhead:
+		d.holdUntil(s, sent+link.Delay)
 	default:
 		return false
 	}
@@ -51,16 +67,13 @@ func (d *driver) release() {
 		}
 		ss.heldSize--
 		s.held, ss.held[i] = false, ss.held[ss.heldSize]
-		var bits abi.Wakeup
-		if s.kind == datagram {
-			if bits = abi.Readable | d.retry(s); s.out.waiting() {
-				d.holdUntil(s, d.clock.fleet()+resend)
-			}
-		} else if s.watched && (!s.tagged || d.advance(s)) {
-			bits = abi.Readable
+		if !s.watched || s.kind == stream && d.heldStream(s) {
+			continue
 		}
-		if s.watched {
-			d.poller.wake(s.fd, bits)
+		bits := abi.Readable
+		if s.hungUp && s.refused {
+			bits |= abi.Writable
 		}
+		d.poller.wake(s.fd, bits)
 	}
 }

@@ -18,26 +18,24 @@ import (
 // The plan of the address space above the gate's. Only the driver's own state is passed on to
 // a fork, which keeps the checkpoint's pause independent of these.
 const (
-	hostAt     = abi.DriverBase + 1<<30
-	sharedAt   = hostAt + 1<<20
-	ringAt     = abi.DriverBase + 1<<32
-	copierAt   = abi.DriverBase + 1<<31
-	workersAt  = abi.DriverBase + 1<<40
-	buffersAt  = abi.DriverBase + 2<<40
-	controlsAt = buffersAt + 1<<39
+	hostAt    = abi.DriverBase + 1<<30
+	sharedAt  = hostAt + 1<<20
+	ringAt    = abi.DriverBase + 1<<32
+	copierAt  = abi.DriverBase + 1<<31
+	workersAt = abi.DriverBase + 1<<40
+	flowsAt   = abi.DriverBase + 2<<40
 )
 
 type driver struct {
-	begun     bool // until then the runtime is starting, and nothing needs recording
-	forked    bool // this is a child on its way to exec
-	outgrown  bool // the process has been told to take all cores, and is not yet back on one
-	ownPoller bool // the service has an epoll of its own, which would not see staged bytes
-	setup     port.Setup
-	folder    int64 // the host folder
-	path      hostPath
-	alive     claim
-	binary    kernel.Text // the name of the binary's copy
-	born      int64       // when the log began, by the monotonic clock
+	begun    bool // until then the runtime is starting, and nothing needs recording
+	forked   bool // this is a child on its way to exec
+	outgrown bool // the process has been told to take all cores, and is not yet back on one
+	setup    port.Setup
+	folder   int64 // the host folder
+	path     hostPath
+	alive    claim
+	binary   kernel.Text // the name of the binary's copy
+	born     int64       // when the log began, by the monotonic clock
 
 	clock        clock
 	log          log
@@ -47,7 +45,7 @@ type driver struct {
 	longCalls    longCalls
 	standby      standby
 	sockets      sockets
-	buffers      buffers
+	channel      channel
 	faults       faults
 	load         strain.Gauge
 	files        [maxFiles]file

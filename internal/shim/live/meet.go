@@ -1,30 +1,21 @@
 package live
 
 import (
+	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/shim/port"
+	"reprise.dev/reprise/internal/shim/tag"
 )
 
-// How two recorded processes agree on tags, with no round trip and without a byte that an
-// outside peer could see. Both ends must know before either speaks, since a server may go first.
-//
-// Over TCP a recorded listener opens a companion on another port, and lists it in the
-// directory. A recorded client dials that in place of the address it was given. So whatever
-// reaches the service's own port is outside, a proxy included; and if the listener has died,
-// the companion has too, and the client falls back to that port.
-//
-// Over a Unix socket both are on one machine, where the directory is exact. The client only
-// has to tell the server, which it does by the name of its own end.
+// How two recorded processes begin to tag a connection. A listener's entry in the directory gives
+// the port of its process's channel. A client that finds an entry sends a Hello there, which names the
+// connection by its addresses, and the server answers with its own. The connection itself is made as the
+// service asked, so a stale entry, a proxy or a firewall can cost only tags.
 
 func (d *driver) listen(x *exchange, s *socket) {
-	// The companion opens first, so that no client can find the port open and the entry missing.
-	a := localAddress(s.fd)
-	if s.kind == stream && a.named() {
-		if last, ok := d.claim(s, &a); ok && s.family == kernel.FamilyUnix {
-			d.announce(s, &a, 0)
-		} else if ok {
-			d.openCompanion(s, &a, last.Companion, x.call.Args[1])
-		}
+	// The entry comes first, so that no client can find the port open and the entry missing.
+	if s.kind == stream {
+		d.list(s, true)
 	}
 	if d.run(x); x.record.Result < 0 {
 		d.withdraw(s)
@@ -33,40 +24,25 @@ func (d *driver) listen(x *exchange, s *socket) {
 	}
 }
 
-func (d *driver) openCompanion(s *socket, own *address, last uint64, backlog uintptr) {
-	h := host()
-	ports := h.LastPort - h.FirstPort + 1
-	s.port = own.port()
-	for try := uint64(0); try < min(ports, 64) && h.FirstPort != 0; try++ {
-		// Keeping the port over a restart keeps other machines' entries true.
-		port := last
-		if try > 0 || port < h.FirstPort || port > h.LastPort {
-			port = h.FirstPort + (uint64(kernel.CRC(0, own.bytes[:own.size]))+try*97)%ports
-		}
-		a := *own
-		a.setPort(uint16(port))
-		fd := kernel.Call3(kernel.SysSocket, uintptr(s.family), kernel.SockStream|kernel.ONonblock|kernel.OCloexec, 0)
-		kernel.SetOption(fd, kernel.SolSocket, kernel.SoReuseAddr, 1)
-		if s.family == kernel.FamilyInet6 {
-			kernel.SetOption(fd, kernel.SolIPv6, kernel.IPv6Only, int32(kernel.Option(int64(s.fd), kernel.SolIPv6, kernel.IPv6Only)))
-		}
-		if a.call(kernel.SysBind, fd) == 0 && kernel.Call3(kernel.SysListen, uintptr(fd), backlog, 0) == 0 {
-			s.companion = fd
-			d.poller.add(fd, kernel.EpollEvent{Events: kernel.PollIn | kernel.EpollEdge, FD: int32(s.number), Source: fromCompanion})
-			d.announce(s, own, uint16(port))
-			if port != last && (own.wildcard() || !own.local()) {
-				d.letNewsSpread()
-			}
-			return
-		}
-		kernel.Close(fd)
+// list enters a socket's address in the directory. A fixed address is one that others may know already.
+func (d *driver) list(s *socket, fixed bool) {
+	a := localAddress(s.fd)
+	if !a.named() || !d.usesDirectory() || !d.openChannel() {
+		return
 	}
-	d.withdraw(s)
+	last, ok := d.claim(s, &a)
+	if !ok {
+		return
+	}
+	d.announce(s)
+	s.public = fixed && a.internet() && (a.wildcard() || !a.local())
+	if s.public && last.Companion != uint64(d.channel.port) {
+		d.letNewsSpread()
+	}
 }
 
-// letNewsSpread keeps a new listener's own port shut until other machines know of its companion.
-// A client that got in sooner would have no tags for as long as its connection lasted, which for
-// gRPC is for ever. Only a process that is still starting can afford to wait.
+// letNewsSpread keeps a new listener's port shut until other machines know of its entry. A client that
+// got in sooner would have no tags until then. Only a process that is still starting can afford to wait.
 func (d *driver) letNewsSpread() {
 	const starting, step = 5_000_000, 100_000 // in µs
 	if d.clock.mono-d.born < starting {
@@ -77,64 +53,204 @@ func (d *driver) letNewsSpread() {
 }
 
 func (d *driver) accept(x *exchange, l *socket) {
-	st := &d.stage
-	result, viaCompanion := int64(-kernel.EAGAIN), false
-	for range 2 {
-		// Taking turns keeps a flood on one port from starving the other.
-		if l.turn = !l.turn; result == -kernel.EAGAIN && (!l.turn || l.companion != 0) {
-			if viaCompanion, st.Args[0] = l.turn, x.call.Args[0]; viaCompanion {
-				st.Args[0] = uintptr(l.companion)
-			}
-			result = st.Run()
-		}
-	}
-	l.turn = !l.turn
-
-	kind := l.kind
+	st, kind := &d.stage, l.kind
 	if kind == listener {
 		kind = stream
 	}
+	result := st.Run()
 	if s := d.addSocket(result, l.family, kind); s != nil {
-		s.connected, s.port = true, l.port
-		s.tagged = viaCompanion || l.family == kernel.FamilyUnix && kind == stream && dialledByUs(s.fd)
-		if s.tagged {
-			s.conn = 0 // the client's hello will say
-			if l.family == kernel.FamilyUnix {
-				s.disguise(st, true)
-			}
+		s.connected, s.refused, s.target = true, false, d.stagedAddress()
+		if kind == stream {
+			d.meet(s)
 		}
-		s.target = d.stagedAddress()
+		if s.named {
+			s.disguise(st, true)
+			s.target = d.stagedAddress()
+		}
 		s.describe(&x.record)
-	} else if result >= 0 && viaCompanion {
-		kernel.Close(result)
-		result = -kernel.ENOMEM
 	}
 	d.took(x, st, result)
 }
 
-// disguise makes the address that a staged call returned look as it would without tags.
-func (s *socket) disguise(st *port.Stage, peer bool) {
-	if st.Args[1] == 0 || st.Args[2] == 0 {
+// meet gives an accepted connection its flow, which is empty unless the client has greeted us.
+func (d *driver) meet(s *socket) {
+	if s.remote = s.target; s.family == kernel.FamilyUnix || s.remote.size == 0 {
+		s.remote = peerAddress(s.fd)
+	}
+	s.named = string(s.remote.bytes[:len(ownEndPrefix)]) == ownEndPrefix
+	if d.channel.fd <= 0 || !s.remote.named() {
 		return
 	}
-	ofListener, size := peer == s.dialled, kernel.At[uint32](st.Args[2])
-	if s.family != kernel.FamilyUnix && ofListener {
-		*kernel.At[[2]byte](st.Args[1] + 2) = [2]byte{byte(s.port >> 8), byte(s.port)}
-	} else if s.family == kernel.FamilyUnix && !ofListener {
-		clear(kernel.Bytes(st.Args[1]+2, uintptr(*size)-2))
-		*size = 2
+	t, own := theFlows(), localAddress(s.fd)
+	out, in := flowIDs(&s.remote, &own)
+	s.counting, s.outID = true, out
+	if own.internet() {
+		high, low := own.ip()
+		peerHigh, peerLow := s.remote.ip()
+		s.listenerID, s.distant = tag.PortFlow(host().Secret, tag.Dialling, own.port()), !s.remote.local() && (high != peerHigh || low != peerLow)
+	}
+	d.receiveTags()
+	f := t.find(in)
+	if f == nil || f.closed || f.sockets > 0 {
+		var earlier flow
+		if f != nil {
+			earlier = *f
+		}
+		f = d.newFlow(in)
+		f.conn, f.since = earlier.conn, earlier.since
+	}
+	s.attach(f)
+	d.join(s)
+	for deadline := d.tagDeadline(); d.mayBeGreeted(s) && d.awaitTags(deadline); {
 	}
 }
 
-// markOfFleet begins the name of a recorded client's end of a Unix socket.
-func markOfFleet() (t kernel.Text) {
-	t.Add("\x01\x00\x00reprise-") // the family, and the zero of an abstract name
-	t.AddHex(uint64(kernel.CRC(0, kernel.BytesOf(&host().Secret))), 8)
-	return t
+// mayBeGreeted reports whether an accepted connection may be from a process whose Hello is on its way.
+func (d *driver) mayBeGreeted(s *socket) bool {
+	return s.flow != 0 && !s.tagged && s.listenerID != 0 && theFlows().expects(s.listenerID, d.clock.mono)
 }
 
-func dialledByUs(fd int32) bool {
-	a, mark := address{size: 112}, markOfFleet()
-	kernel.Call3(kernel.SysGetpeername, uintptr(fd), kernel.Addr(&a.bytes), kernel.Addr(&a.size))
-	return string(a.bytes[:len(mark.Bytes())]) == string(mark.Bytes())
+// join tags s, if its peer has greeted us.
+func (d *driver) join(s *socket) {
+	f := s.inbound()
+	if f.peer.Process == 0 {
+		return
+	}
+	s.peer, s.conn, s.tagPort = theFlows().helloOf(&f.peer), f.conn, f.peer.Port
+	if s.tagged = !f.stopped; !s.dialled && s.tagged {
+		s.introducedAt = d.clock.mono
+		d.tell(s, &tag.Message{Kind: tag.Open})
+	}
+}
+
+// takeStreamMessage acts on an authentic message about a connection. f is nil if it has no flow yet.
+func (d *driver) takeStreamMessage(m *tag.Message, f *flow) {
+	if m.Flags&tag.Greets != 0 {
+		f = d.takeHello(m, f)
+	}
+	if f == nil || f.closed {
+		return
+	}
+	f.known = f.known || m.Flags&tag.Knows != 0
+	if m.Flags&tag.Resync != 0 {
+		f.previous = tag.Tag{}
+	}
+	switch m.Kind {
+	case tag.Stop:
+		if f.stopped = true; f.socket != 0 {
+			d.sockets.all[f.socket].tagged = false
+		}
+	case tag.End:
+		f.ended = max(f.ended, m.Tag.Time)
+	case tag.Write:
+		f.queue(&arrival{Tag: m.Tag, unsure: m.Flags&tag.Unsure != 0})
+	}
+}
+
+// takeHello returns the flow that a Hello belongs to, or nil if it is of an earlier connection.
+func (d *driver) takeHello(m *tag.Message, f *flow) *flow {
+	h := &m.Hello
+	if m.Flags&tag.Dialler != 0 {
+		theFlows().stopExpecting(h.Conn)
+	}
+	switch {
+	case m.Flags&tag.Dialler == 0:
+		if f == nil || f.conn != h.Conn {
+			return nil
+		}
+	case f == nil:
+		f = d.newFlow(m.Flow)
+	case f.conn == h.Conn && f.peer.Process != 0:
+	case f.conn == h.Conn || f.conn != 0 && h.Since < f.since:
+		return nil
+	case f.peer.Process != 0 || f.closed:
+		f = d.newFlow(m.Flow)
+	}
+	if f.peer.Process == 0 && !f.closed {
+		f.peer, f.conn, f.since, f.handle = h.Sender, h.Conn, h.Since, h.Handle
+		if f.socket != 0 {
+			d.join(&d.sockets.all[f.socket])
+		}
+	}
+	if f.peer.Process != h.Process {
+		return nil
+	}
+	return f
+}
+
+// tell sends a message about s to its peer. It greets the peer until that has answered.
+func (d *driver) tell(s *socket, m *tag.Message) {
+	f := s.inbound()
+	m.Flow, m.Hello.Conn, m.Hello.Since, m.Hello.Handle = s.outID, s.conn, f.since, uint32(f.number)
+	if !f.known {
+		d.greet(m)
+	}
+	if s.dialled {
+		m.Flags |= tag.Dialler
+	}
+	if f.peer.Process != 0 {
+		m.Flags |= tag.Knows
+	}
+	if s.tagged {
+		d.sendTag(m, &s.remote, s.tagPort)
+		return
+	}
+	// The peer is not known yet, so each process that is connecting is told. The others ignore it.
+	for i := range theFlows().diallers {
+		if to := &theFlows().diallers[i]; to.listener == s.listenerID && d.clock.mono < to.until {
+			m.Hello.Conn = to.conn
+			d.sendTag(m, &s.remote, to.port)
+		}
+	}
+}
+
+// tellWrite sends the tag of a write.
+func (d *driver) tellWrite(s *socket, t *tag.Tag, flags tag.Flags) {
+	var b [tag.MaxMessage]byte
+	f, n := s.inbound(), 0
+	if flags == 0 && f.known && t.Seq != f.previous.Seq && (!s.remote.internet() || s.remote.loopback()) {
+		n = t.PutShort(&b, &f.previous, f.handle, host().Secret, s.conn)
+	}
+	f.previous = *t
+	if n > 0 {
+		d.sendBytes(b[:n], &s.remote, s.tagPort)
+	} else {
+		d.tell(s, &tag.Message{Kind: tag.Write, Flags: flags, Tag: *t})
+	}
+}
+
+// stopCounting ends the tags of a stream whose offsets can no longer be known, as when another
+// process may read or write it. Its peer is outside from now on.
+func (d *driver) stopCounting(s *socket) {
+	if s.kind != stream {
+		return
+	}
+	if s.tagged {
+		d.tell(s, &tag.Message{Kind: tag.Stop})
+	}
+	s.detach()
+	s.counting, s.tagged = false, false
+}
+
+// disguise hides the name that nameOwnEnd gave, in the address that a staged call has returned.
+func (s *socket) disguise(st *port.Stage, peer bool) {
+	if st.Args[1] == 0 || st.Args[2] == 0 || peer == s.dialled {
+		return
+	}
+	size := kernel.At[uint32](st.Args[2])
+	clear(kernel.Bytes(st.Args[1]+2, uintptr(max(*size, 2))-2))
+	*size = 2
+}
+
+// describe notes in r which connection it is on.
+func (s *socket) describe(r *abi.Record) {
+	r.Conn = s.conn
+	if s.tagged && !s.unanswered {
+		r.Flags |= abi.Tagged
+		r.Peer = s.peer.Process
+	}
+	// Without its tag, a read may be stamped before its write. The messages in it must not be paired.
+	if s.unlinked && r.Op == abi.OpDeliver {
+		r.Flags, r.Peer = r.Flags&^abi.Tagged, 0
+	}
 }

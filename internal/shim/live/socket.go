@@ -19,27 +19,44 @@ type socket struct {
 	kind          socketKind
 	family        uint16
 	local, target address // its own and its peer's, as the process was told them
+	polled        bool    // the service has put it in an epoll set of its own
 
-	// A stream or a listener may be tagged; datagrams are judged one by one.
-	tagged    bool
-	dialled   bool   // this end began the connection
-	dialling  bool   // and the handshake is not over
-	mayScout  bool   // if the companion fails, it gets another try
-	scouting  bool   // the listener's own port is being dialled, only to learn when it can be reached
-	connected bool   // the handshake went well
-	port      uint16 // the listener's own, which a companion stands in for
-	companion int64  // a listener's other socket, or 0
-	entry     int64  // its file among the listeners, or 0
+	entry     int64 // its file among the listeners, or 0
 	entryName kernel.Text
-	turn      bool // which of the two is asked first
+	public    bool   // other machines can dial it
+	flow      int32  // the number of the flow that holds the tags of its input, or 0
+	ownPort   uint16 // a datagram socket's
 
-	conn uint64
-	peer tag.Hello // once heard
-	in   inbound
-	out  outbound
+	dialled   bool // this end began the connection
+	dialling  bool // and the handshake is not over
+	connected bool // the handshake went well
+	named     bool // the client's end of this Unix stream has the name that nameOwnEnd gave it
+	refused   bool // the process may be waiting to be told that it can write
+	hungUp    bool
+	dialledAt int64
 
-	more    bool  // the kernel may have bytes for us
-	hungUp  bool  // and after them, the end
+	// A stream is tagged as a whole; datagrams are judged one by one.
+	counting       bool   // every byte in both directions has passed through the driver
+	sent, received uint64 // and these are their counts
+	tagged         bool
+	distant        bool // the peer may be on another machine, so a tag may come after its bytes
+	unanswered     bool // and it is long overdue in answering our Hello
+	verified       bool // the bytes of some write have matched its Sum
+	unlinked       bool // the last read had no tag
+	conn           uint64
+	peer           tag.Hello // once heard
+	remote         address   // the peer's, as the kernel has it
+	tagPort        uint16    // of the peer's channel
+	outID          uint64    // the id of the peer's flow
+	listenerID     uint64    // the flow id of the Dialling messages that an accepted connection may follow
+	introducedAt   int64
+	lookAfter      int64   // when the directory is next searched for the peer
+	wrote          uint64  // the last tagged Write
+	heard          tag.Tag // of the last tagged Read
+
+	wasReset          bool // by a fault, which the calls that follow report
+	readErr, writeErr int64
+
 	held    bool  // it is in sockets.held
 	heldTil int64 // in the fleet's time
 
@@ -64,7 +81,6 @@ type sockets struct {
 	free     uint16
 	conns    uint64
 	heldSize int
-	walled   [4096]uint32       // the checksums of some addresses that answer while their companions do not
 	held     [maxSockets]uint16 // those that wait for a time, and not for the kernel
 	all      [maxSockets]socket // 0 is not used
 }
@@ -94,7 +110,7 @@ func (d *driver) addSocket(fd int64, family uint16, kind socketKind) *socket {
 		return nil
 	}
 	s := &ss.all[number]
-	*s = socket{number: number, descriptors: 1, fd: int32(fd), kind: kind, family: family, more: true, held: s.held}
+	*s = socket{number: number, descriptors: 1, fd: int32(fd), kind: kind, family: family, refused: true, held: s.held}
 	d.files[fd] = file{socket: number}
 	d.opened(fd)
 	if kind == stream {
@@ -141,11 +157,8 @@ func (d *driver) closeSocket(s *socket, fd int32) {
 		return
 	}
 	d.withdraw(s)
-	if s.out.waiting() && !s.flush() && d.linger(s, fd) {
-		return
-	}
-	s.in.clear()
-	s.out.clear()
+	d.announceEnd(s)
+	s.detach()
 	s.kind, s.watched, s.nextFree, d.sockets.free = 0, false, d.sockets.free, s.number
 }
 
@@ -171,19 +184,19 @@ func (d *driver) socketCall(x *exchange, s *socket) {
 		d.accept(x, s)
 	case x.call.Op == kernel.SysGetsockname || x.call.Op == kernel.SysGetpeername:
 		result := d.stage.Run()
-		if s.tagged && s.kind == stream && result == 0 {
+		if s.named && result == 0 {
 			s.disguise(&d.stage, x.call.Op == kernel.SysGetpeername)
 		}
 		if result == 0 && x.call.Op == kernel.SysGetsockname {
 			s.local = d.stagedAddress()
 		}
 		d.took(x, &d.stage, result)
-	case x.call.Op == kernel.SysShutdown && x.call.Args[1] != kernel.ShutRead && s.out.waiting():
-		s.out.shutdown = int64(x.call.Args[1])
+	case x.call.Op == kernel.SysShutdown && x.call.Args[1] != kernel.ShutRead && s.tagged:
+		d.hangUp(x, s)
 	case traits&port.Takes != 0 && d.faultRead(x, s):
-	case traits&port.Takes != 0 && (s.tagged || s.in.ended) && s.kind == stream: // a reset ends any
-		d.readFrame(x, s)
-	case traits&port.Takes != 0 && s.kind == datagram && s.entry != 0:
+	case traits&port.Takes != 0 && s.kind == stream:
+		d.readStream(x, s)
+	case traits&port.Takes != 0 && s.kind == datagram:
 		d.readDatagram(x, s)
 	case traits&port.Takes != 0:
 		d.readOutside(x, s)
@@ -198,15 +211,6 @@ func (d *driver) socketCall(x *exchange, s *socket) {
 	}
 }
 
-// describe notes in r which connection it is on.
-func (s *socket) describe(r *abi.Record) {
-	r.Conn = s.conn
-	if s.tagged {
-		r.Flags |= abi.Tagged
-		r.Peer = s.peer.Process
-	}
-}
-
 func (d *driver) readOutside(x *exchange, s *socket) {
 	if d.mayWait(x) && d.offload(x) {
 		return
@@ -215,13 +219,13 @@ func (d *driver) readOutside(x *exchange, s *socket) {
 	d.run(x)
 	if r := &x.record; r.Result > 0 {
 		r.Kind, r.Flags = abi.Read, r.Flags|abi.Kept
-		s.describe(r)
+		r.Conn = s.conn
 		// A short read empties a TCP socket. Saying so saves the read that would only fail.
 		if s.kind == stream && s.family != kernel.FamilyUnix && !s.hungUp && flagsOf(x) == 0 && uintptr(r.Result) < x.shape.Room {
 			r.Flags |= abi.Dry
 		}
 	} else if r.Result != -kernel.EAGAIN {
-		s.hungUp = true // epoll has yet to say so, and the next write must not be taken for granted
+		s.hungUp = s.hungUp || x.shape.Room > 0 // epoll has yet to say so
 	}
 }
 
@@ -229,10 +233,7 @@ func (d *driver) readOutside(x *exchange, s *socket) {
 func (d *driver) writeOutside(x *exchange, s *socket) {
 	d.run(x)
 	if r := &x.record; r.Result > 0 {
-		r.Kind = abi.Write
-		s.describe(r)
-	} else if r.Result == -kernel.EAGAIN {
-		s.out.wanted = true
+		r.Kind, r.Conn = abi.Write, s.conn
 	}
 }
 
@@ -247,14 +248,8 @@ func flagsOf(x *exchange) uintptr {
 	return 0
 }
 
-// hear applies a tag to the read that r records: it moves our clock past the write, and
-// decides whether the payload is kept.
-func (d *driver) hear(r *abi.Record, from *tag.Hello, t *tag.Tag) {
-	r.Kind, r.Peer, r.Sent = abi.Read, from.Process, t.Seq
-	r.Flags |= abi.Tagged
-	if epoch := d.epoch(); epoch == 0 || epoch != t.Epoch || d.setup.Keep != 0 || fenced(from.Host) {
-		r.Flags |= abi.Kept
-	}
+// follow moves our clock past the time of a tag.
+func (d *driver) follow(from *tag.Sender, t *tag.Tag) {
 	if t.Time >= d.log.time && t.Time-d.clock.fleet() > host().MaxAhead {
 		var cause kernel.Text
 		cause.Add(abi.FarTag + "; the clock of process ")
@@ -279,18 +274,4 @@ func fenced(id uint64) bool {
 		}
 	}
 	return false
-}
-
-func (d *driver) hello(s *socket) tag.Hello {
-	h := host()
-	hello := tag.Hello{Secret: h.Secret, Process: d.log.process, Host: h.ID, Conn: s.conn, Port: s.port, Cluster: uint8(h.Cluster)}
-	if s.kind != datagram || d.faults.plan.Count > 0 {
-		hello.Name, hello.Service = d.faults.Self.Name, d.faults.Self.Service
-	}
-	return hello
-}
-
-func countTag(size int) {
-	ring().TagBytes += uint64(size)
-	ring().TaggedWrites++
 }

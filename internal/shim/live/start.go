@@ -9,7 +9,7 @@ import (
 // Hindrance returns why the limits on the process rule out recording, or "". It comes before the
 // driver has any memory, since the service may need all that it is allowed.
 func Hindrance() string {
-	const reserved = port.Size + copierSize + 1024*workerSize + maxBuffers*bufferSize + maxSockets*abi.PageSize
+	const reserved = port.Size + copierSize + 1024*workerSize + uint64(flowsSize)
 	if min(kernel.Limit(kernel.LimitAddressSpace), kernel.Limit(kernel.LimitData)) < 8*reserved {
 		return "its address space is limited (LimitAS or LimitDATA)"
 	}
@@ -30,8 +30,7 @@ func (d *driver) open(setup *port.Setup) int64 {
 	case why != "":
 	case kernel.Limit(kernel.LimitFileSize) < abi.RingHeader+host().RingSize:
 		why = "the limit on the size of its files (LimitFSIZE) is less than a ring"
-	case !mapAside(copierAt, copierSize) || !mapShared() ||
-		!mapAside(buffersAt, maxBuffers*bufferSize) || !mapAside(controlsAt, maxSockets*abi.PageSize):
+	case !mapAside(copierAt, copierSize) || !mapShared() || !mapAside(flowsAt, flowsSize):
 		why = "there is not enough address space"
 	case !d.poller.open() || !d.alive.open():
 		why = "epoll or eventfd is not available"
@@ -107,7 +106,6 @@ func (d *driver) begin() {
 
 // exit records the last event, and ends the process as the runtime asked.
 func (d *driver) exit(x *exchange) {
-	d.sockets.drain(&d.clock)
 	// A hole that must outlast the process is left for the agent to end.
 	if d.log.lost && ring().Wary <= d.clock.fleet() && d.log.room(abi.RingBlock/2) {
 		d.endHole()
@@ -115,6 +113,7 @@ func (d *driver) exit(x *exchange) {
 	code := int64(x.call.Args[0])
 	x.record.Kind, x.record.Result = abi.Exit, code
 	d.record(x)
+	d.announceExit()
 	d.awaitCopier()
 	awaitRelease()
 	die(code)
@@ -134,10 +133,10 @@ func die(code int64) {
 // fork starts a child for os/exec. Go would lend the child its memory, and the child's
 // footprints would be missing from a replay; so the child gets a copy.
 func (d *driver) fork(x *exchange) {
-	// A child that is given a listener would not know of its companion, nor of tags.
+	// A child that is given a socket sends no tags for it.
 	for i := range int32(d.sockets.count) {
-		if s := d.sockets.at(i + 1); s.kind == listener && s.copied {
-			d.withdraw(s)
+		if s := d.sockets.at(i + 1); s.kind != 0 && s.copied {
+			d.share(s)
 		}
 	}
 	st := &d.stage

@@ -6,332 +6,334 @@ import (
 	"reprise.dev/reprise/internal/shim/tag"
 )
 
-// control is where a stream keeps a control message, for the frame that it came with.
-func (s *socket) control() *[abi.PageSize]byte {
-	return kernel.At[[abi.PageSize]byte](controlsAt + uintptr(s.number)*abi.PageSize)
-}
-
-// inbound is the bytes of a tagged stream that have left the kernel and not reached the
-// process. To a checkpoint they are still in flight.
-type inbound struct {
-	staged
-	greeted bool
-	tag     tag.Tag // of the current frame
-	left    int     // its bytes not yet read
-	control uintptr // the size of a staged control message
-	ended   bool
-	err     int64 // told once, before the end
-}
-
-// outbound lets a write be recorded BEFORE its bytes leave. The write is said to succeed, and
-// what the kernel does not take at once waits here, as it would in a larger socket buffer.
-type outbound struct {
-	staged
-	greeted   bool
-	tag       tag.Tag
-	to        address // of a datagram
-	wanted    bool    // the process was refused, and waits to be told that it may write
-	shutdown  int64   // one that is put off until the bytes have left
-	lingering bool    // the process has closed the socket
-	err       int64
-}
-
-func (o *outbound) keep(rest []byte) {
-	o.clear()
-	n := copy(o.room(), rest)
-	o.end = n
-}
+// The driver holds none of a stream's bytes. Each read and write is the service's own call, and gets
+// the kernel's result. Both ends count the bytes, and a tag names its write's place by that count.
 
 // noticeStream acts on an epoll event, and returns the Wakeup that the process should get.
 func (d *driver) noticeStream(s *socket, e kernel.EpollEvent, bits abi.Wakeup) abi.Wakeup {
-	if s.dialling {
-		return d.noticeDial(s, e, bits)
+	if s.dialling && bits&abi.Writable != 0 {
+		d.noticeDial(s, e)
+	} else if !s.refused && s.connected && !s.polled {
+		bits &^= abi.Writable // nothing waits for it
 	}
-	if e.Events&(kernel.PollReadHup|kernel.PollHup|kernel.PollErr) != 0 {
-		s.hungUp = true
-	}
-	lingering := s.out.lingering
-	if bits&abi.Writable != 0 && (s.connected || lingering) {
-		bits = bits&^abi.Writable | d.retry(s)
-	}
-	if lingering {
-		return 0
-	}
-	if bits&abi.Readable != 0 && s.tagged {
-		if s.more = true; !d.advance(s) {
-			bits &^= abi.Readable | abi.Broken
-		}
+	s.refused = s.refused && bits&abi.Writable == 0
+	s.hungUp = s.hungUp || e.Events&(kernel.PollReadHup|kernel.PollHup|kernel.PollErr) != 0
+	if bits&abi.Readable != 0 && d.heldStream(s) {
+		bits &^= abi.Readable | abi.Broken
 	}
 	return bits
 }
 
-// retry sends the bytes that are waiting, and returns the Wakeup that this earns.
-func (d *driver) retry(s *socket) abi.Wakeup {
-	switch fd := s.fd; {
-	case !s.flush():
-	case s.out.lingering:
-		d.poller.remove(int64(fd))
-		d.forget(fd)
-		kernel.Close(int64(fd))
-	case s.out.wanted:
-		s.out.wanted = false
-		return abi.Writable
+// queue adds a write's tag to those of a stream, or corrects the one that has the same Seq.
+func (f *flow) queue(a *arrival) {
+	t := theFlows()
+	if a.from = f.peer; a.Seq >= f.latest.Seq {
+		f.latest = a.Tag
 	}
-	return 0
+	if a.Seq <= f.removed {
+		return
+	}
+	before := f.last
+	if before != 0 && t.arrivals[before].Seq > a.Seq {
+		before = 0
+		for n := f.first; t.arrivals[n].Seq <= a.Seq; n = t.arrivals[n].next {
+			before = n
+		}
+	}
+	if old := &t.arrivals[before]; before == 0 || old.Seq != a.Seq {
+		t.insert(f, before, a)
+	} else if !a.unsure && a.Size <= old.Size {
+		old.Tag, old.unsure, old.short = a.Tag, false, false
+	}
 }
 
-// advance reads until the process has something to be given: payload, an error or the end.
-// It reports whether it has.
-func (d *driver) advance(s *socket) bool {
-	in := &s.in
-	for {
+// nextWrite returns the queued tag of the next byte to be read, or nil. It also returns how many bytes
+// a read may take before another tag applies.
+func (s *socket) nextWrite() (*arrival, uintptr) {
+	t, f := theFlows(), s.inbound()
+	for f.first != 0 {
+		a := &t.arrivals[f.first]
+		if next := &t.arrivals[a.next]; a.next != 0 && next.Offset >= a.Offset && next.Offset < a.Offset+a.Size {
+			a.Size = next.Offset - a.Offset // it was cut short, and the correction was lost
+		}
 		switch {
-		case in.left == 0 && s.nextTag():
-		case in.left > 0 && in.waiting():
-			return !d.hold(s, &s.peer, &in.tag)
-		case in.ended:
-			return true
-		case !s.more:
-			return false
+		case a.Offset+a.Size <= s.received:
+			t.remove(f, 0)
+		case a.Offset > s.received:
+			return nil, uintptr(min(a.Offset-s.received, tag.MaxWrite))
 		default:
-			s.fill()
+			return a, uintptr(a.Offset + a.Size - s.received)
 		}
 	}
+	return nil, tag.MaxWrite
 }
 
-// nextTag takes a hello or a tag from the staged bytes, and reports whether there was one.
-func (s *socket) nextTag() bool {
-	in := &s.in
-	if !in.greeted {
-		hello, n := tag.ParseHello(in.bytes())
-		ok := n > 0
-		if ok && (hello.Secret != host().Secret || hello.Port != s.port || hello.Cluster >= abi.MaxClusters) {
-			in.refuse()
-			return false
-		}
-		if ok {
-			in.greeted, s.peer = true, hello
-			in.skip(n)
-			if !s.dialled {
-				s.conn = hello.Conn
-			}
-		}
-		return ok
+// findWrite is nextWrite for a stream that has bytes to be read. Their tag was sent before them, so it
+// looks in the channel, and waits briefly for one that may have taken a slower route.
+func (d *driver) findWrite(s *socket) (*arrival, uintptr) {
+	a, limit := s.nextWrite()
+	if a != nil && a.next != 0 {
+		return a, limit
 	}
-	t, n := tag.Parse(in.bytes(), &in.tag)
-	if n < 0 {
-		in.refuse()
-	} else if n > 0 {
-		in.tag, in.left = t, t.Size
-		in.skip(n)
+	d.receiveTags()
+	a, limit = s.nextWrite()
+	for deadline := d.tagDeadline(); a == nil && s.awaitsTags() && s.queued() > 0 && d.awaitTags(deadline); {
+		a, limit = s.nextWrite()
 	}
-	return n > 0
+	return a, limit
 }
 
-// refuse ends a stream that does not speak our tags.
-func (in *inbound) refuse() {
-	in.clear()
-	in.ended, in.err = true, -kernel.ECONNRESET
+func (s *socket) awaitsTags() bool { return s.tagged && s.distant && !s.unlinked }
+
+// queued is how many bytes the kernel holds for the process to read.
+func (s *socket) queued() (n int32) {
+	kernel.Call3(kernel.SysIoctl, uintptr(s.fd), kernel.BytesQueued, kernel.Addr(&n))
+	return n
 }
 
-func (s *socket) fill() {
-	in := &s.in
-	room := in.room()
-	var n int64
-	if s.family == kernel.FamilyUnix {
-		iov := kernel.Iovec{Base: kernel.Base(room), Len: uintptr(len(room))}
-		msg := kernel.Msghdr{Iov: kernel.Addr(&iov), IovLen: 1, Control: kernel.Addr(s.control()), ControlLen: abi.PageSize}
-		n = kernel.Call3(kernel.SysRecvmsg, uintptr(s.fd), kernel.Addr(&msg), kernel.MsgDontWait|kernel.MsgControlCloexec)
-		if n > 0 && msg.ControlLen > 0 {
-			in.control = msg.ControlLen
-		}
+func (s *socket) readable() bool {
+	return kernel.Poll(int64(s.fd), kernel.PollIn|kernel.PollReadHup, 0) != 0
+}
+
+func (d *driver) readStream(x *exchange, s *socket) {
+	r, flags := &x.record, flagsOf(x)
+	if s.wasReset {
+		r.Result, s.readErr = s.readErr, 0
+		return
+	}
+	if flags&kernel.MsgErrorQueue != 0 || x.shape.Room == 0 {
+		d.readOutside(x, s)
+		return
+	}
+	if flags&(kernel.MsgOutOfBand|kernel.MsgTruncated) != 0 || d.mayWait(x) {
+		d.stopCounting(s)
+	}
+	d.lookAgain(s)
+	// The first bytes of an accepted connection may follow a Hello that is still in the channel.
+	if s.flow != 0 && (s.tagged || s.received == 0 || s.inbound().first != 0) {
+		d.readTagged(x, s)
 	} else {
-		n = kernel.Call(kernel.SysRecvfrom, uintptr(s.fd), kernel.Base(room), uintptr(len(room)), kernel.MsgDontWait, 0, 0)
+		d.readOutside(x, s)
 	}
-	switch {
-	case n > 0:
-		in.end += int(n)
-		s.more = int(n) == len(room) || s.hungUp || s.family == kernel.FamilyUnix
-	case n == -kernel.EAGAIN:
-		s.more = false
-	case n != -kernel.EINTR:
-		in.ended, in.err, s.hungUp = true, n, true
+	if r.Kind == abi.Read && flags&kernel.MsgPeek == 0 {
+		s.received += uint64(r.Result)
+	} else if r.Kind == abi.Syscall && r.Result != -kernel.EAGAIN {
+		d.followEnd(s)
 	}
-	in.skip(0) // if nothing came, no buffer is needed
 }
 
-// readFrame gives the process bytes from one frame, so that each Read has one Write.
-func (d *driver) readFrame(x *exchange, s *socket) {
-	r, in := &x.record, &s.in
-	if !in.waiting() && (flagsOf(x) != 0 || !s.watched) {
-		s.more = true // the caller is not going by Wakeups
-	}
-	if s.dialling || !d.advance(s) {
+// readTagged takes bytes of one write at most, so that each Read has one Write.
+func (d *driver) readTagged(x *exchange, s *socket) {
+	st, r := &d.stage, &x.record
+	// The bytes must be seen to be there before their tag is looked for.
+	if !s.readable() || d.heldStream(s) {
 		r.Result = -kernel.EAGAIN
 		return
 	}
-	n := min(in.left, in.end-in.start, int(x.shape.Room))
-	if n == 0 {
-		if x.shape.Room > 0 {
-			r.Result, in.err = in.err, 0
+	a, limit := d.findWrite(s)
+	if !s.tagged && a == nil && s.inbound().first == 0 {
+		d.readOutside(x, s)
+		return
+	}
+	begins := a != nil && a.Offset == s.received
+	var head []byte
+	if begins && x.shape.Room < min(limit, tag.SumSize) && s.queued() > 0 {
+		head = theFlows().peeked[:min(limit, tag.SumSize)]
+		n := kernel.Call(kernel.SysRecvfrom, uintptr(s.fd), kernel.Base(head), uintptr(len(head)), kernel.MsgPeek|kernel.MsgDontWait, 0, 0)
+		head = head[:max(n, 0)]
+	}
+	// An edge-triggered loop of the service's own may take a short read to mean that the socket is empty.
+	if room := x.shape.Room; s.polled {
+		st.SetPayload(&x.shape, st.Payload[:room])
+	} else {
+		st.SetPayload(&x.shape, st.Payload[:min(room, limit)])
+	}
+	if d.took(x, st, st.Run()); r.Result <= 0 {
+		return
+	}
+	if head == nil {
+		head = x.payload.bytes()
+	}
+	if a == nil || uintptr(r.Result) > limit {
+		a, begins = nil, false
+		d.followWrites(s, s.received+uint64(r.Result))
+	}
+	r.Kind, r.Conn = abi.Read, s.conn
+	if begins && uint64(len(head)) >= min(a.Size, tag.SumSize) && !a.unsure {
+		if s.verified = a.matches(head); !s.verified {
+			d.stopCounting(s) // something else has read or written the connection
+			a = nil
 		}
-		return
 	}
-	r.Result, r.Conn, r.Offset = int64(n), s.conn, uint64(in.tag.Size-in.left)
-	x.payload = spanOf(in.bytes()[:n])
-	d.clock.read()
-	d.hear(r, &s.peer, &in.tag)
-	d.stageSender(x, s)
-	if flagsOf(x)&kernel.MsgPeek != 0 {
-		return
+	if s.unlinked = a == nil; s.unlinked {
+		r.Flags, r.Peer = r.Flags|abi.Kept|abi.Unlinked, s.peer.Process
+	} else {
+		r.Offset = s.received - a.Offset
+		d.hear(r, &a.from, &a.Tag)
+		if a.unsure || !s.verified {
+			r.Flags |= abi.Kept
+		}
+		s.heard = a.Tag
 	}
-	in.skip(n)
-	if in.left -= n; !in.waiting() && !s.more && !in.ended {
+	if flagsOf(x) == 0 && !s.readable() {
 		r.Flags |= abi.Dry
 	}
 }
 
-// stageSender fills in the outputs of recvfrom and recvmsg as the kernel does for a stream.
-func (d *driver) stageSender(x *exchange, s *socket) {
-	st, in := &d.stage, &s.in
-	switch x.call.Op {
-	case kernel.SysRecvfrom:
-		if st.Args[5] != 0 {
-			*kernel.At[uint32](st.Args[5]) = 0
-		}
-	case kernel.SysRecvmsg:
-		var control []byte
-		if in.tag.Control && in.left == in.tag.Size {
-			control, in.control = s.control()[:in.control], 0
-		}
-		st.Msg.ControlLen = uintptr(copy(kernel.Bytes(st.Msg.Control, st.Msg.ControlLen), control))
-		st.Msg.NameLen, st.Msg.Flags = 0, 0
+// sumOf is the Sum of a write at an offset.
+func sumOf(offset uint64, b []byte) uint64 {
+	return tag.Hash(host().Secret, tag.ForPayload, offset, b[:min(len(b), tag.SumSize)]) & (1<<28 - 1)
+}
+
+func (a *arrival) matches(head []byte) bool {
+	sum := sumOf(a.Offset, head)
+	return a.Sum == sum || a.short && a.Sum == sum&tag.ShortSum
+}
+
+// followWrites moves our clock past every known write that began before an offset.
+func (d *driver) followWrites(s *socket, end uint64) {
+	d.receiveTags()
+	t := theFlows()
+	for n := s.inbound().first; n != 0 && t.arrivals[n].Offset < end; n = t.arrivals[n].next {
+		d.follow(&t.arrivals[n].from, &t.arrivals[n].Tag)
 	}
-	x.pieces = spanOf(st.Pieces(&x.shape, d.pieces[:]))
+}
+
+// followEnd moves our clock past the close or shutdown that has ended a stream.
+func (d *driver) followEnd(s *socket) {
+	if s.flow == 0 {
+		return
+	}
+	d.receiveTags()
+	f := s.inbound()
+	for deadline := d.tagDeadline(); f.ended == 0 && s.awaitsTags() && f.known && d.awaitTags(deadline); {
+	}
+	if f.ended == 0 {
+		s.distant = false // do not wait again
+		return
+	}
+	d.follow(&f.peer, &tag.Tag{Time: f.ended})
 }
 
 func (d *driver) writeStream(x *exchange, s *socket) {
-	r, out := &x.record, &s.out
-	control := x.call.Op == kernel.SysSendmsg && d.stage.Msg.ControlLen > 0
-	plain := !control && flagsOf(x)&^(kernel.MsgNoSignal|kernel.MsgDontWait) == 0
+	const usual = kernel.MsgNoSignal | kernel.MsgDontWait | kernel.MsgMore
+	r, size := &x.record, x.shape.Room
 	switch {
-	case s.dialling && s.tagged, !s.flush(),
-		s.tagged && control && kernel.Poll(int64(s.fd), kernel.PollOut, 0) == 0:
-		r.Result, out.wanted = -kernel.EAGAIN, true
+	case s.wasReset:
+		r.Result, s.writeErr = s.writeErr, -kernel.EPIPE
 		return
-	case s.tagged && s.held && s.hungUp && s.in.waiting() && x.shape.Room > 0:
+	case s.hungUp && d.heldStream(s) && kernel.Poll(int64(s.fd), 0, 0) != 0:
 		// A reset may not cross a simulated link ahead of the bytes before it. gRPC retries without
 		// a pause for as long as its writer has failed and its reader has not.
-	case out.err != 0:
-		r.Result, out.err = out.err, -kernel.EPIPE
+		r.Result, s.refused = -kernel.EAGAIN, true
 		return
-	case !s.tagged && (!s.connected || !s.watched || s.hungUp || !plain || d.ownPoller), x.shape.Room == 0:
+	case flagsOf(x)&^usual != 0 || d.mayWait(x):
+		d.stopCounting(s)
 		d.writeOutside(x, s)
-		return
-	case s.hungUp && !s.writable():
-		r.Result, out.err = out.err, -kernel.EPIPE
+		s.refused = true
 		return
 	}
-
-	frame := d.stage.Payload[:tag.Overhead+tag.MaxFrame]
-	size := len(x.shape.Gather(frame[tag.Overhead:]))
-	r.Kind, r.Result = abi.Write, int64(size)
-	s.describe(r)
-	d.recordFirst(x)
-
-	head, n := d.pieces[:tag.Overhead], 0
-	if s.tagged {
-		if !out.greeted {
-			hello := d.hello(s)
-			n, out.greeted = hello.Put(head), true
+	d.lookAgain(s)
+	if s.flow != 0 && !s.dialled && !s.tagged && s.sent == 0 || s.tagged && s.peer.Process == 0 {
+		d.receiveTags()
+	}
+	room := s.room()
+	control := x.call.Op == kernel.SysSendmsg && d.stage.Msg.ControlLen > 0
+	sure := s.connected && !s.hungUp && !control
+	if size > 0 && (s.tagged || d.mayBeGreeted(s)) {
+		// A write that may not fit is made shorter, so that few need a correction. Package net goes on with the rest.
+		const leastCut = 16 << 10
+		if s.watched && !s.polled {
+			size = min(size, max(room, leastCut))
 		}
-		t := tag.Tag{Size: size, Control: control, Seq: r.Seq, Time: r.Time, Epoch: d.epoch()}
-		n += t.Put(head[n:], &out.tag)
-		out.tag = t
-		countTag(n)
-	}
-	frame = frame[tag.Overhead-n : tag.Overhead+size]
-	copy(frame, head[:n])
-
-	if control {
-		d.stage.SetPayload(&x.shape, frame)
-		d.stage.Args[2] = kernel.MsgDontWait | kernel.MsgNoSignal
-		frame = s.sent(frame, d.stage.Run())
+		d.writeTagged(x, s, size, sure && size <= room)
+	} else if sure && size > 0 && size <= room {
+		r.Kind, r.Result = abi.Write, int64(size)
+		s.describe(r)
+		d.recordFirst(x)
+		d.stage.LoadPayload(&x.shape)
+		d.settle(x, d.stage.Run())
 	} else {
-		frame = s.send(frame)
+		d.writeOutside(x, s)
 	}
-	if len(frame) > 0 {
-		out.keep(frame)
-		return
+	switch {
+	case r.Kind == abi.Write:
+		s.sent += uint64(r.Result)
+		s.refused = s.refused || uintptr(r.Result) < size
+	case r.Result == -kernel.EAGAIN:
+		s.refused = true
+	case r.Result < 0:
+		d.followEnd(s)
 	}
-	made()
 }
 
-// writable finds out, by writing nothing, whether a stream whose peer has hung up still takes bytes.
-func (s *socket) writable() bool {
-	s.send(s.control()[:0])
-	return s.out.err == 0
+// room is how many bytes a stream is all but sure to take. Half of its buffer is left for the kernel's overhead.
+func (s *socket) room() uintptr {
+	const allocated, capacity, queued = 2, 3, 5
+	var memory [6]uint32
+	size := uint32(len(kernel.BytesOf(&memory)))
+	kernel.Call(kernel.SysGetsockopt, uintptr(s.fd), kernel.SolSocket, kernel.SoMemoryInfo, kernel.Addr(&memory), kernel.Addr(&size), 0)
+	return uintptr(max(0, int64(memory[capacity])-int64(max(memory[allocated], memory[queued]))) / 2)
 }
 
-// send gives the kernel what it will take of b, and returns the rest.
-func (s *socket) send(b []byte) []byte {
-	const flags = kernel.MsgDontWait | kernel.MsgNoSignal
-	return s.sent(b, kernel.Call(kernel.SysSendto, uintptr(s.fd), kernel.Base(b), uintptr(len(b)), flags, 0, 0))
+// writeTagged records a write, sends its tag and then makes it. If the kernel takes less, it corrects both.
+func (d *driver) writeTagged(x *exchange, s *socket, size uintptr, sure bool) {
+	// A remote entry may be stale, or a firewall may drop tags. Until the peer answers, it may as well be outside.
+	const patience = 2_000_000 // µs
+	s.unanswered = s.tagged && s.distant && !s.inbound().known && d.clock.mono-s.introducedAt > patience
+
+	st, r := &d.stage, &x.record
+	r.Kind, r.Result = abi.Write, int64(size)
+	if s.tagged {
+		s.describe(r)
+	} else {
+		r.Flags |= abi.Tagged // the client's Hello will give the connection's number
+	}
+	d.recordFirst(x)
+	b := x.shape.Gather(st.Payload[:size])
+	t := tag.Tag{Offset: s.sent, Size: uint64(size), Seq: r.Seq, Time: r.Time, Epoch: d.epoch(), Sum: sumOf(s.sent, b)}
+	var flags tag.Flags
+	if !sure {
+		flags = tag.Unsure
+	}
+	d.tellWrite(s, &t, flags)
+	ring().TaggedWrites++
+
+	st.SetPayload(&x.shape, b)
+	result := st.Run()
+	d.settle(x, result)
+	if result > 0 {
+		s.wrote = t.Seq
+	}
+	if !sure || result != int64(size) {
+		t.Size = uint64(max(result, 0))
+		t.Sum = sumOf(s.sent, b[:t.Size])
+		d.tellWrite(s, &t, 0)
+	}
 }
 
-// sent is what remains of b after a send. An error loses the bytes, as a reset a moment later
-// would have, and the next write reports it.
-func (s *socket) sent(b []byte, result int64) []byte {
-	if result < 0 && result != -kernel.EAGAIN {
-		s.out.err, s.hungUp = result, true
-		return nil
+// hangUp answers a close or a shutdown that the peer will notice. It is recorded and announced first,
+// like a write, so that the peer stamps the end of the stream after it.
+func (d *driver) hangUp(x *exchange, s *socket) {
+	x.record.Conn = s.conn
+	d.recordFirst(x)
+	d.announceEnd(s)
+	if x.call.Op == kernel.SysClose {
+		s.tagged = false
+		d.forget(x.record.FD)
 	}
-	return b[max(result, 0):]
+	d.settle(x, d.stage.Run())
 }
 
-// flush sends the bytes that are waiting, and reports whether none are left.
-func (s *socket) flush() bool {
-	out := &s.out
-	if !out.waiting() {
-		return true
+func (d *driver) announceEnd(s *socket) {
+	if s.kind == stream && s.tagged {
+		d.tell(s, &tag.Message{Kind: tag.End, Tag: tag.Tag{Time: d.log.time}})
 	}
-	if rest := out.bytes(); s.kind == stream {
-		out.skip(len(rest) - len(s.send(rest)))
-	} else if s.sendDatagram(rest) {
-		out.clear()
-	}
-	if out.waiting() {
-		return false
-	}
-	if out.shutdown != 0 {
-		kernel.Call3(kernel.SysShutdown, uintptr(s.fd), uintptr(out.shutdown), 0)
-		out.shutdown = 0
-	}
-	return true
 }
 
-// linger keeps a socket that the process is closing open under another descriptor, until its
-// last bytes have left.
-func (d *driver) linger(s *socket, closing int32) bool {
-	fd := kernel.Call3(kernel.SysFcntl, uintptr(closing), kernel.FDupFDCloexec, 3)
-	if fd < 0 || fd >= maxFiles {
-		return false
-	}
-	d.poller.remove(int64(closing))
-	s.fd, s.descriptors, s.watched, s.out.lingering = int32(fd), 1, false, true
-	d.files[fd] = file{socket: s.number}
-	d.poller.addFile(s.fd)
-	return true
-}
-
-// drain gives waiting bytes a last chance before the process exits; the kernel would have
-// gone on sending them.
-func (ss *sockets) drain(c *clock) {
-	const patience = 5e6 // µs
-	end := c.mono + patience
-	for i := range ss.all[:ss.count+1] {
-		for s := &ss.all[i]; s.kind != 0 && !s.flush() && c.mono < end; c.read() {
-			kernel.Sleep(resend)
-		}
+// announceExit tells every peer when the process ended, which closes its connections.
+func (d *driver) announceExit() {
+	for i := range int32(d.sockets.count) {
+		d.announceEnd(d.sockets.at(i + 1))
 	}
 }

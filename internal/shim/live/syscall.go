@@ -87,6 +87,10 @@ func (d *driver) syscall(x *exchange) {
 		d.fork(x)
 	case kernel.SysClose:
 		quick := d.socketOf(r.FD) != nil && !lingers(r.FD)
+		if s := d.socketOf(r.FD); s != nil && s.tagged && s.descriptors == 1 && quick {
+			d.hangUp(x, s)
+			return
+		}
 		d.forget(r.FD)
 		if quick || !d.guard(x) {
 			d.run(x)
@@ -102,17 +106,18 @@ func (d *driver) syscall(x *exchange) {
 		d.run(x)
 	case kernel.SysSocket:
 		d.newSocket(x)
-	case kernel.SysEpollCreate, kernel.SysEpollCreate1:
-		d.ownPoller = true
-		d.run(x)
 	case kernel.SysEpollCtl:
 		if s := d.socketOf(int32(c.Args[2])); s != nil {
-			d.withdraw(s)
+			s.polled = true
 		}
 		d.run(x)
 	default:
 		if s := d.socketOf(r.FD); s != nil && x.shape.Traits&port.OnFD != 0 {
-			if !s.waitsFor(x) || !d.offload(x) {
+			waits := s.waitsFor(x)
+			if waits {
+				d.share(s) // a worker neither counts bytes nor looks for tags
+			}
+			if !waits || !d.offload(x) {
 				d.socketCall(x, s)
 			}
 		} else {
@@ -240,7 +245,7 @@ func (d *driver) mayWait(x *exchange) bool {
 // waitsFor reports whether x would wait on a socket that has been made to block, as File.Fd does. All
 // descriptors of a socket share that mode, those of other processes too, so only the kernel knows it.
 func (s *socket) waitsFor(x *exchange) bool {
-	return x.shape.Traits&port.WaitsOnFD != 0 && !s.tagged && (s.modeSet || s.copied || s.kind == listener) &&
+	return x.shape.Traits&port.WaitsOnFD != 0 && (s.modeSet || s.copied || s.kind == listener) &&
 		kernel.Call3(kernel.SysFcntl, uintptr(x.record.FD), kernel.FGetFlags, 0)&kernel.ONonblock == 0
 }
 

@@ -13,20 +13,21 @@ type poller struct {
 	signals int64 // a signalfd
 	bell    int64 // an eventfd that workers ring
 
-	warnedOf int64 // when the last checkpoint that the process was told of was due
-	coarse   bool  // the kernel has no epoll_pwait2, so timeouts are in milliseconds
-	events   [maxEvents]kernel.EpollEvent
-	count    int
-	wakeups  [abi.MaxWakeups]abi.Wakeup
+	trimmedAt int64
+	warnedOf  int64 // when the last checkpoint that the process was told of was due
+	coarse    bool  // the kernel has no epoll_pwait2, so timeouts are in milliseconds
+	events    [maxEvents]kernel.EpollEvent
+	count     int
+	wakeups   [abi.MaxWakeups]abi.Wakeup
 }
 
-// The rest of a Poll's room is left for jobs and held frames.
+// The rest of a Poll's room is left for jobs and held writes.
 const maxEvents = abi.MaxWakeups / 2
 
 // What an epoll event comes from.
 const (
 	fromFile = iota
-	fromCompanion
+	fromChannel
 	fromSignals
 	fromWorkers
 	fromAgent // it only ends the sleep
@@ -81,7 +82,7 @@ func (p *poller) sleep(micros int64) []kernel.EpollEvent {
 func (d *driver) watch(fd int32) int64 {
 	result := d.poller.addFile(fd)
 	if s := d.adopt(fd); result == 0 && s != nil {
-		s.fd, s.watched, s.more = fd, true, true
+		s.fd, s.watched = fd, true
 	}
 	return result
 }
@@ -91,6 +92,14 @@ func (d *driver) unwatch(fd int32) int64 {
 		s.watched = false
 	}
 	return d.poller.remove(int64(fd))
+}
+
+// trim gives back, once a second, the memory that a burst of jobs has left behind.
+func (d *driver) trim() {
+	const every = 1e6 // µs
+	if d.clock.mono-d.poller.trimmedAt >= every && !d.workers.trim() {
+		d.poller.trimmedAt = d.clock.mono
+	}
 }
 
 // wait answers OpWait and OpPreempt.
@@ -161,10 +170,8 @@ func (d *driver) notice(e kernel.EpollEvent) {
 		d.poller.collectSignals()
 	case fromWorkers:
 		d.workers.rung = true
-	case fromCompanion:
-		if s := d.sockets.at(e.FD); s.watched {
-			d.poller.wake(s.fd, abi.Readable)
-		}
+	case fromChannel:
+		d.receiveTags()
 	case fromFile:
 		var bits abi.Wakeup
 		if e.Events&(kernel.PollIn|kernel.PollReadHup|kernel.PollHup|kernel.PollErr) != 0 {

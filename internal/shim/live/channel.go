@@ -1,0 +1,226 @@
+package live
+
+import (
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/tag"
+)
+
+// Tags travel out of band, so a service's sockets carry only its own bytes. Each process has one UDP
+// socket for tags, and sends each write's tag there just before it makes the write. On one machine the
+// tag is therefore queued at the reader before the bytes are. Between machines it may be late or lost.
+// A read whose tag is missing keeps its payload and names no write. See journal/agreeing-on-tags.md.
+
+// A channel is the process's socket for tags.
+type channel struct {
+	fd         int64 // 0 until the process first needs it, and negative if it cannot be opened
+	family     uint16
+	port       uint16
+	waitsAfter int64 // no read waits for a tag before this monotonic time
+	batch      [16]struct {
+		header kernel.Msghdr
+		size   uint64
+	}
+	sources [16]address
+	vectors [16]kernel.Iovec
+	buffers [16][tag.MaxMessage]byte
+}
+
+const (
+	// tagWait is how long a call may wait for a tag that is behind its bytes, in µs. After a wait that
+	// times out, no call waits for tagWaitPause, which bounds the share of time that is lost.
+	tagWait      = 1000
+	tagWaitPause = 50_000
+
+	// channelBuffer is room for about 20,000 tags, which queue while the process is stopped.
+	channelBuffer = 8 << 20
+)
+
+// openChannel reports whether the process can send and receive tags.
+func (d *driver) openChannel() bool {
+	c, h := &d.channel, host()
+	if c.fd != 0 || h.FirstPort == 0 {
+		return c.fd > 0
+	}
+	const socketType = kernel.SockDatagram | kernel.ONonblock | kernel.OCloexec
+	c.family = kernel.FamilyInet6
+	fd := kernel.Call3(kernel.SysSocket, kernel.FamilyInet6, socketType, 0)
+	if fd < 0 {
+		c.family = kernel.FamilyInet
+		fd = kernel.Call3(kernel.SysSocket, kernel.FamilyInet, socketType, 0)
+	}
+	if fd < 0 {
+		return false
+	}
+	kernel.SetOption(fd, kernel.SolIPv6, kernel.IPv6Only, 0)
+	for _, option := range [...]uintptr{kernel.SoSendBuffer, kernel.SoReceiveBuffer, kernel.SoSendBufferForce, kernel.SoReceiveBufferForce} {
+		kernel.SetOption(fd, kernel.SolSocket, option, channelBuffer)
+	}
+	// A process asks for the same port in each life, which keeps other machines' entries true across a restart.
+	first, ports := tag.Hash(h.Secret, tag.ForFlow, h.ID, d.faults.Self.Name.Text())>>1, h.LastPort-h.FirstPort+1
+	for try := range min(ports, 64) {
+		c.port = uint16(h.FirstPort + (first+try*97)%ports)
+		a := c.addressOf(0, 0, c.port)
+		if a.call(kernel.SysBind, fd) == 0 {
+			c.fd = fd
+			d.poller.add(fd, kernel.EpollEvent{Events: kernel.PollIn, Source: fromChannel})
+			return true
+		}
+	}
+	kernel.Close(fd)
+	c.fd = -1
+	return false
+}
+
+// addressOf lays out an IP address, given as address.ip gives it, for the channel's family.
+func (c *channel) addressOf(high, low uint64, port uint16) (a address) {
+	a.size, a.bytes[0] = 28, byte(c.family)
+	a.setPort(port)
+	for i := range 8 {
+		a.bytes[8+i], a.bytes[16+i] = byte(high>>(56-8*i)), byte(low>>(56-8*i))
+	}
+	if c.family == kernel.FamilyInet {
+		copy(a.bytes[4:8], a.bytes[20:24])
+		clear(a.bytes[8:])
+	}
+	return a
+}
+
+// sendTag sends m to a port of the machine that has the address peer. A failure only loses the tag.
+func (d *driver) sendTag(m *tag.Message, peer *address, port uint16) {
+	var b [tag.MaxMessage]byte
+	d.sendBytes(b[:m.Put(&b, host().Secret)], peer, port)
+}
+
+func (d *driver) sendBytes(b []byte, peer *address, port uint16) {
+	c := &d.channel
+	high, low := uint64(0), uint64(0xffff7f000001)
+	if peer.internet() {
+		high, low = peer.ip()
+	}
+	to := c.addressOf(high, low, port)
+	if peer.family() == kernel.FamilyInet6 {
+		copy(to.bytes[24:28], peer.bytes[24:28]) // the scope of a link-local address
+	}
+	kernel.Call(kernel.SysSendto, uintptr(c.fd), kernel.Base(b), uintptr(len(b)), 0, kernel.Addr(&to.bytes), uintptr(to.size))
+	ring().TagBytes += uint64(len(b))
+}
+
+// greet adds the process's Hello to m.
+func (d *driver) greet(m *tag.Message) {
+	h := host()
+	m.Flags |= tag.Greets
+	m.Hello.Sender = tag.Sender{Process: d.log.process, Host: h.ID, Port: d.channel.port, Cluster: uint8(h.Cluster)}
+	if m.Kind != tag.Dialling && m.Kind < tag.Datagram || d.faults.plan.Count > 0 {
+		m.Hello.Name, m.Hello.Service = d.faults.Self.Name, d.faults.Self.Service
+	}
+}
+
+// receiveTags takes the messages that are queued. Anyone can send to the port, so it stops at the
+// 64th that is not authentic, and a flood costs the process tags but little time.
+func (d *driver) receiveTags() {
+	const maxRejected, maxBatches = 64, 2048
+	c := &d.channel
+	for batches, rejected := 0, 0; c.fd > 0 && batches < maxBatches && rejected < maxRejected; batches++ {
+		for i := range c.batch {
+			c.vectors[i] = kernel.Iovec{Base: kernel.Addr(&c.buffers[i]), Len: tag.MaxMessage}
+			c.batch[i].header = kernel.Msghdr{Name: kernel.Addr(&c.sources[i].bytes), NameLen: 28, Iov: kernel.Addr(&c.vectors[i]), IovLen: 1}
+		}
+		n := kernel.Call(kernel.SysRecvmmsg, uintptr(c.fd), kernel.Addr(&c.batch), uintptr(len(c.batch)), kernel.MsgDontWait, 0, 0)
+		for i := range max(n, 0) {
+			if !d.takeMessage(c.buffers[i][:uint32(c.batch[i].size)], &c.sources[i]) {
+				rejected++
+			}
+		}
+		if n < int64(len(c.batch)) {
+			return
+		}
+	}
+}
+
+// takeMessage acts on a message, and reports whether it was authentic and new.
+func (d *driver) takeMessage(b []byte, source *address) bool {
+	if tag.IsShort(b) {
+		return d.takeShort(b, source)
+	}
+	var m tag.Message
+	if !m.Parse(b) {
+		return false
+	}
+	t := theFlows()
+	f, greets := t.find(m.Flow), m.Flags&tag.Greets != 0
+	if !greets && (f == nil || f.peer.Process == 0 || m.Kind == tag.Dialling || m.Kind >= tag.Datagram) {
+		return false
+	}
+	if !greets {
+		m.Hello.Conn = f.conn
+	}
+	if !tag.Authentic(b, host().Secret, m.Hello.Conn) {
+		return false
+	}
+	if greets {
+		t.rememberNames(&m.Hello)
+	}
+	switch m.Kind {
+	case tag.Dialling:
+		t.expect(&m, d.clock.mono)
+	case tag.Datagram, tag.Unsent:
+		return d.takeDatagramTag(&m, f)
+	default:
+		d.takeStreamMessage(&m, f)
+	}
+	return true
+}
+
+// takeShort is takeMessage for a short message.
+func (d *driver) takeShort(b []byte, source *address) bool {
+	t, handle := theFlows(), tag.Handle(b)
+	if handle == 0 || handle > uint64(t.count) || !source.loopback() || source.port() != t.all[handle].peer.Port {
+		return false
+	}
+	f := &t.all[handle]
+	write, ok := tag.ParseShort(b, &f.latest, host().Secret, f.conn)
+	switch {
+	case f.closed:
+	case ok:
+		f.queue(&arrival{Tag: write, short: true})
+	case f.socket != 0 && d.sockets.all[f.socket].tagged:
+		d.tell(&d.sockets.all[f.socket], &tag.Message{Kind: tag.Open, Flags: tag.Resync})
+		fallthrough
+	default:
+		f.latest = tag.Tag{}
+	}
+	return true
+}
+
+// tagDeadline is the monotonic time until which a call may wait for a tag.
+func (d *driver) tagDeadline() int64 {
+	if d.clock.mono < d.channel.waitsAfter {
+		return 0
+	}
+	return d.clock.mono + tagWait
+}
+
+// awaitTags waits for more messages and takes them. It reports false if the deadline has passed.
+func (d *driver) awaitTags(deadline int64) bool {
+	c := &d.channel
+	if d.clock.read(); d.clock.mono >= deadline {
+		c.waitsAfter = max(c.waitsAfter, deadline+tagWaitPause)
+		return false
+	}
+	poll, timeout := [2]int32{int32(c.fd), kernel.PollIn}, kernel.Timespec{Nsec: (deadline - d.clock.mono) * 1000}
+	kernel.Call(kernel.SysPpoll, kernel.Addr(&poll), 1, kernel.Addr(&timeout), 0, 0, 0)
+	d.receiveTags()
+	return true
+}
+
+// hear applies a tag to the read that r records: it moves our clock past the write, and
+// decides whether the payload is kept.
+func (d *driver) hear(r *abi.Record, from *tag.Sender, t *tag.Tag) {
+	r.Kind, r.Peer, r.Sent = abi.Read, from.Process, t.Seq
+	r.Flags |= abi.Tagged
+	if epoch := d.epoch(); epoch == 0 || epoch != t.Epoch || d.setup.Keep != 0 || fenced(from.Host) {
+		r.Flags |= abi.Kept
+	}
+	d.follow(from, t)
+}

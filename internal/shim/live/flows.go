@@ -1,0 +1,268 @@
+package live
+
+import (
+	"unsafe"
+
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/tag"
+)
+
+// A flow holds the tags for what arrives on one connection, or at one datagram address. Tags can come
+// before the connection is accepted, so a flow may be older than its socket. It also outlives the
+// socket, so that the connection's messages cannot be replayed onto a later one between the same addresses.
+type flow struct {
+	id     uint64 // tag.Message.Flow
+	number int32
+	next   int32 // in its bucket
+
+	sockets int32  // how many use it; only datagram sockets share one
+	socket  uint16 // a stream's
+	closed  bool   // its socket has closed, or stopped counting bytes
+	stopped bool   // the peer has stopped
+	known   bool   // the peer has our Hello
+
+	conn     uint64
+	since    int64
+	peer     tag.Sender // once it has greeted us
+	ended    int64      // when the peer closed or shut down, or 0
+	handle   uint32     // the peer's, for short messages
+	latest   tag.Tag    // of the last Write message, or zero if one has been missed
+	previous tag.Tag    // likewise, of those that we have sent
+	removed  uint64     // the Seq of the last tag that has left the queue
+
+	first, last, queued int32
+}
+
+// An arrival is a tag whose bytes have not all been read. A flow's are linked in the order of their writes.
+type arrival struct {
+	tag.Tag
+	from   tag.Sender
+	next   int32
+	short  bool  // Sum is only its lowest byte
+	unsure bool  // a write's Size may yet be corrected
+	missed int64 // when a datagram socket was first found empty after this came, or 0
+}
+
+// A dialler has said that it is about to connect, and has not yet said from which port.
+type dialler struct {
+	listener, conn uint64
+	port           uint16
+	until          int64
+}
+
+// A sender is what is remembered of a process that has greeted us.
+type sender struct {
+	process       uint64
+	datagram      uint64 // the Seq of its latest datagram
+	name, service abi.Name
+}
+
+// A route says where to send the tags of replies to an address that a tagged datagram came from.
+type route struct {
+	address uint64
+	to      tag.Sender
+	local   bool
+	missed  bool // a later datagram had no tag, so another program may have the address now
+	until   int64
+}
+
+// flows is all that the process has been told through its channel. When a table is full, its oldest
+// entry goes, or the new tag does, and the reads concerned name no write. Number 0 is not used.
+type flows struct {
+	count, hand        int32
+	arrivalCount, free int32
+	nextDialler        int32
+	diallers           [64]dialler
+	buckets            [1 << 13]int32
+	routes             [1 << 12]route
+	senders            [1 << 11][4]sender
+	all                [2*maxSockets + spareFlows + 1]flow
+	arrivals           [1 << 18]arrival
+	peeked             [1 << 16]byte
+}
+
+// spareFlows is twice as many as the connections that Linux queues for a listener by default.
+const spareFlows = 1 << 13
+
+const flowsSize = unsafe.Sizeof(flows{})
+
+func theFlows() *flows { return kernel.At[flows](flowsAt) }
+
+func (s *socket) inbound() *flow { return &theFlows().all[s.flow] }
+
+func (t *flows) bucket(id uint64) *int32 { return &t.buckets[id%uint64(len(t.buckets))] }
+
+func (t *flows) find(id uint64) *flow {
+	for n := *t.bucket(id); n != 0; n = t.all[n].next {
+		if t.all[n].id == id {
+			return &t.all[n]
+		}
+	}
+	return nil
+}
+
+// unlist hides f from find. A socket that has it may go on using it.
+func (t *flows) unlist(f *flow) {
+	for link := t.bucket(f.id); *link != 0; link = &t.all[*link].next {
+		if *link == f.number {
+			*link = f.next
+			return
+		}
+	}
+}
+
+// newFlow lists a flow, in place of any with the same id.
+func (d *driver) newFlow(id uint64) *flow {
+	t := theFlows()
+	if old := t.find(id); old != nil {
+		t.unlist(old)
+	}
+	number := t.count + 1
+	if int(t.count) < spareFlows+2*d.sockets.count {
+		t.count++
+	} else {
+		for t.hand = t.hand%t.count + 1; t.all[t.hand].sockets > 0; {
+			t.hand = t.hand%t.count + 1
+		}
+		number = t.hand
+		t.unlist(&t.all[number])
+		t.empty(&t.all[number])
+	}
+	t.all[number] = flow{id: id, number: number, next: *t.bucket(id)}
+	*t.bucket(id) = number
+	return &t.all[number]
+}
+
+func (s *socket) attach(f *flow) {
+	s.flow, f.socket = f.number, s.number
+	f.sockets++
+}
+
+// detach ends s's use of its flow.
+func (s *socket) detach() {
+	if s.flow == 0 {
+		return
+	}
+	f := s.inbound()
+	s.flow, f.socket = 0, 0
+	if f.sockets--; f.sockets == 0 {
+		f.closed = true
+		theFlows().empty(f)
+	}
+}
+
+func (t *flows) empty(f *flow) {
+	for f.first != 0 {
+		t.remove(f, 0)
+	}
+}
+
+// after is the arrival that follows number n in f's queue, or the first if n is 0.
+func (t *flows) after(f *flow, n int32) *int32 {
+	if n == 0 {
+		return &f.first
+	}
+	return &t.arrivals[n].next
+}
+
+// insert queues an arrival after number n, if there is room.
+func (t *flows) insert(f *flow, n int32, a *arrival) {
+	number := t.free
+	switch {
+	case number != 0:
+		t.free = t.arrivals[number].next
+	case int(t.arrivalCount) < len(t.arrivals)-1:
+		t.arrivalCount++
+		number = t.arrivalCount
+	default:
+		return
+	}
+	t.arrivals[number] = *a
+	link := t.after(f, n)
+	t.arrivals[number].next, *link = *link, number
+	if f.last == n {
+		f.last = number
+	}
+	f.queued++
+}
+
+// remove drops the arrival that follows number n.
+func (t *flows) remove(f *flow, n int32) {
+	link := t.after(f, n)
+	number := *link
+	a := &t.arrivals[number]
+	*link, f.removed = a.next, a.Seq
+	if f.last == number {
+		f.last = n
+	}
+	a.next, t.free = t.free, number
+	f.queued--
+}
+
+// senderOf finds a process among the senders, or else gives it the place of another.
+func (t *flows) senderOf(process uint64) *sender {
+	set := &t.senders[process%uint64(len(t.senders))]
+	for i := range set {
+		if set[i].process == process {
+			return &set[i]
+		}
+	}
+	copy(set[1:], set[:])
+	set[0] = sender{process: process}
+	return &set[0]
+}
+
+func (t *flows) rememberNames(h *tag.Hello) {
+	if h.Name.Size > 0 {
+		s := t.senderOf(h.Process)
+		s.name, s.service = h.Name, h.Service
+	}
+}
+
+// helloOf is a sender with its names.
+func (t *flows) helloOf(from *tag.Sender) tag.Hello {
+	s := t.senderOf(from.Process)
+	return tag.Hello{Sender: *from, Name: s.name, Service: s.service}
+}
+
+// expect notes a Dialling message.
+func (t *flows) expect(m *tag.Message, now int64) {
+	const patience = 5_000_000 // µs
+	t.diallers[t.nextDialler] = dialler{listener: m.Flow, conn: m.Hello.Conn, port: m.Hello.Port, until: now + patience}
+	t.nextDialler = (t.nextDialler + 1) % int32(len(t.diallers))
+}
+
+// expects reports whether some process is in the middle of connecting to a listener.
+func (t *flows) expects(listener uint64, now int64) bool {
+	for i := range t.diallers {
+		if t.diallers[i].listener == listener && now < t.diallers[i].until {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *flows) stopExpecting(conn uint64) {
+	for i := range t.diallers {
+		if t.diallers[i].conn == conn {
+			t.diallers[i] = dialler{}
+		}
+	}
+}
+
+// hash is a keyed hash of an address, which goes on from an earlier one.
+func (a *address) hash(earlier uint64) uint64 {
+	if !a.internet() {
+		return tag.Hash(host().Secret, tag.ForFlow, earlier, a.bytes[:a.size])
+	}
+	high, low := a.ip()
+	words := [3]uint64{high, low, uint64(a.port())}
+	return tag.Hash(host().Secret, tag.ForFlow, earlier, kernel.BytesOf(&words))
+}
+
+// What a flow's id is made from begins with one of these.
+const (
+	toListener = 1 + iota
+	toDialler
+)

@@ -1,0 +1,66 @@
+package tag
+
+// A Purpose separates the uses of the fleet's secret, so that a hash made for one is useless for another.
+type Purpose uint64
+
+// The purposes.
+const (
+	ForMessage Purpose = iota + 1
+	ForShortMessage
+	ForFlow
+	ForPayload
+	ForFleet
+)
+
+// Hash is SipHash-2-4 of the 8 bytes of first and then b, under the key (secret, purpose).
+func Hash(secret uint64, purpose Purpose, first uint64, b []byte) uint64 {
+	k0, k1 := secret, uint64(purpose)
+	s := sip{k0 ^ 0x736f6d6570736575, k1 ^ 0x646f72616e646f6d, k0 ^ 0x6c7967656e657261, k1 ^ 0x7465646279746573}
+	s = s.absorb(first)
+	last := uint64(8+len(b)) << 56
+	for ; len(b) >= 8; b = b[8:] {
+		s = s.absorb(word(b))
+	}
+	for i, c := range b {
+		last |= uint64(c) << (8 * i)
+	}
+	s = s.absorb(last)
+	s.v2 ^= 0xff
+	s = s.round().round().round().round()
+	return s.v0 ^ s.v1 ^ s.v2 ^ s.v3
+}
+
+// Fleet identifies the fleet that has a secret, and does not reveal it.
+func Fleet(secret uint64) uint64 { return Hash(secret, ForFleet, 0, nil) }
+
+// PortFlow is the Flow of the messages of a kind, Dialling or Datagram, that concern a port.
+func PortFlow(secret uint64, kind Kind, port uint16) uint64 {
+	return Hash(secret, ForFlow, 1<<32|uint64(kind)<<16|uint64(port), nil)
+}
+
+// DatagramSum is the Sum of a datagram from a port, which is 0 for a Unix socket.
+func DatagramSum(secret uint64, source uint16, b []byte) uint64 {
+	return Hash(secret, ForPayload, 1<<63|uint64(source), b)
+}
+
+type sip struct{ v0, v1, v2, v3 uint64 }
+
+func (s sip) absorb(m uint64) sip {
+	s.v3 ^= m
+	s = s.round().round()
+	s.v0 ^= m
+	return s
+}
+
+func (s sip) round() sip {
+	s.v0 += s.v1
+	s.v2 += s.v3
+	s.v1, s.v3 = rotate(s.v1, 13)^s.v0, rotate(s.v3, 16)^s.v2
+	s.v0 = rotate(s.v0, 32) + s.v3
+	s.v2 += s.v1
+	s.v1, s.v3 = rotate(s.v1, 17)^s.v2, rotate(s.v3, 21)^s.v0
+	s.v2 = rotate(s.v2, 32)
+	return s
+}
+
+func rotate(v uint64, by uint) uint64 { return v<<by | v>>(64-by) }
