@@ -43,9 +43,9 @@ const (
 // maxRequest returns how many bytes a role may send in one call.
 func maxRequest(role config.Role, path string) int64 {
 	switch {
-	case path == api.RecorderPutProcedure && (role == config.RoleAgent || role == config.RoleRecorder):
+	case role == config.RoleRecorder, role == config.RoleAgent && path == api.RecorderPutProcedure:
 		return api.MaxMessage
-	case path == api.RecorderHasProcedure, path == api.RecorderPostProcedure && role == config.RoleRecorder:
+	case role == config.RoleAgent && (path == api.RecorderHasProcedure || path == api.RecorderRosterProcedure):
 		return api.BatchBytes
 	case path == api.RecorderPostProcedure:
 		return 2 * maxNotice

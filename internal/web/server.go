@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/connlimit"
 )
 
 //go:embed page
@@ -89,12 +90,12 @@ func (s *Server) Serve(ctx context.Context) error {
 		mux.Handle("POST /ask/"+name, s.withToken(call))
 	}
 	server := &http.Server{
-		Handler: guard(mux), ReadHeaderTimeout: 10 * time.Second,
+		Handler: guard(mux), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
 		BaseContext: func(net.Listener) context.Context { return ctx },
 	}
 	stop := context.AfterFunc(ctx, func() { _ = server.Close() })
 	defer stop()
-	err := server.Serve(s.listener)
+	err := server.Serve(connlimit.New(s.listener, 256)) // any local user can connect
 	if errors.Is(err, http.ErrServerClosed) {
 		err = nil
 	}
