@@ -63,7 +63,7 @@ func (id *identity) checkCall(role config.Role, path string, e client.Envelope) 
 		return fmt.Errorf("the caller is of fleet %s, and this recorder of fleet %s; give every node the same fleet.key", e.Fleet, id.Fleet)
 	case countsCopies(path) && changes(e.Members, id.members) > 1:
 		return fmt.Errorf("the caller's config lists the recorders %v, and this recorder's %v; restart the one that is behind with the current config", e.Members, id.members)
-	case role == config.RoleAgent && id.recipient != "" && e.Recipient != id.recipient:
+	case e.Recipient != "" && id.recipient != "" && e.Recipient != id.recipient:
 		return fmt.Errorf("the agent's data.recipient is %s, and the fleet's is %s; copy it from the fleet's keys", e.Recipient, id.recipient)
 	}
 	id.mu.Lock()
