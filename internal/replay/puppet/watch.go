@@ -1,6 +1,7 @@
 package puppet
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -77,6 +78,8 @@ func (p *Puppet) died() error {
 	switch {
 	case status.ExitStatus() == abi.BadTape:
 		p.ended = &Failure{"the process found its tape malformed"}
+	case status.ExitStatus() == abi.NoMemory:
+		p.ended = errors.New("this machine refused a replayed process the memory that it had live; raise the limits (ulimit -v and -d, vm.overcommit_memory), or replay on a larger machine")
 	case status.Exited():
 		p.ended = &Failure{fmt.Sprintf("the process exited with code %d", status.ExitStatus())}
 	case status.Signal() == unix.SIGSYS:

@@ -32,10 +32,11 @@ package abi
 // After an answer to OpExit the process does not exit. It stays at that question, so that
 // its last state can be read.
 const (
-	EnvTape = "REPRISE_TAPE"
-	TapeFD  = 3
-	Runaway = 1 << 22
-	BadTape = 97 // the exit code of a process that cannot read its tape; it says why on stderr
+	EnvTape  = "REPRISE_TAPE"
+	TapeFD   = 3
+	Runaway  = 1 << 22
+	BadTape  = 97 // the exit code of a process that cannot read its tape; it says why on stderr
+	NoMemory = 98 // the exit code of one that this machine refused the memory that it had live
 )
 
 // TapeSyscalls lists the system calls that a process makes while it follows a tape.

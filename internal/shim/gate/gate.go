@@ -52,7 +52,7 @@ func Follow(tidy func()) {
 	if open(port.Tape) {
 		Ask(&port.Call{Op: port.OpOpen, Args: [6]uintptr{kernel.Addr(&tidy)}})
 	}
-	kernel.Exit(1)
+	kernel.Exit(abi.NoMemory)
 }
 
 func open(driver uint64) bool {

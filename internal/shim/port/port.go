@@ -99,6 +99,8 @@ type Control struct {
 	// It then writes to Bell, if that is not 0.
 	Caught uint64
 	Bell   int64
+
+	Refused bool // the kernel has refused a mapping since the last question
 }
 
 // Slice is how long a live process runs before it looks for input, in µs. A request needs about

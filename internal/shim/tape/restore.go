@@ -26,7 +26,7 @@ func restore() (c *port.Call, memory uintptr) {
 	setTLS(kernel.Addr(&control.TLS) + 8)
 	for _, e := range image.Extents {
 		if e.Start != e.End && !kernel.MapZeros(uintptr(e.Start), uintptr(e.End-e.Start)) {
-			fail("an image whose memory cannot be mapped")
+			kernel.Exit(abi.NoMemory)
 		}
 	}
 	for {

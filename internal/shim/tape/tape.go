@@ -48,6 +48,9 @@ func Answer(c *port.Call) {
 		}
 		payload, pieces, ok := s.Split(&r)
 		if !ok || !s.Fits(payload, pieces) || !answers(&r, c, &s, len(payload)) {
+			if port.TheControl().Refused {
+				kernel.Exit(abi.NoMemory)
+			}
 			d.derailed = true
 			d.ask(c, &s, r.Seq, abi.Mismatch)
 			continue
@@ -60,7 +63,7 @@ func Answer(c *port.Call) {
 		}
 		c.Accept(&s, &r, payload, pieces)
 		d.showParts = r.Flags&abi.ShowParts != 0
-		port.TheControl().Limit = abi.Runaway
+		port.TheControl().Limit, port.TheControl().Refused = abi.Runaway, false
 		if r.Checks != 0 {
 			port.TheControl().Limit = r.Checks
 		}

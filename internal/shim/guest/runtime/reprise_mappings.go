@@ -7,6 +7,7 @@ import (
 
 	shim "reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/port"
 )
 
 // The service's own mappings are all in one table. Those that an image and a replay can reproduce are
@@ -129,6 +130,8 @@ func repriseMap(r *repriseRequest) (result int64, unread repriseMapped) {
 		extent.End = max(extent.End, uint64(m.end))
 		m.end = min(m.end, m.start+filled)
 		return int64(m.start), m
+	} else if exact {
+		port.TheControl().Refused = true
 	}
 
 	if !fixed && shim.HeapBase <= hint && hint < shim.DriverBase+1<<44 {

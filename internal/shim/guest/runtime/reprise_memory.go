@@ -50,6 +50,7 @@ func repriseMmap(hint unsafe.Pointer, size uintptr, prot, flags, fd int32, offse
 	p, errno := sysMmap(unsafe.Pointer(uintptr(at)), size, prot, flags|_MAP_FIXED, fd, offset)
 	switch heap := &repriseMemory[shim.Heap]; {
 	case errno != 0:
+		port.TheControl().Refused = true
 		if !fixed && !inHeap {
 			atomic.Cas64(&repriseMemory[shim.OffHeap].End, at+pages, at)
 		}
