@@ -51,9 +51,19 @@ The old check of order saw nothing, since it looked only at a read and its write
 Our first rule for the spool was to drop it while its latest promise was in the future. A spool that had filled stopped promising, the fleet's time passed its last promise, and it was
 shipped (one seed in 100). The step back itself now marks what is distrusted.
 
+## What was added later
+
+| Rule | Bug |
+|---|---|
+| A recorder steps to a majority that is far from it, and a time that is stored needs a quorum | [D8](bugs/D8-one-recorders-clock-stops-sealing.md), [A3](bugs/A3-cluster-ahead-never-recovers.md) |
+| Time in which two clusters disagreed is a hole, and a cut-off cluster guesses at most 2 minutes | [S3](bugs/S3-clusters-that-disagree.md) |
+| A reader names the write that it did not follow, and no window holds the sender's events up to it | [S8](bugs/S8-spool-of-a-clock-that-was-ahead.md) |
+| A doubt about the clock outlasts a restart | [K20](bugs/K20-restart-before-the-clock-is-confirmed.md) |
+
+Stamps that are not times at all (a cut number and a counter) would let every reader follow every tag. That was not built: epochs, checkpoints, faults, retention and
+every time that a command takes or prints depend on stamps being times.
+
 ## What remains
 
-- **Whole clusters that disagree** by over 30 s are not caught, since each host agrees with its own recorders. That takes most of a cluster's recorders jumping together, or a cluster founded while cut off, on wrong wall clocks.
-  Recorders never step back.
-- A clock that gains over 30 s in steps of under 10, while its host is cut off, is found out on reconnecting. If the machine restarts first, its spool is believed.
-- A host that was behind, was fenced, and restarts before it reconnects leaves a partial span, whose window can hold its events out of order.
+- A cut-off host whose clock gains over 10 minutes in steps of under 10 s, whose services still reach others, and which is then off for longer than it had gained, ships a spool that is believed.
+- A cluster that is founded on empty disks while cut off, on wall clocks far ahead, stops sealing for as long as it was ahead.

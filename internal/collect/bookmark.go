@@ -6,6 +6,7 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/hostdir"
+	"reprise.dev/reprise/internal/shim/abi"
 )
 
 // A bookmark is how far the sink has committed.
@@ -20,9 +21,10 @@ type bookmark struct {
 	// LostThrough is the latest stamp that an event lost with the last host folder may have had.
 	LostThrough int64
 
-	Clock   int64 // the host's, at the last flush
-	SetBack int64 // the folder's, as far as the marks allow for it
-	Doubted int64 // if not 0, a tag came from the far future, and no recorder has been heard since this time
+	Clock      int64               // the host's, at the last flush
+	SetBack    int64               // the folder's, as far as the marks allow for it
+	Doubted    int64               // if not 0, a tag came from the far future, and no recorder has been heard since this time
+	Unfollowed []format.Unfollowed // as in a summary
 
 	Marks map[format.ProcessID]mark
 }
@@ -41,9 +43,10 @@ type mark struct {
 	Stillborn bool         // it was killed with no event after its first checkpoint
 	Died      int64        // when it was first found dead with its Gap open
 
-	Wary   int64  // as in its ring
-	Astray int64  // if not 0, its host's clock was set back, and its records are passed over from this time
-	Passed uint64 // the first event after those that were
+	Wary   int64        // as in its ring
+	Far    abi.FarWrite // likewise
+	Astray int64        // if not 0, its host's clock was set back, and its records are passed over from this time
+	Passed uint64       // the first event after those that were
 
 	TagBytes, TaggedWrites uint64 // the ring's counts, as far as they were reported
 }
@@ -95,6 +98,7 @@ func (c *Collector) resume() error {
 		}
 		if last != nil {
 			c.saved.Promised = max(c.saved.Promised, last.Time+1)
+			c.saved.Unfollowed = last.Unfollowed
 			if last.Unconfirmed {
 				c.saved.Lost, c.saved.LostCode = lostUnconfirmed, format.CodeClockBehind
 			}

@@ -3,6 +3,7 @@ package collect
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
@@ -26,8 +27,10 @@ func (f *flush) readClock() error {
 	}
 	f.heard = f.config.Heard()
 	f.setBack, f.doubted = f.dir.SetBack(), f.saved.Doubted
-	for id, v := range f.views {
-		m := f.marks[id]
+	f.unfollowed = unpassed(f.saved.Unfollowed, f.saved.Promised)
+	for _, id := range slices.Sorted(maps.Keys(f.views)) {
+		m, v := f.marks[id], f.views[id]
+		f.noteUnfollowed(&m, v)
 		if v.Wary != m.Wary {
 			m.Wary, f.doubted = v.Wary, max(f.now, f.time, f.heard+1)
 		}

@@ -24,6 +24,7 @@ type flush struct {
 	heard    int64 // and the recorders'
 
 	setBack, doubted int64 // as in the bookmark
+	unfollowed       []format.Unfollowed
 
 	marks map[format.ProcessID]mark
 	views map[format.ProcessID]view
@@ -209,7 +210,7 @@ func (f *flush) commit(ctx context.Context, s *format.Summary) error {
 		}
 	}
 	f.coverUnknownStamps(s)
-	s.Unconfirmed = f.doubted != 0
+	s.Unconfirmed, s.Unfollowed = f.doubted != 0, f.unfollowed
 	orphan := f.disown(s)
 	s.Farewell = f.mayLeave(s)
 	if err := f.sink.Commit(ctx, s); err != nil {
@@ -219,7 +220,7 @@ func (f *flush) commit(ctx context.Context, s *format.Summary) error {
 	clear(f.runs)
 	b := bookmark{
 		Promised: s.Time, Flushed: true, Orphan: orphan, Sighting: f.sighting, LostThrough: f.saved.LostThrough,
-		Clock: f.now, SetBack: f.setBack, Doubted: f.doubted, Marks: maps.Clone(f.marks),
+		Clock: f.now, SetBack: f.setBack, Doubted: f.doubted, Unfollowed: f.unfollowed, Marks: maps.Clone(f.marks),
 	}
 	if err := f.save(b); err != nil {
 		return err

@@ -92,3 +92,27 @@ func TestOnlyAnIdleHostSaysFarewell(t *testing.T) {
 		t.Errorf("with no process running, it said %+v", s)
 	}
 }
+
+func TestAnUnfollowedWriteIsReportedUntilItsTime(t *testing.T) {
+	h := newHost(t)
+	h.heard = func() int64 { return h.dir.Now() }
+	h.restart(nil)
+	p := h.start("a")
+	h.drain()
+	want := format.Unfollowed{Sender: 8, Seq: 5, From: p.Now() + 30e6, Stamp: p.Now() + 300e6}
+	p.Header.Far = abi.FarWrite{Process: 8, Seq: 5, Time: want.Stamp}
+	p.HearFar(want.From)
+	h.flush()
+	p.Kill()
+	h.reboot()
+	if got := h.flush().Unfollowed; len(got) != 1 || got[0] != want {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+	h.shiftClock(hour)
+	for range 3 {
+		h.flush()
+	}
+	if s := h.last(); s.Unfollowed != nil {
+		t.Errorf("after its time, got %+v", s)
+	}
+}

@@ -37,6 +37,8 @@ type Summary struct {
 	Unconfirmed bool
 	// Farewell says that the agent is stopping, and that no recorded process is running or unreported.
 	Farewell bool
+	// Unfollowed is repeated in each summary, until a promise has passed its Stamp.
+	Unfollowed []Unfollowed
 
 	Log     Hash     // the chunk that holds every run here; zero if there are none
 	Reports []Report // in order of process id
@@ -47,6 +49,14 @@ const (
 	ClockAhead  = "the host's clock was far ahead of the fleet's"
 	ClockBehind = "the host's clock was far behind the fleet's"
 )
+
+// Unfollowed is a write that was stamped too far ahead for its reader to wait for. The reader's hole
+// ended at From, so its later events are stamped before this write, and before the events that led to it.
+type Unfollowed struct {
+	Sender      ProcessID
+	Seq         uint64
+	From, Stamp int64
+}
 
 // A Code classifies the cause of a hole. The seal decides by the code, and only shows the text.
 type Code uint8
@@ -208,6 +218,10 @@ func (c *coder) summary(s *Summary) {
 		c.uints(&s.Incarnation)
 		c.bool(&s.Unconfirmed)
 		c.bool(&s.Farewell)
+		list(c, &s.Unfollowed, func(u *Unfollowed) {
+			c.uints((*uint64)(&u.Sender), &u.Seq)
+			c.ints(&u.From, &u.Stamp)
+		})
 	}
 }
 

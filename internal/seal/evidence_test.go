@@ -167,3 +167,16 @@ func TestTimeInWhichClustersDisagreedIsAHole(t *testing.T) {
 	f.want(t, 500, 900, seal.Broken)
 	f.want(t, 120*second, 120*second, seal.Broken)
 }
+
+func TestTheCausesOfAnUnfollowedWriteAreInNoWindow(t *testing.T) {
+	f := newFleet("a", "b")
+	f.say("a", 1, 900, born(8, "a", 500, 600)) // its clock was 400 ahead
+	reader := f.say("b", 1, 900)
+	f.want(t, 500, 600, seal.Sealed)
+	reader.Unfollowed = []format.Unfollowed{{Sender: 8, Seq: 5, From: 200, Stamp: 550}}
+	f.want(t, 2, 499, seal.Sealed)
+	f.want(t, 510, 520, seal.Broken)
+	f.want(t, 560, 600, seal.Broken) // its run-up would hold them
+	reader.Unfollowed[0].Seq = 0
+	f.want(t, 500, 600, seal.Sealed)
+}

@@ -121,6 +121,7 @@ func Judge(e Evidence) *Verdict {
 	v := &Verdict{Began: never, horizon: e.Horizon, runUp: e.RunUp, firstRemoval: never}
 	v.gatherHosts(e)
 	v.gatherLogs()
+	v.blockUnfollowed()
 	v.spoil()
 	return v
 }

@@ -239,6 +239,9 @@ func (p *process) hearInHole() {
 	for _, m := range p.inbox {
 		if p.after = max(p.after, m.after); p.fromTheFuture(m) {
 			p.retry = max(p.retry, min(m.write.Time, p.Now()+longestHole.Microseconds())+1)
+			if m.write.Time >= p.retry {
+				p.Header.Far = abi.FarWrite{Process: uint64(m.from), Seq: m.write.Seq, Time: m.write.Time}
+			}
 			p.HearFar(p.retry)
 		} else {
 			p.Follow(m.write.Time)

@@ -180,6 +180,8 @@ type Ring struct {
 
 	// Wary is the time until which a tag that was more than MaxAhead ahead keeps the process in a hole.
 	Wary int64
+	// Far is the latest such tag that the hole will not outlast. It is set before Wary.
+	Far FarWrite
 	// Stamps fall only when the Host's SetBack changes. The process then makes a hole, and notes in
 	// Rewound the first event that is stamped afresh, and after that, the SetBack that it has heeded.
 	Rewound uint64
@@ -198,6 +200,12 @@ type Ring struct {
 	// that Making names, unless the process is dead or has stalled there. In that case it stores the
 	// number here and then changes Commit's turn, and the process makes a hole in place of an amendment.
 	Taken uint64
+}
+
+// A FarWrite is a write whose stamp its reader did not follow.
+type FarWrite struct {
+	Process, Seq uint64
+	Time         int64
 }
 
 // An OutputFile says where a process's output goes, if that is a regular file.

@@ -260,6 +260,9 @@ func (d *driver) follow(from *tag.Sender, t *tag.Tag) {
 		// Whatever we do from now on may be an effect of that write, so the hole lasts until its time;
 		// but a forgery may not stop the recording for long.
 		d.checkpoints.retry = max(d.checkpoints.retry, min(t.Time, d.clock.fleet()+abi.LongestWait*host().MaxAhead)+1)
+		if t.Time >= d.checkpoints.retry {
+			ring().Far = abi.FarWrite{Process: from.Process, Seq: t.Seq, Time: t.Time}
+		}
 		ring().Wary = d.checkpoints.retry
 		d.abandonCopier() // its checkpoint would end the hole
 		return

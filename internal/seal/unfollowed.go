@@ -1,0 +1,36 @@
+package seal
+
+import (
+	"reprise.dev/reprise/internal/format"
+)
+
+// blockUnfollowed blocks the events that led to a write whose reader did not follow its stamp. Their
+// effects are stamped before them, so no window may hold them. They are found by number, so nothing
+// is blocked if the sender's host gave them up, nor anything that the sender did afterwards.
+func (v *Verdict) blockUnfollowed() {
+	for _, h := range inOrder(v.hosts) {
+		seen := map[format.Unfollowed]bool{}
+		for _, s := range h.summaries {
+			for _, u := range s.Unfollowed {
+				if sender := v.logs[u.Sender]; sender != nil && !seen[u] {
+					seen[u] = true
+					v.blockCauses(sender, u, h.name)
+				}
+			}
+		}
+	}
+}
+
+func (v *Verdict) blockCauses(sender *log, u format.Unfollowed, reader string) {
+	hole := format.Hole{From: never, Code: format.CodeFarTag, Cause: "its stamps were too far ahead for a reader on " + reader + " to follow"}
+	for _, p := range sender.parts[:sender.find(u.Seq)+1] {
+		if p.segment == nil || p.run.To < u.From {
+			continue
+		}
+		if hole.From == never {
+			hole.First, hole.From = p.first, max(p.from, u.From)
+		}
+		hole.Last, hole.To = min(p.last, u.Seq), min(p.run.To, u.Stamp)
+	}
+	v.block(hole.From, hole.To, obstacle{state: Broken, hole: Hole{Process: sender.Process, Hole: hole}})
+}
