@@ -66,7 +66,7 @@ func (p *publisher) removeHosts(ctx context.Context, now int64) error {
 	decided := before
 	for i, m := range before.Members {
 		latest := i+1 == len(before.Members) || before.Members[i+1].Host != m.Host
-		if _, removed := before.RemovalOf(m); removed || !latest {
+		if !latest || p.manifest.Removal(m).After != 0 {
 			continue
 		}
 		switch last := p.manifest.Heard(m); {
@@ -114,7 +114,7 @@ func (p *publisher) endTwin(r roster.Roster, host string, now int64) roster.Rost
 type Host struct {
 	Name    string `json:"name"`
 	Cluster string `json:"cluster"`
-	State   string `json:"state"` // active, fenced, left or removed
+	State   string `json:"state"` // active, fenced, left or removed; or unreachable, with its cluster
 	Heard   int64  `json:"-"`     // how far it has accounted for itself
 }
 
@@ -125,8 +125,12 @@ func (c *Catalog) Hosts(ctx context.Context) ([]Host, error) {
 		return nil, err
 	}
 	var hosts []Host
-	for _, m := range v.manifests {
-		m = m.Known(seal.Sight(v.manifests, m.Cluster))
+	for i, m := range v.manifests {
+		seen := seal.Sight(v.manifests, m.Cluster)
+		unreachable := v.failures[i] != nil && !v.copies[i].Needed
+		if m = m.Known(seen); unreachable {
+			m.Roster = seen.Roster
+		}
 		for _, member := range m.Roster.Members {
 			h := Host{Name: member.Host, Cluster: m.Cluster, State: "active", Heard: m.Heard(member)}
 			switch removal := m.Removal(member); {
@@ -136,6 +140,8 @@ func (c *Catalog) Hosts(ctx context.Context) ([]Host, error) {
 				h.State = "removed"
 			case member.Until != 0:
 				h.State = "fenced"
+			case unreachable:
+				h.State = "unreachable"
 			}
 			if n := len(hosts); n > 0 && hosts[n-1].Name == h.Name && hosts[n-1].Cluster == h.Cluster {
 				hosts = hosts[:n-1]
@@ -161,7 +167,7 @@ func (c *Catalog) RemoveHost(ctx context.Context, name string) error {
 		if len(hosts) == 0 {
 			return fmt.Errorf("no roster has a host %q; `reprise hosts` lists them", name)
 		}
-		i := slices.IndexFunc(hosts, func(h Host) bool { return h.State == "active" || h.State == "fenced" })
+		i := slices.IndexFunc(hosts, func(h Host) bool { return h.State != "left" && h.State != "removed" })
 		if i < 0 {
 			return nil
 		}

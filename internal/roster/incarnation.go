@@ -44,9 +44,9 @@ func (r Roster) Admit(a Applicant, now int64) Roster {
 	latest, known := r.Latest(a.Host)
 	i := slices.IndexFunc(own, func(in Incarnation) bool { return in.ID == a.Incarnation })
 	var news Roster
-	if removal, removed := r.RemovalOf(latest); removed && i >= 0 {
-		removal.Void = true
-		news.Removals = []Removal{removal}
+	for _, removal := range r.RemovalsOf(latest) {
+		removal.Void = i >= 0
+		news.Removals = append(news.Removals, removal)
 	}
 	switch since := max(now, r.Through) + 1; {
 	case a.Incarnation == 0: // the agent is of version 0.1

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -16,12 +17,9 @@ type Removal struct {
 	Void bool `json:"void,omitempty"`
 }
 
-// Remove takes a host off the roster after a time, unless it has been removed already.
+// Remove takes a host off the roster after a time.
 func (r Roster) Remove(host string, after int64, left bool) Roster {
-	latest, known := r.Latest(host)
-	if last := r.lastRemoval(host); last != 0 && (!known || last >= latest.Since) {
-		return r
-	}
+	latest, _ := r.Latest(host)
 	if left {
 		r = r.Fence(host, after)
 	} else {
@@ -30,28 +28,23 @@ func (r Roster) Remove(host string, after int64, left bool) Roster {
 	return r.Merge(Roster{Removals: []Removal{{Host: host, After: max(after, latest.Since), Left: left}}})
 }
 
-// RemovalOf returns the removal that ended a membership, if any did.
-func (r Roster) RemovalOf(m Member) (Removal, bool) {
-	first, _ := slices.BinarySearchFunc(r.Removals, Removal{Host: m.Host, After: m.Since}, compareRemovals)
-	if first == len(r.Removals) || r.Removals[first].Host != m.Host {
-		return Removal{}, false
-	}
-	removal := r.Removals[first]
-	i, found := slices.BinarySearchFunc(r.Members, m, func(a, b Member) int {
+// RemovalsOf returns the removals of a membership, in order. There are several if two recorders decided
+// at once, or if the host was heard from after the first. The result must not be changed.
+func (r Roster) RemovalsOf(m Member) []Removal {
+	next, _ := slices.BinarySearchFunc(r.Members, Member{Host: m.Host, Since: m.Since + 1}, func(a, b Member) int {
 		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Since, b.Since))
 	})
-	if found {
-		i++
+	back := int64(math.MaxInt64)
+	if next < len(r.Members) && r.Members[next].Host == m.Host {
+		back = r.Members[next].Since
 	}
-	if i < len(r.Members) && r.Members[i].Host == m.Host && r.Members[i].Since <= removal.After {
-		return Removal{}, false // it ended a later membership
-	}
-	return removal, true
+	first, _ := slices.BinarySearchFunc(r.Removals, Removal{Host: m.Host, After: m.Since}, compareRemovals)
+	end, _ := slices.BinarySearchFunc(r.Removals, Removal{Host: m.Host, After: back}, compareRemovals)
+	return r.Removals[first:end:end]
 }
 
 func (r Roster) left(m Member) bool {
-	removal, _ := r.RemovalOf(m)
-	return removal.Left
+	return slices.ContainsFunc(r.RemovalsOf(m), func(removal Removal) bool { return removal.Left })
 }
 
 // lastRemoval returns the After of a host's latest removal, or 0.

@@ -149,6 +149,9 @@ func TestARemovedHostIsNotAwaitedUnlessItRunsOn(t *testing.T) {
 
 	f.say("a", 100, 400, idle(born(8, "a", 10, 90)))
 	f.want(t, 401, 900, seal.Partial)
+	f.Roster = f.Roster.Remove("a", 700, false)
+	f.want(t, 401, 700, seal.Partial)
+	f.want(t, 701, 900, seal.Sealed)
 	f.Roster = f.Roster.Admit(roster.Applicant{Host: "a", Incarnation: 1, Asked: 800}, 800)
 	f.want(t, 401, 800, seal.Partial)
 	if got := f.Disproved(); !slices.Equal(got, seal.Stretches{{From: 301, To: 801}}) {

@@ -52,7 +52,7 @@ func (m Manifest) Sighting() Sighting {
 // Hosts lists every host that the cluster is known to have had, and has not removed.
 func (s Sighting) Hosts() (hosts []string) {
 	for _, member := range s.Members {
-		if _, removed := s.RemovalOf(member); !removed {
+		if len(s.RemovalsOf(member)) == 0 {
 			hosts = append(hosts, member.Host)
 		}
 	}
@@ -122,7 +122,7 @@ func (m Manifest) Merge(other Manifest) Manifest {
 func (m Manifest) Settled() int64 {
 	t := m.Roster.Through
 	for _, member := range m.Roster.Members {
-		if _, removed := m.Roster.RemovalOf(member); member.Until == 0 && !removed {
+		if member.Until == 0 && len(m.Roster.RemovalsOf(member)) == 0 {
 			t = min(t, m.Heard(member))
 		}
 	}

@@ -1,6 +1,7 @@
 package seal
 
 import (
+	"cmp"
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
@@ -19,11 +20,12 @@ func (m Manifest) Known(seen Sighting) Manifest {
 // Removal returns the removal that ended a membership, or the zero value if none stands. A removal
 // is disproved by a later promise from the host.
 func (m Manifest) Removal(member roster.Member) roster.Removal {
-	removal, removed := m.Roster.RemovalOf(member)
-	if !removed || m.disproves(removal) {
-		return roster.Removal{}
+	for _, removal := range m.Roster.RemovalsOf(member) {
+		if !m.disproves(removal) {
+			return removal
+		}
 	}
-	return removal
+	return roster.Removal{}
 }
 
 func (m Manifest) disproves(removal roster.Removal) bool {
@@ -49,7 +51,8 @@ func (m Manifest) Disproved() Stretches {
 	doubted := slices.Clone(m.Splits)
 	for _, removal := range m.Roster.Removals {
 		if m.disproves(removal) {
-			doubted = append(doubted, Stretch{From: removal.After + 1, To: m.returned(removal)})
+			again := m.Removal(roster.Member{Host: removal.Host, Since: removal.After})
+			doubted = append(doubted, Stretch{From: removal.After + 1, To: cmp.Or(again.After, m.returned(removal))})
 		}
 	}
 	return Stretches{}.With(doubted...)
