@@ -32,4 +32,4 @@ one that could leave no ring waits for that look before it runs. An agent does n
 
 ## What is not caught
 
-A claim ends with its process. So a process is missed if it has no ring and its whole life falls while the agent is down. So is one whose ring alone is deleted, by its own user or root, if it ends before the agent has seen either.
+A claim ends with its process. One with no ring also marks a file that anyone may write; it is missed only if it cannot reach that file either, and its whole life falls while the agent is down. So is one whose ring alone is deleted, by its own user or root, if it ends before the agent has seen either.

@@ -275,7 +275,7 @@ func (a *agent) openHostDir(clockOffset int64) (*hostdir.Dir, error) {
 		Name: a.Host, Secret: secret, Cluster: uint64(place), Clusters: clusters, ClockOffset: clockOffset,
 		Epoch: a.Config.CheckpointEvery, Stagger: a.Config.Stagger(), MaxAhead: fleettime.MaxAhead,
 		RingSize: uint64(a.Config.RingSize), Spread: timeToSpread(a.Config), OutgrowAfter: a.Config.OutgrowAfter,
-		Monotonic: a.Monotonic,
+		Monotonic: a.Monotonic, Successors: true,
 		FirstPort: uint64(a.Config.CompanionPorts.First), LastPort: uint64(a.Config.CompanionPorts.Last),
 	})
 }

@@ -54,7 +54,7 @@ func orphanCause(latest, before hostdir.Sighting) string {
 	if latest == before {
 		return ""
 	}
-	return fmt.Sprintf("the process with pid %d could not use the host folder, or had its ring deleted from it, and must be restarted", latest.Pid())
+	return fmt.Sprintf("the process with pid %d could not use the host folder, had its ring deleted, or took over from a recorded parent, and must be restarted", latest.Pid())
 }
 
 // disown takes back the promise of s if an orphan may have lived during it. It returns the next

@@ -12,13 +12,15 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/shim/abi"
 )
 
 // Services that run as other users share the host folder through its group. They may read the
 // folder itself and its page, and may add files to the folders inside it. The sticky bit keeps them
-// from removing or replacing each other's.
+// from removing or replacing each other's. Other users may reach abi.UnrecordedFile, and nothing else.
 const (
-	topMode    = 0o750 | os.ModeSetgid
+	topMode    = 0o751 | os.ModeSetgid
 	sharedMode = 0o730 | os.ModeSetgid | os.ModeSticky
 	fileMode   = 0o640
 )
@@ -63,7 +65,10 @@ func checkOwner(path string, info fs.FileInfo) error {
 
 // checkContents fails if another user put something in the host folder while it could be written.
 func (d *Dir) checkContents() error {
-	for _, name := range []string{hostFile, lockFile, bookmarkFile, spareFile, unusedFile, incarnationFile, bellFile, processesFolder, binariesFolder, listenersFolder, countsFolder} {
+	for _, name := range []string{
+		hostFile, lockFile, bookmarkFile, spareFile, unusedFile, incarnationFile, bellFile, abi.UnrecordedFile,
+		processesFolder, binariesFolder, listenersFolder, countsFolder,
+	} {
 		info, err := os.Lstat(d.file(name))
 		if err == nil {
 			err = checkOwner(d.file(name), info)

@@ -55,6 +55,9 @@ type Config struct {
 	RingSize                 uint64
 	FirstPort, LastPort      uint64
 
+	// Successors makes an orphan of a child that runs its parent's program, once its parent has ended.
+	Successors bool
+
 	// ClockOffset is that of a new folder. By default it gives the wall clock.
 	ClockOffset int64
 
@@ -152,7 +155,7 @@ func (d *Dir) open(c Config) (err error) {
 		h := (*abi.Host)(unsafe.Pointer(&page[0]))
 		h.Magic, h.ClockOffset = abi.HostMagic, cmp.Or(c.ClockOffset, time.Now().UnixMicro()-d.monotonic())
 		configure(h, c)
-		h.Claims = d.claims.recorded()
+		h.Claims, h.Successors = d.claims.recorded(), d.claims.successors
 		// A bookmark that has outlived its page would hide whatever else went with that.
 		if err := ignoreMissing(os.Remove(d.file(bookmarkFile))); err != nil {
 			return err
@@ -179,7 +182,7 @@ func (d *Dir) open(c Config) (err error) {
 	}
 	d.host = (*abi.Host)(unsafe.Pointer(&d.page[0]))
 	configure(d.host, c)
-	d.host.Claims = d.claims.recorded()
+	d.host.Claims, d.host.Successors = d.claims.recorded(), d.claims.successors
 	return nil
 }
 
@@ -211,13 +214,16 @@ func (d *Dir) Close() (err error) {
 	if d.lock != nil {
 		err = errors.Join(err, d.lock.Close())
 	}
-	if d.claims.file != nil {
-		err = errors.Join(err, d.claims.file.Close())
+	for _, f := range []*os.File{d.claims.file, d.claims.note} {
+		if f != nil {
+			err = errors.Join(err, f.Close())
+		}
 	}
 	for _, f := range d.folders {
 		err = errors.Join(err, f.Close())
 	}
-	d.page, d.host, d.lock, d.claims.file, d.folders = nil, nil, nil, nil, nil
+	d.page, d.host, d.lock, d.folders = nil, nil, nil, nil
+	d.claims.file, d.claims.note = nil, nil
 	return err
 }
 

@@ -205,7 +205,7 @@ func TestServicesInTheGroupCanUseTheFolderWhateverTheUmask(t *testing.T) {
 	d, err := hostdir.Open(filepath.Join(t.TempDir(), "host"), hostdir.Config{})
 	ok(t, err)
 	defer d.Close()
-	for name, want := range map[string]os.FileMode{".": 0o050, "host": 0o040, "bell": 0o040, "processes": 0o030, "binaries": 0o030, "listeners": 0o030, "counts": 0o030} {
+	for name, want := range map[string]os.FileMode{".": 0o051, "host": 0o040, "bell": 0o040, "processes": 0o030, "binaries": 0o030, "listeners": 0o030, "counts": 0o030} {
 		info, err := os.Stat(filepath.Join(d.Path(), name))
 		if ok(t, err); info.Mode()&0o077 != want {
 			t.Errorf("%s has the mode %v", name, info.Mode())

@@ -16,9 +16,9 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// An orphan is a process that has a claim (see abi.ClaimKey) and no ring: it could not make one, or
-// its ring was deleted. It talks to others where no agent can see, so while one lives its host can
-// promise nothing.
+// An orphan is a process that has a claim (see abi.ClaimKey) and no ring: it could not make one, its
+// ring was deleted, or it took over from a recorded parent. It talks to others where no agent can
+// see, so while one lives its host can promise nothing.
 
 // ErrDeleted says that the folder is no longer the one that was opened.
 var ErrDeleted = errors.New("the host folder was deleted; start the agent again, and then the host's services")
@@ -52,6 +52,9 @@ type claims struct {
 	file *os.File // an eventfd
 	keys [ThisHost + 1][]abi.ClaimKey
 
+	successors abi.ClaimKey // or 0
+	note       *os.File     // abi.UnrecordedFile
+
 	mu     sync.Mutex
 	checks int64 // the length of the agent's own locks
 }
@@ -77,6 +80,15 @@ func (d *Dir) openClaims(c Config) error {
 		Unrecorded: slices.Compact([]abi.ClaimKey{inode, abi.PathKey([]byte(path)), abi.PathKey([]byte(resolved))}),
 		ThisFolder: {byFolder},
 		ThisHost:   {byName},
+	}
+	if c.Successors {
+		d.claims.successors = abi.ClaimKey(HostID(fmt.Sprint(c.Secret, " ", c.Name, " ", resolved)))
+	}
+	if d.claims.note, err = os.OpenFile(d.file(abi.UnrecordedFile), os.O_WRONLY|os.O_CREATE|unix.O_NOFOLLOW, 0o600); err != nil {
+		return err
+	}
+	if err := d.claims.note.Chmod(0o622); err != nil {
+		return err
 	}
 	if d.claims.file, err = eventFile(); err != nil {
 		return err
@@ -165,33 +177,66 @@ func (d *Dir) CheckClaims(scope Scope) error {
 	c := &d.claims
 	c.mu.Lock() // which also keeps a ring from being removed between the two steps below
 	defer c.mu.Unlock()
-	var tags []int64
-	for _, key := range slices.Concat(c.keys[:scope+1]...) {
-		var err error
-		if tags, err = c.tags(tags, key, 0, abi.ClaimTags); err != nil {
-			return err
-		}
-	}
-	if len(tags) == 0 {
-		return c.checked()
-	}
-	// A ring has its name before its process has a claim.
-	rings, _, err := d.List()
+	orphans, err := d.ringless(scope)
 	if err != nil {
 		return err
 	}
+	successors, err := c.takenOver()
+	if err != nil {
+		return err
+	}
+	if orphans = append(orphans, successors...); len(orphans) > 0 {
+		var pid int64
+		if lock, _ := findLock(c.file, abi.PidLock(slices.Max(orphans)), 1); lock != nil { // the pid is only for the message
+			pid = lock.Len
+		}
+		d.sight(pid)
+	}
+	note, err := c.note.Stat()
+	if err != nil {
+		return err
+	}
+	if note.Size() > 0 {
+		d.sight(note.Size())
+		if err := c.note.Truncate(0); err != nil {
+			return err
+		}
+	}
+	return c.checked()
+}
+
+// ringless returns the tags of the processes that have a claim and no ring.
+func (d *Dir) ringless(scope Scope) (tags []int64, err error) {
+	for _, key := range slices.Concat(d.claims.keys[:scope+1]...) {
+		if tags, err = d.claims.tags(tags, key, 0, abi.ClaimTags); err != nil {
+			return nil, err
+		}
+	}
+	if len(tags) == 0 {
+		return nil, nil
+	}
+	rings, _, err := d.List() // afterwards, since a ring has its name before its process has a claim
 	hasRing := map[int64]bool{}
 	for _, id := range rings {
 		hasRing[abi.ClaimTag(uint64(id))] = true
 	}
-	if tags = slices.DeleteFunc(tags, func(tag int64) bool { return hasRing[tag] }); len(tags) > 0 {
-		var pid uint32
-		if lock, _ := findLock(c.file, abi.PidLock(slices.Max(tags)), 1); lock != nil { // the pid is only for the message
-			pid = uint32(lock.Len)
-		}
-		atomic.StoreUint64(&d.host.Sighting, uint64(d.Sighting()>>32+1)<<32|uint64(pid))
+	return slices.DeleteFunc(tags, func(tag int64) bool { return hasRing[tag] }), err
+}
+
+// takenOver returns the tags of the processes that have ended, and left a child running their program.
+func (c *claims) takenOver() ([]int64, error) {
+	if c.successors == 0 {
+		return nil, nil
 	}
-	return c.checked()
+	tags, err := c.tags(nil, c.successors, 0, abi.ClaimTags)
+	return slices.DeleteFunc(tags, func(tag int64) bool {
+		parent, _ := findLock(c.file, c.keys[ThisHost][0].Start()+tag, 1) // in doubt it has ended
+		return tag != foreignLock && parent != nil
+	}), err
+}
+
+func (d *Dir) sight(pid int64) {
+	atomic.StoreUint64(&d.host.Sighting, uint64(d.Sighting()>>32+1)<<32|uint64(uint32(pid)))
 }
 
 // A Sighting stands for the latest check that found an orphan. It is kept in the folder, and so

@@ -1,6 +1,6 @@
 # K3: a service that may not use the host folder is left out of sealed windows
 
-State: partly fixed
+State: fixed
 
 **How it showed.** A service outside the agent's group ran as stock Go, and windows were sealed without it. So did a setuid binary, and one on a processor without AVX.
 **Cause.** Its only trace was a file that it had to write in the host folder.

@@ -1,9 +1,9 @@
-# N: a service with no rights on the host folder is missed if its whole life falls while the agent is down
+# N: a service that cannot reach the host folder at all is missed if its whole life falls while the agent is down
 
-State: open
+State: partly fixed
 
 **How it showed.** By reading, as what is left of [K3](K3-service-without-rights.md).
 **Cause.** It can write nothing, and its claim ends with it.
-**Tried.** Claims, and a wait for the agent's check, cover every life that overlaps a running agent. Calling all of an agent's absence a hole would lose every restart's events. A System V semaphore would outlast the process, but it belongs to one IPC namespace and common seccomp filters kill for it. Next: a file that everyone may touch, which helps wherever the folder can at least be reached.
-**Test.** `TestKnownIssueAnUnrecordedProcessComesAndGoesWhileTheAgentIsDown` in `internal/collect`
+**Fix.** Claims cover every life that overlaps a running agent. For the rest, the service marks a file in the folder that anyone may write. That leaves one whose mount of the folder is read-only, or that may not search the path to it, or is setuid. Calling all of an agent's absence a hole would lose every restart's events. A System V semaphore would outlast the process, but it belongs to one IPC namespace and common seccomp filters kill for it.
+**Test.** `TestAServiceThatLeavesNoRingWhileTheAgentIsDownIsAHole` in `test/conformance`; for what is left, `TestKnownIssueAnUnrecordedProcessComesAndGoesWhileTheAgentIsDown` in `internal/collect`
 **Cost.** None.

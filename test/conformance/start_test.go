@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"bufio"
 	"bytes"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise.dev/reprise/internal/hostdir"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -126,4 +128,65 @@ func TestAServiceThatCanLeaveNoRingIsAHole(t *testing.T) {
 	w := r.finish()
 	wantHole(t, w, "could not use the host folder")
 	reprise(t, "replay", w.Dir()).expect(t, 3, "could not use the host folder")
+}
+
+// sighted reports whether a check finds a process that the folder's agent cannot account for.
+func sighted(t *testing.T, d *hostdir.Dir) bool {
+	before := d.Sighting()
+	must(t, d.CheckClaims(hostdir.ThisHost))
+	return d.Sighting() != before
+}
+
+func openHost(t *testing.T, path string) *hostdir.Dir {
+	d, err := hostdir.Open(path, hostdir.Config{Name: path, Successors: true})
+	must(t, err)
+	t.Cleanup(func() { must(t, d.Close()) })
+	return d
+}
+
+func TestAChildThatTakesOverFromItsParentIsAHole(t *testing.T) {
+	t.Parallel()
+	d := openHost(t, filepath.Join(t.TempDir(), "host"))
+	childsInput, endChild, err := os.Pipe()
+	must(t, err)
+	defer childsInput.Close()
+	defer endChild.Close()
+	parent := command(t, plain.shimmed.path(t), "successor")
+	parent.Env, parent.ExtraFiles = []string{abi.EnvHost + "=" + d.Path()}, []*os.File{childsInput}
+	endParent, err := parent.StdinPipe()
+	must(t, err)
+	out, err := parent.StdoutPipe()
+	must(t, err)
+	must(t, parent.Start())
+	_, err = bufio.NewReader(out).ReadString('\n')
+	must(t, err)
+
+	if sighted(t, d) {
+		t.Error("the child is a hole while its parent lives")
+	}
+	must(t, endParent.Close())
+	must(t, parent.Wait())
+	await := func(want bool) {
+		for start := time.Now(); sighted(t, d) != want; time.Sleep(time.Millisecond) {
+			if time.Since(start) > patience {
+				t.Fatalf("whether the child is a hole never became %v", want)
+			}
+		}
+	}
+	await(true)
+	must(t, endChild.Close())
+	await(false)
+}
+
+func TestAServiceThatLeavesNoRingWhileTheAgentIsDownIsAHole(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "host")
+	must(t, openHost(t, path).Close())
+	must(t, os.Chmod(path, 0o777)) // no service trusts such a folder
+	c := command(t, plain.shimmed.path(t), "-for", "1ms", "timers")
+	c.Env = []string{abi.EnvHost + "=" + path}
+	run(t, c).expect(t, 0, "not recording")
+	if d := openHost(t, path); !sighted(t, d) || sighted(t, d) {
+		t.Error("the next agent did not learn of the service just once")
+	}
 }

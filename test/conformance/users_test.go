@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"reprise.dev/reprise/internal/shim/abi"
 )
@@ -65,7 +66,7 @@ func (n *tenancy) launch(c *exec.Cmd) {
 func (n *tenancy) startAgent() (finish func() string) {
 	window := filepath.Join(n.dir, "window")
 	c := n.as(agentUser, nil, n.tool, "record", "-o", window, "--host-dir", n.host, "--", "sh", "-c", "echo; exec cat")
-	c.SysProcAttr.Credential.Gid, c.Stderr = sharedGroup, os.Stderr
+	c.SysProcAttr.Credential.Gid, c.Stderr = sharedGroup, n.t.Output()
 	release, err := c.StdinPipe()
 	must(n.t, err)
 	n.launch(c)
@@ -87,7 +88,9 @@ func TestANeighbourCanNeitherReadNorChangeAServicesFiles(t *testing.T) {
 
 	var files []string
 	must(t, filepath.WalkDir(n.host, func(path string, _ os.DirEntry, _ error) error {
-		files = append(files, path)
+		if filepath.Base(path) != abi.UnrecordedFile { // which is for anyone to write
+			files = append(files, path)
+		}
 		return nil
 	}))
 	const attack = `for f; do
@@ -110,9 +113,11 @@ func TestAServiceFollowsNoLinkInTheHostFolder(t *testing.T) {
 	n := newTenancy(t)
 	finish := n.startAgent()
 	run(t, n.as(serviceUser, member, n.program, "-for", "1ms", "timers")).expect(t, 0)
-	copies, err := filepath.Glob(filepath.Join(n.host, "binaries", "[^.]*"))
-	if must(t, err); len(copies) != 1 {
-		t.Fatalf("the copies of the binary are %v", copies)
+	var copies []string
+	for start := time.Now(); len(copies) == 0; time.Sleep(time.Millisecond) { // the copy's writer may outlive the service
+		if copies, _ = filepath.Glob(filepath.Join(n.host, "binaries", "[^.]*")); time.Since(start) > patience {
+			t.Fatal("the binary was never copied")
+		}
 	}
 	private := filepath.Join(n.dir, "private")
 	must(t, os.WriteFile(private, []byte("private"), 0o600))

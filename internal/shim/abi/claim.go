@@ -14,7 +14,17 @@ package abi
 //
 // A recorded process claims the keys in Host.Claims once its ring has its name. A process that
 // cannot be recorded may be unable to read those, so it claims the PathKey and the InodeKey of its
-// host folder. If it could leave no ring either, it waits until the agent has checked for claims.
+// host folder. If it could leave no ring either, it waits until the agent has checked for claims, and
+// for an agent that is down it sets the size of UnrecordedFile to its pid.
+//
+// A child that runs a recorded process's own program is not recorded. It claims Host.Successors
+// with its parent's tag, so that the agent can tell when it has taken over from its parent.
+
+// UnrecordedFile is in the host folder. Anyone may write to it, and the agent keeps it empty.
+const UnrecordedFile = "unrecorded"
+
+// EnvParent tells such a child the key and its parent's id, as 16 hex digits each.
+const EnvParent = "REPRISE_PARENT"
 
 // A ClaimKey names the claims of one host's processes.
 type ClaimKey uint64

@@ -12,6 +12,7 @@ package abi
 //
 //	host                     a Host, written by the agent and mapped by every service
 //	bell                     a named pipe that nobody empties; the agent writes to it when the Plan changes
+//	unrecorded               see UnrecordedFile
 //	processes/ID.ring        a Ring, then the ring's bytes; ID is 16 hex digits
 //	processes/ID.SEQ.part    the image of checkpoint SEQ (decimal) being written
 //	processes/ID.SEQ.image   the same once complete; the agent removes it
@@ -112,6 +113,8 @@ type Host struct {
 
 	// Claims are the keys that a recorded process claims: this folder's, and this host's in any folder.
 	Claims [2]ClaimKey
+	// Successors is the key that their children claim, or 0 if the agent takes no interest in those.
+	Successors ClaimKey
 	// Sighting is the agent's note of the latest process that it found with a claim and no ring.
 	Sighting uint64
 

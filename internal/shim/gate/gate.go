@@ -46,6 +46,12 @@ func Refuse(hostPath uintptr) {
 	live.DeclinePrivileged(hostPath)
 }
 
+// Succeed accounts for a process that a recorded one started from its own program.
+func Succeed(parent uintptr) {
+	kernel.FillStandard()
+	live.Succeed(parent)
+}
+
 // Follow starts the tape driver. It does not return: the process becomes the one in the image.
 // Once its memory is in place, tidy is called on the driver's stack, and may not change that memory.
 func Follow(tidy func()) {

@@ -83,7 +83,21 @@ func Decline(setup *port.Setup, why string) {
 	// This needs no rights on the folder. It stays open, so that no other folder gets the same inode.
 	folder := kernel.Call3(kernel.SysOpen, setup.Host, kernel.OPath|kernel.OCloexec, 0)
 	marked := folder >= 0 && trusted(folder) && l.mark(folder, setup, why)
+	if !marked && folder >= 0 {
+		noteUnrecorded(folder)
+	}
 	claimUnrecorded(setup.Host, folder, l.process, !marked)
+}
+
+// noteUnrecorded takes no space. It changes only a file that anyone could, since the folder may be anyone's.
+func noteUnrecorded(folder int64) {
+	fd := kernel.Open(folder, abi.UnrecordedFile, kernel.OWriteOnly)
+	var stat kernel.Stat
+	if kernel.Call3(kernel.SysFstat, uintptr(fd), kernel.Addr(&stat), 0) == 0 && stat.Mode == kernel.ModeRegular|0o622 && stat.Links == 1 {
+		size := min(uint64(kernel.Call3(kernel.SysGetpid, 0, 0, 0)), kernel.Limit(kernel.LimitFileSize))
+		kernel.Call3(kernel.SysFtruncate, uintptr(fd), uintptr(size), 0)
+	}
+	kernel.Close(fd)
 }
 
 // DeclinePrivileged is Decline for a setuid or setcap binary. Whoever started it chose the path, so
@@ -143,51 +157,6 @@ func trusted(folder int64) bool {
 	var groups [1024]uint32
 	for _, group := range groups[:max(0, kernel.Call3(getgroups, uintptr(len(groups)), kernel.Addr(&groups), 0))] {
 		if group == stat.Group {
-			return true
-		}
-	}
-	return false
-}
-
-// inherit returns the environment for an execve by the process itself. The variables that the shim
-// removed are put back, so that the next program is recorded too if it was built for that.
-// The result is in d.data, or is the environment as it was given.
-func (d *driver) inherit(given uintptr) uintptr {
-	const pointer, variables = 8, 4
-	count := uintptr(0)
-	for given != 0 && *kernel.At[uintptr](given + pointer*count) != 0 {
-		count++
-	}
-	list := kernel.At[[len(d.data) / pointer]uintptr](kernel.Addr(&d.data))
-	at := pointer * (count + variables + 1)
-	if at > uintptr(len(d.data)/2) || hasVariable(given, count, abi.EnvHost) {
-		return given
-	}
-	copy(d.data[:], kernel.Bytes(given, pointer*count))
-	names := [variables]string{abi.EnvHost, abi.EnvProcess, abi.EnvService, abi.EnvKeep}
-	values := [variables]uintptr{kernel.Addr(&d.path), d.setup.Name, d.setup.Service, d.setup.Keep}
-	end := count
-	for i := range names {
-		if values[i] == 0 || hasVariable(given, count, names[i]) {
-			continue
-		}
-		value := kernel.CString(values[i])
-		list[end] = kernel.Addr(&d.data[at])
-		end++
-		at += uintptr(copy(d.data[at:], names[i]))
-		d.data[at] = '='
-		at += 1 + uintptr(copy(d.data[at+1:], value[:min(len(value), len(d.path))]))
-		d.data[at] = 0
-		at++
-	}
-	list[end] = 0
-	return kernel.Addr(list)
-}
-
-func hasVariable(list, count uintptr, name string) bool {
-	for i := range count {
-		entry := kernel.CString(*kernel.At[uintptr](list + 8*i))
-		if len(entry) > len(name) && entry[len(name)] == '=' && string(entry[:len(name)]) == name {
 			return true
 		}
 	}

@@ -94,6 +94,11 @@ func Answer(c *port.Call) {
 	switch {
 	case c.Op == abi.OpBody:
 		return
+	case d.forked && c.Op == kernel.SysExecve:
+		call := *c
+		call.Args[2] = d.childEnvironment(c.Args[0], c.Args[2])
+		c.Result = passOn(&call)
+		return
 	case d.forked:
 		c.Result = passOn(c)
 		return

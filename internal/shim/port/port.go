@@ -72,6 +72,8 @@ const (
 // A Setup is what the live driver must know of the runtime above it. All are addresses, since a
 // driver may hold no pointer.
 type Setup struct {
+	Program uintptr // a C string: the last part of the path by which the process was started
+
 	Host, Name, Service, Pause, Fork uintptr // C strings
 	Keep                             uintptr // a C string, or 0 if only the payloads that a replay needs are kept
 	Memory                           uintptr // an abi.Memory

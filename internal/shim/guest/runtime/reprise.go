@@ -58,17 +58,21 @@ func repriseOpen() {
 		FaultHandler: abi.FuncPCABI0(sigtramp),
 	}
 	if setup.Host == 0 {
+		if parent := repriseEnv(shim.EnvParent); parent != 0 {
+			gate.Succeed(parent)
+		}
 		return
 	}
 	program := gostringnocopy(argv_index(argv, 0))
 	for i := stringslite.IndexByte(program, '/'); i >= 0; i = stringslite.IndexByte(program, '/') {
 		program = program[i+1:]
 	}
+	setup.Program = uintptr(unsafe.Pointer(unsafe.StringData(program)))
 	if setup.Name == 0 {
-		setup.Name = uintptr(unsafe.Pointer(unsafe.StringData(program)))
+		setup.Name = setup.Program
 	}
 	if setup.Service == 0 {
-		setup.Service = uintptr(unsafe.Pointer(unsafe.StringData(program)))
+		setup.Service = setup.Program
 	}
 	if repriseOn = gate.Record(&setup); repriseOn {
 		repriseAlone = true

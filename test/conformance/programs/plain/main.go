@@ -59,6 +59,7 @@ func main() {
 		"sharedmap":  sharedMapping,
 		"unmodelled": unmodelledCall,
 		"reexec":     executesItself,
+		"successor":  handsOver,
 		"daemon":     daemon,
 		"motto":      motto,
 	}, map[string]Pair{

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"syscall"
 
 	. "example.com/programs/program"
@@ -17,6 +18,21 @@ func executesItself(context.Context) {
 		return
 	}
 	Check(syscall.Exec(Must(os.Executable()), os.Args, append(os.Environ(), second+"=1")))
+}
+
+// handsOver starts its own program as a child, as a graceful restart does. Each ends with
+// its input, which for the child is descriptor 3.
+func handsOver(context.Context) {
+	input := os.Stdin
+	if os.Getenv("SUCCESSOR") != "" {
+		fmt.Println("the child is running")
+		input = os.NewFile(3, "input")
+	} else {
+		child := exec.Command(os.Args[0], os.Args[1:]...)
+		child.Env, child.Stdout, child.ExtraFiles = append(os.Environ(), "SUCCESSOR=1"), os.Stdout, []*os.File{os.NewFile(3, "input")}
+		Check(child.Start())
+	}
+	_, _ = input.Read(make([]byte, 1)) // the end of the input will do
 }
 
 // daemon is started with no standard descriptors, and writes to a file what it finds in their place.

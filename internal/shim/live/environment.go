@@ -1,0 +1,116 @@
+package live
+
+import (
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+)
+
+// inherit returns the environment for an execve by the process itself. The variables that the shim
+// removed are put back, so that the next program is recorded too if it was built for that.
+func (d *driver) inherit(given uintptr) uintptr {
+	if hasVariable(given, abi.EnvHost) {
+		return given
+	}
+	return d.extend(given, []variable{
+		{abi.EnvHost, kernel.Addr(&d.path)}, {abi.EnvProcess, d.setup.Name}, {abi.EnvService, d.setup.Service}, {abi.EnvKeep, d.setup.Keep},
+	})
+}
+
+// childEnvironment returns the environment for a child's execve. A service that restarts gracefully
+// runs its own program, or a new file of that name, and exits; so such a child is given abi.EnvParent.
+func (d *driver) childEnvironment(program, given uintptr) uintptr {
+	if !d.begun || host().Successors == 0 || !d.isOwnProgram(program) {
+		return given
+	}
+	var t kernel.Text
+	t.AddHex(uint64(host().Successors), 16)
+	t.AddHex(d.log.process, 16)
+	return d.extend(given, []variable{{abi.EnvParent, t.C()}})
+}
+
+func (d *driver) isOwnProgram(path uintptr) bool {
+	var self kernel.Text
+	var own, other kernel.Stat
+	self.Add(ownBinary)
+	if kernel.Call3(kernel.SysStat, self.C(), kernel.Addr(&own), 0) != 0 || kernel.Call3(kernel.SysStat, path, kernel.Addr(&other), 0) != 0 {
+		return false
+	}
+	name := string(baseName(kernel.CString(path))) == string(kernel.CString(d.setup.Program))
+	return name || own.Dev == other.Dev && own.Inode == other.Inode
+}
+
+func baseName(path []byte) []byte {
+	start := len(path)
+	for start > 0 && path[start-1] != '/' {
+		start--
+	}
+	return path[start:]
+}
+
+// Succeed takes the claim of a process that was given abi.EnvParent. It then runs as stock Go.
+func Succeed(parent uintptr) {
+	text := kernel.CString(parent)
+	if len(text) != 32 {
+		return
+	}
+	var words [2]uint64
+	for i, digit := range text {
+		words[i/16] = words[i/16]<<4 | uint64(digit&15+digit>>6*9)
+	}
+	var c claim
+	c.open()
+	c.take([2]abi.ClaimKey{abi.ClaimKey(words[0]), abi.ClaimKey(words[0])}, words[1])
+}
+
+type variable struct {
+	name  string
+	value uintptr // a C string, or 0 for none
+}
+
+const pointerSize = 8
+
+func entryOf(list, i uintptr) uintptr {
+	if list == 0 {
+		return 0
+	}
+	return *kernel.At[uintptr](list + pointerSize*i)
+}
+
+// extend returns a copy in d.data of an environment, with those of some variables that it lacks.
+func (d *driver) extend(given uintptr, variables []variable) uintptr {
+	count := uintptr(0)
+	for entryOf(given, count) != 0 {
+		count++
+	}
+	at := pointerSize * (count + uintptr(len(variables)) + 1)
+	if at > uintptr(len(d.data)/2) {
+		return given
+	}
+	copy(d.data[:], kernel.Bytes(given, pointerSize*count))
+	list := kernel.At[[len(d.data) / pointerSize]uintptr](kernel.Addr(&d.data))
+	for _, v := range variables {
+		if v.value == 0 || hasVariable(given, v.name) {
+			continue
+		}
+		value := kernel.CString(v.value)
+		list[count] = kernel.Addr(&d.data[at])
+		count++
+		at += uintptr(copy(d.data[at:], v.name))
+		d.data[at] = '='
+		at += 1 + uintptr(copy(d.data[at+1:], value[:min(len(value), len(d.path))]))
+		d.data[at] = 0
+		at++
+	}
+	list[count] = 0
+	return kernel.Addr(list)
+}
+
+func hasVariable(list uintptr, name string) bool {
+	for i := uintptr(0); entryOf(list, i) != 0; i++ {
+		entry := kernel.CString(entryOf(list, i))
+		if len(entry) > len(name) && entry[len(name)] == '=' && string(entry[:len(name)]) == name {
+			return true
+		}
+	}
+	return false
+}

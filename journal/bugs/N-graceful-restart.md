@@ -1,0 +1,9 @@
+# N: a service that restarts through a child leaves the record silently
+
+State: fixed
+
+**How it showed.** By reading, as a sibling of [L17](L17-reexec.md): a service starts its own program as a child and exits, and later windows are sealed without it.
+**Cause.** Children do not inherit the host folder, and are outside peers.
+**Fix.** Under an agent, a child that runs its parent's file, or a file of the same name, is given `REPRISE_PARENT` and takes a claim. Once the parent has ended, the host's time is a hole until the child has too. The child is not recorded, since helpers that run in a new mount namespace would wait for a folder that they cannot see. One that is started through a shell, or under another name, is still an outside peer.
+**Test.** `TestAChildThatTakesOverFromItsParentIsAHole` in `test/conformance`
+**Cost.** After such a restart nothing is sealed until the supervisor starts the service afresh.
