@@ -30,9 +30,6 @@ To gather, it has every other thread **end**, and waits for the last word that e
 But nothing says when a thread that is going to sleep has made its last store, and one store after the checkpoint is a divergence. A sleeping
 thread would also keep rights that the service later dropped.
 
-Some things need the one thread: `LockOSThread`, and the list of the service's mappings. These
-gather the process first, and keep it gathered for good. So a service that uses bbolt never outgrows.
-
 ## When
 
 A false alarm costs every window that its hole touches, for the whole fleet. So `shim/strain` wants three signs at once, the first two in every quarter

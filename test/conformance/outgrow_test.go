@@ -18,7 +18,7 @@ import (
 // cores and gives them back several times, in the midst of its work. It must stay sane, and what
 // it does afterwards must replay.
 func TestOutgrowingAndRecordingAgain(t *testing.T) {
-	drilled := []string{"mutexes", "timers", "spins", "collector", "wal", "exec", "crowd", "http2", "grpc"}
+	drilled := []string{"mutexes", "timers", "spins", "collector", "wal", "exec", "crowd", "http2", "grpc", "lockosthread", "mmap", "bbolt"}
 	each(t, func(p program) bool { return slices.Contains(drilled, p.name) }, func(t *testing.T, p program) {
 		p.from.build(t)
 		r := record(t, pace{length: time.Hour, epoch: usual.epoch / 2}, "--outgrow-after=-50ms")

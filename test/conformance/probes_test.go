@@ -67,6 +67,10 @@ func TestSignalsAreTheKernels(t *testing.T) {
 	)
 }
 
+func TestLockedGoroutinesHaveTheirOwnThreads(t *testing.T) {
+	tryProbes(t, probe{name: "own-thread"}, probe{name: "all-threads"})
+}
+
 // One build takes all these flags, since each build compiles the standard library again.
 func TestBuildsThatChangeEveryPackageAreRecorded(t *testing.T) {
 	t.Parallel()

@@ -44,3 +44,7 @@ func TestPrivilegedBinariesIgnoreTheirEnvironment(t *testing.T) {
 	c.Env = []string{abi.EnvTape + "=1", abi.EnvHost + "=" + t.TempDir()}
 	run(t, c).expect(t, 0, "avx2=", "not recording a setuid or setcap binary")
 }
+
+func TestLockedGoroutinesHaveTheirOwnIdentities(t *testing.T) {
+	tryProbes(t, probe{name: "impersonate"}, probe{name: "own-namespace"})
+}

@@ -72,6 +72,7 @@ const (
 	SysRenameat          = 264
 	SysFaccessat         = 269
 	SysPpoll             = 271
+	SysUnshare           = 272
 	SysSplice            = 275
 	SysFallocate         = 285
 	SysAccept4           = 288
@@ -83,6 +84,7 @@ const (
 	SysPwritev           = 296
 	SysRecvmmsg          = 299
 	SysSendmmsg          = 307
+	SysSetns             = 308
 	SysGetrandom         = 318
 	SysExecveat          = 322
 	SysUserfaultfd       = 323

@@ -42,6 +42,7 @@ type driver struct {
 	checkpoints  checkpoints
 	poller       poller
 	workers      workers
+	threads      privateThreads
 	longCalls    longCalls
 	standby      standby
 	sockets      sockets
@@ -79,7 +80,8 @@ type exchange struct {
 	pieces   span
 	note     span // the Data of a Fault
 	recorded bool
-	long     int // 1 + its place among the longCalls, or 0
+	seat     uintptr // the kernel.Seat that the driver is running on, or 0
+	long     int     // 1 + its place among the longCalls, or 0
 }
 
 // A span is a slice that can be stored without a write barrier.
@@ -107,6 +109,9 @@ func Answer(c *port.Call) {
 		return
 	case c.Op == port.OpBegin:
 		d.begin()
+		return
+	case c.Op == port.OpRelease:
+		d.threads.release(c.Thread, c.Args[0] != 0)
 		return
 	case c.Op == port.OpLose:
 		var cause kernel.Text
@@ -165,7 +170,7 @@ func (d *driver) ask(x *exchange) {
 		d.exit(x)
 	default:
 		began := d.clock.mono
-		d.syscall(x)
+		d.syscallOnItsThread(x)
 		d.overran(abi.ByCall, began)
 		if r.Kind == abi.Read {
 			d.load.Read(r.Result)

@@ -49,6 +49,8 @@ func (d *driver) guard(x *exchange) bool {
 	switch {
 	case !x.call.MayPark || !d.begun:
 		return false
+	case x.seat != 0:
+		return d.offload(x)
 	case x.call.Direct:
 		x.record.Kind, x.record.Result = abi.Pending, port.OwnThread
 		return true

@@ -127,7 +127,7 @@ func (d *driver) syscall(x *exchange) {
 	if kernel.SendsSignal(uintptr(c.Op)) {
 		d.poller.collectSignals()
 	}
-	if x.shape.Traits&port.Identity != 0 {
+	if x.shape.Traits&port.Identity != 0 && x.seat == 0 {
 		d.changedIdentity(x)
 	}
 }

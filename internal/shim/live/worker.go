@@ -76,6 +76,11 @@ func (w *workers) start(x *exchange, bell int64) bool {
 		return false
 	}
 	state, wk := &w.state[n], workerAt(n)
+	if x.seat != 0 {
+		kernel.At[kernel.Seat](x.seat).Work(&wk.job)
+		w.pend(x, n)
+		return true
+	}
 	if !state.started {
 		// A worker has no stack for a signal, and the asker may be a thread that takes them.
 		mask := kernel.SetSignalMask(^uint64(0))

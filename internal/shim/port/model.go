@@ -238,6 +238,8 @@ func modelOf(c *Call, memory *probe) model {
 		}
 	case 105, 106, 113, 114, 117, 119, 122, 123: // setuid, setgid and their kin
 		return with(Identity)
+	case kernel.SysUnshare, kernel.SysSetns:
+		return with(Identity)
 	case 116: // setgroups
 		return with(Identity, param{counted, 1, 0, true, false, 4})
 	case 115: // getgroups

@@ -18,15 +18,30 @@ type Call struct {
 	Kind    abi.Kind  // of the answer
 	More    bool      // of the answer: it is one part of a long call, and the asker must ask for the next
 	Direct  bool      // the asker can make the call on its own thread; see OwnThread
+	Lock    Lock
 	Args    [6]uintptr
 
 	// A read or write of more than MaxPayload bytes is one system call, and one question for each
 	// MaxPayload bytes of it. Done is how many the earlier questions covered, and Asker is their goroutine.
 	Done, Asker uintptr
 
+	// Thread is the goroutine whose thread a system call belongs on, unless Lock is Unlocked or AllThreads.
+	Thread uintptr
+
 	Result     int64 // also the job, when asking with Collect
 	Mono, Wall int64
 }
+
+// A Lock says which thread a system call must be made on.
+type Lock uint8
+
+// The locks.
+const (
+	Unlocked      Lock = iota // any that no goroutine has to itself
+	Locked                    // that of a goroutine which has called LockOSThread
+	LockedToFirst             // the same, for the main goroutine, which stock Go keeps on the process's first thread
+	AllThreads
+)
 
 // A Message is the Call that asks OpSend or OpDeliver.
 type Message struct {
@@ -42,9 +57,10 @@ func (c *Call) Message() *Message { return kernel.At[Message](kernel.Addr(c)) }
 
 // The questions that only tell a driver something. They are never recorded.
 const (
-	OpOpen  abi.Op = 2048 + iota // a Setup; the result is 0 if the process can be recorded
-	OpBegin                      // the runtime is ready: record from here on
-	OpLose                       // a cause and its length: what the process does next cannot be replayed
+	OpOpen    abi.Op = 2048 + iota // a Setup; the result is 0 if the process can be recorded
+	OpBegin                        // the runtime is ready: record from here on
+	OpLose                         // a cause and its length: what the process does next cannot be replayed
+	OpRelease                      // Thread has unlocked its thread; or has ended, if the argument is not 0
 )
 
 // Waiting is the argument of OpWait and OpPreempt that tells how many goroutines want the one

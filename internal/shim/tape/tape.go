@@ -28,6 +28,9 @@ func Answer(c *port.Call) {
 		c, d.memory = restore()
 		tidy()
 	}
+	if c.Op == port.OpRelease {
+		return
+	}
 	if c.Op == abi.OpBody {
 		if d.showParts {
 			d.send(&abi.Record{Op: abi.OpBody, Seq: uint64(c.Args[0]), Data: c.Body()})

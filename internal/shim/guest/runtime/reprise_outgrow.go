@@ -89,7 +89,7 @@ type repriseErrand struct {
 //go:linkname repriseOnLastingThread
 func repriseOnLastingThread(f func()) {
 	defer repriseReleaseThreads(repriseHoldThreads())
-	if repriseAlone {
+	if _, lock := repriseThreadOf(getg()); repriseAlone || lock != port.Unlocked {
 		f()
 		return
 	}
@@ -234,16 +234,6 @@ func repriseMayLeave(system bool) {
 	}
 	mexit(false)
 }
-
-// repriseClaim brings the process back to one thread, and keeps it there until the claim is dropped.
-func repriseClaim() {
-	repriseGrowth.claims.Add(1)
-	for !repriseAlone {
-		timeSleep(1e6)
-	}
-}
-
-func repriseDropClaim() { repriseGrowth.claims.Add(-1) }
 
 var reprisePortLock mutex
 

@@ -110,6 +110,8 @@ func repriseRunDirect(frame *[8]uintptr) {
 // run makes the system call numbered nr for a goroutine.
 func (r *repriseRequest) run(nr uintptr, gp *g) int64 {
 	r.Op, r.Asker = shim.Op(nr), uintptr(unsafe.Pointer(gp))
+	owner, lock := repriseThreadOf(gp)
+	r.Thread, r.Lock = uintptr(unsafe.Pointer(owner)), lock
 	a1, a2 := r.Args[0], r.Args[1]
 	f := repriseFileOf(a1)
 
@@ -326,7 +328,7 @@ func repriseAllThreads(nr, a1, a2, a3, a4, a5, a6 uintptr) (r1, r2, errno uintpt
 	if !repriseOn {
 		return linux.Syscall6(nr, a1, a2, a3, a4, a5, a6)
 	}
-	result := repriseRawSyscall(nr, a1, a2, a3, a4, a5, a6)
+	result := repriseAsk(&port.Call{Op: shim.Op(nr), Lock: port.AllThreads, Args: [6]uintptr{a1, a2, a3, a4, a5, a6}})
 	if result < 0 {
 		return ^uintptr(0), 0, uintptr(-result)
 	}

@@ -1,0 +1,8 @@
+//go:build reprise
+
+package poll
+
+import _ "unsafe" // for linkname
+
+//go:linkname repriseOn runtime.repriseOn
+var repriseOn bool

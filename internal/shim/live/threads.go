@@ -1,0 +1,152 @@
+package live
+
+import (
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/port"
+)
+
+// Go code runs on one thread, even in a goroutine that has called LockOSThread. But only the kernel
+// can tell threads apart. So when a locked goroutine first makes a call that changes or names its
+// thread, such as setfsuid or setns, it gets a private thread, and the driver moves there for each of
+// its system calls from then on. Go's memory sees only the answers, so the process stays exact.
+type privateThreads struct {
+	count int // those that have ever been used
+	all   [maxPrivateThreads]privateThread
+
+	// The latest calls that were made for all threads. One that was blocked makes them before its next call.
+	broadcasts int
+	broadcast  [16]port.Stage
+}
+
+const maxPrivateThreads = 10_000 // as many as Go allows itself
+
+type privateThread struct {
+	seat   kernel.Seat
+	owner  uintptr // a goroutine, or 0
+	parent bool    // it has started a child, to which its end would send Pdeathsig
+	spare  bool    // it has no owner, and has been kept for that reason
+	heard  int     // how many broadcasts it has made
+}
+
+func (p *privateThreads) of(owner uintptr) *privateThread {
+	for i := range p.count {
+		if p.all[i].owner == owner {
+			return &p.all[i]
+		}
+	}
+	return nil
+}
+
+// needsThread reports whether a call changes something that Linux keeps for each thread, or depends on which makes it.
+func needsThread(x *exchange) bool {
+	const setName = 15
+	switch c := x.call; c.Op {
+	case 105, 106, 113, 114, 116, 117, 119, 122, 123, 126, // setuid and its kin, capset
+		141, 142, 144, 203, 238, 251, 314, // priority, scheduling, affinity, memory policy, I/O priority
+		101, 135, 250, kernel.SysUnshare, kernel.SysSetns, 317, 446, // ptrace, personality, keyctl, seccomp, Landlock
+		kernel.SysClone, kernel.SysClone3:
+		return true
+	case 186: // gettid
+		return c.Lock != port.LockedToFirst
+	case kernel.SysPrctl:
+		// Keepcaps, seccomp, a bound, securebits, timer slack, no_new_privs, ambient capabilities.
+		const setters = 1<<8 | 1<<22 | 1<<24 | 1<<28 | 1<<29 | 1<<38 | 1<<47
+		return uint64(setters)>>c.Args[0]&1 != 0 || c.Args[0] == setName && c.Lock != port.LockedToFirst
+	case kernel.SysOpenat:
+		const own = "/proc/thread-self/attr/" // security labels
+		path := x.shape.Buffers()
+		return len(path) > 0 && path[0].Size > uintptr(len(own)) && string(path[0].Bytes()[:len(own)]) == own
+	}
+	return false
+}
+
+// syscallOnItsThread answers a system call on the thread, or the threads, that it belongs on.
+func (d *driver) syscallOnItsThread(x *exchange) {
+	p, c := &d.threads, x.call
+	switch c.Lock {
+	case port.Unlocked:
+		d.syscall(x)
+		return
+	case port.AllThreads:
+		d.syscall(x)
+		if x.shape.Traits&port.Identity == 0 {
+			d.changedIdentity(x) // whatever the call was, the driver's own threads have missed it
+		}
+		p.repeat(x)
+		return
+	}
+	t := p.of(c.Thread)
+	if t == nil && needsThread(x) {
+		t = p.assign(c.Thread)
+	}
+	if t == nil || c.Flags&abi.Collect != 0 {
+		d.syscall(x)
+		return
+	}
+	p.enter(t)
+	x.seat = kernel.Addr(&t.seat)
+	t.parent = t.parent || c.Op == kernel.SysClone || c.Op == kernel.SysClone3
+	d.syscall(x)
+	if !d.forked { // a child has no other thread
+		t.seat.Leave()
+	}
+}
+
+func (p *privateThreads) enter(t *privateThread) {
+	t.seat.Enter()
+	for t.heard = max(t.heard, p.broadcasts-len(p.broadcast)); t.heard < p.broadcasts; t.heard++ {
+		p.broadcast[t.heard%len(p.broadcast)].Run()
+	}
+}
+
+// assign gives a goroutine a thread. Making its call on a shared one would give others its rights, and
+// some calls cannot report an error; so if there is none to be had, the process ends as stock Go would.
+func (p *privateThreads) assign(owner uintptr) *privateThread {
+	free := p.count
+	for i := range p.count {
+		if t := &p.all[i]; t.spare {
+			t.owner, t.spare = owner, false
+			return t
+		} else if t.owner == 0 && !t.seat.Running() {
+			free = min(free, i)
+		}
+	}
+	if free == len(p.all) || !p.all[free].seat.Start() {
+		var text kernel.Text
+		text.Add("fatal error: no thread could be started for a goroutine that called LockOSThread\n")
+		kernel.WriteAll(2, text.Bytes())
+		die(2)
+	}
+	t := &p.all[free]
+	t.owner, t.parent, t.heard, p.count = owner, false, p.broadcasts, max(p.count, free+1)
+	return t
+}
+
+// release is told that a goroutine has unlocked its thread, or has ended while it was locked.
+// Stock Go keeps the thread in the first case, which only a child could notice.
+func (p *privateThreads) release(owner uintptr, ended bool) {
+	t := p.of(owner)
+	if t == nil {
+		return
+	}
+	t.owner, t.spare = 0, t.parent && !ended
+	if !t.spare {
+		t.seat.End()
+	}
+}
+
+// repeat makes a call on every private thread, after it has been made for all the others.
+func (p *privateThreads) repeat(x *exchange) {
+	if p.count == 0 || x.record.Result < 0 {
+		return
+	}
+	p.broadcast[p.broadcasts%len(p.broadcast)].Load(x.call, &x.shape)
+	p.broadcasts++
+	for i := range p.count {
+		if t := &p.all[i]; (t.owner != 0 || t.spare) && !t.seat.Busy() {
+			p.enter(t)
+			t.seat.Leave()
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package main
+
+import (
+	"iter"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	. "example.com/programs/program"
+)
+
+func init() {
+	probes["own-thread"] = ownThread
+	probes["impersonate"] = impersonate
+	probes["own-namespace"] = ownNamespace
+	probes["all-threads"] = allThreads
+}
+
+// locked starts a goroutine that is locked to its thread, and returns a way to run things there.
+func locked() (do func(func())) {
+	work, done := make(chan func()), make(chan bool)
+	go func() {
+		runtime.LockOSThread()
+		for f := range work {
+			f()
+			done <- true
+		}
+	}()
+	return func(f func()) {
+		work <- f
+		<-done
+	}
+}
+
+func noNewPrivileges() int { return Must(unix.PrctlRetInt(unix.PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0)) }
+
+// ownThread needs no privilege.
+func ownThread() {
+	first, second := locked(), locked()
+	var ids [2]int
+	first(func() {
+		ids[0] = unix.Gettid()
+		Check(unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
+	})
+	pause()
+	second(func() {
+		ids[1] = unix.Gettid()
+		say("another:", noNewPrivileges(), ids[0] == ids[1])
+	})
+	say("unlocked:", noNewPrivileges())
+	first(func() {
+		say("its own:", noNewPrivileges(), unix.Gettid() == ids[0])
+		say("its child:", string(Must(exec.Command("grep", "NoNewPrivs", "/proc/self/status").Output())))
+		next, stop := iter.Pull(func(yield func(int) bool) { yield(noNewPrivileges()) })
+		defer stop()
+		say(next())
+	})
+}
+
+func impersonate() {
+	const alice, bob = 1001, 1002
+	Check(os.Chmod(".", 0o777))
+	asAlice, asBob := locked(), locked()
+	asAlice(func() { Check(unix.Setfsuid(alice)) })
+	asBob(func() {
+		Check(unix.Setfsuid(bob))
+		Check(os.WriteFile("salary", []byte("a lot"), 0o600))
+	})
+	pause()
+	asAlice(func() { say(os.ReadFile("salary")) })
+	asBob(func() { say(os.ReadFile("salary")) })
+	say(Must(os.Stat("salary")).Sys().(*syscall.Stat_t).Uid)
+}
+
+func ownNamespace() {
+	apart := locked()
+	interfaces := func() int { return strings.Count(string(Must(os.ReadFile("/proc/thread-self/net/dev"))), ":") }
+	ours := Must(os.Readlink("/proc/thread-self/ns/net"))
+	apart(func() { Check(unix.Unshare(unix.CLONE_NEWNET)) })
+	pause()
+	say(Must(os.Readlink("/proc/thread-self/ns/net")) == ours)
+	apart(func() {
+		theirs := Must(os.Readlink("/proc/thread-self/ns/net"))
+		child := Must(exec.Command("readlink", "/proc/self/ns/net").Output())
+		say(theirs == ours, interfaces(), strings.TrimSpace(string(child)) == theirs)
+	})
+}
+
+// allThreads changes every thread, one of which is private and another also blocked.
+func allThreads() {
+	var pipe [2]int
+	Check(unix.Pipe(pipe[:]))
+	idle, blocked, reading, read := locked(), locked(), make(chan bool), make(chan bool)
+	idle(func() { unix.Gettid() })
+	go blocked(func() {
+		unix.Gettid()
+		close(reading)
+		for {
+			if _, err := unix.Read(pipe[0], make([]byte, 1)); err != unix.EINTR {
+				break
+			}
+		}
+		close(read)
+	})
+	<-reading
+	pause()
+	_, _, errno := syscall.AllThreadsSyscall6(unix.SYS_PRCTL, unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0, 0)
+	Must(unix.Write(pipe[1], []byte{0}))
+	<-read
+	idle(func() { say(errno, noNewPrivileges()) })
+	blocked(func() { say(noNewPrivileges()) })
+}
