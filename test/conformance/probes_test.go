@@ -20,12 +20,13 @@ var probes = collect("probes")
 
 // A probe is a program that must print the same and end the same, recorded or not.
 type probe struct {
-	name    string
-	status  int
-	hole    string // a word that the cause of its first hole must hold; with none, it is exact
-	lasting bool   // that hole lasts to its end
-	env     string // one more variable
-	dump    string // something that it must write to standard error
+	name     string
+	status   int
+	hole     string // a word that the cause of its first hole must hold; with none, it is exact
+	lasting  bool   // that hole lasts to its end
+	env      string // one more variable
+	anyHoles bool   // it may or may not have holes
+	dump     string // something that it must write to standard error
 }
 
 func TestFileCallsAreTheKernels(t *testing.T) {
@@ -34,9 +35,16 @@ func TestFileCallsAreTheKernels(t *testing.T) {
 		probe{name: "long-append"},
 		probe{name: "direct"},
 		probe{name: "bad-pointers", hole: "bad pointer"},
+		probe{name: "copies"},
 		probe{name: "clocks"},
 		probe{name: "nosplit"},
 	)
+}
+
+// On a busy machine the agent may take the first record before it is amended, which makes a hole.
+// So only what the service is told is judged here, and that what remains replays.
+func TestFailedOutputIsReported(t *testing.T) {
+	tryProbes(t, probe{name: "full-output", anyHoles: true}, probe{name: "short-output", anyHoles: true})
 }
 
 func TestMappingsAreTheKernels(t *testing.T) {
@@ -150,7 +158,7 @@ func (p probe) run(t *testing.T, env []string, path string, ready func() bool) s
 func (p probe) judge(r *recording, w *window.Window, printed string) {
 	t := r.t
 	t.Helper()
-	if p.hole == "" {
+	if p.hole == "" && !p.anyHoles {
 		if again := replay(t, w.Dir()); len(again) != 1 || again[0].stdout != printed {
 			t.Errorf("it printed\n%s\nand its replay\n%v", printed, again)
 		}
@@ -163,7 +171,7 @@ func (p probe) judge(r *recording, w *window.Window, printed string) {
 		}
 		return
 	}
-	if len(w.Holes) == 0 || !strings.Contains(w.Holes[0].Cause, p.hole) {
+	if !p.anyHoles && (len(w.Holes) == 0 || !strings.Contains(w.Holes[0].Cause, p.hole)) {
 		t.Fatalf("want a hole that names %q, got %v", p.hole, w.Holes)
 	}
 	for _, s := range w.Processes[0].Segments {

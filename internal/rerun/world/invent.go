@@ -182,7 +182,8 @@ func (p *process) answer(q *Question, r *abi.Record) []byte {
 			p.close(q.FD)
 		}
 	case unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
-		r.Result = failure(unix.EINVAL) // as the live driver says
+		p.cannotAnswer("the kernel", callName(q.Op)+" failed, since the bytes that it moves are not in the recording")
+		r.Result = failure(unix.EINVAL)
 	case unix.SYS_GETTIMEOFDAY:
 		wall := r.Mono + r.Wall
 		r.Data = pieces(words(wall/1e6, wall%1e6))

@@ -16,18 +16,16 @@ func (d *driver) output(x *exchange) {
 	const atomic = 4096 // what a pipe that is ready takes without waiting
 	r := &x.record
 	f, size := &d.files[r.FD], x.shape.Room
-	sure := !f.failed && size > 0 && (d.mannerOf(r.FD) == cached ||
+	sure := size > 0 && (d.mannerOf(r.FD) == cached ||
 		size <= atomic && kernel.Poll(int64(r.FD), kernel.PollOut, 0) == kernel.PollOut)
 	if sure {
 		r.Kind, r.Result = abi.Output, int64(size)
 		f.locate(uintptr(r.FD), &ring().Files[r.FD-1])
 		d.recordFirst(x)
-		if f.failed = !kernel.WriteAll(int64(r.FD), x.shape.Gather(d.stage.Payload[:size])); !f.failed {
-			made()
-		}
+		d.stage.LoadPayload(&x.shape)
+		d.settle(x, d.stage.Run())
 	} else if !d.mayWait(x) || !d.offload(x) {
 		d.run(x)
-		f.failed = r.Result < 0
 	}
 }
 

@@ -13,7 +13,6 @@ type file struct {
 	socket    uint16 // its number among the sockets, or 0
 	open      bool
 	manner    manner
-	failed    bool // a write that was recorded as done was not, so the next must tell the truth
 	whence    whence
 	described bool // the driver's description of it is from after the last call on it
 }
@@ -81,8 +80,7 @@ func (d *driver) syscall(x *exchange) {
 	}
 	switch c.Op {
 	case kernel.SysSendfile, kernel.SysSplice, kernel.SysCopyFileRange:
-		// These would move bytes past the port. Refused, Go copies them itself.
-		r.Result = -kernel.EINVAL
+		d.transfer(x)
 	case kernel.SysClone:
 		d.fork(x)
 	case kernel.SysClose:
@@ -144,6 +142,30 @@ func (d *driver) fileCall(x *exchange) {
 	default:
 		d.runOrOffload(x)
 	}
+}
+
+// transfer answers a call that moves bytes between two descriptors, without their passing the port.
+func (d *driver) transfer(x *exchange) {
+	from, to := int32(x.call.Args[0]), int32(x.call.Args[2])
+	if x.call.Op == kernel.SysSendfile {
+		from, to = int32(x.call.Args[1]), int32(x.call.Args[0])
+	}
+	for _, fd := range [2]int32{from, to} {
+		if s := d.socketOf(fd); s != nil {
+			d.share(s)
+		}
+		if uint32(fd) < maxFiles {
+			d.files[fd].described = false
+		}
+	}
+	if to == 1 || to == 2 {
+		var cause kernel.Text
+		cause.Add("the process printed bytes that were never in its memory (")
+		cause.Add(abi.CallName(x.call.Op))
+		cause.Add(")")
+		d.lose(&cause)
+	}
+	d.runOrOffload(x)
 }
 
 // runOrOffload makes a call that needs nothing of the driver, without letting it hold up other goroutines.

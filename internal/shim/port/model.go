@@ -85,8 +85,10 @@ func modelOf(c *Call, memory *probe) model {
 		return with(reads | message)
 	case kernel.SysSendmsg:
 		return with(writes | message)
-	case kernel.SysSendfile, kernel.SysSplice, kernel.SysCopyFileRange: // always refused; see the live driver
-		return with(OnFD)
+	case kernel.SysSendfile:
+		return with(OnFD|Waits, inOut(2, 8))
+	case kernel.SysSplice, kernel.SysCopyFileRange:
+		return with(OnFD|Waits, inOut(1, 8), inOut(3, 8))
 
 	// Sockets.
 	case kernel.SysSocket:

@@ -3,6 +3,8 @@ package main
 import (
 	"bytes"
 	"fmt"
+	"io"
+	"net"
 	"os"
 	"slices"
 	"syscall"
@@ -18,6 +20,9 @@ func init() {
 	probes["long-append"] = longAppend
 	probes["direct"] = direct
 	probes["bad-pointers"] = badPointers
+	probes["copies"] = copies
+	probes["full-output"] = fullOutput
+	probes["short-output"] = shortOutput
 	probes["clocks"] = clocks
 	probes["nosplit"] = func() { sayWithoutSplitting("said\n") }
 }
@@ -80,6 +85,50 @@ func badPointers() {
 			say(errno)
 		}
 	}
+}
+
+// copies has the kernel move bytes from a file to another, to a pipe, and to a connection with itself.
+func copies() {
+	Check(os.WriteFile("from", []byte("0123456789"), 0o600))
+	from, to := Must(unix.Open("from", unix.O_RDONLY, 0)), Must(unix.Open("to", unix.O_RDWR|unix.O_CREAT, 0o600))
+	var pipe [2]int
+	Check(unix.Pipe(pipe[:]))
+	offset := int64(2)
+	say(unix.CopyFileRange(from, &offset, to, nil, 3, 0))
+	say(unix.Splice(from, &offset, pipe[1], nil, 2, 0))
+	say(unix.Splice(pipe[0], nil, to, nil, 2, 0))
+	say(offset, string(Must(os.ReadFile("to"))))
+
+	l := Must(net.Listen("tcp", "127.0.0.1:0"))
+	client := Must(net.Dial("tcp", l.Addr().String())).(*net.TCPConn)
+	server := Must(l.Accept())
+	Must(client.Write([]byte("before ")))
+	Check(Must(client.SyscallConn()).Control(func(fd uintptr) { say(unix.Sendfile(int(fd), from, &offset, 100)) }))
+	Must(client.Write([]byte(" after")))
+	Check(client.Close())
+	say(string(Must(io.ReadAll(server))))
+	pause()
+}
+
+// tryOutput writes twice to a file that stands in for stdout, and then prints what it was told.
+func tryOutput(fd int) {
+	stdout := Must(unix.Dup(1))
+	Check(unix.Dup2(fd, 1))
+	first, firstErr := unix.Write(1, []byte("receipt"))
+	second, secondErr := unix.Write(1, []byte("receipt"))
+	Check(unix.Dup2(stdout, 1))
+	say(first, firstErr, second, secondErr)
+}
+
+func fullOutput() { tryOutput(Must(unix.Open("/dev/full", unix.O_WRONLY, 0))) }
+
+// shortOutput has room for a part of the first write. The limit is far above any file of the shim's.
+func shortOutput() {
+	const limit = 1 << 43
+	fd := Must(unix.MemfdCreate("output", 0))
+	Must(unix.Seek(fd, limit-3, io.SeekStart))
+	Check(unix.Setrlimit(unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: limit, Max: limit}))
+	tryOutput(fd)
 }
 
 //go:linkname nanotime1 runtime.nanotime1
