@@ -37,7 +37,7 @@ of a second, for `outgrow_after` (3 s; `0s` turns it off, and `reprise record` h
 
 | Sign | What it rules out |
 |---|---|
-| Eight goroutines, on average, want the thread. One that has had 100 turns without blocking is not counted. | Background work that lets traffic through |
+| Two and a half goroutines, on average, want the thread. One that has had 100 turns without blocking, waking another or writing to a socket is not counted. | Background work that lets traffic through |
 | Sockets are being read | Starting up, and batch jobs |
 | The thread has had 85% of a core, over the whole stretch | A busy machine, where more threads would not help |
 
@@ -47,7 +47,7 @@ uses a tenth of its core needs about 3 s for what piled up in 30 s. That is arit
 It gathers when, for three times as long, it has used under 85% of a core or its input has been under half of what it outgrew at. The second
 test is for a process whose background work never ends.
 
-The signs miss a closed loop of fewer than eight callers, and a fixed pool of workers that never finds its queue empty. Both stay recorded, and slow.
+Without the third sign, a queue of eight must last ten times as long. The signs miss a closed loop of two callers, and a fixed pool whose jobs take far over 30 ms each. Both stay recorded, and slow.
 
 ## On a busy machine
 
@@ -63,7 +63,7 @@ a neighbour that took 40 ms of one undid them all. Now the 85% is of the whole s
 | 80% and 18% | never, never, never | 10.8, 9.8, 33.6 |
 | 65 to 72% and 26 to 32%: two storms, and a load average of 30 (one try each) | never | never |
 
-The last row is meant. That machine has no core to give, and a hole would buy the process only a larger share of its neighbours' time.
+That last machine has no core to give, and a hole buys the process only a larger share of its neighbours' time. It now takes that after 30 s ([K17](bugs/K17-never-leaves-one-core.md)).
 
 ## What it gives
 

@@ -90,3 +90,14 @@ func TestTheHeapKeepsNearItsLimit(t *testing.T) {
 		t.Errorf("with a limit of 250 MB the heap reached %d MB, and %d in stock Go", recorded, stock)
 	}
 }
+
+// With a whole core that takes 0.2 s of queueing, and with less, 2 s.
+func TestAFixedPoolOutgrowsItsCore(t *testing.T) {
+	t.Parallel()
+	stalls.build(t)
+	r := record(t, oneEpoch, "--outgrow-after=200ms")
+	r.env = append(r.env, "GOMAXPROCS=2")
+	r.start("pool", stalls.shimmed.path(t), "pool")
+	r.wait(0)
+	reprise(t, "replay", r.finish().Dir()).expect(t, 3, "outgrew one core")
+}

@@ -77,6 +77,7 @@ var scheduler = []Edit{
 		"a goroutine that never blocks goes to the back lane"),
 	after(proc, "func park_m(gp *g) {", "gp.repriseGauge.turns = 0;", "until it does"),
 	after(proc, "func gdestroy(gp *g) {", "gp.repriseGauge.turns = 0;", "or ends"),
+	after(proc, "func goready(gp *g, traceskip int) {", "repriseServes();", "one that wakes others is not background work"),
 	{File: proc, Why: "there is no other P to steal from",
 		Old: "\tif mp.spinning || 2*sched.nmspinning.Load() < gomaxprocs-sched.npidle.Load() {",
 		New: "\tif !repriseAlone && (mp.spinning || 2*sched.nmspinning.Load() < gomaxprocs-sched.npidle.Load()) {"},

@@ -20,7 +20,9 @@ func TestVerdicts(t *testing.T) {
 	}
 	for name, spells := range map[string][]spell{
 		"overloaded":              {{60, 1, 20, 100, false}, {2, 200, 99, 1000, false}, {2, 200, 99, 1000, true}},
-		"starved of its core":     {{60, 200, 40, 1000, false}},
+		"starved of its core":     {{29, 200, 40, 1000, false}, {2, 200, 40, 1000, true}},
+		"starved, and keeping up": {{29, 200, 40, 1000, false}, {60, 4, 40, 1000, false}, {29, 200, 40, 1000, false}},
+		"three callers":           {{2, 3, 99, 1000, false}, {2, 3, 99, 1000, true}},
 		"starting, with no input": {{60, 200, 99, 0, false}},
 		"computing behind":        {{60, 2, 99, 1000, false}},
 		"bursts":                  bursts,
@@ -54,7 +56,7 @@ func TestAMomentWithoutTheCoreDoesNotCount(t *testing.T) {
 	for left, want := range map[int64]bool{80: true, 50: true, 10: false} {
 		var g Gauge
 		cpu := int64(second)
-		for now := int64(second); now < 60*second && !g.Spread; now += 1000 {
+		for now := int64(second); now < 30*second && !g.Spread; now += 1000 {
 			if cpu += 990; now%second >= 3*second/4 {
 				cpu -= 990 - 10*left
 			}

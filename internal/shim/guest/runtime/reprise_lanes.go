@@ -41,6 +41,16 @@ func repriseSetBack(gp *g) bool {
 	return true
 }
 
+// repriseServes notes that the running goroutine has woken another, or written to a socket. It may be
+// a worker of a pool whose queue is never empty, so it stops counting as background work.
+//
+//go:nosplit
+func repriseServes() {
+	if gp := getg(); repriseAlone && gp.repriseGauge.turns > repriseGreedy {
+		gp.repriseGauge.turns = repriseGreedy
+	}
+}
+
 // repriseOverdue is the back lane's next goroutine, if its share is due.
 func repriseOverdue(pp *p) *g {
 	// Go's limiter stops all assists and counts on the marker, which must then have every other slice.

@@ -132,6 +132,9 @@ func (r *repriseRequest) run(nr uintptr, gp *g) int64 {
 		r.Args[3] = uintptr(gp.repriseServing)
 	case kernel.SysWrite, kernel.SysWritev:
 		r.Flags = f.carrier
+		if f.watcher != 0 {
+			repriseServes()
+		}
 	case kernel.SysClose:
 		f.carrier, f.dry, f.locked, f.inode = 0, false, 0, repriseInode{}
 	case kernel.SysDup2, kernel.SysDup3:

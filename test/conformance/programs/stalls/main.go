@@ -26,6 +26,7 @@ var programs = map[string]func(){
 	"files":      manyFiles,
 	"goroutines": manyGoroutines,
 	"limit":      withinLimit,
+	"pool":       fixedPool,
 }
 
 func main() {

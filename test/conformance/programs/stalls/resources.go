@@ -136,3 +136,31 @@ func withinLimit() {
 	fmt.Println(largest.Load() >> 20)
 	runtime.KeepAlive(cache)
 }
+
+// fixedPool has workers whose queue is never empty, so they never block. They answer over a connection
+// until the process has more than one core.
+func fixedPool() {
+	const workers = 16
+	listener := Must(net.Listen("tcp", "127.0.0.1:0"))
+	client := Must(net.Dial("tcp", listener.Addr().String()))
+	server := Must(listener.Accept())
+	var warm atomic.Int32
+	for range workers {
+		go func() {
+			for range 200 {
+				runtime.Gosched() // as after a long time of such work
+			}
+			warm.Add(1)
+			for {
+				compute(100_000)
+				Must(server.Write([]byte{0}))
+			}
+		}()
+	}
+	for warm.Load() < workers {
+		time.Sleep(time.Millisecond)
+	}
+	for buffer := make([]byte, 1); runtime.GOMAXPROCS(0) == 1; {
+		Must(client.Read(buffer))
+	}
+}
