@@ -89,4 +89,4 @@ none counted at over 1.52 ms, and the latest was 5 s late. A heap of that size t
   waiting for a core while a whole host tidies and copies within a twentieth of an epoch, but have not shown it.
 - A mirror is as large as the process, and is charged to it, so it is put off where a cgroup's limit has no room. Streaming it to the agent would avoid that, but a restart of the agent would then lose the image.
 - A kill in the few ms between a catch and the naming of its image loses that checkpoint, which a fork's child would have survived. The segment before runs on.
-- `os/exec` still forks with a copy of the page tables, and so stalls a large process as checkpoints did.
+- `os/exec` still forks with a copy of the page tables while a process has all cores ([K14](bugs/K14-exec-stalls.md)).

@@ -101,3 +101,11 @@ func TestAFixedPoolOutgrowsItsCore(t *testing.T) {
 	r.wait(0)
 	reprise(t, "replay", r.finish().Dir()).expect(t, 3, "outgrew one core")
 }
+
+func TestALargeProcessStartsChildrenWithoutCopyingItsMemory(t *testing.T) {
+	t.Parallel()
+	r := startStalls(t, "parent")
+	r.awaitCheckpoints(3)
+	r.end("parent", syscall.SIGTERM)
+	r.replays(r.finish(), "parent")
+}

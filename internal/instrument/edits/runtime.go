@@ -196,6 +196,7 @@ var syscalls = []Edit{
 		"if repriseOn { return repriseSplit(repriseDirect(trap, a1, a2, a3, a4, a5, a6)) };",
 		"a raw one is a question that is answered at once"),
 	divert(syscallAsm, "TEXT ·rawVforkSyscall(SB),NOSPLIT|NOFRAME,$0-48", "repriseVfork", "as RawSyscall6"),
+	after("syscall/exec_linux.go", "\tlocked = true", "; repriseLendFiles(fd)", "the driver undoes a child's writes to its parent's memory"),
 	divert(syscallAsm, "TEXT ·rawSyscallNoError(SB),NOSPLIT,$0-48", "repriseNoError", "as RawSyscall6"),
 	{File: syscallAsm, Why: "the vDSO would tell the time behind the port's back, and x/sys/unix jumps straight here",
 		Old: "TEXT ·gettimeofday(SB)", New: "TEXT ·repriseStockGettimeofday(SB)"},

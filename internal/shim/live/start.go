@@ -131,7 +131,7 @@ func die(code int64) {
 }
 
 // fork starts a child for os/exec. Go would lend the child its memory, and the child's
-// footprints would be missing from a replay; so the child gets a copy.
+// footprints would be missing from a replay; so the child gets a copy, unless that would be slow.
 func (d *driver) fork(x *exchange) {
 	// A child that is given a socket sends no tags for it.
 	for i := range int32(d.sockets.count) {
@@ -139,10 +139,11 @@ func (d *driver) fork(x *exchange) {
 			d.share(s)
 		}
 	}
-	st := &d.stage
-	st.Args[0] &^= kernel.CloneVM | kernel.CloneVfork
 	d.standby.isParent = true
-	d.run(x)
+	if !d.lendMemory(x) {
+		d.stage.Args[0] &^= kernel.CloneVM | kernel.CloneVfork
+		d.run(x)
+	}
 	if x.record.Result == 0 {
 		d.forked, x.recorded = true, true
 	}

@@ -95,10 +95,15 @@ type Setup struct {
 	Memory                           uintptr // an abi.Memory
 	Remaps                           uintptr // a count of the calls that have mapped, unmapped or emptied any of it
 	Inexact                          uintptr // a word that is not 0 while an image would not describe that memory
+	ChildWrites                      uintptr // a ChildWrites
 	Clock                            uintptr // the vDSO's clock_gettime, or 0
 	TLS                              uintptr
 	FaultHandler                     uintptr
 }
+
+// ChildWrites is all of Go's memory that the child of the clone being asked for may write before it execs.
+// It is empty if that is not known.
+type ChildWrites [7]abi.Span
 
 // Control is the first page of the drivers' memory, shared with the gate's assembly.
 type Control struct {
@@ -119,6 +124,8 @@ type Control struct {
 	Bell   int64
 
 	Refused bool // the kernel has refused a mapping since the last question
+
+	Lent uint64 // not 0 while a child is running in the process's memory
 }
 
 // Slice is how long a live process runs before it looks for input, in µs. A request needs about

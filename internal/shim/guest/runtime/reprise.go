@@ -51,6 +51,7 @@ func repriseOpen() {
 		Fork:         repriseEnv(shim.EnvFork),
 		Remaps:       uintptr(unsafe.Pointer(&repriseRemaps)),
 		Inexact:      uintptr(unsafe.Pointer(&repriseInexact)),
+		ChildWrites:  uintptr(unsafe.Pointer(&repriseChildWrites)),
 		Keep:         repriseEnv(shim.EnvKeep),
 		Memory:       uintptr(unsafe.Pointer(&repriseMemory)),
 		Clock:        vdsoClockgettimeSym,
@@ -128,6 +129,9 @@ func repriseAsk(c *port.Call) int64 {
 		return c.Result
 	}
 	gate.Ask(c)
+	if port.TheControl().Lent != 0 {
+		return c.Result // this is the child, which must not write its parent's clocks
+	}
 	repriseNow, repriseWall = max(repriseNow, c.Mono*1000), c.Wall*1000
 	return c.Result
 }

@@ -98,6 +98,10 @@ func repriseDirect(nr, a1, a2, a3, a4, a5, a6 uintptr) int64
 
 // repriseRunDirect is given the arguments of repriseDirect, and the place of its result.
 func repriseRunDirect(frame *[8]uintptr) {
+	if port.TheControl().Lent != 0 {
+		repriseAskFromChild(frame)
+		return
+	}
 	var r repriseRequest
 	r.Args = [6]uintptr(frame[1:])
 	gp := getg()
@@ -255,6 +259,8 @@ func (r *repriseRequest) dispatch(f *repriseFile) int64 {
 		return repriseMapping(r)
 	case kernel.SysRecvmmsg, kernel.SysSendmmsg:
 		return r.firstMessage()
+	case kernel.SysClone, kernel.SysClone3:
+		return repriseClone(r)
 	}
 
 	if repriseMirrors > 0 {

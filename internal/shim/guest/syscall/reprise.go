@@ -27,6 +27,7 @@ func repriseSplit(result int64) (r1, r2 uintptr, err Errno) {
 
 //go:nosplit
 func repriseVfork(trap, a1, a2, a3 uintptr) (r1 uintptr, err Errno) {
+	repriseVforking.known = true
 	r1, _, err = repriseSplit(repriseDirect(trap, a1, a2, a3, 0, 0, 0))
 	return r1, err
 }
@@ -56,4 +57,20 @@ func repriseForkAndExec(argv0 *byte, argv, envv []*byte, chroot, dir *byte, attr
 	var err Errno
 	repriseOnLastingThread(func() { pid, err = forkAndExecInChild(argv0, argv, envv, chroot, dir, attr, sys, pipe) })
 	return pid, err
+}
+
+//go:linkname repriseVforking runtime.repriseVforking
+var repriseVforking struct {
+	known       bool
+	files, size uintptr
+}
+
+// repriseLendFiles is told of the list of descriptors that the next child rearranges.
+//
+//go:nosplit
+func repriseLendFiles(files []int) {
+	if repriseOn {
+		repriseVforking.files = uintptr(unsafe.Pointer(unsafe.SliceData(files)))
+		repriseVforking.size = uintptr(len(files)) * unsafe.Sizeof(files[0])
+	}
 }

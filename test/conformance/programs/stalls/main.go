@@ -27,6 +27,7 @@ var programs = map[string]func(){
 	"goroutines": manyGoroutines,
 	"limit":      withinLimit,
 	"pool":       fixedPool,
+	"parent":     largeParent,
 }
 
 func main() {

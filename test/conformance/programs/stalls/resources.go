@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/exec"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -162,5 +163,36 @@ func fixedPool() {
 	}
 	for buffer := make([]byte, 1); runtime.GOMAXPROCS(0) == 1; {
 		Must(client.Read(buffer))
+	}
+}
+
+// largeParent starts children until it is killed. After a fork that copies page tables, the next write to
+// each page would fault.
+func largeParent() {
+	heap := make([]byte, 48<<20)
+	faultsOfWrites := func() int64 {
+		var before, after syscall.Rusage
+		Check(syscall.Getrusage(syscall.RUSAGE_SELF, &before))
+		for at := 0; at < len(heap); at += 4096 {
+			heap[at]++
+		}
+		Check(syscall.Getrusage(syscall.RUSAGE_SELF, &after))
+		return after.Minflt - before.Minflt
+	}
+	startChildren := func() {
+		// These descriptors are out of order, so the child must move them, and notes that in a list.
+		echo := exec.Command("sh", "-c", "echo $$")
+		echo.ExtraFiles = []*os.File{os.Stderr, os.Stdin, os.Stdout, os.Stdin, os.Stdin}
+		fmt.Printf("%s", Must(echo.Output()))
+		Assert(exec.Command("./no-such-program").Run() != nil, "a missing program ran")
+	}
+	// A checkpoint also makes writes fault, but not in every round.
+	faultsOfWrites()
+	for copied := true; copied; copied = faultsOfWrites() > 1000 {
+		startChildren()
+	}
+	for fmt.Println("running"); ; time.Sleep(20 * time.Millisecond) {
+		startChildren()
+		runtime.KeepAlive(heap)
 	}
 }

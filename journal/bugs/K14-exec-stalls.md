@@ -1,0 +1,11 @@
+# K14: each os/exec stops a large service for 20 ms
+
+State: partly fixed
+
+**How it showed.** Starting a child stopped a 512 MB service for 18 to 25 ms, against 1.1 ms in stock Go.
+**Cause.** Go lends the child its memory, and the child's writes would be missing from a replay. So the driver forked, which copies the page tables.
+**Fix.** A process too large to fork in 2 ms lends its memory as stock Go does (`shim/live/vfork.go`). The driver saves what the child may write, which is two stacks, the scheduler's structures for
+the thread and one list of descriptors, and puts it back after the exec. A replay's comparison of memory shows any write that this misses.
+**Tried.** Nothing for a process that has outgrown its core, or a child started by `clone3` (`UseCgroupFD`). Those still fork, within a hole.
+**Test.** `TestALargeProcessStartsChildrenWithoutCopyingItsMemory` in `test/conformance`
+**Cost.** A large process waits until the child has reached its exec, as the thread does in stock Go. If the program is on a slow file system, all its goroutines wait. Reasoned.
