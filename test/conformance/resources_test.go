@@ -36,32 +36,34 @@ func TestACheckpointHoldsNoPortOrLockThatIsClosed(t *testing.T) {
 func TestManyFilesAreDescribedWhileTheProcessRuns(t *testing.T) {
 	t.Parallel()
 	r := startStalls(t, "files")
-	r.awaitCheckpoints(3)
+	r.awaitCheckpoints(8)
 	r.end("files", syscall.SIGTERM)
 	w := r.finish()
-	var sizes []int64
-	var written, writtenBefore int64
+	var written int64
+	ranMeanwhile := false
 	for e := range events(t, w, w.Processes[0]) {
 		if e.Op == syscall.SYS_WRITE && e.FD > 2 && e.Kind == abi.Syscall {
 			written++
 		}
-		if e.Kind == abi.Checkpoint {
-			sizes, writtenBefore = nil, written
-			for d, _, _, rest, ok := abi.NextDescriptor(e.Data); ok; d, _, _, rest, ok = abi.NextDescriptor(rest) {
-				if d.Traits&abi.IsAppending != 0 {
-					sizes = append(sizes, d.Size)
-				}
+		if e.Kind != abi.Checkpoint || written == 0 {
+			continue
+		}
+		var sizes []int64
+		for d, _, _, rest, ok := abi.NextDescriptor(e.Data); ok; d, _, _, rest, ok = abi.NextDescriptor(rest) {
+			if d.Traits&abi.IsAppending != 0 {
+				sizes = append(sizes, d.Size)
 			}
 		}
+		if len(sizes) != 3000 {
+			t.Fatalf("a checkpoint has %d of the files", len(sizes))
+		}
+		// A write that has become a job may be made and not yet recorded.
+		if inUse := sizes[2999]; inUse < written || inUse > written+1 {
+			t.Errorf("the file in use is described with %d bytes, and had %d", inUse, written)
+		}
+		ranMeanwhile = ranMeanwhile || sizes[200] < sizes[2999]
 	}
-	if len(sizes) != 3000 {
-		t.Fatalf("the last checkpoint has %d of the files", len(sizes))
-	}
-	// A write that has become a job may be made and not yet recorded.
-	if inUse := sizes[2999]; inUse < writtenBefore || inUse > writtenBefore+1 {
-		t.Errorf("the file in use is described with %d bytes, and had %d", inUse, writtenBefore)
-	}
-	if sizes[200] == sizes[2999] {
+	if !ranMeanwhile {
 		t.Error("all the files were described while the process stood still")
 	}
 }

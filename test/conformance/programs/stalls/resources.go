@@ -55,8 +55,9 @@ func reopen() {
 // manyFiles has 3,000 descriptors of one file, and appends to it through the last until it is killed.
 func manyFiles() {
 	var files []*os.File
+	path := fmt.Sprint("/proc/self/fd/", Must(unix.MemfdCreate("segment", 0))) // no write waits for a disk
 	for range 3000 {
-		files = append(files, Must(os.OpenFile("segment", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)))
+		files = append(files, Must(os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)))
 	}
 	fmt.Println("running")
 	for {
