@@ -56,6 +56,7 @@ type driver struct {
 	stage  port.Stage
 	pieces [abi.MaxData - port.MaxPayload - abi.PieceOverhead]byte
 	data   [abi.MaxData]byte
+	saved  [1 << 20]byte // what lendMemory puts back; the child may use the other buffers
 }
 
 // These fail to compile if the driver, the copier or a worker outgrows its memory, or a Host or a Ring its page.

@@ -19,21 +19,21 @@ func (d *driver) lendMemory(x *exchange) bool {
 		size += s.End - s.Start
 	}
 	a := &d.stage.Args
-	if a[0]&shares != shares || size == driverStack || size > uint64(len(d.data)) || d.outgrown || d.forkable(d.resident()) {
+	if a[0]&shares != shares || size == driverStack || size > uint64(len(d.saved)) || d.outgrown || d.forkable(d.resident()) {
 		return false
 	}
-	saved := d.data[driverStack:]
+	saved := d.saved[driverStack:]
 	for _, s := range spans {
 		saved = saved[copy(saved, bytesIn(s)):]
 	}
 	control := *port.TheControl()
 
-	result := kernel.Vfork(a[0], a[2], kernel.Addr(&d.data), port.StackTop)
+	result := kernel.Vfork(a[0], a[2], kernel.Addr(&d.saved), port.StackTop)
 	if result == 0 {
 		port.TheControl().Lent = 1
 	} else {
 		*port.TheControl(), d.forked = control, false
-		saved = d.data[driverStack:]
+		saved = d.saved[driverStack:]
 		for _, s := range spans {
 			saved = saved[copy(bytesIn(s), saved):]
 		}

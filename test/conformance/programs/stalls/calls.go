@@ -65,6 +65,8 @@ func blockingRead() {
 	listener, client := Must(net.Listen("tcp4", "127.0.0.1:0")), bareSocket()
 	dial(client, listener)
 	conn := Must(listener.Accept())
+	Must(syscall.Write(client, []byte{0}))
+	Must(conn.Read(make([]byte, 1))) // so the shim has seen it not block
 	makeBlocking(conn.(*net.TCPConn))
 	time.AfterFunc(10*time.Millisecond, func() { Must(syscall.Write(client, []byte("done\n"))) })
 	Must(io.CopyN(os.Stdout, conn, 5))
