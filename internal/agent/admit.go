@@ -3,39 +3,38 @@ package agent
 import (
 	"context"
 	"time"
-
-	"reprise.dev/reprise/internal/fleettime"
 )
 
-// clockPatience is how long a host waits for the fleet's time before it lets its services record
-// without it. It is well within the time that a service waits for the host folder.
-const clockPatience = 3 * time.Second
+// A host waits this long for its recorders before it lets its services begin their rings without
+// them. Time is sealed without a host that is not on the roster, so such a host holds its services
+// back for nearly as long as they would wait for the folder.
+const (
+	memberPatience   = 3 * time.Second
+	newcomerPatience = 8 * time.Second
+)
 
-// admitServices makes the host folder of a host that has restarted and can reach no recorder.
-// Otherwise its services would start unrecorded, and be a hole for as long as they ran.
-//
-// The folder's clock carries on from the host's last promise, so it is behind, and steps forward once
-// the time is known. All that is stamped before then lies in the hole that the restart makes. The
-// wall clock would not do: if it were ahead, those stamps would fall in time that is yet to be sealed.
-func (a *agent) admitServices(ctx context.Context) error {
-	last := a.sink.last()
-	if last == nil { // a new host may not record before it is on the roster
-		return nil
+// enlistOrAdmit is enlist, but makes the host folder meanwhile if the recorders are slow to answer.
+// Otherwise the host's services would start unrecorded, and be a hole for as long as they ran. The
+// folder's clock is then a guess, so the collector passes over all that was stamped by it.
+func (a *agent) enlistOrAdmit(ctx context.Context) (joined int64, ok bool) {
+	patience := memberPatience
+	if last := a.sink.last(); last == nil || last.Farewell {
+		patience = newcomerPatience
 	}
-	select {
-	case <-a.clock.Known():
-		return nil
-	case <-ctx.Done():
-		return nil
-	case <-time.After(clockPatience):
+	admitted := make(chan struct{})
+	admit := time.AfterFunc(patience, func() {
+		defer close(admitted)
+		dir, err := a.openHostDir(true)
+		if err == nil {
+			err = dir.Close()
+		}
+		if err != nil { // it is opened again once the host is on the roster
+			a.Log.Warn("cannot make the host folder", "error", err)
+		}
+	})
+	joined, ok = a.enlist(ctx)
+	if !admit.Stop() {
+		<-admitted
 	}
-	monotonic := a.Monotonic
-	if monotonic == nil {
-		monotonic = fleettime.Monotonic
-	}
-	dir, err := a.openHostDir(last.Time + 1 - monotonic())
-	if err != nil {
-		return err
-	}
-	return dir.Close()
+	return joined, ok
 }

@@ -19,41 +19,60 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-func TestAHostThatRestartsWhileCutOffRecordsItsServices(t *testing.T) {
-	f := start(t, "us")
-	agent := f.agent("host", "us")
-	before := newService(t, agent)
-	must.Eventually(t, "shipping", func() error { return f.stored(before) })
-	for _, r := range f.recorders {
-		r.kill()
-	}
-	agent.kill()
-	before.Kill()
-	must.Do(t, errors.Join(os.RemoveAll(agent.hostDir), os.RemoveAll(filepath.Join(agent.dir, "clock")))) // as a restart does
-	agent.start()
-	must.Eventually(t, "making the host folder", func() error { _, err := os.Stat(filepath.Join(agent.hostDir, "host")); return err })
-	s := newService(t, agent)
-	early := s.Add(abi.Record{Kind: abi.Clock})
+func TestAHostThatStartsWhileCutOffRecordsItsServices(t *testing.T) {
+	for _, host := range []string{"known", "new"} {
+		t.Run(host, func(t *testing.T) {
+			f := start(t, "us")
+			agent := f.agent("known", "us")
+			before := newService(t, agent)
+			must.Eventually(t, "shipping", func() error { return f.stored(before) })
+			for _, r := range f.recorders {
+				r.kill()
+			}
+			agent.kill()
+			before.Kill()
+			must.Do(t, errors.Join(os.RemoveAll(agent.hostDir), os.RemoveAll(filepath.Join(agent.dir, "clock")))) // as a restart does
+			if host == "new" {
+				agent = f.node(host, "agent", "--host", host, "--cluster", "us", "--host-dir", f.Dir("new.host"))
+				agent.hostDir = f.Dir("new.host")
+			}
+			agent.start()
+			must.Eventually(t, "making the host folder", func() error { _, err := os.Stat(filepath.Join(agent.hostDir, "host")); return err })
+			s := newService(t, agent)
+			early := s.Add(abi.Record{Kind: abi.Clock})
 
-	for _, r := range f.recorders {
-		r.start()
+			for _, r := range f.recorders {
+				r.start()
+			}
+			agent.awaitReady()
+			if !s.Rewind() {
+				t.Fatal("the service was not told to stamp afresh")
+			}
+			s.Recover()
+			s.checkpoint()
+			late := s.Add(abi.Record{Kind: abi.Clock})
+			must.Eventually(t, "a promise with the service in it", func() error { return f.recovered(s, early, late) })
+		})
 	}
-	agent.awaitReady()
-	s.checkpoint()
-	late := s.Add(abi.Record{Kind: abi.Clock})
-	must.Eventually(t, "a promise with the service in it", func() error {
-		summaries, _ := f.summaries()
-		for _, summary := range summaries {
-			if summary.Since < early.Time && early.Time <= summary.Time {
-				t.Fatalf("time that was stamped by a guess is promised: %+v", summary)
-			}
-			whole := func(r format.Report) bool { return r.ID == s.ID && r.Next > late.Seq && r.Gap == nil }
-			if summary.Since < summary.Time && summary.Time >= late.Time && slices.ContainsFunc(summary.Reports, whole) {
-				return nil
-			}
+}
+
+// recovered reports whether a service's late event is promised, and requires that its early one is a hole.
+func (f *fleet) recovered(s *service, early, late abi.Record) error {
+	summaries, _ := f.summaries()
+	for _, summary := range summaries {
+		i := slices.IndexFunc(summary.Reports, func(r format.Report) bool { return r.ID == s.ID })
+		if i < 0 {
+			continue
 		}
-		return fmt.Errorf("none among %d", len(summaries))
-	})
+		r := summary.Reports[i]
+		if slices.ContainsFunc(r.Runs, func(run format.Run) bool { return run.First <= early.Seq && run.Hole == nil }) {
+			f.t.Fatalf("events that were stamped by a guess are stored: %+v", r)
+		}
+		if summary.Since < summary.Time && summary.Time >= late.Time && r.Next > late.Seq && r.Gap == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("none among %d", len(summaries))
 }
 
 // The other keys are a whole fleet's, so nothing in their own folder shows that they are wrong.

@@ -124,10 +124,7 @@ func Run(ctx context.Context, o Options) (err error) {
 		func(ctx context.Context) { a.ship(ctx, spool.Pieces, "shipping checkpoints", a.sendPieces) },
 		func(ctx context.Context) { a.ship(ctx, spool.Summaries, "shipping summaries", a.sendSummaries) },
 	)()
-	if err := a.admitServices(ctx); err != nil {
-		return err
-	}
-	if joined, ok := a.enlist(ctx); ok {
+	if joined, ok := a.enlistOrAdmit(ctx); ok {
 		return a.record(ctx, joined)
 	}
 	return nil
@@ -179,7 +176,7 @@ func (a *agent) openSpool() error {
 
 // record runs the host folder until ctx ends.
 func (a *agent) record(ctx context.Context, joined int64) error {
-	dir, err := a.openHostDir(a.clock.Offset())
+	dir, err := a.openHostDir(false)
 	if err != nil {
 		return err
 	}
@@ -258,7 +255,7 @@ func (a *agent) collect(ctx context.Context, c *collect.Collector) error {
 	return nil
 }
 
-func (a *agent) openHostDir(clockOffset int64) (*hostdir.Dir, error) {
+func (a *agent) openHostDir(provisional bool) (*hostdir.Dir, error) {
 	secret, err := a.Config.Keys.Secret()
 	if err != nil {
 		return nil, err
@@ -272,10 +269,10 @@ func (a *agent) openHostDir(clockOffset int64) (*hostdir.Dir, error) {
 		clusters = append(clusters, c.Name)
 	}
 	return hostdir.Open(a.HostDir, hostdir.Config{
-		Name: a.Host, Secret: secret, Cluster: uint64(place), Clusters: clusters, ClockOffset: clockOffset,
+		Name: a.Host, Secret: secret, Cluster: uint64(place), Clusters: clusters, ClockOffset: a.clock.Offset(),
 		Epoch: a.Config.CheckpointEvery, Stagger: a.Config.Stagger(), MaxAhead: fleettime.MaxAhead,
 		RingSize: uint64(a.Config.RingSize), Spread: timeToSpread(a.Config), OutgrowAfter: a.Config.OutgrowAfter,
-		Monotonic: a.Monotonic, Successors: true,
+		Monotonic: a.Monotonic, Successors: true, Provisional: provisional,
 		FirstPort: uint64(a.Config.CompanionPorts.First), LastPort: uint64(a.Config.CompanionPorts.Last),
 	})
 }

@@ -68,6 +68,7 @@ func (m *mark) damage(promised int64, cause string) {
 
 const (
 	lostSpool  = "the host's agent lost what it had not yet sent"
+	beganEarly = "it began before its host had reached a recorder"
 	lostFolder = "the host restarted, or lost its host folder"
 
 	lostUnconfirmed = "the host restarted before a recorder could confirm its clock, which may have been far behind"
@@ -113,6 +114,9 @@ func (c *Collector) resume() error {
 		if c.saved.Lost != "" && c.config.Heard != nil && (last == nil || !last.Farewell) {
 			c.saved.LostThrough = c.saved.Promised + c.greatestLead(last)
 		}
+		if err := c.passOverProvisional(); err != nil {
+			return err
+		}
 	case c.saved.aheadOf(last):
 		c.saved.Lost = lostSpool
 	}
@@ -121,7 +125,29 @@ func (c *Collector) resume() error {
 	}
 	sighting := c.dir.Sighting()
 	c.saved.Orphan, c.saved.Sighting = cmp.Or(orphanCause(sighting, c.saved.Sighting), c.saved.Orphan), sighting
-	return c.save(c.saved)
+	if err := c.save(c.saved); err != nil {
+		return err
+	}
+	c.dir.Confirm()
+	return nil
+}
+
+// passOverProvisional gives up what the processes have done in a provisional folder. Their stamps may
+// lie in any time, sealed or not, so each is a hole from now until its next checkpoint.
+func (c *Collector) passOverProvisional() error {
+	if !c.dir.Provisional() {
+		return nil
+	}
+	c.dir.Rewind()
+	c.saved.SetBack = c.dir.SetBack()
+	if err := c.openRings(); err != nil {
+		return err
+	}
+	from := c.saved.Promised + 1
+	for id, ring := range c.rings {
+		c.saved.Marks[id] = mark{Process: ring.Process, Astray: from, Gap: &format.Hole{From: from, Cause: beganEarly}}
+	}
+	return nil
 }
 
 // aheadOf reports whether b tells of a commit that a sink with this last summary has forgotten.

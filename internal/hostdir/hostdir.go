@@ -58,6 +58,9 @@ type Config struct {
 	// Successors makes an orphan of a child that runs its parent's program, once its parent has ended.
 	Successors bool
 
+	// Provisional says that the host is not yet on the roster, or does not know the time; see Dir.Provisional.
+	Provisional bool
+
 	// ClockOffset is that of a new folder. By default it gives the wall clock.
 	ClockOffset int64
 
@@ -134,8 +137,10 @@ func (d *Dir) open(c Config) (err error) {
 	if err := unix.Flock(int(d.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return fmt.Errorf("another agent has it; stop that one, or choose another folder: %w", err)
 	}
-	if err := ignoreMissing(os.Remove(d.file(unusedFile))); err != nil {
-		return err
+	if !c.Provisional {
+		if err := ignoreMissing(os.Remove(d.file(unusedFile))); err != nil {
+			return err
+		}
 	}
 	for _, folder := range []string{processesFolder, binariesFolder, listenersFolder, countsFolder} {
 		if err := d.share(folder); err != nil {
@@ -155,6 +160,9 @@ func (d *Dir) open(c Config) (err error) {
 		h := (*abi.Host)(unsafe.Pointer(&page[0]))
 		h.Magic, h.ClockOffset = abi.HostMagic, cmp.Or(c.ClockOffset, time.Now().UnixMicro()-d.monotonic())
 		configure(h, c)
+		if c.Provisional {
+			h.Provisional = 1
+		}
 		h.Claims, h.Successors = d.claims.recorded(), d.claims.successors
 		// A bookmark that has outlived its page would hide whatever else went with that.
 		if err := ignoreMissing(os.Remove(d.file(bookmarkFile))); err != nil {
@@ -258,6 +266,15 @@ func (d *Dir) SetClockOffset(offset int64) {
 	}
 	atomic.StoreInt64(&d.host.ClockOffset, offset)
 }
+
+// Provisional reports whether the folder was made with Config.Provisional, and has not been confirmed.
+func (d *Dir) Provisional() bool { return atomic.LoadUint64(&d.host.Provisional) != 0 }
+
+// Confirm ends that, once the bookmark notes which processes began meanwhile.
+func (d *Dir) Confirm() { atomic.StoreUint64(&d.host.Provisional, 0) }
+
+// Rewind has every process stamp afresh and take a checkpoint, as after a far step back.
+func (d *Dir) Rewind() { atomic.AddInt64(&d.host.SetBack, 1) }
 
 // SetBack changes when the clock takes a far step back, to a time that no earlier promise is beyond.
 func (d *Dir) SetBack() int64 { return atomic.LoadInt64(&d.host.SetBack) }

@@ -4,6 +4,6 @@ State: fixed
 
 **How it showed.** All windows stayed broken after the link was mended, until someone restarted the services.
 **Cause.** The agent made the host folder only once it knew the fleet's time, and services wait ten seconds.
-**Fix.** After 3 s without the time, the agent of a known host makes the folder with a clock that carries on from its last promise. That clock is behind, so what it stamps lies in the restart's hole. It steps forward when a recorder answers.
-**Test.** `TestAHostThatRestartsWhileCutOffRecordsItsServices` in `internal/agent`
+**Fix.** After 3 s without its recorders (8 s on a new host), the agent makes the folder with a provisional clock, and services begin their rings. Once it is on the roster and knows the time, each takes a new checkpoint. What came before is a hole and is not stored, since its stamps could lie in any time.
+**Test.** `TestAHostThatStartsWhileCutOffRecordsItsServices` in `internal/agent`
 **Cost.** None. The time until a recorder answers is a hole, as before.
