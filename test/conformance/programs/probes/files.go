@@ -131,12 +131,9 @@ func shortOutput() {
 	tryOutput(fd)
 }
 
-//go:linkname nanotime1 runtime.nanotime1
-func nanotime1() int64
-
 func clocks() {
 	var now unix.Timeval
-	say(unix.Gettimeofday(&now), now.Sec > 0, Must(unix.Time(nil)) > 0, nanotime1() > 0)
+	say(unix.Gettimeofday(&now), now.Sec > 0, Must(unix.Time(nil)) > 0, rawNanotime() > 0)
 	fmt.Fprintln(os.Stderr, now)
 }
 
