@@ -6,11 +6,12 @@
 //	CLUSTER/marks/TURN/HASH        a Mark; later turns sort first
 //
 // They are written in that order, so whatever a mark vouches for is there. Objects hold items as
-// recorders do, and are checked like theirs: the bucket can withhold, but cannot read or forge.
+// recorders do, and a recorder signs each: the bucket can withhold, but cannot read or forge.
 // Nothing is changed or deleted, so writers that race or die do no harm.
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -82,7 +83,7 @@ func (a *Archive) Mark(ctx context.Context) (Mark, error) {
 		return Mark{}, err
 	}
 	items, err := a.readAll(ctx, objects, client.TopicMarks)
-	if err != nil {
+	if err != nil && !errors.Is(err, errUnsigned) {
 		return Mark{}, err
 	}
 	if len(items) == 0 && len(objects) > 0 {
@@ -161,12 +162,17 @@ func (a *Archive) read(ctx context.Context, key string) ([]*api.Item, error) {
 	}
 	var object api.PutRequest
 	_ = proto.Unmarshal(b, &object) // each item that it yields is judged by itself
-	return slices.DeleteFunc(object.Items, func(it *api.Item) bool { return a.cluster.Verify(it) != nil }), nil
+	items, all := attested(slices.DeleteFunc(object.Items, func(it *api.Item) bool { return a.cluster.Verify(it) != nil }))
+	if !all {
+		return items, fmt.Errorf("an item in %s: %w", key, errUnsigned)
+	}
+	return items, nil
 }
 
 // readAll returns the sound items of a topic that some objects hold, without any bodies.
 func (a *Archive) readAll(ctx context.Context, objects []*blob.ListObject, topic string) (items []client.Item, err error) {
 	var mu sync.Mutex
+	var unsigned error // which does not stop the others from being read
 	reading, ctx := errgroup.WithContext(ctx)
 	reading.SetLimit(parallel)
 	for _, object := range objects {
@@ -179,17 +185,25 @@ func (a *Archive) readAll(ctx context.Context, objects []*blob.ListObject, topic
 					items = append(items, client.Item{ID: client.ID(l.Id), Topic: topic, Time: l.Time, Summary: l.Summary})
 				}
 			}
+			if errors.Is(err, errUnsigned) {
+				unsigned = err
+				return nil
+			}
 			return err
 		})
 	}
 	err = reading.Wait()
-	return items, err
+	return items, cmp.Or(err, unsigned)
 }
 
 func (a *Archive) write(ctx context.Context, key string, items ...*api.Item) error {
 	ctx, cancel := context.WithTimeout(ctx, objectTimeout)
 	defer cancel()
-	b, err := proto.Marshal(&api.PutRequest{Items: items})
+	contents, err := a.attest(items)
+	if err != nil {
+		return err
+	}
+	b, err := proto.Marshal(&api.PutRequest{Items: append(slices.Clip(items), contents)})
 	if err != nil {
 		return err
 	}

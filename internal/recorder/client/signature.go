@@ -18,7 +18,7 @@ import (
 // Every node holds the fleet's key, so a label's MAC shows only that some node wrote it. What
 // recorders alone may say is also signed with a recorder's certificate, and is no evidence without.
 func needsSignature(topic string) bool {
-	return topic == TopicManifests || topic == TopicMarks || topic == TopicAudit || topic == TopicSealed || topic == TopicFaults
+	return topic == TopicManifests || topic == TopicMarks || topic == TopicAudit || topic == TopicSealed || topic == TopicFaults || topic == TopicContents
 }
 
 // maxChecked bounds the signatures that are remembered to be good. Every reader is shown the
