@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -118,14 +119,26 @@ func (d *directory) turn(ctx context.Context) error {
 	return nil
 }
 
-func (d *directory) wholeTurn(ctx context.Context, machine []netip.Addr, present, local listeners, notices map[string][]byte) error {
-	wanted := listeners{}
+// announced returns the listeners in the hosts' notices. Services send their tags to the port that an
+// entry names, so a false one must not be able to aim them at some other program's.
+func announced(notices map[string][]byte, ports config.PortRange) listeners {
+	all := listeners{}
 	for _, notice := range notices {
 		var theirs listeners
-		if json.Unmarshal(notice, &theirs) == nil {
-			maps.Copy(wanted, theirs)
+		if json.Unmarshal(notice, &theirs) != nil {
+			continue
+		}
+		for name, l := range theirs {
+			if _, _, ok := parseListener(name); ok && l.Companion >= uint64(ports.First) && l.Companion <= uint64(ports.Last) {
+				all[name] = l
+			}
 		}
 	}
+	return all
+}
+
+func (d *directory) wholeTurn(ctx context.Context, machine []netip.Addr, present, local listeners, notices map[string][]byte) error {
+	wanted := announced(notices, d.Config.CompanionPorts)
 	// Many machines have some addresses in common, a container bridge's for one. Here they are ours.
 	maps.DeleteFunc(wanted, func(name string, _ abi.Listener) bool {
 		ip, _, ok := parseListener(name)
@@ -188,6 +201,9 @@ func reachable(name string) bool {
 func parseListener(name string) (ip netip.Addr, port string, ok bool) {
 	parts := strings.Split(name, "-")
 	if len(parts) != 3 || parts[0] != "tcp" && parts[0] != "udp" {
+		return ip, "", false
+	}
+	if _, err := strconv.ParseUint(parts[2], 10, 16); err != nil { // the name becomes a file's
 		return ip, "", false
 	}
 	if parts[1] == "any" {
