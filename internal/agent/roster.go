@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"reprise.dev/reprise/internal/recorder/board"
+	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/roster"
 )
 
@@ -25,6 +26,20 @@ func (a *agent) join(ctx context.Context) (roster.Roster, error) {
 		err = errors.New("another agent has just joined under this host's name")
 	}
 	return r, err
+}
+
+// joinAfterRestart puts a new incarnation on the roster before its services can record, since its host
+// may have left or been removed. If no recorder answers soon, stayOnRoster goes on trying.
+func (a *agent) joinAfterRestart(ctx context.Context) {
+	if a.sink.latest.Incarnation == a.incarnation {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, memberPatience/2)
+	defer cancel()
+	if r, err := a.join(ctx); err == nil {
+		member, _ := r.Latest(a.Host)
+		client.Sleep(ctx, time.Duration(member.Since+1-a.clock.Now())*time.Microsecond)
+	}
 }
 
 // stayOnRoster joins again whenever the roster lacks this incarnation: it was fenced, removed or

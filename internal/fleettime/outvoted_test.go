@@ -18,12 +18,14 @@ func TestAWrongClockGivesWayOnlyToAMajority(t *testing.T) {
 		view
 		offset, want int64
 	}{
-		"one recorder of three":           {view{peers: 2, votes: true, wall: right, heard: hearing(2, right)}, wrong, right},
-		"one cluster of three":            {view{peers: 8, votes: true, wall: wrong, heard: slices.Concat(hearing(2, wrong), hearing(6, right))}, wrong, right},
-		"one of two, its walls corrected": {view{peers: 5, votes: true, wall: right, heard: slices.Concat(hearing(2, wrong), hearing(3, right))}, wrong, right},
-		"the other of those two":          {view{peers: 5, votes: true, wall: right, heard: slices.Concat(hearing(2, right), hearing(3, wrong))}, right, right},
-		"an agent that hears a wild one":  {view{peers: 3, wall: right, heard: hearing(1, wrong)}, right, right},
-		"an agent that was suspended":     {view{peers: 3, wall: right, heard: hearing(2, right)}, right - day, right},
+		"one recorder of three":              {view{peers: 2, votes: true, wall: right, heard: hearing(2, right)}, wrong, right},
+		"one cluster of three":               {view{peers: 8, votes: true, wall: wrong, heard: slices.Concat(hearing(2, wrong), hearing(6, right))}, wrong, right},
+		"one of two, its walls corrected":    {view{peers: 5, votes: true, wall: right, heard: slices.Concat(hearing(2, wrong), hearing(3, right))}, wrong, right},
+		"the other of those two":             {view{peers: 5, votes: true, wall: right, heard: slices.Concat(hearing(2, right), hearing(3, wrong))}, right, right},
+		"one that hears only the wrong half": {view{peers: 5, votes: true, wall: right, heard: hearing(3, wrong)}, right, right},
+		"one suspended in a cut-off cluster": {view{peers: 8, votes: true, wall: right, heard: hearing(2, right)}, right - day, right},
+		"an agent that hears a wild one":     {view{peers: 3, wall: right, heard: hearing(1, wrong)}, right, right},
+		"an agent that was suspended":        {view{peers: 3, wall: right, heard: hearing(2, right)}, right - day, right},
 	} {
 		if got := c.steer(c.offset, 100_000); distance(got, c.want) > 1000 {
 			t.Errorf("%s: it is %d µs out", name, got-c.want)
@@ -45,5 +47,16 @@ func TestACutOffClusterDoesNotGuessATimeFarFromItsLastCut(t *testing.T) {
 		if got := v.begin(0, 2*foundAfter); got != c.want {
 			t.Errorf("%+v: it began at %d", c, got)
 		}
+	}
+}
+
+func TestANodeThatStartsDoesNotJoinTheFirstWrongClocksThatItHears(t *testing.T) {
+	v := view{peers: 8, votes: true, wall: epoch, heard: hearing(3, epoch+day)}
+	if got := v.begin(epoch, steerEvery); got != 0 {
+		t.Errorf("it began %d µs out", got-epoch)
+	}
+	v.heard = append(v.heard, hearing(5, epoch)...)
+	if got := v.begin(epoch, steerEvery); got != epoch {
+		t.Errorf("with all heard, it began %d µs out", got-epoch)
 	}
 }

@@ -127,7 +127,12 @@ func (v view) outvoted(offset, theirs int64) bool {
 		return false
 	}
 	agreeing := len(slices.DeleteFunc(v.fleets(), func(fleet int64) bool { return distance(fleet, theirs) > leap }))
-	return 2*agreeing > v.peers+1 || 2*agreeing == v.peers+1 && distance(v.wall, theirs) < MaxAhead.Microseconds()
+	return 2*agreeing > v.peers+1 || 2*agreeing == v.peers+1 && v.wallFavours(theirs, offset)
+}
+
+// wallFavours reports whether the node's own wall clock is nearer to one offset than to another.
+func (v view) wallFavours(one, other int64) bool {
+	return distance(v.wall, one) < distance(v.wall, other)
 }
 
 // begin chooses a first offset after some wait, or 0 if it is too soon. Where the fleet has a time,
@@ -138,6 +143,9 @@ func (v view) outvoted(offset, theirs int64) bool {
 func (v view) begin(saved int64, waited time.Duration) int64 {
 	fleets := v.fleets()
 	switch {
+	case v.votes && len(fleets) > 0 && !v.hearsMajority() && waited <= foundAfter &&
+		min(distance(median(fleets), saved), distance(median(fleets), v.wall)) > MaxAhead.Microseconds():
+		return 0 // the first to answer may be wrong, and nothing here agrees with them
 	case len(fleets) > 0 && distance(median(fleets), saved) > leap:
 		return median(fleets)
 	case saved != 0 && (len(fleets) > 0 || waited > resumeAfter):
@@ -175,8 +183,10 @@ func (v view) steer(offset, elapsed int64) int64 {
 		return offset
 	}
 	agreed := median(fleets)
-	// The one recorder that an agent can hear may have a wild clock, so a long step takes a majority.
-	if !v.votes && agreed-offset > MaxAhead.Microseconds() && !v.confirm(agreed-leap) {
+	// The few that a node can hear may have wild clocks. So an agent takes a long step only with a
+	// majority, and a recorder that is not outvoted only if its wall clock agrees.
+	trusted := !v.votes && v.confirm(agreed-leap) || v.votes && v.wallFavours(agreed, offset)
+	if agreed-offset > MaxAhead.Microseconds() && !trusted {
 		return offset
 	}
 	if agreed-offset > leap || !v.votes && v.belie(offset-MaxAhead.Microseconds()) {

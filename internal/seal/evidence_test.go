@@ -93,6 +93,9 @@ func TestAHostCannotFillTheHoleOfAnother(t *testing.T) {
 		p.Host = claimed
 		f.say("a", 1, 200, format.Report{Process: p.Process, Next: 20, Runs: []format.Run{{First: 10, Last: 19, From: 110, To: 190, Segment: 1, Epoch: 1}}})
 		f.want(t, 120, 180, seal.Broken)
+		if span := f.judge(0).Span(20, 80); span.State == seal.Sealed {
+			t.Errorf("a log that two hosts claim is sealed: %+v", span)
+		}
 	}
 }
 

@@ -34,13 +34,13 @@ var planted = map[string]bug{
 		{"collect/bookmark.go", "\t\t\tc.saved.Promised = max(c.saved.Promised, last.Time+1)\n", "\t\t\tc.saved.Promised, c.saved.Lost = last.Time, \"\"\n"},
 	}},
 	"a host records before it is on the roster": {"false seal", []edit{
-		{"agent/fleet.go", "\tif a.sink.latest != nil {\n\t\treturn 0, true\n\t}\n", "\tif true {\n\t\treturn a.clock.Now(), true\n\t}\n"},
+		{"agent/fleet.go", "\tif a.sink.latest != nil {\n", "\tif a.sink.latest == nil {\n\t\treturn a.clock.Now(), true\n\t}\n\tif a.sink.latest != nil {\n"},
 	}},
 	"a host that was never heard from is missing from the roster": {"false seal", []edit{
 		{"seal/host.go", "\t\t\tif seen.IsFenced() && member.Until == 0 {\n", "\t\t\tif m.Stored[member.Host] == 0 {\n\t\t\t\tcontinue\n\t\t\t}\n\t\t\tif seen.IsFenced() && member.Until == 0 {\n"},
 	}},
 	"a new process is missing from its host's promise": {"false seal", []edit{
-		{"collect/flush.go", "\t\talive := ring.Alive()\n", "\t\talive := ring.Alive()\n\t\tif f.saved.Flushed && f.marks[id].Next == 0 && alive && f.time/1e6%3 != 0 {\n\t\t\tcontinue\n\t\t}\n"},
+		{"collect/flush.go", "\t\tif ring.Alive() {\n", "\t\tif f.saved.Flushed && f.marks[id].Next == 0 && ring.Alive() && f.time/1e6%3 != 0 {\n\t\t\tcontinue\n\t\t}\n\t\tif ring.Alive() {\n"},
 	}},
 	"a promise does not raise the floor": {"false seal", []edit{
 		{"collect/flush.go", "\t\t\tring.RaiseFloor(f.time)\n", ""},
