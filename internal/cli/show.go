@@ -42,6 +42,10 @@ func (a *app) label(m *window.Manifest) {
 	if m.Derived != "" {
 		fmt.Fprintln(a.stderr, "This window is derived, and is not what happened live:", m.Derived)
 	}
+	if len(m.Assumed)+len(m.Unanswered) > 0 {
+		fmt.Fprintf(a.stderr, "It rests on %s and %s, which its manifest.json lists.\n",
+			showCount(len(m.Assumed), "assumption", "assumptions"), showCount(len(m.Unanswered), "unanswered question", "unanswered questions"))
+	}
 	if len(m.Absent) > 0 {
 		fmt.Fprintln(a.stderr, "This window is partial. It lacks whatever ran on", strings.Join(m.Absent, ", "))
 	}

@@ -42,9 +42,15 @@ func ParseDelay(text string) (format.EventID, time.Duration, error) {
 	return id, by, nil
 }
 
-// AddDelay makes one of a process's deliveries late.
+// AddDelay makes one of a process's deliveries late. Two delays of one delivery add up.
 func (c *Change) AddDelay(p *window.Process, delivery *abi.Record, by time.Duration) {
-	c.Delays = append(c.Delays, world.Delay{Process: p.ID, Seq: delivery.Seq, By: by})
+	d := world.Delay{Process: p.ID, Record: *delivery, By: by}
+	d.Data = nil
+	if i := slices.IndexFunc(c.Delays, func(other world.Delay) bool { return other.Process == d.Process && other.Seq == d.Seq }); i >= 0 {
+		c.Delays[i].By += by
+	} else {
+		c.Delays = append(c.Delays, d)
+	}
 	if c.At = min(c.At, delivery.Time); c.Label != "" {
 		c.Label += ", "
 	}
@@ -105,6 +111,13 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 		return nil, err
 	}
 
+	finished := false
+	defer func() {
+		if !finished {
+			writer.Discard() // or it would be taken for a damaged window
+		}
+	}()
+
 	var actors []*actor
 	for _, life := range lives {
 		a := &actor{
@@ -126,6 +139,10 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 		return nil, err
 	}
 	m.Derived = fmt.Sprintf("%s, in window %.12s", change.Label, w.Hash)
+	for _, d := range outcome.Missed {
+		m.Derived += fmt.Sprintf("; but %v WAS NOT DELAYED, since the rerun has no such delivery", w.Process(d.Process).Event(d.Seq))
+	}
+	m.Assumed, m.Unanswered = stored(w.Assumed, outcome.Assumed), stored(w.Unanswered, outcome.Unanswered)
 	if overload != nil {
 		m.Derived += fmt.Sprintf("; that was overloaded, so WHAT DIFFERS MAY BE NO EFFECT OF THE CHANGE (%v)", overload)
 	}
@@ -138,12 +155,22 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 	if _, err := writer.Finish(m); err != nil {
 		return nil, err
 	}
+	finished = true
 	report := &Report{Derived: m.Derived, From: window.Time(m.From), To: window.Time(m.To), Overload: overload, Outcome: outcome}
 	if len(outcome.Departures) > 0 {
 		report.FirstDifference = &outcome.Departures[0].Event
 		_ = fork.keep(ctx, w, dir) // diff does without
 	}
 	return report, nil
+}
+
+// stored is a manifest's list of doubts: those of the window that was rerun, and then the new ones.
+func stored(inherited []window.Doubt, doubts []*world.Doubt) []window.Doubt {
+	all := slices.Clone(inherited)
+	for _, d := range doubts {
+		all = append(all, d.Doubt)
+	}
+	return all
 }
 
 // study returns the lives that must run, unless the window or the machine will not do.

@@ -20,6 +20,10 @@ type Manifest struct {
 	Absent  []string `json:"absent,omitempty"`  // for a partial window: the hosts that it lacks
 	Holes   []Hole   `json:"holes,omitempty"`   // those of the run-up too
 
+	// For a rerun: the answers that were guessed, and the questions that had none. They include those of the window that it was made from.
+	Assumed    []Doubt `json:"assumed,omitempty"`
+	Unanswered []Doubt `json:"unanswered,omitempty"`
+
 	// Held says which epochs' chunks are here. The rest of a manifest tells of them all.
 	Held Share       `json:"part,omitzero"`
 	List format.Hash `json:"segments"` // the chunk that lists them
@@ -28,6 +32,15 @@ type Manifest struct {
 
 	TagBytes     uint64 `json:"tag_bytes"`
 	TaggedWrites uint64 `json:"tagged_writes"`
+}
+
+// A Doubt is a run of answers in a rerun that the real world might not have given.
+type Doubt struct {
+	Process string         `json:"process"`
+	Peer    string         `json:"peer"` // an address, a path or the kernel
+	Why     string         `json:"why"`
+	First   format.EventID `json:"first"`
+	Count   int            `json:"count"`
 }
 
 // A Process is one process's part of a window.

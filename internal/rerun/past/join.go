@@ -80,12 +80,16 @@ func findLastStalls(lives []*Life, end int64) {
 	stalled := map[*Life]bool{}
 	for _, sender := range lives {
 		for _, w := range sender.Writes {
-			if w.To != nil || w.From == nil || w.From.Peer == nil || end-w.Time < second {
+			if w.To != nil || w.From == nil || w.From.Peer == nil {
 				continue
 			}
 			l, open := w.From.Peer.Life, w.From.Peer.Closed == math.MaxUint64
-			if open && l.SilentFrom != 0 && w.Time > l.SilentFrom && sender.Process.Cluster == l.Process.Cluster && !stalled[l] {
-				stalled[l], l.Tempo.stalls = true, append(l.Tempo.stalls, Stall{l.SilentFrom, end + 1})
+			until, long := end+1, end-w.Time >= second
+			if l.Ends { // it was killed while it was paused
+				until, long = l.LastAt, l.LastAt-w.Time >= quiet
+			}
+			if long && open && l.SilentFrom != 0 && w.Time > l.SilentFrom && sender.Process.Cluster == l.Process.Cluster && !stalled[l] {
+				stalled[l], l.Tempo.stalls = true, append(l.Tempo.stalls, Stall{l.SilentFrom, until})
 			}
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"cmp"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"reprise.dev/reprise/internal/rerun/sparse"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -25,11 +27,22 @@ type Life struct {
 	Fates []abi.Record
 	// Ends is set if the process exits before the window does.
 	Ends bool
-	// SilentFrom is the time of its last event, if it then makes none for a second or more, to the window's end.
+	// LastAt is the time of its last event, and QuietEnd is set if it was killed while it had little to do, so that the time of that is not known well.
+	LastAt   int64
+	QuietEnd bool
+	// SilentFrom is the time of its last event, if it then makes none for 0.1 s or more, until it is killed or the window ends.
 	// It may have been idle, or paused.
 	SilentFrom int64
 	// Resumes is its first event that is not before the change.
 	Resumes uint64
+	// Deliveries are those of RPC messages near the rerun, in order.
+	Deliveries []Delivery
+	// Randoms are the kernel's random bytes during the rerun, by the digest of each question.
+	Randoms map[uint32][]byte
+	// Instructions are what the processor told it, which it asks only as it starts.
+	Instructions []abi.Record
+	// LastOverwrite is the last event that may have changed a file other than at its end, or 0.
+	LastOverwrite uint64
 	// LastFault is the last event that is an injected fault, or 0.
 	LastFault uint64
 	// Clears are the answers to OpCleared that told of a new clearing.
@@ -43,6 +56,24 @@ type Life struct {
 	durations map[abi.Op][]int64
 }
 
+// A Delivery is that of an RPC message.
+type Delivery struct {
+	Place
+	Seq, Peer uint64
+	Time      int64
+	Method    uint32 // a checksum
+	Origin    int64  // what the random numbers of its handler follow from
+}
+
+// A Place names an RPC message by where it is on its connection.
+type Place struct {
+	Conn, Stream uint64
+	Reply        bool
+}
+
+// PlaceOf is the place of the message that r is about.
+func PlaceOf(r *abi.Record) Place { return Place{r.Conn, r.Stream, r.Flags&abi.Reply != 0} }
+
 type question struct {
 	op     abi.Op
 	digest uint32
@@ -54,12 +85,15 @@ type Opening struct {
 	Life           *Life
 	Opened, Closed uint64 // events; Opened is 0 if it was open at the checkpoint
 	OpenedAt       int64
+	ClosedAt       int64  // or 0
 	Local, Remote  []byte // as the kernel lays them out
 
-	Listener *Opening // that accepted it
-	Peer     *Opening // the other end, if that is in a Life too
-	DialSeq  uint64
-	Refused  bool // it was dialled, and never connected
+	Listener   *Opening // that accepted it
+	Peer       *Opening // the other end, if that is in a Life too
+	DialSeq    uint64
+	Refused    bool       // it was dialled, and never connected
+	DialDigest uint32     // of its connect
+	DialErr    unix.Errno // why it never connected, or 0 if it was never told
 
 	// Arrivals are the inputs that no simulated process will send, and that wait for no question:
 	// bytes in flight at the sender's checkpoint, datagrams from outside, what a device gave.
@@ -80,6 +114,7 @@ type Opening struct {
 	Written    bool
 	Listings   []abi.Record // the answers to getdents
 	Stat       []byte
+	Locks      []abi.Record // the answers to flock and fcntl
 
 	steps       []step // all but the receipts
 	receipts    []receipt
@@ -154,7 +189,7 @@ func (t Trips) Nearest(sent int64) (Trip, bool) {
 	if len(t) == 0 {
 		return Trip{}, false
 	}
-	return nearest(t, sent, func(t Trip) int64 { return t.Sent }), true
+	return Nearest(t, sent, func(t Trip) int64 { return t.Sent }), true
 }
 
 // Drained reports whether o is a stream that had read past a write of its peer's before the change.
@@ -167,6 +202,11 @@ func (o *Opening) Drained(write uint64) bool {
 func (l *Life) MayBeInFlight(write *abi.Record) bool {
 	readers := l.readers[write.Conn]
 	return write.Flags&abi.Tagged != 0 && (readers == nil || slices.ContainsFunc(readers, func(o *Opening) bool { return !o.Drained(write.Seq) }))
+}
+
+// OpenAt reports whether o was open at a time in the recording.
+func (o *Opening) OpenAt(time int64) bool {
+	return o.OpenedAt <= time && (o.ClosedAt == 0 || time < o.ClosedAt) && (!o.Life.Ends || time <= o.Life.LastAt)
 }
 
 // IfOpenedBy returns o if the question with that digest opened it, and nil otherwise.
@@ -183,7 +223,7 @@ func (l *Life) Answer(op abi.Op, digest uint32, time int64) (abi.Record, bool) {
 	if len(answers) == 0 {
 		return abi.Record{}, false
 	}
-	return nearest(answers, time, func(r abi.Record) int64 { return r.Time }), true
+	return Nearest(answers, time, func(r abi.Record) int64 { return r.Time }), true
 }
 
 // Duration is the median time that a blocking call took, or 0 if it was never made.
@@ -197,7 +237,8 @@ func Median(sorted []int64) int64 {
 	return sorted[len(sorted)/2]
 }
 
-func nearest[T any](sorted []T, time int64, of func(T) int64) T {
+// Nearest is the one of some values, sorted by time, that is nearest to a time. There must be one.
+func Nearest[T any](sorted []T, time int64, of func(T) int64) T {
 	i, _ := slices.BinarySearchFunc(sorted, time, func(v T, t int64) int { return cmp.Compare(of(v), t) })
 	if i == len(sorted) || i > 0 && time-of(sorted[i-1]) < of(sorted[i])-time {
 		i--

@@ -3,6 +3,7 @@ package past
 import (
 	"cmp"
 	"encoding/binary"
+	"hash/crc32"
 	"math"
 	"runtime"
 	"slices"
@@ -17,6 +18,9 @@ import (
 // margin is how long before the change and after the rerun's end the traffic between recorded
 // processes is studied, in µs. Beyond it, all that matters is who is connected to whom.
 const margin = 2_000_000
+
+// quiet is how long a process must make no event for it to be called silent, in µs.
+const quiet = 100_000
 
 // Study fills in those lives.
 func Study(w *window.Window, lives []*Life, from, until int64) error {
@@ -66,6 +70,7 @@ type student struct {
 func (l *Life) study(w *window.Window, course *course) error {
 	l.Writes, l.Asks = map[uint64]*Write{}, map[uint64]*Exchange{}
 	l.answers, l.durations = map[question][]abi.Record{}, map[abi.Op][]int64{}
+	l.Randoms = map[uint32][]byte{}
 	l.readers, l.Tempo.from = map[uint64][]*Opening{}, course.from
 	st := student{Life: l, course: course, open: map[int32]*Opening{}, closedAt: map[int32]uint64{}, pending: map[int64]abi.Record{}}
 	for _, s := range l.Segments {
@@ -80,7 +85,7 @@ func (l *Life) study(w *window.Window, course *course) error {
 			return err
 		}
 	}
-	if !l.Ends && w.To-st.last.Time >= second {
+	if l.LastAt = st.last.Time; !l.Ends && w.To-st.last.Time >= quiet {
 		l.SilentFrom = st.last.Time
 	}
 	for _, d := range l.durations {
@@ -107,11 +112,15 @@ func (st *student) read(r *abi.Record) {
 	case abi.Signal:
 		st.Fates = append(st.Fates, own(r))
 	case abi.Exit:
-		// The agent notices a death some time after it. The last event is the better guess.
+		// A kill is stamped with the last time at which the agent knew the process to be alive.
 		if st.Ends = true; r.Op != abi.OpExit {
 			killed := *r
-			killed.Time = st.last.Time + 1
+			killed.Time = max(r.Time, st.last.Time+1)
 			st.Fates = append(st.Fates, killed)
+			if r.Time-st.last.Time >= quiet {
+				st.SilentFrom = st.last.Time
+			}
+			st.QuietEnd = st.SilentFrom != 0 || st.wait.To-st.wait.From >= quiet
 		}
 	case abi.Pending:
 		st.pending[r.Result] = *r
@@ -124,6 +133,9 @@ func (st *student) read(r *abi.Record) {
 	case abi.Poll:
 		st.poll(r)
 	case abi.Send, abi.Deliver:
+		if r.Kind == abi.Deliver && r.Time >= st.change && r.Time <= st.until {
+			st.Deliveries = append(st.Deliveries, Delivery{PlaceOf(r), r.Seq, r.Peer, r.Time, crc32.ChecksumIEEE(r.Data), cmp.Or(r.Result, int64(r.Seq))})
+		}
 		const http1 = 1 << 31 // and even; see package rpc
 		if stream := r.Stream >> 32; r.FD >= 0 && (stream&http1 == 0 || stream%2 == 1) {
 			o := st.opening(r)
@@ -216,7 +228,29 @@ func (in *Input) Sender() []byte {
 	return address
 }
 
+// remark notes what else a call shows, besides what syscall makes of it.
+func (st *student) remark(r *abi.Record) {
+	o := st.open[r.FD]
+	switch r.Op {
+	case unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_FTRUNCATE, unix.SYS_TRUNCATE:
+		st.LastOverwrite = r.Seq
+	case unix.SYS_FLOCK, unix.SYS_FCNTL:
+		if o != nil && o.Type == abi.File {
+			o.Locks = append(o.Locks, own(r))
+		}
+	case unix.SYS_GETSOCKOPT: // after a connect, package net asks only for SO_ERROR
+		if errno, _, _ := abi.NextPiece(r.Data); o != nil && o.Refused && len(errno) == 4 {
+			o.DialErr = cmp.Or(o.DialErr, unix.Errno(binary.LittleEndian.Uint32(errno)))
+		}
+	case unix.SYS_GETRANDOM:
+		if r.Time >= st.change && r.Time <= st.until {
+			st.Randoms[r.Digest] = inputOf(r).Payload
+		}
+	}
+}
+
 func (st *student) syscall(r *abi.Record) {
+	st.remark(r)
 	switch ok := r.Result >= 0; {
 	case IsRead(r.Op):
 		switch o := st.opening(r); {
@@ -242,6 +276,9 @@ func (st *student) syscall(r *abi.Record) {
 		if o.Traits |= abi.IsDialled; r.Conn != 0 {
 			o.Type, o.Conn, o.DialSeq, o.Refused = abi.Stream, r.Conn, r.Seq, true
 		}
+		if o.DialDigest = r.Digest; r.Result < 0 && r.Result != -int64(unix.EINPROGRESS) {
+			o.DialErr = unix.Errno(-r.Result)
+		}
 	case r.Op == unix.SYS_LISTEN && ok:
 		st.opening(r).Type = abi.Listening
 	case r.Op == unix.SYS_GETSOCKNAME && ok:
@@ -257,7 +294,7 @@ func (st *student) syscall(r *abi.Record) {
 	case r.Op == unix.SYS_CLOSE:
 		o := st.opening(r)
 		if o.descriptors--; o.descriptors == 0 {
-			o.Closed = r.Seq
+			o.Closed, o.ClosedAt = r.Seq, r.Time
 		}
 		delete(st.open, r.FD)
 		st.closedAt[r.FD] = r.Seq
@@ -270,6 +307,8 @@ func (st *student) syscall(r *abi.Record) {
 		if o := st.opening(r); o.Stat == nil {
 			o.Stat, _, _ = abi.NextPiece(own(r).Data)
 		}
+	case r.Op == abi.OpInstruction:
+		st.Instructions = append(st.Instructions, own(r))
 	case r.Op == abi.OpCleared:
 		if n := len(st.Clears); n == 0 || st.Clears[n-1].Result != r.Result {
 			st.Clears = append(st.Clears, own(r))

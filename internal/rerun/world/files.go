@@ -3,6 +3,7 @@ package world
 import (
 	"bytes"
 	"encoding/binary"
+	"io"
 	"maps"
 	"path"
 	"slices"
@@ -16,13 +17,12 @@ import (
 )
 
 // A disk is a scratch layer: what one life has written, over what the recording shows of its
-// files. Nothing reaches a real disk, and nobody else sees it. Not even the next life does: that
-// begins by following its log, and so reads its files as they were live. A mix of the two would be
-// a state that never was, which a database calls corrupt.
+// files. Nothing reaches a real disk, and nobody else sees it but the next life; see inheritDisk.
 type disk struct {
 	files   map[string]*file
-	changed bool // since the life left its log
-	stale   bool // an earlier life may have left other files than it did live
+	held    map[fileID]*file // those that were open at the checkpoint, which does not have their names
+	changed bool             // since the life left its log
+	stale   bool             // an earlier life may have left other files than it did live
 }
 
 type file struct {
@@ -33,6 +33,13 @@ type file struct {
 	under   int64 // the recording's bytes show only below this offset
 	gone    bool
 	folder  bool
+
+	id          fileID
+	seen        *int64 // its size when it was last looked at, if it has been
+	touched     bool   // the process has changed it
+	overwritten bool   // and not only at its end, or not at a known offset
+	inherited   bool   // from an earlier life
+	uses        []use
 }
 
 // A handle is an open file.
@@ -47,9 +54,14 @@ type handle struct {
 }
 
 func inheritFile(p *process, o *past.Opening) *handle {
-	f := &file{name: "a file that was open before the window", size: o.Size, under: o.Size}
+	f := &file{name: unnamed, size: o.Size, under: o.Size, id: fileID{o.Conn, o.Descriptor.Peer}}
 	if o.Size < 0 { // as it may be at a rerun's checkpoint
 		f.under = never
+	}
+	if other := p.disk.held[f.id]; other != nil {
+		f = other
+	} else if f.id != (fileID{}) {
+		p.disk.held[f.id] = f
 	}
 	return &handle{file: f, owner: p, recorded: o, offset: o.Offset, appending: o.Traits&abi.IsAppending != 0}
 }
@@ -94,7 +106,7 @@ func (p *process) fileAt(name string) *file {
 	return p.disk.files[name]
 }
 
-func (p *process) changeDisk() { p.disk.changed = p.disk.changed || p.left }
+func (p *process) change(f *file) { f.touched, p.disk.changed = true, p.disk.changed || p.left }
 
 // leavesOtherFiles reports whether a life's files may not be as they were live.
 func (p *process) leavesOtherFiles() bool {
@@ -109,21 +121,29 @@ func ofTheKernel(name string) bool {
 
 // openFile applies an open that succeeds.
 func (p *process) openFile(q *Question, recorded *past.Opening) *handle {
-	f, flags := p.fileAt(p.pathOf(q, 0, 0)), q.Args[2]
-	if !ofTheKernel(f.name) && !f.known() && p.disk.stale {
+	var stat []byte
+	if recorded != nil {
+		stat = recorded.Stat
+	}
+	f, flags := p.identify(p.pathOf(q, 0, 0), stat), q.Args[2]
+	switch {
+	case ofTheKernel(f.name) || f.known():
+	case f.inherited:
+		p.assume(f.name, "what it held before an earlier life appended to it was taken from the recording")
+	case p.disk.stale:
 		p.assume(f.name, "it was as in the recording, though an earlier life of the process had written other things")
 	}
 	if f.gone || flags&unix.O_TRUNC != 0 || flags&unix.O_EXCL != 0 {
 		f.gone = false
 		f.truncate(0)
-		p.changeDisk()
+		p.change(f)
 	}
 	return &handle{file: f, owner: p, recorded: recorded, appending: flags&unix.O_APPEND != 0}
 }
 
 func (f *file) truncate(size int64) {
 	f.written.Truncate(size)
-	f.size, f.under = size, min(f.under, size)
+	f.size, f.under, f.overwritten = size, min(f.under, size), size > 0
 }
 
 // changePath applies a call that renames, removes or makes a name, and reports whether q is one.
@@ -141,7 +161,8 @@ func (p *process) changePath(q *Question, succeeds bool) bool {
 	if p.disk.files[f.name] = left; q.Op == unix.SYS_RENAMEAT || q.Op == unix.SYS_RENAMEAT2 {
 		p.disk.move(f, p.pathOf(q, 1, 2))
 	}
-	p.changeDisk()
+	p.change(f)
+	p.change(left)
 	return true
 }
 
@@ -178,12 +199,18 @@ func (d *disk) listing(folder string) (entries []byte) {
 // known reports whether the scratch layer can speak for f by itself.
 func (f *file) known() bool { return f != nil && f.under == 0 }
 
+func isPathCall(q *Question) bool {
+	switch q.Op {
+	case unix.SYS_OPENAT, unix.SYS_NEWFSTATAT, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_UNLINKAT, unix.SYS_MKDIRAT:
+		return true
+	}
+	return false
+}
+
 // pathCall answers q if it is about a path.
 func (p *process) pathCall(q *Question, r *abi.Record) bool {
 	asked := q.Op
-	switch q = atForm(q); q.Op {
-	case unix.SYS_OPENAT, unix.SYS_NEWFSTATAT, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_UNLINKAT, unix.SYS_MKDIRAT:
-	default:
+	if q = atForm(q); !isPathCall(q) {
 		return false
 	}
 	name := p.pathOf(q, 0, 0)
@@ -224,16 +251,15 @@ func (p *process) pathCall(q *Question, r *abi.Record) bool {
 		r.Result = p.add(p.openFile(q, p.opened[recorded.Seq].IfOpenedBy(q.Digest)))
 	default:
 		stat, _, _ := abi.NextPiece(recorded.Data)
-		r.Data = pieces(p.fileAt(name).stat(stat, p))
+		r.Data = pieces(p.identify(name, stat).stat(stat, p))
 	}
 	return true
 }
 
 // stat is the recorded description of f, if there is one, with its size brought up to date.
 func (f *file) stat(recorded []byte, p *process) []byte {
-	const size, modeAt, sizeAt = 144, 24, 48
-	stat := make([]byte, size)
-	if copy(stat, recorded) < size {
+	stat := make([]byte, statSize)
+	if copy(stat, recorded) < statSize {
 		mode := uint32(unix.S_IFREG | 0o644)
 		if f.folder {
 			mode = unix.S_IFDIR | 0o755
@@ -246,7 +272,13 @@ func (f *file) stat(recorded []byte, p *process) []byte {
 	length := f.size
 	if length < 0 {
 		length = max(f.least, int64(binary.LittleEndian.Uint64(stat[sizeAt:])))
+		if f.touched {
+			p.assume(f.name, "its size was taken from the recording, though the process had written other things to it")
+		} else {
+			f.observe(recorded)
+		}
 	}
+	f.use(p, false)
 	binary.LittleEndian.PutUint64(stat[sizeAt:], uint64(length))
 	return stat
 }
@@ -258,10 +290,24 @@ func positioned(op abi.Op) bool {
 // follow applies a call that has succeeded, whoever answered it.
 func (h *handle) follow(r *abi.Record, q *Question) {
 	switch {
+	case q != nil && isLock(q):
+		h.use(h.owner, true)
 	case r.Result < 0:
-	case past.IsRead(r.Op) && !positioned(r.Op):
-		h.offset += r.Result
+	case past.IsRead(r.Op):
+		if h.use(h.owner, false); positioned(r.Op) {
+			break
+		}
+		if h.offset += r.Result; r.Result == 0 && !h.touched && !ofTheKernel(h.name) {
+			h.seen = new(h.offset)
+		}
 	case past.IsWrite(r.Op):
+		if h.size < 0 && h.seen != nil {
+			h.size, h.under = *h.seen, min(h.under, *h.seen)
+		}
+		if h.owner.change(h.file); h.appending && h.end() < 0 {
+			h.overwritten = true // where these bytes go is not known, so the recording's are read in their place
+			break
+		}
 		at := int64(q.Args[3])
 		if !positioned(r.Op) {
 			if h.appending {
@@ -269,23 +315,28 @@ func (h *handle) follow(r *abi.Record, q *Question) {
 			}
 			at, h.offset = h.offset, h.offset+r.Result
 		}
+		h.overwritten = h.overwritten || at < h.under
 		h.written.Write(at, q.Input(0)[:min(r.Result, int64(len(q.Input(0))))])
 		if h.least = max(h.least, at+r.Result); h.size >= 0 {
 			h.size = max(h.size, at+r.Result)
 		}
-		h.owner.changeDisk()
 	case r.Op == unix.SYS_LSEEK:
-		h.offset = r.Result
+		if h.offset = r.Result; q.Args[2] == io.SeekEnd && !h.owner.left {
+			h.observeSize(r.Result - int64(q.Args[1]))
+		}
 	case r.Op == unix.SYS_FTRUNCATE:
 		h.truncate(int64(q.Args[1]))
-		h.owner.changeDisk()
+		h.owner.change(h.file)
 	case r.Op == unix.SYS_FALLOCATE && q.Args[1] == 0 && h.size >= 0:
 		h.size = max(h.size, int64(q.Args[2]+q.Args[3]))
 	case r.Op == unix.SYS_FSTAT && !h.owner.left:
 		stat, _, _ := abi.NextPiece(r.Data)
 		h.statted = slices.Clone(stat)
+		h.observe(stat)
 	case r.Op == unix.SYS_GETDENTS64:
-		h.listed++
+		if h.listed++; !h.owner.left && h.owner.disk.stale {
+			h.owner.assume(h.name, "it was listed as in the recording, though the process had made other files")
+		}
 	}
 }
 
@@ -335,12 +386,14 @@ func (h *handle) answer(q *Question, r *abi.Record) bool {
 			p.assume(h.name, "it was listed as in the recording, though the process had made other files")
 		}
 		r.Result, r.Data = h.recorded.Listings[h.listed].Result, h.recorded.Listings[h.listed].Data
-	case unix.SYS_FCNTL:
-		if q.Args[1] == unix.F_GETFL {
+	case unix.SYS_FCNTL, unix.SYS_FLOCK:
+		if isLock(q) {
+			h.lock(q, r)
+		} else if q.Args[1] == unix.F_GETFL {
 			r.Result = unix.O_RDWR
 		}
 	case unix.SYS_FSYNC, unix.SYS_FDATASYNC, unix.SYS_SYNC_FILE_RANGE, unix.SYS_FTRUNCATE, unix.SYS_FALLOCATE,
-		unix.SYS_FLOCK, unix.SYS_FADVISE64, unix.SYS_READAHEAD, unix.SYS_FCHMOD, unix.SYS_FCHOWN:
+		unix.SYS_FADVISE64, unix.SYS_READAHEAD, unix.SYS_FCHMOD, unix.SYS_FCHOWN:
 	default:
 		return false
 	}
@@ -360,8 +413,10 @@ func (h *handle) read(q *Question, r *abi.Record) {
 		b = make([]byte, min(gap, end-at))
 	}
 	if b == nil && h.recorded != nil {
-		if b, _ = h.recorded.Known.Read(at, min(gap, h.under-at)); b != nil && h.recorded.Written {
-			h.owner.assume(h.name, "it was read as in the recording, where other things had been written to it")
+		if b, _ = h.recorded.Known.Read(at, min(gap, h.under-at)); b != nil && (h.recorded.Written || h.overwritten) {
+			h.owner.assume(h.name, "the file was read as in the recording, where other things had been written to it")
+		} else if b != nil && h.mayBeHeld() {
+			h.owner.assume(h.name, "it was taken not to be a file that the process had written to since before the checkpoint, which does not have their names")
 		}
 	}
 	if b == nil {
@@ -373,7 +428,7 @@ func (h *handle) read(q *Question, r *abi.Record) {
 }
 
 func (h *handle) describe(fd int32) *abi.Descriptor {
-	d := &abi.Descriptor{FD: fd, Type: abi.File, Offset: h.offset, Size: h.end()}
+	d := &abi.Descriptor{FD: fd, Type: abi.File, Offset: h.offset, Size: h.end(), Conn: h.id.device, Peer: h.id.inode}
 	if h.appending {
 		d.Traits = abi.IsAppending
 	}

@@ -14,17 +14,6 @@ import (
 // process leaves its log there.
 func (p *process) follow(recorded *abi.Record) error {
 	r := *recorded
-	if i := slices.IndexFunc(p.world.delays, func(d Delay) bool { return d.Process == p.Process.ID && d.Seq == r.Seq }); i >= 0 && p.world.delays[i].By > 0 {
-		return p.delay(&r, p.world.delays[i])
-	}
-	if why := p.objection(&r); why != "" {
-		p.leave(r.Time, why)
-		return nil
-	}
-	if p.sentenced(r.Time, p.try(&r)) {
-		return nil
-	}
-
 	var q *Question
 	if NeedsQuestion(&r) {
 		var err error
@@ -32,6 +21,17 @@ func (p *process) follow(recorded *abi.Record) error {
 			return err
 		}
 	}
+	if why := p.objection(&r, q); why != "" {
+		p.leave(r.Time, why)
+		return nil
+	}
+	if d, ok := p.takeDelay(func(d *Delay) bool { return d.Seq == r.Seq }); ok {
+		return p.delay(&r, d)
+	}
+	if p.sentenced(r.Time, p.try(&r)) {
+		return nil
+	}
+
 	p.last.Time = r.Time
 	posted := len(p.posted)
 	payload := p.apply(&r, q)
@@ -63,6 +63,9 @@ func NeedsQuestion(r *abi.Record) bool {
 // delay is the change itself: a fault in place of a delivery.
 func (p *process) delay(delivery *abi.Record, d Delay) error {
 	p.leave(delivery.Time, fmt.Sprint("its message was delayed by ", d.By))
+	if delivery.Kind == abi.Deliver && delivery.Flags&abi.Reply == 0 {
+		p.origin(delivery)
+	}
 	r := *delivery
 	r.Kind, r.Data, r.Result = abi.Fault, fmt.Append(nil, "delay ", d.By), d.By.Nanoseconds()
 	if delivery.Kind == abi.Read {
@@ -77,13 +80,17 @@ func (p *process) delay(delivery *abi.Record, d Delay) error {
 }
 
 // objection says why the world does not bear out a recorded event, if it does not.
-func (p *process) objection(r *abi.Record) string {
+func (p *process) objection(r *abi.Record, q *Question) string {
 	if r.Kind != abi.Read && r.Kind != abi.Syscall {
 		return ""
 	}
 	s, ok := p.descriptors[r.FD].(*socket)
 	switch {
+	case p.meetsInheritedFile(r, q):
+		return "its last life had left a file otherwise"
 	case !ok:
+	case r.Op == unix.SYS_CONNECT:
+		return s.objectToDial(q.Input(0), r)
 	case r.Kind == abi.Read:
 		if s.lacks(r) {
 			return "a message that it had read did not come"
@@ -131,6 +138,9 @@ func (p *process) apply(r *abi.Record, q *Question) []byte {
 			p.bind(int32(r.Result), d)
 		}
 	case q != nil && p.changePath(atForm(q), ok):
+	case q != nil && ok && atForm(q).Op == unix.SYS_NEWFSTATAT:
+		stat, _, _ := abi.NextPiece(r.Data)
+		p.identify(p.pathOf(atForm(q), 0, 0), stat).observe(stat)
 	default:
 		switch d := p.descriptors[r.FD].(type) {
 		case *socket:
@@ -155,6 +165,9 @@ func (s *socket) follow(r *abi.Record, q *Question) []byte {
 	p := s.owner
 	payload, _, _ := abi.NextPiece(r.Data)
 	s.broken = s.broken || r.Result == failure(unix.ECONNRESET) || r.Result == failure(unix.EPIPE)
+	if r.Kind == abi.Write {
+		s.provokeReset(r.Time)
+	}
 	switch {
 	case r.Kind == abi.Write && r.Flags&abi.Tagged != 0 && !s.outside():
 		s.sendRecorded(r)
@@ -164,7 +177,7 @@ func (s *socket) follow(r *abi.Record, q *Question) []byte {
 			p.errand(r.Time, func() { server.asked(x) })
 		}
 	case s.outside() && r.Kind == abi.Read:
-		s.talk.heard()
+		s.talk.heard(r.Time)
 	case past.IsRead(r.Op) && s.kind == abi.Datagrams && r.Kind != abi.Read:
 		s.inbox = slices.DeleteFunc(s.inbox, func(f *frame) bool { return f.event == r.Seq })
 	case r.Kind == abi.Read || past.IsRead(r.Op) && r.Result > 0:

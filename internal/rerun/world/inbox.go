@@ -20,6 +20,7 @@ type frame struct {
 	offset       int    // where bytes begins in that write
 	epoch        int64  // the writer's, or -1 if a replay could not regenerate it
 	event        uint64 // the reader's recorded event, if nobody sent it
+	recordedAt   int64  // and the time of that
 
 	// turn is set if an outside client said this only after the process had written to it. The
 	// process gets the chance to do so first, or a burst could break the protocol's manners.
@@ -37,7 +38,7 @@ type frame struct {
 // replayed is a recorded input, arriving at a time.
 func (s *socket) replayed(in *past.Input, at int64) *frame {
 	return &frame{
-		at: at, recorded: true, bytes: in.Payload, sender: in.Sender(), event: in.Seq,
+		at: at, recorded: true, bytes: in.Payload, sender: in.Sender(), event: in.Seq, recordedAt: in.Time,
 		process: in.Peer, seq: in.Sent, offset: int(in.Offset), epoch: -1, end: in.Result < 0 || in.Result == 0 && s.kind != abi.Datagrams, result: min(in.Result, 0),
 	}
 }

@@ -105,6 +105,10 @@ func (p *process) invent(now int64) error {
 			r.Data, r.Checks = p.table(), preemptedAfter(q)
 			p.seq, p.last = r.Seq+1, r
 			return p.actor.Checkpoint(&r)
+		case abi.Exit:
+			if p.QuietEnd && !p.crashed {
+				p.assume("its host", "it was killed at the last time at which it is known to have been alive; the kill may have come up to a second later")
+			}
 		case abi.Signal:
 			r.Op, r.Checks = q.Op, preemptedAfter(q)
 		}
@@ -114,8 +118,11 @@ func (p *process) invent(now int64) error {
 	r.Kind, r.Op, r.FD, r.Stream, r.Offset, r.Digest = abi.Syscall, q.Op, q.FD, q.Stream, q.Offset, q.Digest
 	r.Flags = q.Flags & (abi.Collect | abi.Carrier | abi.Reply | abi.Once | abi.Opening)
 	var payload []byte
-	if !p.fault(q, &r) {
+	if !p.delayAgain(q, &r) && !p.fault(q, &r) {
 		payload = p.answer(q, &r)
+	}
+	if r.Kind == abi.Deliver {
+		delete(p.origins, past.PlaceOf(&r))
 	}
 	if past.IsWrite(r.Op) {
 		r.Digest = 0
@@ -161,11 +168,16 @@ func (p *process) answer(q *Question, r *abi.Record) []byte {
 		if s, ok := d.(*socket); ok {
 			s.name(r)
 		}
+		if r.Kind == abi.Deliver && r.Flags&abi.Reply == 0 {
+			r.Result = p.origin(r)
+		}
 	case abi.OpWatch:
 		if _, ok := d.(*handle); ok {
 			r.Result = failure(unix.EPERM)
 		}
 	case abi.OpUnwatch, unix.SYS_MADVISE:
+	case abi.OpInstruction:
+		p.instruct(q, r)
 	case abi.OpCleared:
 		r.Result = p.cleared(r.Time)
 	case unix.SYS_GETRANDOM:
@@ -232,8 +244,11 @@ func (p *process) recall(q *Question, r *abi.Record) {
 	case unix.SYS_CLONE, unix.SYS_PIPE2, unix.SYS_SOCKETPAIR, unix.SYS_EVENTFD2, unix.SYS_EPOLL_CREATE1, unix.SYS_INOTIFY_INIT1,
 		unix.SYS_TIMERFD_CREATE, unix.SYS_MEMFD_CREATE, unix.SYS_PIDFD_OPEN, unix.SYS_DUP, unix.SYS_DUP2, unix.SYS_DUP3, unix.SYS_OPENAT2:
 		ok = false
-	case unix.SYS_KILL, unix.SYS_TGKILL, unix.SYS_WAIT4, unix.SYS_WAITID, unix.SYS_POLL, unix.SYS_PPOLL, unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT,
-		unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_FGETXATTR, unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR, unix.SYS_FLISTXATTR:
+	case unix.SYS_GETPID, unix.SYS_GETPPID, unix.SYS_GETTID, unix.SYS_GETUID, unix.SYS_GETEUID, unix.SYS_GETGID, unix.SYS_GETEGID, unix.SYS_GETGROUPS,
+		unix.SYS_UNAME, unix.SYS_GETCWD, unix.SYS_GETRLIMIT, unix.SYS_PRLIMIT64, unix.SYS_SCHED_GETAFFINITY, unix.SYS_SCHED_YIELD,
+		unix.SYS_FCNTL, unix.SYS_GETSOCKOPT, unix.SYS_RT_SIGACTION, unix.SYS_RT_SIGPROCMASK, unix.SYS_MADVISE:
+		// No change can alter these.
+	default:
 		if ok {
 			p.assume("the kernel", callName(q.Op)+" was answered as in the recording")
 		}
@@ -293,19 +308,42 @@ func (p *process) wakeups(now int64) (data []byte) {
 	return data
 }
 
-// random gives a connection with the outside the bytes that it had in the recording, so that a
-// TLS handshake ends in the same keys. Everything else gets a fixed stream.
+// random gives a connection with the outside the bytes that it had in the recording, so that a TLS handshake ends in
+// the same keys. So it does a goroutine, which a question's digest names. Everything else gets a fixed stream.
 func (p *process) random(q *Question) []byte {
 	if s, ok := p.descriptors[q.FD].(*socket); ok && s.talk != nil {
-		if i := slices.IndexFunc(s.talk.randoms, func(in past.Input) bool { return in.Result == q.Result }); i >= 0 {
+		i := slices.IndexFunc(s.talk.randoms, func(in past.Input) bool { return in.Result == q.Result && in.Digest == q.Digest })
+		if i < 0 {
+			i = slices.IndexFunc(s.talk.randoms, func(in past.Input) bool { return in.Result == q.Result })
+		}
+		if i >= 0 {
 			recorded := s.talk.randoms[i]
 			s.talk.randoms = slices.Delete(s.talk.randoms, i, i+1)
+			delete(p.Randoms, recorded.Digest)
 			return recorded.Payload
 		}
+	}
+	if recorded := p.Randoms[q.Digest]; int64(len(recorded)) == q.Result {
+		delete(p.Randoms, q.Digest)
+		return recorded
 	}
 	b := make([]byte, q.Result)
 	_, _ = rand.NewChaCha8([32]byte(words(int64(p.Process.ID), int64(p.seq), 0, 0))).Read(b) // it never fails
 	return b
+}
+
+// digestOn is the digest that a question would have on another descriptor; see port.Call.Digest. The
+// question's one input, if it has any, is its argument number buffer.
+func digestOn(fd int32, q *Question, buffer int) uint32 {
+	args := q.Args
+	if args[0] = uint64(fd); len(q.Input(0)) > 0 {
+		args[buffer] = 0
+	}
+	b := slices.Clone(q.Input(0))
+	for _, arg := range args {
+		b = binary.LittleEndian.AppendUint64(b, arg)
+	}
+	return abi.Checksum(b)
 }
 
 func pieces(each ...[]byte) (data []byte) {

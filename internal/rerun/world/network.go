@@ -12,13 +12,14 @@ import (
 
 // A network is the recorded sockets, and what they showed of the way between any two processes.
 type network struct {
-	sockets   map[*past.Opening]*socket
-	bound     map[uint16][]*socket     // every socket that has listened on a port, or on a path (port 0)
-	hosts     map[netip.Addr]string    // which host has an address
-	latencies map[route][]int64        // sorted
-	trips     map[[2]string]past.Trips // from one host to another
-	refused   map[string]bool          // addresses that have been dialled in step, in vain
-	ports     uint16                   // how many ephemeral ones have been handed out
+	sockets    map[*past.Opening]*socket
+	bound      map[uint16][]*socket     // every socket that has listened on a port, or on a path (port 0)
+	hosts      map[netip.Addr]string    // which host has an address
+	latencies  map[route][]int64        // sorted
+	trips      map[[2]string]past.Trips // from one host to another
+	refused    map[string]bool          // addresses that have been dialled in step, in vain
+	oneMachine bool                     // a recorded connection crossed from one host to another by a local address, as in the stand-in
+	ports      uint16                   // how many ephemeral ones have been handed out
 }
 
 func (w *World) buildNetwork() {
@@ -106,6 +107,7 @@ func (n *network) connect(s *socket) {
 	if o.Peer == nil {
 		return
 	}
+	n.oneMachine = n.oneMachine || o.Dialled() && isLocal(o.Remote) && o.Life.Process.Host != o.Peer.Life.Process.Host
 	read := o.Heard
 	if len(o.Arrivals) > 0 {
 		read = o.Arrivals[len(o.Arrivals)-1].Sent
@@ -180,33 +182,80 @@ func loopbackFor(to netip.AddrPort) netip.Addr {
 	return netip.IPv6Loopback()
 }
 
+// isLocal reports whether an address means something else on each machine.
+func isLocal(address []byte) bool {
+	to, internet := past.AddrPort(address)
+	return len(address) > 2 && (!internet || to.Addr().IsLoopback())
+}
+
+// fit says how well a socket's own address fits the one that s sends to, or is 0 if it does not.
+func (s *socket) fit(candidate *socket, address []byte) int {
+	to, internet := past.AddrPort(address)
+	at, _ := past.AddrPort(candidate.local)
+	host, fit := candidate.owner.Process.Host, 0
+	switch {
+	case past.Address(candidate.local) == past.Address(address):
+		fit = 2
+	case internet && at.Addr().IsUnspecified() && (to.Addr().IsLoopback() || s.owner.world.network.hosts[to.Addr()] == host):
+		fit = 1
+	default:
+		return 0
+	}
+	if host == s.owner.Process.Host {
+		fit += 2
+	}
+	return fit
+}
+
+// candidates are the sockets of a kind that have ever received at an address, as seen from s, the best first.
+// A local address reaches another host's only if none of its own host's has ever had it.
+func (s *socket) candidates(address []byte, kind abi.DescriptorType) (all []*socket) {
+	address = s.resolve(address)
+	to, _ := past.AddrPort(address)
+	for _, c := range s.owner.world.network.bound[to.Port()] {
+		if ((c.kind == abi.Datagrams) == (kind == abi.Datagrams) || c.descriptors == 0) && s.fit(c, address) > 0 {
+			all = append(all, c)
+		}
+	}
+	slices.SortStableFunc(all, func(a, b *socket) int { return s.fit(b, address) - s.fit(a, address) })
+	elsewhere := func(c *socket) bool { return c.owner.Process.Host != s.owner.Process.Host }
+	if len(all) > 0 && isLocal(address) && (!elsewhere(all[0]) || s.knowsOutsider(address)) {
+		all = slices.DeleteFunc(all, elsewhere)
+	}
+	return all
+}
+
 // find returns the open socket of a kind that receives at an address, as seen from s. If there
 // is none, it reports whether a recorded process has ever been there.
 func (s *socket) find(address []byte, kind abi.DescriptorType) (found *socket, ours bool) {
-	n := &s.owner.world.network
-	address = s.resolve(address)
-	to, internet := past.AddrPort(address)
-	best := 0
-	for _, candidate := range n.bound[to.Port()] {
-		at, _ := past.AddrPort(candidate.local)
-		fit := 0
-		switch host := candidate.owner.Process.Host; {
-		case (candidate.kind == abi.Datagrams) != (kind == abi.Datagrams) && candidate.descriptors > 0:
-		case past.Address(candidate.local) == past.Address(address):
-			fit = 4
-		case !internet || !at.Addr().IsUnspecified():
-		case to.Addr().IsLoopback():
-			if fit = 1; host == s.owner.Process.Host {
-				fit = 2
-			}
-		case n.hosts[to.Addr()] == host:
-			fit = 3
-		}
-		if ours = ours || fit > 0; fit > best && candidate.descriptors > 0 && candidate.kind == kind {
-			found, best = candidate, fit
-		}
+	p, all := s.owner, s.candidates(address, kind)
+	i := slices.IndexFunc(all, func(c *socket) bool { return c.descriptors > 0 && c.kind == kind })
+	if i < 0 {
+		return nil, len(all) > 0
 	}
-	return found, ours
+	if p.left && isLocal(address) && all[i].owner.Process.Host != p.Process.Host && !p.world.network.oneMachine {
+		p.assume(past.Address(address), "a local address was taken to reach another host, since no recorded process of this one has it")
+	}
+	return all[i], true
+}
+
+// objectToDial says why a recorded connect would now end otherwise, if it would.
+func (s *socket) objectToDial(address []byte, r *abi.Record) string {
+	if s.kind != abi.Stream || !s.owner.world.changed {
+		return ""
+	}
+	listener, _ := s.find(address, abi.Listening)
+	wasOpen := func(c *socket) bool { return c.recorded != nil && c.recorded.OpenAt(r.Time) }
+	all := s.candidates(address, abi.Listening)
+	switch failed := s.recorded.Refused; {
+	case failed && listener != nil && listener.owner.left && !slices.ContainsFunc(all, wasOpen):
+		return "a connection that had been refused was not"
+	case !failed && listener == nil && slices.ContainsFunc(all, func(c *socket) bool { return c.owner.left }):
+		return "a connection that it had made was refused"
+	case !failed && listener != nil && s.peer != nil && s.peer.owner != listener.owner && s.peer.owner.left && (s.peer.owner.dead || s.peer.owner.awaited != nil):
+		return "a connection that it had made went to another process"
+	}
+	return ""
 }
 
 // ring adds a connection to a listener's backlog.
@@ -247,9 +296,12 @@ func (s *socket) dialRecorded(r *abi.Record) {
 	}
 }
 
+// connectTimeout is how long Linux tries to reach a server that does not answer, in µs.
+const connectTimeout = 127_000_000
+
 // dial connects a socket that the model answers for.
-func (s *socket) dial(address []byte, now int64) int64 {
-	p := s.owner
+func (s *socket) dial(q *Question, now int64) int64 {
+	p, address := s.owner, slices.Clone(q.Input(0))
 	s.remote, s.dialled = address, true
 	s.peer, s.talk = nil, nil // whatever it went on to do in the recording
 	s.chooseAddress(address)
@@ -272,13 +324,19 @@ func (s *socket) dial(address []byte, now int64) int64 {
 		server.remote, s.peer = s.addressAt(server), server
 		latency = s.latencyTo(server, now)
 		listener.ring(call{now + latency, server}, false)
-	case ours || !s.callOutside(now):
+	case ours:
 		s.connectErr = unix.ECONNREFUSED
+	default:
+		if s.connectErr = s.outage(q, now); s.connectErr == 0 && !s.callOutside(now) {
+			s.connectErr = unix.ECONNREFUSED
+		}
 	}
 	if s.family == unix.AF_UNIX {
 		return failure(s.connectErr)
 	}
-	s.connectAt = now + 2*latency
+	if s.connectAt = now + 2*latency; s.connectErr == unix.ETIMEDOUT {
+		s.connectAt = now + connectTimeout
+	}
 	return failure(unix.EINPROGRESS)
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"reprise.dev/reprise/internal/rerun/past"
 	"reprise.dev/reprise/internal/shim/abi"
 )
@@ -17,8 +19,16 @@ type outsider struct {
 	used      map[*past.Exchange]bool
 	next      int // the first that has not been
 	disturbed bool
+	asks      []ask                // every write to it, in order of time, but for those at the front that are known to have been made
+	made      map[*abi.Record]bool // by a process that has left its log
 	openings  []*past.Opening
 	taken     map[*past.Opening]bool
+}
+
+// An ask is a recorded write to an outsider.
+type ask struct {
+	*abi.Record
+	by *process
 }
 
 // A talk is one connection with the outside.
@@ -47,7 +57,7 @@ func (w *World) meetOutsiders() {
 			}
 			address := past.Address(o.Remote)
 			if w.outside[address] == nil {
-				w.outside[address] = &outsider{address: address, used: map[*past.Exchange]bool{}, taken: map[*past.Opening]bool{}}
+				w.outside[address] = &outsider{address: address, used: map[*past.Exchange]bool{}, taken: map[*past.Opening]bool{}, made: map[*abi.Record]bool{}}
 			}
 			server := w.outside[address]
 			s.talk.with, server.openings = server, append(server.openings, o)
@@ -55,11 +65,15 @@ func (w *World) meetOutsiders() {
 				if len(x.Asks) > 0 {
 					server.exchanges = append(server.exchanges, x)
 				}
+				for i := range x.Asks {
+					server.asks = append(server.asks, ask{&x.Asks[i], p})
+				}
 			}
 		}
 	}
 	for _, server := range w.outside {
 		slices.SortStableFunc(server.exchanges, func(a, b *past.Exchange) int { return cmp.Compare(a.Asks[0].Time, b.Asks[0].Time) })
+		slices.SortStableFunc(server.asks, func(a, b ask) int { return cmp.Compare(a.Time, b.Time) })
 	}
 }
 
@@ -71,11 +85,24 @@ func (o *outsider) asked(x *past.Exchange) {
 	}
 }
 
-// heard notes that the process reads something that the outside said.
-func (t *talk) heard() {
+// lacks reports whether the outsider has yet to be sent something that it had been sent before a time in the recording.
+func (o *outsider) lacks(before int64) bool {
+	for ; len(o.asks) > 0 && o.asks[0].Time < before; o.asks = o.asks[1:] {
+		if a := o.asks[0]; a.by.left && a.Seq >= a.by.leftAt && !o.made[a.Record] {
+			return true
+		}
+	}
+	return false
+}
+
+// heard notes that the process reads something that the outside said at a time in the recording.
+func (t *talk) heard(recordedAt int64) {
 	p := t.socket.owner
-	if seq := p.seq; t.with != nil {
-		p.errand(p.last.Time, func() {
+	if seq, now := p.seq, p.last.Time; t.with != nil {
+		p.errand(now, func() {
+			if !t.with.disturbed && t.with.lacks(min(now, recordedAt)) {
+				p.doubt(seq, t.with.address, "it said what it said in the recording, though it had not yet been sent all that it had been by then")
+			}
 			if t.with.disturbed {
 				p.doubt(seq, t.with.address, "it answered as in the recording, though it had been asked something else, or in another order")
 			}
@@ -145,6 +172,8 @@ func (t *talk) hold(due, made int64) {
 		p.doubt(p.last.Seq, "outside clients", "a request still waited at the end for an earlier reply on its connection, so its own reply is gone; "+blameless)
 	case made-due >= longWait:
 		p.doubt(p.last.Seq, "outside clients", "a request waited 0.1 s or more for an earlier reply on its connection; "+blameless)
+	case made-due > lead:
+		p.doubt(p.last.Seq, "outside clients", "a request was held, for under 0.1 s, behind an earlier one on its connection, which on another connection it could have overtaken")
 	}
 }
 
@@ -190,6 +219,7 @@ func (t *talk) ask(same func(*abi.Record) bool, size int, seq uint64, now int64)
 		t.with.asked(x)
 		t.asked = 0
 	}
+	t.with.made[&x.Asks[t.asked]] = true
 	t.with.disturbed = t.with.disturbed || !same(&x.Asks[t.asked])
 	if t.current, t.asked = x, t.asked+1; t.asked == len(x.Asks) {
 		t.current = nil
@@ -254,6 +284,47 @@ func (t *talk) hangUp() {
 	if p.left && !p.dead && t.with == nil && more {
 		p.cannotAnswer("clients of "+past.Address(t.socket.local), "a connection closed earlier than in the recording, and its later requests were not made")
 	}
+}
+
+// knowsOutsider reports whether a process of s's host has talked with an outside server at an address.
+func (s *socket) knowsOutsider(address []byte) bool {
+	w := s.owner.world
+	server := w.outside[past.Address(address)]
+	return server != nil && !w.network.oneMachine && slices.ContainsFunc(server.openings, func(o *past.Opening) bool {
+		return o.Life.Process.Host == s.owner.Process.Host && o.Traits&abi.IsTagged == 0 && len(o.Exchanges) > 0
+	})
+}
+
+// outage returns the error with which a connect to the outside fails, or 0. It ends as did the recorded one that was nearest in time.
+func (s *socket) outage(q *Question, now int64) unix.Errno {
+	w, address := s.owner.world, past.Address(s.remote)
+	dials, known := w.dials[address]
+	if !known {
+		for _, p := range w.processes {
+			for _, o := range p.Openings {
+				// A log does not have the address of a connect that failed, only a digest of it.
+				if o.DialSeq != 0 && (past.Address(o.Remote) == address || o.Refused && o.DialDigest == digestOn(o.FD, q, 1)) {
+					dials = append(dials, o)
+				}
+			}
+		}
+		if !slices.ContainsFunc(dials, func(o *past.Opening) bool { return o.Refused }) {
+			dials = nil
+		}
+		slices.SortStableFunc(dials, func(a, b *past.Opening) int { return cmp.Compare(a.OpenedAt, b.OpenedAt) })
+		w.dials[address] = dials
+	}
+	if len(dials) == 0 {
+		return 0
+	}
+	o := past.Nearest(dials, now, func(o *past.Opening) int64 { return o.OpenedAt })
+	if o.Life != s.owner.Life || max(o.OpenedAt-now, now-o.OpenedAt) >= longWait {
+		s.owner.assume(address, "it was down for part of the recording, and was taken to be up or down as at the nearest recorded connection")
+	}
+	if !o.Refused {
+		return 0
+	}
+	return cmp.Or(o.DialErr, unix.ETIMEDOUT)
 }
 
 // callOutside connects s to an outside server, as the next connection that the process made to

@@ -52,6 +52,8 @@ type process struct {
 	disk        *disk
 	before      *process // the life of its name before this one, if the rerun has it
 	faults
+	deliveries
+	restart
 }
 
 // A descriptor is a *socket, which devices are too, or a *handle.
@@ -69,7 +71,12 @@ func newProcess(w *World, index int, life *past.Life, actor Actor) *process {
 		Life: life, world: w, actor: actor, index: index, due: never, news: never, seq: life.Segments[0].First,
 		descriptors: map[int32]descriptor{}, opened: map[uint64]*past.Opening{}, doubted: map[doubtKey]*Doubt{},
 	}
-	p.disk, p.before = &disk{files: map[string]*file{}}, w.latest[life.Process.Name]
+	p.disk, p.before = newDisk(), w.latest[life.Process.Name]
+	for _, d := range w.delays {
+		if d.Process == life.Process.ID && d.By > 0 {
+			p.delays = append(p.delays, d)
+		}
+	}
 	w.latest[life.Process.Name] = p
 	w.agenda[index].due = life.Segments[0].From
 	return p
@@ -79,7 +86,7 @@ func newProcess(w *World, index int, life *past.Life, actor Actor) *process {
 func (p *process) plan() error {
 	due, asked := int64(never), false
 	switch {
-	case p.dead:
+	case p.dead, p.left && p.awaited != nil:
 	case p.left && !p.world.changed:
 		return fmt.Errorf("the simulation cannot reproduce %v, which is before the change (%s); this is a bug in Reprise", p.departure.Event, p.departure.Why)
 	case p.left:
@@ -144,7 +151,9 @@ func (p *process) step() error {
 	if p.last.Kind == 0 && p.before != nil {
 		// It takes its first step between waves, when no other life moves.
 		p.resumeCounts()
-		p.disk.stale = p.before.leavesOtherFiles()
+		if p.succeed(now); p.dead {
+			return nil
+		}
 	}
 	if p.left {
 		return p.invent(now)
@@ -154,6 +163,8 @@ func (p *process) step() error {
 		return err
 	}
 	switch looks := p.asked || r.Op == abi.OpPreempt; {
+	case p.awaited != nil && format.IsAnswer(r):
+		p.leave(now, "its last life had not yet ended")
 	case looks && p.noticed(now):
 	case looks && p.news <= now:
 		p.leave(now, "something arrived that had not, or not then")
@@ -218,6 +229,7 @@ func (p *process) pass(r *abi.Record) {
 		for _, fd := range slices.Sorted(maps.Keys(p.descriptors)) {
 			p.close(fd)
 		}
+		p.releaseSuccessor()
 	}
 }
 
@@ -228,18 +240,16 @@ func (p *process) killedAsRecorded() bool {
 
 // mourn says what was asked for and never came: a delay, a client's requests, or a life to follow this one.
 func (p *process) mourn() {
-	for _, d := range p.world.delays {
-		if d.Process == p.Process.ID && d.By > 0 && p.left && p.leftAt < d.Seq {
-			p.cannotAnswer("the change", fmt.Sprintf("%v was not delayed, since an earlier change had reached the process", p.Process.Event(d.Seq)))
-		}
+	for _, d := range p.delays {
+		p.cannotAnswer("the change", fmt.Sprintf("%v was not delayed, since the rerun has no such delivery", p.Process.Event(d.Seq)))
 	}
 	for _, s := range p.sockets {
 		if p.left && s.talk != nil {
 			s.talk.abandon()
 		}
 	}
-	if p.dead && p.left && !p.Ends {
-		p.cannotAnswer("its supervisor", "the process ended, and the recording holds no restart of it")
+	if p.dead && p.left && (!p.Ends || p.outlivedRestart) && !p.omitted {
+		p.cannotAnswer("its supervisor", "the process ended, and the recording holds no restart of it from then on")
 	}
 }
 

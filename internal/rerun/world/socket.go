@@ -33,17 +33,18 @@ type socket struct {
 	backlog           []call
 	successor         *socket // a listener that the rerun made, in place of this recorded one
 
-	inbox  []*frame
-	told   bool // the process has been woken for the inbox or backlog, and has not emptied it
-	paused bool // the next frame waits its turn
-	stuck  bool // a write may be waiting for room that it lacked in the recording
-	wrote  uint64
-	heard  uint64
-	part   int  // how much of write heard has been read
-	abrupt bool // closing resets the connection
-	broken bool // the process has been told of a reset
-	shut   bool
-	closed bool
+	inbox   []*frame
+	told    bool // the process has been woken for the inbox or backlog, and has not emptied it
+	paused  bool // the next frame waits its turn
+	stuck   bool // a write may be waiting for room that it lacked in the recording
+	wrote   uint64
+	heard   uint64
+	part    int   // how much of write heard has been read
+	abrupt  bool  // closing resets the connection
+	broken  bool  // the process has been told of a reset
+	resetAt int64 // if not 0, when the reset comes that answers a write to a peer which has closed
+	shut    bool
+	closed  bool
 }
 
 // A call is a connection that waits to be accepted.
@@ -86,7 +87,7 @@ func (s *socket) answer(q *Question, r *abi.Record) (payload []byte, ok bool) {
 	case s.kind == abi.Device:
 		return nil, false
 	case q.Op == unix.SYS_CONNECT:
-		r.Result = s.dial(slices.Clone(q.Input(0)), r.Time)
+		r.Result = s.dial(q, r.Time)
 		r.Conn = s.conn
 	case q.Op == unix.SYS_BIND:
 		s.bindTo(q.Input(0))
@@ -159,7 +160,7 @@ func (s *socket) read(q *Question, r *abi.Record) []byte {
 	case s.kind == abi.Device:
 		p.assume("a pipe or device", "it gave what it gave in the recording, at the same times")
 	case s.talk != nil:
-		s.talk.heard()
+		s.talk.heard(f.recordedAt)
 	}
 	if f.end {
 		s.broken = s.broken || f.result < 0
@@ -214,7 +215,7 @@ func (s *socket) write(q *Question, r *abi.Record) {
 	const maxFrame = 64 << 10
 	b := q.Input(0)
 	switch {
-	case s.kind == abi.Stream && (s.shut || s.broken || len(s.inbox) > 0 && s.inbox[0].reset && s.inbox[0].at <= r.Time):
+	case s.kind == abi.Stream && (s.shut || s.broken || s.isReset(r.Time)):
 		r.Result = failure(unix.EPIPE)
 		return
 	case s.kind == abi.Device || s.kind == abi.Stream && len(b) == 0:
@@ -224,6 +225,7 @@ func (s *socket) write(q *Question, r *abi.Record) {
 		b = b[:min(len(b), maxFrame)]
 	}
 	r.Kind, r.Result = abi.Write, int64(len(b))
+	s.provokeReset(r.Time)
 	s.name(r)
 	switch {
 	case s.kind == abi.Datagrams && s.talk == nil:
@@ -235,6 +237,27 @@ func (s *socket) write(q *Question, r *abi.Record) {
 		s.paused = false
 		s.talk.say(b, r)
 	}
+}
+
+// closing is the frame that says that the peer has closed, if it has.
+func (s *socket) closing() *frame {
+	if n := len(s.inbox); n > 0 && s.inbox[n-1].reset {
+		return s.inbox[n-1]
+	}
+	return nil
+}
+
+// provokeReset notes a write that succeeds. If the peer has closed, TCP loses it, and fails only those after the reset that comes back.
+func (s *socket) provokeReset(now int64) {
+	if s.resetAt == 0 && s.peer != nil && s.closing() != nil {
+		s.resetAt = now + 2*s.latencyTo(s.peer, now)
+	}
+}
+
+// isReset reports whether a write fails because the peer has closed.
+func (s *socket) isReset(now int64) bool {
+	f := s.closing()
+	return f != nil && f.at <= now && (s.family == unix.AF_UNIX || f.result < 0) || s.resetAt != 0 && s.resetAt <= now
 }
 
 func (s *socket) frame(write *abi.Record, b []byte, at int64) *frame {
@@ -296,7 +319,7 @@ func (s *socket) close() {
 	}
 	s.closed, s.inbox = true, nil
 	for _, c := range s.backlog {
-		if c.at <= s.owner.last.Time || c.socket.recorded == nil {
+		if c.at <= s.owner.last.Time || c.socket.recorded == nil || s.owner.left && c.socket.peer != nil {
 			c.socket.close()
 		}
 	}

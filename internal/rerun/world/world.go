@@ -23,6 +23,7 @@ import (
 	"reprise.dev/reprise/internal/rerun/past"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/judge"
+	"reprise.dev/reprise/internal/window"
 )
 
 // An Actor is a real process under the world's direction, and the log that it is making.
@@ -66,9 +67,9 @@ func (q *Question) Input(i int) []byte {
 
 // A Delay makes one delivery late.
 type Delay struct {
-	Process format.ProcessID
-	Seq     uint64
-	By      time.Duration
+	Process    format.ProcessID
+	abi.Record // the delivery, without its Data
+	By         time.Duration
 }
 
 // An Outcome is what a run has to tell besides its logs.
@@ -78,6 +79,7 @@ type Outcome struct {
 	Unanswered []*Doubt    `json:"unanswered"`
 	Writes     int64       `json:"writes"`    // that crossed the network after their writers had left their logs
 	Overtaken  int64       `json:"overtaken"` // of those, how many were seen late, by less than the lead
+	Missed     []Delay     `json:"-"`         // those whose deliveries never came
 	Waves      int64       `json:"waves"`
 }
 
@@ -89,13 +91,9 @@ type Departure struct {
 	Why     string         `json:"why"`
 }
 
-// A Doubt is a run of answers that the real world might not have given.
+// A Doubt is a guess or an unanswered question, as it is being counted.
 type Doubt struct {
-	Process string         `json:"process"`
-	Peer    string         `json:"peer"` // an address, a path or the kernel
-	Why     string         `json:"why"`
-	First   format.EventID `json:"first"`
-	Count   int            `json:"count"`
+	window.Doubt
 
 	time       int64
 	unanswered bool
@@ -111,7 +109,8 @@ type World struct {
 	parties map[uint64]*judge.Party // by process; 0 is the outside
 	network network
 	outside map[string]*outsider
-	latest  map[string]*process // the last life of each name
+	dials   map[string][]*past.Opening // the recorded connects to an outside address, in order of time, if any failed
+	latest  map[string]*process        // the last life of each name
 	outcome Outcome
 }
 
@@ -120,7 +119,7 @@ const never = math.MaxInt64
 // New returns a world in which each life is played by the actor at the same index.
 func New(lives []*past.Life, actors []Actor, delays []Delay) *World {
 	w := &World{
-		delays: delays, outside: map[string]*outsider{}, latest: map[string]*process{},
+		delays: delays, outside: map[string]*outsider{}, latest: map[string]*process{}, dials: map[string][]*past.Opening{},
 		outcome: Outcome{Departures: []Departure{}, Assumed: []*Doubt{}, Unanswered: []*Doubt{}},
 	}
 	w.agenda = make([]slot, len(lives))
@@ -137,10 +136,19 @@ func (w *World) conclude() *Outcome {
 	o := &w.outcome
 	var doubts []*Doubt
 	for _, p := range w.processes {
+		p.doubtSharedFiles()
 		if p.mourn(); p.left {
 			o.Departures = append(o.Departures, p.departure)
 		}
 		doubts = append(doubts, p.doubts...)
+	}
+	for _, d := range w.delays {
+		done := func(p *process) bool {
+			return p.Process.ID == d.Process && !slices.ContainsFunc(p.delays, func(left Delay) bool { return left.Seq == d.Seq })
+		}
+		if d.By > 0 && !slices.ContainsFunc(w.processes, done) {
+			o.Missed = append(o.Missed, d)
+		}
 	}
 	slices.SortStableFunc(o.Departures, func(a, b Departure) int { return a.Time.Compare(b.Time) })
 	slices.SortStableFunc(doubts, func(a, b *Doubt) int { return cmp.Compare(a.time, b.time) })
@@ -162,12 +170,12 @@ func (p *process) assume(peer, why string) { p.doubt(p.seq, peer, why) }
 
 func (p *process) cannotAnswer(peer, why string) { p.doubt(p.seq, peer, why).unanswered = true }
 
-// doubt notes that an event's answer is assumed.
+// doubt notes that an event's answer is assumed. Every guess of the model passes through it, and so is stored in the derived window.
 func (p *process) doubt(seq uint64, peer, why string) *Doubt {
 	key := doubtKey{peer: peer, why: why}
 	d := p.doubted[key]
 	if d == nil {
-		d = &Doubt{Process: p.Process.Name, Peer: peer, Why: why, First: p.Process.Event(seq), time: p.last.Time}
+		d = &Doubt{Doubt: window.Doubt{Process: p.Process.Name, Peer: peer, Why: why, First: p.Process.Event(seq)}, time: p.last.Time}
 		p.doubted[key], p.doubts = d, append(p.doubts, d)
 	}
 	d.Count++

@@ -12,7 +12,7 @@ type Descriptor struct {
 	Traits DescriptorTraits
 	Family uint16
 
-	Conn, Peer uint64
+	Conn, Peer uint64 // of a file, its device and its inode
 	Wrote      uint64 // the last Write on a tagged stream
 	Heard      uint64 // the peer's last Write that has been read from
 	Offset     int64  // how much of that has been read; in a file, the position

@@ -81,7 +81,7 @@ func fileDescriptor(fd int32) abi.Descriptor {
 	entry := abi.Descriptor{FD: fd}
 	var stat kernel.Stat
 	if kernel.Call3(kernel.SysFstat, uintptr(fd), kernel.Addr(&stat), 0) == 0 && stat.Mode&kernel.ModeFormat == kernel.ModeRegular {
-		entry.Type, entry.Size = abi.File, stat.Size
+		entry.Type, entry.Size, entry.Conn, entry.Peer = abi.File, stat.Size, stat.Dev, stat.Inode
 		entry.Offset = kernel.Call3(kernel.SysLseek, uintptr(fd), 0, current)
 		if kernel.Call3(kernel.SysFcntl, uintptr(fd), kernel.FGetFlags, 0)&kernel.OAppend != 0 {
 			entry.Traits = abi.IsAppending

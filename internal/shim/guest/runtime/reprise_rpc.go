@@ -26,7 +26,10 @@ func repriseCarry(fd uintptr, carrier bool) {
 func repriseTell(m port.Message, method string, body []byte) port.Message {
 	m.Args[2], m.Args[3] = uintptr(unsafe.Pointer(unsafe.StringData(method))), uintptr(len(method))
 	m.Args[4], m.Args[5] = uintptr(unsafe.Pointer(unsafe.SliceData(body))), uintptr(len(body))
-	repriseAsk(&m.Call)
+	request := m.Flags&shim.Reply == 0
+	if repriseAsk(&m.Call); request && m.Kind == shim.Deliver {
+		repriseHandle(m.Seq, m.Result)
+	}
 	return m
 }
 

@@ -134,6 +134,7 @@ func (r *repriseRequest) run(nr uintptr, gp *g) int64 {
 		// A rerun gives each connection the random bytes that it had live. A TLS handshake then
 		// arrives at the same keys, and what an outside peer really sent can still be decrypted.
 		r.Args[3] = uintptr(gp.repriseServing)
+		r.Args[4] = uintptr(gp.repriseStream.derive()) // and by this, in the digest, each goroutine
 	case kernel.SysWrite, kernel.SysWritev:
 		r.Flags = f.carrier
 		if f.watcher != 0 {

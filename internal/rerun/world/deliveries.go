@@ -1,0 +1,118 @@
+package world
+
+import (
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"sort"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/rerun/past"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// deliveries is how a process that has left its log knows a message for one that it got in the recording.
+type deliveries struct {
+	delays  []Delay // those of the change that it has yet to suffer
+	byPlace map[past.Place]*past.Delivery
+	claimed map[uint64]bool      // recorded deliveries that have been made again
+	origins map[past.Place]int64 // of requests that a fault is holding
+}
+
+func (p *process) deliveryAt(place past.Place, method []byte) *past.Delivery {
+	if p.byPlace == nil {
+		p.byPlace, p.claimed, p.origins = map[past.Place]*past.Delivery{}, map[uint64]bool{}, map[past.Place]int64{}
+		for i := range p.Deliveries {
+			if d := &p.Deliveries[i]; d.Seq >= p.leftAt {
+				p.byPlace[d.Place] = d
+			}
+		}
+	}
+	if d := p.byPlace[place]; d != nil && d.Method == crc32.ChecksumIEEE(method) {
+		return d
+	}
+	return nil
+}
+
+// origin is the Result of the delivery of a request, from which its handler's random numbers follow. A request that was
+// recorded gets what it had. That is the one in the same place on its connection, unless a pool has swapped connections
+// and a like one came at this time.
+func (p *process) origin(r *abi.Record) int64 {
+	const near = 20_000 // µs
+	place := past.PlaceOf(r)
+	best := p.deliveryAt(place, r.Data)
+	if origin, held := p.origins[place]; held {
+		return origin
+	}
+	distance := func(d *past.Delivery) int64 { return max(d.Time-r.Time, r.Time-d.Time) }
+	if best != nil && p.claimed[best.Seq] {
+		best = nil
+	}
+	if best == nil || distance(best) > near {
+		method := crc32.ChecksumIEEE(r.Data)
+		first := sort.Search(len(p.Deliveries), func(i int) bool { return p.Deliveries[i].Time >= r.Time-near })
+		for i := first; i < len(p.Deliveries) && p.Deliveries[i].Time <= r.Time+near; i++ {
+			d := &p.Deliveries[i]
+			if !d.Reply && d.Peer == r.Peer && d.Method == method && d.Seq >= p.leftAt && !p.claimed[d.Seq] && (best == nil || distance(d) < distance(best)) {
+				best = d
+			}
+		}
+	}
+	origin := -int64(r.Seq) // which no recorded request has
+	if best != nil {
+		origin, p.claimed[best.Seq] = best.Origin, true
+	}
+	p.origins[place] = origin
+	return origin
+}
+
+// takeDelay removes the first delay that fits, and returns it.
+func (p *process) takeDelay(fits func(*Delay) bool) (Delay, bool) {
+	for i, d := range p.delays {
+		if fits(&p.delays[i]) {
+			p.delays = slices.Delete(p.delays, i, i+1)
+			return d, true
+		}
+	}
+	return Delay{}, false
+}
+
+// delayAgain makes r a delay of the change, if q would bring its message to a process that has left its log already.
+func (p *process) delayAgain(q *Question, r *abi.Record) bool {
+	if len(p.delays) == 0 || p.sentence != nil {
+		return false
+	}
+	s, _ := p.descriptors[q.FD].(*socket)
+	switch {
+	case q.Op == abi.OpDeliver && q.Flags&abi.Collect == 0:
+		delivery := *r
+		p.answer(q, &delivery)
+		recorded := p.deliveryAt(past.PlaceOf(&delivery), delivery.Data)
+		d, ok := p.takeDelay(func(d *Delay) bool { return recorded != nil && d.Seq == recorded.Seq })
+		if !ok {
+			return false
+		}
+		*r = delivery
+		r.Kind, r.Data, r.Result = abi.Fault, fmt.Append(nil, "delay ", d.By), d.By.Nanoseconds()
+		p.errand(r.Time, func() {
+			if s == nil || s.peer != nil && s.peer.owner.left || delivery.Flags&abi.Reply != 0 {
+				p.doubt(delivery.Seq, "the change", fmt.Sprintf("a message was taken for %v, and delayed, since it had the same method and place on its connection", p.Process.Event(d.Seq)))
+			}
+		})
+		return true
+	case s != nil && past.IsRead(q.Op) && len(s.inbox) > 0 && s.firstInput() <= r.Time:
+		f := s.inbox[0]
+		d, ok := p.takeDelay(func(d *Delay) bool {
+			return d.Kind == abi.Read && f.recorded && (f.event == d.Seq || f.event == 0 && f.process == d.Peer && f.seq == d.Sent)
+		})
+		if !ok {
+			return false
+		}
+		s.name(r)
+		r.Kind, r.Data, r.Result = abi.Fault, fmt.Append(nil, "delay ", d.By), failure(unix.EAGAIN)
+		s.postpone(&d.Record, r.Time+d.By.Microseconds())
+		return true
+	}
+	return false
+}

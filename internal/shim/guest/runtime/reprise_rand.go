@@ -1,0 +1,94 @@
+//go:build reprise
+
+package runtime
+
+import (
+	"internal/runtime/atomic"
+	_ "unsafe" // for linkname
+)
+
+// Stock Go draws the numbers of math/rand from one stream for each thread, so which caller gets which
+// depends on the order of all calls. Here each goroutine has its own stream. Its id follows from its parent's, or
+// from the request that it is handling, so in a rerun a request keeps its numbers whatever others do meanwhile.
+//
+// A number is SipHash-1-3 of that id and a count, under a key that is drawn at the start. So the numbers are
+// independent, and cannot be predicted from others.
+type repriseStream struct {
+	id      uint64
+	drawn   uint64 // numbers
+	derived uint64 // ids
+}
+
+var repriseStreams struct {
+	key    [2]uint64
+	roots  atomic.Uint64 // how many goroutines have had no goroutine for a parent
+	latest uint64        // the last delivery that began a stream
+}
+
+// derive returns a new id, with the finalizer of SplitMix64.
+//
+//go:nosplit
+func (s *repriseStream) derive() uint64 {
+	s.derived++
+	x := s.id + s.derived*0x9e3779b97f4a7c15
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+func repriseSpawn(parent, child *g) {
+	switch {
+	case !repriseOn:
+	case parent.repriseStream.id == 0: // a timer starts it, on the system stack of any thread
+		root := repriseStream{derived: repriseStreams.roots.Add(1)}
+		child.repriseStream = repriseStream{id: root.derive()}
+	default:
+		child.repriseStream = repriseStream{id: parent.repriseStream.derive()}
+	}
+}
+
+// repriseHandle begins the stream of the goroutine that has been handed a request. A rerun gives as the origin what
+// that request had in the recording, where it was 0 and the event's number stood for it.
+func repriseHandle(event uint64, origin int64) {
+	if !repriseAlone || event <= repriseStreams.latest {
+		return // two requests must never share a stream
+	}
+	if repriseStreams.latest = event; origin == 0 {
+		origin = int64(event)
+	}
+	getg().repriseStream = repriseStream{id: repriseHash(uint64(origin), 0)}
+}
+
+// repriseRand is the source of math/rand's own functions.
+//
+//go:linkname repriseRand
+func repriseRand() uint64 {
+	if !repriseOn {
+		return rand()
+	}
+	s := &getg().repriseStream
+	s.drawn++
+	return repriseHash(s.id, s.drawn)
+}
+
+func repriseHash(a, b uint64) uint64 {
+	k := &repriseStreams.key
+	v0, v1, v2, v3 := k[0]^0x736f6d6570736575, k[1]^0x646f72616e646f6d, k[0]^0x6c7967656e657261, k[1]^0x7465646279746573
+	for i, m := range [...]uint64{a, b, 16 << 56, 0, 0, 0} { // the message, its length, and three last rounds
+		if v3 ^= m; i == 3 {
+			v2 ^= 0xff
+		}
+		v0 += v1
+		v1 = (v1<<13 | v1>>51) ^ v0
+		v0 = v0<<32 | v0>>32
+		v2 += v3
+		v3 = (v3<<16 | v3>>48) ^ v2
+		v0 += v3
+		v3 = (v3<<21 | v3>>43) ^ v0
+		v2 += v1
+		v1 = (v1<<17 | v1>>47) ^ v2
+		v2 = v2<<32 | v2>>32
+		v0 ^= m
+	}
+	return v0 ^ v1 ^ v2 ^ v3
+}

@@ -1,0 +1,13 @@
+# Q5: a rerun misses a pause that begins in the last second
+
+State: fixed
+
+**How it showed.** The process ran on in the rerun, and nothing was listed.
+
+**Cause.** A silence of under a second at the end was not looked at.
+
+**Fix.** A process that acts in the rerun over 0.1 s after its last recorded event is listed as assumed to have been idle. The record cannot tell a pause from idleness there.
+
+**Test.** `TestAPauseInTheLastSecondIsListed` in `internal/rerun/world`
+
+**Cost.** None.
