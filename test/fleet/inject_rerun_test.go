@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -142,18 +141,6 @@ func TestADelayDoubleBooksLiveAsInARerun(t *testing.T) {
 	if took := notice.Time.Sub(arrival(o.path, "/larkspur.Booking/Book", miss.First.DecidedBy).Time); took < 600*time.Millisecond {
 		t.Errorf("in the rerun, the notice of %s came within %v", miss.Shipment, took)
 	}
-	// An outside client waits its turn on its connection, and the fault makes some earlier replies slower.
-	// Only a rival who was held up so, until after the notice, may still be refused. The rerun must own up,
-	// and the double booking must come once that one notice is delayed, which slows no other reply.
-	gateway := strings.Replace(miss.Rival.DecidedBy, "booking", "gateway", 1)
-	came := arrival(o.path, "POST /book", gateway).Time
-	held := came.Add(10*time.Millisecond).After(notice.Time) && came.Sub(arrival(w.path, "POST /book", gateway).Time) >= 90*time.Millisecond &&
-		slices.ContainsFunc(o.Assumed, func(a struct{ Process, Peer, Why string }) bool {
-			return a.Process == gateway && strings.Contains(a.Why, "for an earlier reply")
-		})
-	if held {
-		o = f.rerun(w.path, "--delay", arrival(w.path, notice.Method, notice.Process).ID+"=600ms")
-	}
 	if !f.doubleBooks(o, miss.Shipment) {
 		t.Errorf("%s, missed by %v ms, was not double-booked in the rerun", miss.Shipment, miss.MarginMS)
 	}
@@ -161,12 +148,29 @@ func TestADelayDoubleBooksLiveAsInARerun(t *testing.T) {
 	f = larkspur(t, 12)
 	f.inject(late)
 	from := time.Now()
-	r := f.load("-for", "20s")(false)
-	if len(r.DoubleBookings) == 0 {
-		t.Fatal("live, nothing was double-booked")
-	}
+	steady := f.load()
+	// The rival comes well after the notice would have, and before the late one. If the machine stalls
+	// either order, another pair is sent. One that misses though the notice was not late fails the test below.
+	var staged report
+	var misses []race
+	f.eventually("a rival is confirmed long after the notice left", func() bool {
+		staged = f.load("-collide", "-lag", lag)(false)
+		misses = append(misses, staged.NearMisses...)
+		if len(staged.DoubleBookings) == 0 {
+			return false
+		}
+		d := staged.DoubleBookings[0]
+		var warning testimony
+		f.eventually("the notice comes", func() bool {
+			warning = testimonyOf(f.read(f.node(d.Rival.DecidedBy).Stdout)).where("shipment", d.Shipment).where("late_by", ".")
+			return len(warning) > 0
+		})
+		return len(warning.atLeast("late_by", 400*time.Millisecond)) == 0
+	})
+	time.Sleep(epoch)
+	misses = append(misses, steady(true).NearMisses...)
 	// A margin counts from when the notice came, so there are still near misses, but only later ones.
-	for _, miss := range r.NearMisses {
+	for _, miss := range misses {
 		if heard := miss.Rival.Answered.Sub(miss.First.Sent) - time.Duration(miss.MarginMS*float64(time.Millisecond)); heard < 600*time.Millisecond {
 			t.Errorf("live, the notice of %s came within %v", miss.Shipment, heard)
 		}
@@ -175,13 +179,12 @@ func TestADelayDoubleBooksLiveAsInARerun(t *testing.T) {
 	f.down()
 	f.replaysExactly(live, f.services())
 	// No link takes 100 ms, so a rival who came as long as this after the notice left would have been a miss.
-	lag := func(d race) time.Duration { return d.Rival.Sent.Sub(d.First.Sent) }
-	d := slices.MaxFunc(r.DoubleBookings, func(a, b race) int { return cmp.Compare(lag(a), lag(b)) })
+	d := staged.DoubleBookings[0]
 	left := f.first(live.path, d.Shipment, func(m message) bool {
 		return m.Kind == "send" && !m.Reply && m.Method == "/larkspur.Booking/Announce" && m.Process == d.First.DecidedBy && m.Peer == d.Rival.DecidedBy
 	})
 	if after := f.arrival(live.path, d.Shipment, "/larkspur.Booking/Book", d.Rival.DecidedBy).Time.Sub(left.Time); after <= 150*time.Millisecond {
-		t.Errorf("live, no late rival double-booked: the latest came %v after the notice left", after)
+		t.Errorf("live, no late rival double-booked: it came %v after the notice left", after)
 	}
 }
 

@@ -64,11 +64,10 @@ func TestDoubleBookingReplaysEveryTime(t *testing.T) {
 	t.Parallel()
 	f := larkspur(t, 12)
 	time.Sleep(epoch)
-	r := f.load("-until-race")(false)
-	if len(r.DoubleBookings) == 0 {
-		t.Fatal("no shipment was double-booked")
-	}
-	race := r.DoubleBookings[0]
+	steady := f.load("-contested", "0")
+	time.Sleep(2 * blur)
+	race := f.collide()
+	steady(true)
 	alarm := `msg="DOUBLE BOOKING" shipment=` + race.Shipment
 	var ledger string
 	f.eventually("a ledger notices", func() bool {

@@ -62,19 +62,43 @@ func (f *fleet) first(path, text string, wanted func(message) bool) message {
 	return all[i]
 }
 
-// incident records Larkspur until it has had a double booking and a near miss, and stops it.
+// lag is how late a rival must be for a near miss: some 350 ms after the notice of the first order.
+const lag = "450ms"
+
+// collide sends pairs of orders for one shipment until one pair is a double booking, and returns that.
+// A pair misses only if a region stalls for a link's delay.
+func (f *fleet) collide() (double race) {
+	f.Helper()
+	f.eventually("two orders at one instant are both confirmed", func() bool {
+		races := f.load("-collide")(false).DoubleBookings
+		if len(races) > 0 {
+			double = races[0]
+		}
+		return len(races) > 0
+	})
+	return double
+}
+
+// incident records Larkspur under load, stages a near miss and a double booking, and stops it. The seed is the miss's.
 func incident(t *testing.T) (f *fleet, w window, seed string, miss, double race) {
 	f = larkspur(t, 12)
 	time.Sleep(epoch)
 	began := time.Now()
-	r := f.load("-until-race")(false)
-	if len(r.DoubleBookings) == 0 || len(r.NearMisses) == 0 {
-		t.Fatalf("the load ended without both: %+v", r)
-	}
+	steady := f.load("-contested", "0")
+	time.Sleep(2 * blur) // so that the change comes in the midst of traffic
+	f.eventually("a rival misses widely enough that a small delay leaves it a miss", func() bool {
+		r := f.load("-collide", "-lag", lag)(false)
+		if len(r.NearMisses) > 0 {
+			seed, miss = fmt.Sprint(r.Seed), r.NearMisses[0]
+		}
+		return miss.MarginMS >= 200
+	})
+	double = f.collide()
+	time.Sleep(2 * blur)
+	steady(true)
 	w = f.pull(span{From: began.Add(-blur), To: time.Now().Add(epoch)})
 	f.down()
-	// The widest miss is the one that a small delay surely leaves a miss.
-	return f, w, fmt.Sprint(r.Seed), slices.MaxFunc(r.NearMisses, func(a, b race) int { return int(1000 * (a.MarginMS - b.MarginMS)) }), r.DoubleBookings[0]
+	return f, w, seed, miss, double
 }
 
 func TestRerun(t *testing.T) {
@@ -103,7 +127,7 @@ func TestRerun(t *testing.T) {
 			notice.Process, notice.Peer, notice.Method, margin+blur)
 		live.must(os.WriteFile(live.path("faults.yaml"), []byte(plan), 0o644))
 		live.ok("fault", "apply", live.path("faults.yaml"))
-		r := live.load("-seed", seed, "-for", w.To.Sub(w.From).String())(false)
+		r := live.load("-seed", seed, "-collide", "-lag", lag)(false)
 		if !slices.ContainsFunc(r.DoubleBookings, func(r race) bool { return r.Shipment == miss.Shipment }) {
 			t.Errorf("%s was not double-booked", miss.Shipment)
 		}
