@@ -46,12 +46,24 @@ func (f *fleet) checkReruns(w window, c *client, truth replay) {
 			f.Errorf("FALSE RERUN: with %s late by %v, the lines of %v are the same: %v", found[first].ID, delay, w, delay != 0)
 		} else if delay > 0 && r.said != nil {
 			f.checkTheDeadStayDead(w, r, truth)
+			f.checkDelivery(made, found[first], delay, again)
 			if f.checkLateness(made, found[first:], delay, r); *long > 0 {
 				f.checkDiff(w, again, truth, r)
 			}
 		}
 		os.RemoveAll(again.dir)
 		os.RemoveAll(again.dir + ".logs")
+	}
+}
+
+// checkDelivery wants the delayed message to be delivered late by the whole delay, or not before the rerun ends.
+// Unlike checkLateness, it makes no allowance for a backlog.
+func (f *fleet) checkDelivery(made call, live finding, delay time.Duration, again window) {
+	const slack = time.Millisecond // the process's timer counts by its own clock, and not the fleet's
+	found := list[finding](f.T, run("find", again.dir, made.id))
+	i := slices.IndexFunc(found, func(e finding) bool { return e.Kind == "deliver" && e.Process == live.Process })
+	if i >= 0 && found[i].Time.Sub(live.Time) < delay-slack {
+		f.Errorf("FALSE RERUN: %s is to be late by %v, yet is delivered at %s, and was at %s", live.ID, delay, show(found[i].Time), show(live.Time))
 	}
 }
 

@@ -105,9 +105,12 @@ func pollClears() {
 	}
 }
 
-// hold keeps a message from the application for as long as a delay says.
-func (s *Stream) hold(ctx context.Context, f firing) error {
-	d := time.Duration(f.verdict) - s.queue.beginHold()
+// hold keeps a message from the application for as long as a delay says. It is held again if a rerun delays what a live fault had.
+func (s *Stream) hold(ctx context.Context, f firing, again bool) error {
+	d := time.Duration(f.verdict)
+	if waited := s.queue.beginHold(); !again {
+		d -= waited
+	}
 	defer s.queue.endHold()
 	if s.side == Server {
 		ctx = context.Background() // a slow network delivers a request whether or not its client has given up

@@ -137,7 +137,7 @@ func (s *Stream) deliver(ctx context.Context, place uint32, body []byte) (Messag
 		case event != 0:
 			return s.traced(event), nil
 		case f.verdict >= 0:
-			if err := s.hold(ctx, f); err != nil {
+			if err := s.hold(ctx, f, m.flags&abi.Collect != 0); err != nil {
 				return 0, err
 			}
 		case code == abi.Refused:

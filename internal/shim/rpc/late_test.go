@@ -1,0 +1,35 @@
+package rpc
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+	_ "unsafe" // for linkname
+)
+
+// The stock runtime lacks this.
+//
+//go:linkname neverCleared runtime.repriseCleared
+func neverCleared() int64 { return 0 }
+
+func TestDelaysOfQueuedItemsDoNotAddUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const by = 100 * time.Millisecond
+		s, began := new(Stream), time.Now()
+		take := func(again bool, want time.Duration) {
+			t.Helper()
+			if !again {
+				s.Took(5)
+			}
+			if err := s.hold(t.Context(), firing{verdict: int64(by)}, again); err != nil || time.Since(began) != want {
+				t.Errorf("it came after %v, and not %v: %v", time.Since(began), want, err)
+			}
+		}
+		s.Arrived(10)
+		time.AfterFunc(20*time.Millisecond, func() { s.Arrived(5) })
+		take(false, by)
+		take(false, by)
+		take(false, by+20*time.Millisecond)
+		take(true, 2*by+20*time.Millisecond)
+	})
+}
