@@ -151,9 +151,11 @@ const (
 	MaxJobs     = 10240 // jobs are numbered below this; stock Go dies at 10,000 blocked threads
 )
 
-// Tidy is the one Wakeup with no bits. It says that a checkpoint is near, so that the process
-// may clear away its garbage first.
-const Tidy Wakeup = 1 << WakeupShift
+// These Wakeups have no bits.
+const (
+	Tidy        Wakeup = 1 << WakeupShift // a checkpoint is near, so the process may clear away its garbage first
+	Overwritten Wakeup = 2 << WakeupShift // another process has written to a file of which this one has mapped a copy
+)
 
 // In a ring and on a tape, a record is little-endian 64-bit words:
 //

@@ -43,6 +43,7 @@ type driver struct {
 	poller       poller
 	workers      workers
 	threads      privateThreads
+	writers      writers
 	longCalls    longCalls
 	standby      standby
 	sockets      sockets
@@ -113,6 +114,9 @@ func Answer(c *port.Call) {
 		return
 	case c.Op == port.OpRelease:
 		d.threads.release(c.Thread, c.Args[0] != 0)
+		return
+	case c.Op == port.OpWatchWriters:
+		d.watchWriters(int64(c.Args[0]))
 		return
 	case c.Op == port.OpLose:
 		var cause kernel.Text

@@ -30,6 +30,7 @@ const (
 	fromChannel
 	fromSignals
 	fromWorkers
+	fromWriters
 	fromAgent // it only ends the sleep
 )
 
@@ -168,6 +169,8 @@ func (d *driver) notice(e kernel.EpollEvent) {
 	switch e.Source {
 	case fromSignals:
 		d.poller.collectSignals()
+	case fromWriters:
+		d.writers.read(&d.poller)
 	case fromWorkers:
 		d.workers.rung = true
 	case fromChannel:

@@ -57,10 +57,11 @@ func (c *Call) Message() *Message { return kernel.At[Message](kernel.Addr(c)) }
 
 // The questions that only tell a driver something. They are never recorded.
 const (
-	OpOpen    abi.Op = 2048 + iota // a Setup; the result is 0 if the process can be recorded
-	OpBegin                        // the runtime is ready: record from here on
-	OpLose                         // a cause and its length: what the process does next cannot be replayed
-	OpRelease                      // Thread has unlocked its thread; or has ended, if the argument is not 0
+	OpOpen         abi.Op = 2048 + iota // a Setup; the result is 0 if the process can be recorded
+	OpBegin                             // the runtime is ready: record from here on
+	OpLose                              // a cause and its length: what the process does next cannot be replayed
+	OpRelease                           // Thread has unlocked its thread; or has ended, if the argument is not 0
+	OpWatchWriters                      // fd: report writes to its file by other processes as Overwritten; or -1, to stop for all files
 )
 
 // Waiting is the argument of OpWait and OpPreempt that tells how many goroutines want the one

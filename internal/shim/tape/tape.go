@@ -28,7 +28,7 @@ func Answer(c *port.Call) {
 		c, d.memory = restore()
 		tidy()
 	}
-	if c.Op == port.OpRelease {
+	if c.Op == port.OpRelease || c.Op == port.OpWatchWriters {
 		return
 	}
 	if c.Op == abi.OpBody {

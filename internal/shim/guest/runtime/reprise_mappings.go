@@ -99,6 +99,9 @@ func repriseUnlockMappings() {
 		inexact = inexact || !m.exact()
 		mirrors += bool2int(m.mirror)
 	}
+	if mirrors == 0 && repriseMirrors > 0 {
+		repriseNote(port.OpWatchWriters, ^uintptr(0))
+	}
 	repriseInexact, repriseMirrors = uint64(bool2int(inexact)), mirrors
 	unlock(&repriseMappingsLock)
 }

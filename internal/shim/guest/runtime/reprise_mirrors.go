@@ -13,8 +13,8 @@ import (
 // A mirror stands in for a read-only mapping of a file, so that a database such as bbolt can be
 // recorded. It is a copy, read through the port, to which the process's own writes are applied. A
 // shared mapping gets one only while the process holds the file's lock, which is the sign that nobody
-// else writes. Before that stops being true, or after any change that is not followed here, the mirror
-// is replaced in place by the real mapping, and the process is in a hole until it unmaps that.
+// else writes. Before the lock is given up, or after any change that is not followed here, another
+// process's included, the real mapping takes the mirror's place. The process is then in a hole until it unmaps that.
 
 // repriseMaxMirror bounds the file behind a new mirror, since all of it is in every checkpoint.
 const repriseMaxMirror = 256 << 20
@@ -40,6 +40,7 @@ func (m *repriseMapped) beMirror(r *repriseRequest) (filled uintptr, ok bool) {
 	if flags&accessMode == kernel.OWriteOnly || flags&(pathOnly|kernel.ODirect) != 0 || repriseInexact != 0 {
 		return 0, false // in the last case, another mapping may be writing to the file
 	}
+	repriseNote(port.OpWatchWriters, fd)
 	m.mirror, m.fd, m.offset, m.inode = true, fd, offset, repriseInode{stat.Dev, stat.Inode}
 	return max(uintptr(stat.Size), offset) - offset, true
 }

@@ -155,6 +155,8 @@ func reprisePoll(op shim.Op, timeout int64) shim.Kind {
 		}
 		if n := w >> shim.WakeupShift; w == shim.Tidy {
 			repriseUntidy.finish(&woken)
+		} else if w == shim.Overwritten {
+			repriseStopMirroring(repriseInode{})
 		} else if w&shim.JobDone != 0 {
 			repriseJobs[n%shim.MaxJobs].finish(&woken)
 		} else {

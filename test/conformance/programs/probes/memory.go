@@ -22,6 +22,8 @@ func init() {
 	probes["freed-pages"] = freedPages
 	probes["mapped-file"] = mappedFile
 	probes["mapped-unlocked"] = mappedUnlocked
+	probes["mapped-overwritten"] = mappedOverwritten
+	probes["mapped-stored"] = mappedStored
 	probes["mapped-closed"] = mappedClosed
 	probes["mapped-punched"] = mappedPunched
 }
@@ -146,6 +148,27 @@ func mappedUnlocked() {
 	Check(unix.Flock(fd, unix.LOCK_UN))
 	Check(exec.Command("sh", "-c", "printf 250 1<> table").Run())
 	pause()
+	say(string(price))
+}
+
+// mappedOverwritten has another process write, in spite of the lock.
+func mappedOverwritten() {
+	_, price := lockAndMap()
+	Check(exec.Command("sh", "-c", "printf 250 1<> table").Run())
+	say(string(price))
+	pause()
+}
+
+// mappedStored has another process do that through a mapping of its own.
+func mappedStored() {
+	if os.Getenv("STORE") != "" {
+		copy(Must(unix.Mmap(Must(unix.Open("table", unix.O_RDWR, 0)), 0, 3, readWrite, unix.MAP_SHARED)), "250")
+		return
+	}
+	_, price := lockAndMap()
+	child := exec.Command(Must(os.Executable()), os.Args[1:]...)
+	child.Env = []string{"STORE=1"}
+	Check(child.Run())
 	say(string(price))
 }
 
