@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -102,7 +103,7 @@ func (d *Dir) OpenBinary(id format.ProcessID, name string) (*os.File, error) {
 	return d.openFor(id, binariesFolder, name)
 }
 
-var errForeign = errors.New("was made by another user than its process's")
+var errForeign = errors.New("belongs to another user than its process's, or is a hard link")
 
 // openFor opens a file that a process is to have made. Any service could have taken the name first.
 func (d *Dir) openFor(id format.ProcessID, folder, name string) (*os.File, error) {
@@ -112,7 +113,7 @@ func (d *Dir) openFor(id format.ProcessID, folder, name string) (*os.File, error
 	}
 	info, err := f.Stat()
 	first, latest, usersErr := d.Users(id) // afterwards, since a process names its user before it makes a file
-	if err = errors.Join(err, usersErr); err == nil && ownerOf(info) != first && ownerOf(info) != latest {
+	if err = errors.Join(err, usersErr); err == nil && (ownerOf(info) != first && ownerOf(info) != latest || info.Sys().(*syscall.Stat_t).Nlink > 1) {
 		err = fmt.Errorf("%s %w", f.Name(), errForeign)
 	}
 	if err != nil {

@@ -30,3 +30,11 @@ func TestAFolderThatIsSwappedForALinkLeadsNowhere(t *testing.T) {
 		t.Error("the next agent took the link for its folder")
 	}
 }
+
+func TestAHardLinkIsNotTakenForABinary(t *testing.T) {
+	d, key := open(t, t.TempDir()), filepath.Join(t.TempDir(), "hash.key")
+	ok(t, errors.Join(os.WriteFile(key, []byte("secret"), 0o600), os.Link(key, filepath.Join(d.Path(), "binaries", "link"))))
+	if _, err := d.OpenBinary(1, "link"); err == nil {
+		t.Error("the agent opened a file outside the host folder")
+	}
+}
