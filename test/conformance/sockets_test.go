@@ -17,6 +17,7 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/tag"
 	"reprise.dev/reprise/internal/window"
+	"reprise.dev/reprise/internal/window/windowtest"
 )
 
 var sockets = collect("sockets")
@@ -310,5 +311,31 @@ func TestAReadWhoseTagIsLostSaysSo(t *testing.T) {
 	r.checksAndReplays(w)
 	if got := reads(t, w, "server"); got != "U" {
 		t.Errorf("the server's reads are %s", got)
+	}
+}
+
+// The programs check every byte, so a rerun that repeated the bytes of such a read, or moved them, would stop them.
+func TestARerunPassesOverLostTags(t *testing.T) {
+	t.Parallel()
+	p := named("tcp")
+	p.from.build(t)
+	r := record(t, usual)
+	r.env = append(r.env, abi.EnvKeep+"=1")
+	p.launch(r.stage, "")
+	r.wait(0)
+	lose := func(_ *window.Segment, e *abi.Record) {
+		if e.Kind == abi.Read && e.Flags&abi.Tagged != 0 && e.Sent%5 == 0 {
+			e.Flags, e.Sent, e.Offset = e.Flags&^abi.Tagged|abi.Unlinked, 0, 0
+		}
+	}
+	carriesOn(t, windowtest.Open(t, windowtest.Rewrite(t, r.finish().Dir(), windowtest.Edit{Record: lose})))
+}
+
+func TestTagsOverLoopbackAreShort(t *testing.T) {
+	r, _ := lineServer(t)
+	r.start("client", sockets.shimmed.path(t), "lines", "client")
+	r.awaitLines("client", 200)
+	if w := r.stopLines(); w.TagBytes > 16*w.TaggedWrites || w.TaggedWrites < 400 {
+		t.Errorf("%d writes took %d bytes of tags", w.TaggedWrites, w.TagBytes)
 	}
 }

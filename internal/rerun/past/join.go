@@ -40,8 +40,9 @@ func (c *course) join(lives []*Life) {
 				o.Life.readers[o.Conn] = append(o.Life.readers[o.Conn], o.Peer)
 			}
 			for _, s := range o.steps {
-				// A simulated peer ends a stream by closing it, and nothing else does.
-				if !s.write && (s.Result > 0 || o.Type != abi.Stream) {
+				// A simulated peer ends a stream by closing it, and nothing else does. It also makes
+				// again the writes whose tags were lost.
+				if !s.write && (s.Result > 0 && s.Flags&abi.Unlinked == 0 || o.Type != abi.Stream) {
 					o.Arrivals = append(o.Arrivals, s.Input)
 				}
 			}

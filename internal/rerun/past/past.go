@@ -4,6 +4,7 @@ package past
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -118,8 +119,10 @@ type Opening struct {
 
 	steps       []step // all but the receipts
 	receipts    []receipt
-	drained     uint64 // the write that it last read before the change
-	settled     bool   // it is sure to have a Peer, which its Conn will find
+	drained     uint64  // the write that it last read before the change
+	drainedAt   uint64  // and that read
+	unlinked    []int64 // the times of its reads whose tags were lost
+	settled     bool    // it is sure to have a Peer, which its Conn will find
 	position    int64
 	descriptors int
 }
@@ -191,6 +194,19 @@ func (t Trips) Nearest(sent int64) (Trip, bool) {
 	}
 	return Nearest(t, sent, func(t Trip) int64 { return t.Sent }), true
 }
+
+// NextUnlinked returns the time of o's first read after t whose tag was lost, or math.MaxInt64.
+func (o *Opening) NextUnlinked(t int64) int64 {
+	if o != nil {
+		if i, _ := slices.BinarySearch(o.unlinked, t+1); i < len(o.unlinked) {
+			return o.unlinked[i]
+		}
+	}
+	return math.MaxInt64
+}
+
+// DrainedAfter reports whether o, after an event and before the change, read a write that it could name.
+func (o *Opening) DrainedAfter(event uint64) bool { return o != nil && event < o.drainedAt }
 
 // Drained reports whether o is a stream that had read past a write of its peer's before the change.
 // Such a write need not be carried at all.

@@ -254,6 +254,9 @@ func (st *student) syscall(r *abi.Record) {
 	switch ok := r.Result >= 0; {
 	case IsRead(r.Op):
 		switch o := st.opening(r); {
+		case r.Flags&abi.Unlinked != 0:
+			o.unlinked = append(o.unlinked, r.Time)
+			o.read(r)
 		case r.Kind == abi.Read && st.resent(r):
 			st.receive(o, r)
 		case r.Kind != abi.Read || !o.serves(r) || r.Time >= st.change && r.Time <= st.until:
@@ -338,7 +341,7 @@ func (o *Opening) tag(r *abi.Record) {
 // receive notes a read of what another simulated process writes.
 func (st *student) receive(o *Opening, r *abi.Record) {
 	if o.tag(r); r.Time < st.change {
-		o.drained = r.Sent
+		o.drained, o.drainedAt = r.Sent, r.Seq
 	}
 	switch {
 	case !o.settled || r.Time >= st.from && r.Time <= st.until:

@@ -180,6 +180,10 @@ func (s *socket) follow(r *abi.Record, q *Question) []byte {
 		s.talk.heard(r.Time)
 	case past.IsRead(r.Op) && s.kind == abi.Datagrams && r.Kind != abi.Read:
 		s.inbox = slices.DeleteFunc(s.inbox, func(f *frame) bool { return f.event == r.Seq })
+	case s.unlinked(r):
+		if !peeks(q) {
+			s.takeUnlinked(r)
+		}
 	case r.Kind == abi.Read || past.IsRead(r.Op) && r.Result > 0:
 		if f := s.expected(r); f != nil {
 			f.read = int(r.Offset) - f.offset

@@ -75,6 +75,9 @@ func (s *socket) expected(r *abi.Record) *frame {
 
 // lacks reports whether a recorded read is of a write that has not come.
 func (s *socket) lacks(r *abi.Record) bool {
+	if s.unlinked(r) {
+		return s.lacksUnlinked(r)
+	}
 	return !s.outside() && !s.recorded.Drained(r.Sent) && s.expected(r) == nil
 }
 

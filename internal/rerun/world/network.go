@@ -108,6 +108,12 @@ func (n *network) connect(s *socket) {
 		return
 	}
 	n.oneMachine = n.oneMachine || o.Dialled() && isLocal(o.Remote) && o.Life.Process.Host != o.Peer.Life.Process.Host
+
+	for _, f := range s.inbox {
+		if f.seq == 0 && s.kind == abi.Stream {
+			f.doubt = "the connection had no tags yet, so it is not known which writes these bytes were"
+		}
+	}
 	read := o.Heard
 	if len(o.Arrivals) > 0 {
 		read = o.Arrivals[len(o.Arrivals)-1].Sent

@@ -282,7 +282,7 @@ func (s *socket) sendRecorded(r *abi.Record) {
 		if to = s.peer; to == nil {
 			return // a datagram that was lost
 		}
-		at = r.Time + s.latencyTo(to, r.Time)
+		at = min(r.Time+s.latencyTo(to, r.Time), to.recorded.NextUnlinked(r.Time))
 	}
 	f := s.frame(r, nil, at)
 	f.recorded = true

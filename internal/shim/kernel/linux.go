@@ -205,6 +205,8 @@ const (
 	SoSendBufferForce    = 32
 	SoReceiveBufferForce = 33
 	SoMemoryInfo         = 55
+	BytesUnacked         = 0x5411 // SIOCOUTQ
+	SolTCP               = 6
 	BytesQueued          = 0x541b // FIONREAD
 	SoReusePort          = 15
 	SoDomain             = 39

@@ -183,7 +183,8 @@ func (d *driver) takeShort(b []byte, source *address) bool {
 	switch {
 	case f.closed:
 	case ok:
-		f.queue(&arrival{Tag: write, short: true})
+		f.known = true // its handle came from our Hello
+		f.add(&arrival{Tag: write, short: true})
 	case f.socket != 0 && d.sockets.all[f.socket].tagged:
 		d.tell(&d.sockets.all[f.socket], &tag.Message{Kind: tag.Open, Flags: tag.Resync})
 		fallthrough

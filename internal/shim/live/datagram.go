@@ -52,9 +52,19 @@ func sourcePort(a *address) uint16 {
 	return a.port()
 }
 
+// routeOf returns the route to an address, or else the one that it should replace, and the address's hash.
 func (t *flows) routeOf(a *address) (*route, uint64) {
 	id := a.hash(0)
-	return &t.routes[id%uint64(len(t.routes))], id
+	set, oldest := &t.routes[id%uint64(len(t.routes))], 0
+	for i := range set {
+		if set[i].address == id {
+			return &set[i], id
+		}
+		if set[i].until < set[oldest].until {
+			oldest = i
+		}
+	}
+	return &set[oldest], id
 }
 
 // routeTo finds the recorded process that receives what s sends to an address.
@@ -63,7 +73,9 @@ func (d *driver) routeTo(s *socket, to *address) (route, bool) {
 		return route{to: tag.Sender{Process: entry.Process, Port: uint16(entry.Companion)}, local: entry.Remote == 0}, true
 	}
 	known, id := theFlows().routeOf(to)
-	return *known, to.internet() && known.address == id && !known.missed && d.clock.mono < known.until
+	way := *known
+	way.local = way.local && !way.missed
+	return way, to.internet() && way.address == id && d.clock.mono < way.until
 }
 
 func (d *driver) writeDatagram(x *exchange, s *socket) {
@@ -124,7 +136,7 @@ func (d *driver) takeDatagramTag(m *tag.Message, f *flow) bool {
 	case m.Kind == tag.Unsent:
 		for before, n := int32(0), f.first; n != 0; before, n = n, t.arrivals[n].next {
 			if a := &t.arrivals[n]; a.Seq == m.Tag.Seq && a.from.Process == m.Hello.Process {
-				t.remove(f, before)
+				t.remove(&f.queue, before)
 				break
 			}
 		}
@@ -132,9 +144,9 @@ func (d *driver) takeDatagramTag(m *tag.Message, f *flow) bool {
 		return false
 	default:
 		if from.datagram = m.Tag.Seq; f.queued >= maxQueued {
-			t.remove(f, 0)
+			t.remove(&f.queue, 0)
 		}
-		t.insert(f, f.last, &arrival{Tag: m.Tag, from: m.Hello.Sender})
+		t.insert(&f.queue, f.last, &arrival{Tag: m.Tag, from: m.Hello.Sender})
 	}
 	return true
 }
@@ -158,8 +170,8 @@ func (f *flow) consume(number int32) {
 	t := theFlows()
 	process := t.arrivals[number].from.Process
 	for before, n := int32(0), int32(0); n != number; {
-		if n = *t.after(f, before); n == number || f.sockets == 1 && t.arrivals[n].from.Process == process {
-			t.remove(f, before)
+		if n = *t.after(&f.queue, before); n == number || f.sockets == 1 && t.arrivals[n].from.Process == process {
+			t.remove(&f.queue, before)
 		} else {
 			before = n
 		}
@@ -171,7 +183,7 @@ func (f *flow) markMissed(now int64) {
 	const patience = 5_000_000 // µs
 	t := theFlows()
 	for f.first != 0 && t.arrivals[f.first].missed != 0 && now-t.arrivals[f.first].missed > patience {
-		t.remove(f, 0)
+		t.remove(&f.queue, 0)
 	}
 	for n := f.first; n != 0 && t.arrivals[f.last].missed == 0; n = t.arrivals[n].next {
 		if t.arrivals[n].missed == 0 {
@@ -204,7 +216,7 @@ func (d *driver) peekDatagram(s *socket) (p peeked) {
 	d.receiveTags()
 	f, sum := s.inbound(), tag.DatagramSum(host().Secret, sourcePort(&p.source), t.peeked[:p.size])
 	p.tag = f.match(uint64(p.size), sum)
-	if known, id := t.routeOf(&p.source); p.tag == 0 && known.address == id && d.clock.mono < known.until {
+	if known, id := t.routeOf(&p.source); p.tag == 0 && s.copies != 1 && known.address == id && d.clock.mono < known.until {
 		for deadline := d.tagDeadline(); p.tag == 0 && !known.local && !known.missed && d.awaitTags(deadline); {
 			p.tag = f.match(uint64(p.size), sum)
 		}

@@ -69,7 +69,6 @@ func (d *driver) introduce(s *socket, entry *abi.Listener) {
 	f.conn, f.since = s.conn, d.clock.fleet()
 	s.attach(f)
 	s.outID, s.tagPort, s.distant, s.tagged = out, uint16(entry.Companion), entry.Remote != 0, true
-	s.introducedAt = d.clock.mono
 	d.tell(s, &tag.Message{Kind: tag.Open})
 }
 
@@ -81,16 +80,23 @@ func flowIDs(client, server *address) (toClient, toServer uint64) {
 	return server.hash(client.hash(toDialler)), server.hash(client.hash(toListener))
 }
 
-// lookAgain begins to tag a connection whose listener was not in the directory when it was dialled.
-// Both ends count bytes from the start, so tags can begin at any offset.
+// lookAgain searches the directory for a peer that has not answered. Both ends count bytes from the
+// start, so tags can begin at any offset. They end if the entry was stale, and has since been removed.
 func (d *driver) lookAgain(s *socket) {
-	if s.flow != 0 || !s.dialled || !s.counting || !s.target.internet() || d.clock.mono < s.lookAfter {
+	if s.peer.Process != 0 || !s.dialled || !s.counting || !s.target.internet() || d.clock.mono < s.lookAfter {
 		return
 	}
-	const rarest = 1_000_000 // µs
-	s.lookAfter = d.clock.mono + min((d.clock.mono-s.dialledAt)/8, rarest)
-	if entry, listed := d.lookUp(s, &s.target); listed && d.openChannel() {
+	const rarest, patience = 1_000_000, 10_000_000 // µs
+	age := d.clock.mono - s.dialledAt
+	if s.lookAfter = d.clock.mono + min(age/8, rarest); s.flow != 0 && (age < patience || !s.distant) {
+		return
+	}
+	switch entry, listed := d.lookUp(s, &s.target); {
+	case s.flow == 0 && listed && d.openChannel():
 		d.introduce(s, &entry)
+	case s.flow != 0 && !listed:
+		s.detach()
+		s.tagged = false
 	}
 }
 

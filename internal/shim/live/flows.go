@@ -29,9 +29,14 @@ type flow struct {
 	handle   uint32     // the peer's, for short messages
 	latest   tag.Tag    // of the last Write message, or zero if one has been missed
 	previous tag.Tag    // likewise, of those that we have sent
-	removed  uint64     // the Seq of the last tag that has left the queue
 
+	queue
+}
+
+// A queue is a list of arrivals.
+type queue struct {
 	first, last, queued int32
+	removed             uint64 // the Seq of the last tag that has left it
 }
 
 // An arrival is a tag whose bytes have not all been read. A flow's are linked in the order of their writes.
@@ -72,10 +77,9 @@ type route struct {
 type flows struct {
 	count, hand        int32
 	arrivalCount, free int32
-	nextDialler        int32
 	diallers           [64]dialler
 	buckets            [1 << 13]int32
-	routes             [1 << 12]route
+	routes             [1 << 10][8]route
 	senders            [1 << 11][4]sender
 	all                [2*maxSockets + spareFlows + 1]flow
 	arrivals           [1 << 18]arrival
@@ -127,7 +131,7 @@ func (d *driver) newFlow(id uint64) *flow {
 		}
 		number = t.hand
 		t.unlist(&t.all[number])
-		t.empty(&t.all[number])
+		t.empty(&t.all[number].queue)
 	}
 	t.all[number] = flow{id: id, number: number, next: *t.bucket(id)}
 	*t.bucket(id) = number
@@ -144,22 +148,23 @@ func (s *socket) detach() {
 	if s.flow == 0 {
 		return
 	}
+	theFlows().empty(&s.unacked)
 	f := s.inbound()
 	s.flow, f.socket = 0, 0
 	if f.sockets--; f.sockets == 0 {
 		f.closed = true
-		theFlows().empty(f)
+		theFlows().empty(&f.queue)
 	}
 }
 
-func (t *flows) empty(f *flow) {
+func (t *flows) empty(f *queue) {
 	for f.first != 0 {
 		t.remove(f, 0)
 	}
 }
 
 // after is the arrival that follows number n in f's queue, or the first if n is 0.
-func (t *flows) after(f *flow, n int32) *int32 {
+func (t *flows) after(f *queue, n int32) *int32 {
 	if n == 0 {
 		return &f.first
 	}
@@ -167,7 +172,7 @@ func (t *flows) after(f *flow, n int32) *int32 {
 }
 
 // insert queues an arrival after number n, if there is room.
-func (t *flows) insert(f *flow, n int32, a *arrival) {
+func (t *flows) insert(f *queue, n int32, a *arrival) {
 	number := t.free
 	switch {
 	case number != 0:
@@ -188,7 +193,7 @@ func (t *flows) insert(f *flow, n int32, a *arrival) {
 }
 
 // remove drops the arrival that follows number n.
-func (t *flows) remove(f *flow, n int32) {
+func (t *flows) remove(f *queue, n int32) {
 	link := t.after(f, n)
 	number := *link
 	a := &t.arrivals[number]
@@ -229,8 +234,13 @@ func (t *flows) helloOf(from *tag.Sender) tag.Hello {
 // expect notes a Dialling message.
 func (t *flows) expect(m *tag.Message, now int64) {
 	const patience = 5_000_000 // µs
-	t.diallers[t.nextDialler] = dialler{listener: m.Flow, conn: m.Hello.Conn, port: m.Hello.Port, until: now + patience}
-	t.nextDialler = (t.nextDialler + 1) % int32(len(t.diallers))
+	oldest := 0
+	for i := range t.diallers {
+		if t.diallers[i].until < t.diallers[oldest].until {
+			oldest = i
+		}
+	}
+	t.diallers[oldest] = dialler{listener: m.Flow, conn: m.Hello.Conn, port: m.Hello.Port, until: now + patience}
 }
 
 // expects reports whether some process is in the middle of connecting to a listener.

@@ -47,6 +47,7 @@ type driver struct {
 	longCalls    longCalls
 	standby      standby
 	sockets      sockets
+	resends      resends
 	channel      channel
 	faults       faults
 	load         strain.Gauge

@@ -118,7 +118,6 @@ func (d *driver) join(s *socket) {
 	}
 	s.peer, s.conn, s.tagPort = theFlows().helloOf(&f.peer), f.conn, f.peer.Port
 	if s.tagged = !f.stopped; !s.dialled && s.tagged {
-		s.introducedAt = d.clock.mono
 		d.tell(s, &tag.Message{Kind: tag.Open})
 	}
 }
@@ -143,7 +142,7 @@ func (d *driver) takeStreamMessage(m *tag.Message, f *flow) {
 	case tag.End:
 		f.ended = max(f.ended, m.Tag.Time)
 	case tag.Write:
-		f.queue(&arrival{Tag: m.Tag, unsure: m.Flags&tag.Unsure != 0})
+		f.add(&arrival{Tag: m.Tag, unsure: m.Flags&tag.Unsure != 0})
 	}
 }
 
@@ -245,7 +244,7 @@ func (s *socket) disguise(st *port.Stage, peer bool) {
 // describe notes in r which connection it is on.
 func (s *socket) describe(r *abi.Record) {
 	r.Conn = s.conn
-	if s.tagged && !s.unanswered {
+	if s.tagged {
 		r.Flags |= abi.Tagged
 		r.Peer = s.peer.Process
 	}

@@ -39,20 +39,21 @@ type socket struct {
 	counting       bool   // every byte in both directions has passed through the driver
 	sent, received uint64 // and these are their counts
 	tagged         bool
-	distant        bool // the peer may be on another machine, so a tag may come after its bytes
-	unanswered     bool // and it is long overdue in answering our Hello
-	verified       bool // the bytes of some write have matched its Sum
-	unlinked       bool // the last read had no tag
+	distant        bool  // the peer may be on another machine, so a tag may come after its bytes
+	verified       bool  // the bytes of some write have matched its Sum
+	unlinked       bool  // the last read had no tag
+	awaitedEnd     bool  // it has waited once for the tag of its end
+	resending      bool  // it is among the driver's resends
+	unacked        queue // the tags that may have to be sent again
 	conn           uint64
 	peer           tag.Hello // once heard
 	remote         address   // the peer's, as the kernel has it
 	tagPort        uint16    // of the peer's channel
 	outID          uint64    // the id of the peer's flow
 	listenerID     uint64    // the flow id of the Dialling messages that an accepted connection may follow
-	introducedAt   int64
-	lookAfter      int64   // when the directory is next searched for the peer
-	wrote          uint64  // the last tagged Write
-	heard          tag.Tag // of the last tagged Read
+	lookAfter      int64     // when the directory is next searched for the peer
+	wrote          uint64    // the last tagged Write
+	heard          tag.Tag   // of the last tagged Read
 
 	wasReset          bool // by a fault, which the calls that follow report
 	readErr, writeErr int64
@@ -110,7 +111,7 @@ func (d *driver) addSocket(fd int64, family uint16, kind socketKind) *socket {
 		return nil
 	}
 	s := &ss.all[number]
-	*s = socket{number: number, descriptors: 1, fd: int32(fd), kind: kind, family: family, refused: true, held: s.held}
+	*s = socket{number: number, descriptors: 1, fd: int32(fd), kind: kind, family: family, refused: true, held: s.held, resending: s.resending}
 	d.files[fd] = file{socket: number}
 	d.opened(fd)
 	if kind == stream {

@@ -24,8 +24,8 @@ func (d *driver) noticeStream(s *socket, e kernel.EpollEvent, bits abi.Wakeup) a
 	return bits
 }
 
-// queue adds a write's tag to those of a stream, or corrects the one that has the same Seq.
-func (f *flow) queue(a *arrival) {
+// add adds a write's tag to those of a stream, or corrects the one that has the same Seq.
+func (f *flow) add(a *arrival) {
 	t := theFlows()
 	if a.from = f.peer; a.Seq >= f.latest.Seq {
 		f.latest = a.Tag
@@ -41,7 +41,7 @@ func (f *flow) queue(a *arrival) {
 		}
 	}
 	if old := &t.arrivals[before]; before == 0 || old.Seq != a.Seq {
-		t.insert(f, before, a)
+		t.insert(&f.queue, before, a)
 	} else if !a.unsure && a.Size <= old.Size {
 		old.Tag, old.unsure, old.short = a.Tag, false, false
 	}
@@ -58,7 +58,7 @@ func (s *socket) nextWrite() (*arrival, uintptr) {
 		}
 		switch {
 		case a.Offset+a.Size <= s.received:
-			t.remove(f, 0)
+			t.remove(&f.queue, 0)
 		case a.Offset > s.received:
 			return nil, uintptr(min(a.Offset-s.received, tag.MaxWrite))
 		default:
@@ -206,13 +206,12 @@ func (d *driver) followEnd(s *socket) {
 	}
 	d.receiveTags()
 	f := s.inbound()
-	for deadline := d.tagDeadline(); f.ended == 0 && s.awaitsTags() && f.known && d.awaitTags(deadline); {
+	for deadline := d.tagDeadline(); f.ended == 0 && s.awaitsTags() && !s.awaitedEnd && d.awaitTags(deadline); {
 	}
-	if f.ended == 0 {
-		s.distant = false // do not wait again
-		return
+	s.awaitedEnd = true
+	if f.ended != 0 {
+		d.follow(&f.peer, &tag.Tag{Time: f.ended})
 	}
-	d.follow(&f.peer, &tag.Tag{Time: f.ended})
 }
 
 func (d *driver) writeStream(x *exchange, s *socket) {
@@ -278,10 +277,6 @@ func (s *socket) room() uintptr {
 
 // writeTagged records a write, sends its tag and then makes it. If the kernel takes less, it corrects both.
 func (d *driver) writeTagged(x *exchange, s *socket, size uintptr, sure bool) {
-	// A remote entry may be stale, or a firewall may drop tags. Until the peer answers, it may as well be outside.
-	const patience = 2_000_000 // µs
-	s.unanswered = s.tagged && s.distant && !s.inbound().known && d.clock.mono-s.introducedAt > patience
-
 	st, r := &d.stage, &x.record
 	r.Kind, r.Result = abi.Write, int64(size)
 	if s.tagged {
@@ -302,13 +297,16 @@ func (d *driver) writeTagged(x *exchange, s *socket, size uintptr, sure bool) {
 	st.SetPayload(&x.shape, b)
 	result := st.Run()
 	d.settle(x, result)
-	if result > 0 {
-		s.wrote = t.Seq
-	}
 	if !sure || result != int64(size) {
 		t.Size = uint64(max(result, 0))
 		t.Sum = sumOf(s.sent, b[:t.Size])
 		d.tellWrite(s, &t, 0)
+	}
+	if result > 0 {
+		s.wrote = t.Seq
+	}
+	if result > 0 && s.distant && s.tagged {
+		d.keepTag(s, &t)
 	}
 }
 

@@ -125,7 +125,7 @@ func (d *driver) wait(x *exchange) {
 				break
 			}
 		}
-		events := p.sleep(max(0, min(d.untilBusy(end), d.untilCheckpoint(), d.untilWarning())))
+		events := p.sleep(max(0, min(d.untilBusy(end), d.untilCheckpoint(), d.untilResend(), d.untilWarning())))
 		d.clock.read()
 		d.heedPlan()
 		for _, e := range events {
@@ -133,6 +133,7 @@ func (d *driver) wait(x *exchange) {
 		}
 		d.workers.finish(p, d.clock.mono)
 		d.release()
+		d.resend()
 		d.warn()
 	}
 	d.clock.startSlice()

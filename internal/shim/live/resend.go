@@ -1,0 +1,106 @@
+package live
+
+import (
+	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/tag"
+)
+
+// When a link is cut, TCP sends its bytes again, so their tags must be sent again too. A stream to
+// another machine keeps each tag until TCP has had its bytes acknowledged. While TCP is retransmitting,
+// those tags are repeated much more often than it tries, so that they usually arrive first.
+
+const (
+	resendAfter = 100_000 // µs; half of TCP's shortest timeout
+	resendEvery = 10_000
+	maxUnacked  = 256 // tags that one stream keeps
+	maxResent   = 256 // in one round, which bounds how long that takes
+)
+
+// resends lists the streams that have tags to keep.
+type resends struct {
+	due     int64 // monotonic
+	count   int
+	next    int // where the next round begins
+	sockets [maxSockets]uint16
+}
+
+// keepTag keeps the tag of a write that has been made.
+func (d *driver) keepTag(s *socket, t *tag.Tag) {
+	r, flows := &d.resends, theFlows()
+	if s.unacked.queued >= maxUnacked {
+		s.dropAcked()
+	}
+	if s.unacked.queued < maxUnacked {
+		flows.insert(&s.unacked, s.unacked.last, &arrival{Tag: *t})
+	}
+	if r.count == 0 {
+		r.due = d.clock.mono + resendAfter
+	}
+	if !s.resending {
+		s.resending, r.sockets[r.count] = true, s.number
+		r.count++
+	}
+}
+
+// dropAcked forgets the tags whose bytes the peer's kernel has acknowledged.
+func (s *socket) dropAcked() {
+	var waiting int32
+	kernel.Call3(kernel.SysIoctl, uintptr(s.fd), kernel.BytesUnacked, kernel.Addr(&waiting))
+	t, acked := theFlows(), s.sent-min(uint64(waiting), s.sent)
+	for s.unacked.first != 0 {
+		if a := &t.arrivals[s.unacked.first]; a.Offset+a.Size > acked {
+			return
+		}
+		t.remove(&s.unacked, 0)
+	}
+}
+
+// retransmitting reports whether TCP's timer has run out since it last had an acknowledgement.
+func (s *socket) retransmitting() bool {
+	const tcpInfo, retransmits, probes = 11, 2, 3 // it probes if the bytes could not even leave
+	var info [8]byte
+	size := uint32(len(info))
+	kernel.Call(kernel.SysGetsockopt, uintptr(s.fd), kernel.SolTCP, tcpInfo, kernel.Addr(&info), kernel.Addr(&size), 0)
+	return info[retransmits] > 0 || info[probes] > 0
+}
+
+// untilResend is how long it is until resend has work, in µs.
+func (d *driver) untilResend() int64 {
+	if d.resends.count == 0 {
+		return forever
+	}
+	return d.resends.due - d.clock.mono
+}
+
+// resend repeats the tags of the streams that are retransmitting.
+func (d *driver) resend() {
+	r := &d.resends
+	if d.untilResend() > 0 {
+		return
+	}
+	r.due = d.clock.mono + resendAfter
+	budget := maxResent
+	for left := r.count; left > 0 && budget > 0; left-- {
+		r.next %= r.count
+		s := &d.sockets.all[r.sockets[r.next]]
+		if budget--; s.unacked.first != 0 {
+			s.dropAcked()
+		}
+		if s.unacked.first == 0 || !s.tagged {
+			r.count--
+			s.resending, r.sockets[r.next] = false, r.sockets[r.count]
+			continue
+		}
+		if r.next++; !s.retransmitting() {
+			continue
+		}
+		r.due = d.clock.mono + resendEvery
+		for n := s.unacked.first; n != 0; n = theFlows().arrivals[n].next {
+			d.tell(s, &tag.Message{Kind: tag.Write, Tag: theFlows().arrivals[n].Tag})
+			budget--
+		}
+	}
+	if budget <= 0 {
+		r.due = d.clock.mono + resendEvery
+	}
+}
