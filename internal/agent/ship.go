@@ -66,10 +66,32 @@ func (a *agent) sendLogs(ctx context.Context, batch []*spool.Entry) (int, error)
 		}
 		items = append(items, it)
 	}
+	items, err := a.withoutOldChunks(ctx, items)
+	if err != nil {
+		return 0, err
+	}
 	if len(items) == 0 {
 		return len(batch), nil
 	}
 	return len(batch), a.cluster.PutWrapped(ctx, items...)
+}
+
+// withoutOldChunks leaves out the chunks that 0.1 spooled, whose names recorders cannot check and so
+// refuse. A spool keeps some that were shipped already. It fails if one was not, and nothing is deleted.
+func (a *agent) withoutOldChunks(ctx context.Context, items []*api.Item) (rest []*api.Item, _ error) {
+	var old []api.ID
+	for _, it := range items {
+		if id := api.ID(it.Label.Id); id == api.ChunkID(it.Label.BodyHash) {
+			rest = append(rest, it)
+		} else {
+			old = append(old, id)
+		}
+	}
+	copies, err := a.cluster.Copies(ctx, old)
+	if err == nil && slices.Contains(copies, 0) {
+		err = fmt.Errorf("%s holds chunks that 0.1 did not ship, and that only recorders of 0.1 take: ship them with 0.1, or give the agent a new data folder, which makes that time a hole", a.Dir)
+	}
+	return rest, err
 }
 
 // sendPieces asks before it sends, since other hosts run the same binaries.

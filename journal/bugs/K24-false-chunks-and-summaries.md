@@ -6,4 +6,4 @@ State: partly fixed
 **Cause.** A chunk's name was a keyed hash of its plain bytes, which recorders cannot check. Items in the archive had only a MAC, whose key every host has.
 **Fix.** A chunk is named by the hash of its encrypted bytes, and recorders check that. Equal chunks still get equal names, because the agent derives age's random values from the chunk, the recipient and `hash.key`; the result is an ordinary age file. Each object in the archive carries a recorder's signature of its contents, without which it is not read. Not tried yet: no certificate can be revoked (recorders could read a list of fingerprints); and a service can make holes in its own record.
 **Test.** `TestNobodyCanTakeTheIDOfAnothersItem` in `recorder`, `TestAChunksNameFollowsFromItsBytesAndItsKeys` in `recorder/client`; `TestAHostThatCanWriteToTheBucketForgesNothing` in `archive`; `TestKnownIssueAStolenCertificateCanBeShutOut` in `recorder` is expected to fail
-**Cost.** Format: stored chunks of 0.1 can still be read, but recorders refuse those that an agent of 0.1 left in its spool, so stop agents cleanly before upgrading the recorders. An archive that 0.1 wrote is refused until the prefix is changed and the recorders have copied it again. About 700 bytes and a signature for each object there. Each binary is stored once more (reasoned).
+**Cost.** Format: stored chunks of 0.1 can still be read, but recorders refuse those that an agent of 0.1 left unshipped (the agent says so, and keeps them), so stop agents cleanly before upgrading the recorders. An archive that 0.1 wrote is refused until the prefix is changed and the recorders have copied it again. About 700 bytes and a signature for each object there. Each binary is stored once more (reasoned).
