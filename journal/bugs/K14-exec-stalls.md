@@ -7,5 +7,6 @@ State: partly fixed
 **Fix.** A process too large to fork in 2 ms lends its memory as stock Go does (`shim/live/vfork.go`). The driver saves what the child may write, which is two stacks, the scheduler's structures for
 the thread and one list of descriptors, and puts it back after the exec. A replay's comparison of memory shows any write that this misses.
 **Tried.** Nothing for a process that has outgrown its core, or a child started by `clone3` (`UseCgroupFD`). Those still fork, within a hole.
-**Test.** `TestALargeProcessStartsChildrenWithoutCopyingItsMemory` in `test/conformance`
-**Cost.** A large process waits until the child has reached its exec, as the thread does in stock Go. If the program is on a slow file system, all its goroutines wait. Reasoned.
+**Test.** `TestALargeProcessStartsChildrenWithoutCopyingItsMemory` in `test/conformance`; `TestKnownIssueAProcessOnAllCoresCopiesItsMemoryForAChild` there shows what is left
+**Cost.** A large process waits until the child has reached its exec, as the thread does in stock Go. If the program is on a slow file system, all its goroutines wait.
+Measured with 512 MB on a busy machine: a stall of 2.2 ms, and 1.8 in stock Go.

@@ -9,5 +9,6 @@ becomes a job: a Pending event, flagged Late, and later its result. The first th
 There is no hole, so a false alarm on a busy machine costs two events. On all cores, each thread makes such calls itself, outside the port's lock.
 Sending every file call to a worker was rejected: it would add two context switches to each, and a wait for a core on a busy host.
 **Test.** `TestASlowFileHoldsUpOnlyItsGoroutineAndReplays`, and `TestAnUnmodelledWaitHoldsUpOnlyItsGoroutine` (`leases`), in `test/conformance`
-**Cost.** One more thread. A file call after a quiet 2 ms wakes it, and it then looks three times. Other goroutines wait up to 1.2 ms before it takes over. The log has a new flag. Reasoned.
-`RawSyscall` still holds the thread, as it holds its P in stock Go, and so does the driver's one `fstat` of each descriptor that is read or written.
+**Cost.** One more thread. A file call after a quiet 2 ms wakes it, and it then looks three times. Other goroutines wait up to 1.2 ms before it takes over. The log has a new flag.
+Measured on a busy machine: a `stat` took 2.2 to 2.6 µs in a burst, against 1.9, and 28 to 32 µs after a pause, against 20 to 24.
+`RawSyscall` still holds the thread, as it holds its P in stock Go, and so does the driver's one `fstat` of each descriptor that is read or written. [Output to a file](N-slow-output-file.md) is still open.

@@ -25,9 +25,11 @@ func TestLockingMemoryDoesNotFillTheShimsReserves(t *testing.T) {
 	}
 }
 
-// The process is shown made-up cgroup files, of both versions, in a mount namespace of its own.
-func TestNoImageIsWrittenBeyondTheCgroupsLimit(t *testing.T) {
-	t.Parallel()
+const cgroupLimit = 8 << 30
+
+// startInCgroup records a process that is shown made-up cgroup files, of both versions, in a mount
+// namespace of its own. It also returns a function that sets their usage, and how much of that is page cache.
+func startInCgroup(t *testing.T, usage int64) (*recording, func(usage, cache int64)) {
 	plain.build(t)
 	r := record(t, pace{length: time.Hour, epoch: usual.epoch / 2})
 	must(t, os.MkdirAll(r.in("cgroup/memory"), 0o700))
@@ -37,9 +39,12 @@ func TestNoImageIsWrittenBeyondTheCgroupsLimit(t *testing.T) {
 			must(t, os.Rename(r.in("next"), r.in("cgroup/"+name)))
 		}
 	}
-	const limit = 8 << 30
-	write(fmt.Sprintln(limit), "memory.max", "memory/memory.limit_in_bytes")
-	write(fmt.Sprintln(limit-1<<20), "memory.current", "memory/memory.usage_in_bytes")
+	set := func(usage, cache int64) {
+		write(fmt.Sprintln(usage), "memory.current", "memory/memory.usage_in_bytes")
+		write(fmt.Sprintf("anon 1\ninactive_file %d\ntotal_inactive_file %[1]d\n", cache), "memory.stat", "memory/memory.stat")
+	}
+	write(fmt.Sprintln(cgroupLimit), "memory.max", "memory/memory.limit_in_bytes")
+	set(usage, 0)
 	const script = `#!/bin/sh
 exec unshare --mount sh -c 'mount --bind ../cgroup /sys/fs/cgroup && exec "$@"' sh "$PROGRAM" "$@"`
 	must(t, os.WriteFile(r.in("limited.txt"), []byte(script), 0o600))
@@ -48,12 +53,18 @@ exec unshare --mount sh -c 'mount --bind ../cgroup /sys/fs/cgroup && exec "$@"' 
 	r.env = append(r.env, "PROGRAM="+plain.shimmed.path(t))
 	r.start("maps", r.in("limited"), "maps")
 	r.awaitLines("maps", 1)
+	return r, set
+}
 
+func TestNoImageIsWrittenBeyondTheCgroupsLimit(t *testing.T) {
+	t.Parallel()
+	const usage = cgroupLimit - 1<<20
+	r, set := startInCgroup(t, usage)
 	if v := r.awaitVitals(func(v abi.Vitals) bool { return v.Delayed == abi.Limited || v.Checkpoints > 1 }); v.Checkpoints > 1 {
 		t.Fatalf("it took a checkpoint with 1 MB to spare: %+v", v)
 	}
 	// The kernel would give up page cache first, so that is room.
-	write(fmt.Sprintf("anon 1\ninactive_file %d\ntotal_inactive_file %[1]d\n", limit/2), "memory.stat", "memory/memory.stat")
+	set(usage, cgroupLimit/2)
 	r.awaitCheckpoints(2)
 	r.end("maps", syscall.SIGTERM)
 	r.replays(r.finish(), "maps")

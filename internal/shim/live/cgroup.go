@@ -12,7 +12,7 @@ type hierarchy struct{ marker, root, limit, usage, inactive, active string }
 
 // spareMemory is how many more bytes the process's cgroups allow it, counting page cache as free.
 // It may stop counting once the answer is known to be enough.
-func (d *driver) spareMemory(enough int64) int64 {
+func spareMemory(enough int64) int64 {
 	var text [2048]byte
 	lines := readSmall("/proc/self/cgroup", text[1:])
 	text[0] = '\n'
@@ -82,15 +82,26 @@ func restOfLine(text []byte, marker string) []byte {
 }
 
 // fitsItsLimit reports whether the process may write an image of its size. As much again must stay spare,
-// since Go's heap doubles between collections and the image lasts until the agent has stored it.
+// since Go's heap doubles between collections and the image lasts until the agent has stored it; and so
+// must enough for the process to be as large as it has ever been.
 func (d *driver) fitsItsLimit(size int64) bool {
 	const ample = 16 // beyond so many times its size, a process cannot use up what is spare during one copy
-	spare := d.spareMemory(ample * size)
+	spare := spareMemory(ample * size)
 	// Each page that the process gains while it is being copied is charged twice.
 	if d.checkpoints.largest = 0; spare < ample*size {
 		d.checkpoints.largest = size + (spare-size)/4
 	}
-	return spare >= 2*size
+	return spare >= ample*size || spare >= max(2*size, largestResident())
+}
+
+// largestResident is the most memory that the process has ever had, in bytes.
+func largestResident() int64 {
+	var text [4096]byte
+	line := restOfLine(readSmall("/proc/self/status", text[:]), "\nVmHWM:")
+	for len(line) > 0 && (line[0] == ' ' || line[0] == '\t') {
+		line = line[1:]
+	}
+	return kernel.Decimal(line) << 10
 }
 
 // watchGrowth gives up a copy whose process has grown by half of the room that the copy left it.

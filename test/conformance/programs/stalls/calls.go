@@ -245,3 +245,12 @@ func childrenWithPdeathsig() {
 	}
 	fmt.Println("done")
 }
+
+// slowPrint prints once the test has made its output slow, and makes a file meanwhile.
+func slowPrint() {
+	for _, err := os.Stat("print"); err != nil; _, err = os.Stat("print") {
+		time.Sleep(time.Millisecond)
+	}
+	time.AfterFunc(100*time.Millisecond, func() { Check(os.WriteFile("ran", nil, 0o600)) })
+	fmt.Println("done")
+}

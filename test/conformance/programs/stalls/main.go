@@ -12,6 +12,7 @@ var programs = map[string]func(){
 	"accept":    blockingAccept,
 	"read":      blockingRead,
 	"lease":     slowOpen,
+	"print":     slowPrint,
 	"leases":    slowOpensAndAnotherUser,
 	"linger":    lingeringClose,
 	"semaphore": unmodelledWait,
@@ -21,13 +22,14 @@ var programs = map[string]func(){
 	"pull":      deadlockInPull,
 	"children":  childrenWithPdeathsig,
 
-	"mlockall":   lockMemory,
-	"reopen":     reopen,
-	"files":      manyFiles,
-	"goroutines": manyGoroutines,
-	"limit":      withinLimit,
-	"pool":       fixedPool,
-	"parent":     largeParent,
+	"mlockall":     lockMemory,
+	"reopen":       reopen,
+	"files":        manyFiles,
+	"goroutines":   manyGoroutines,
+	"limit":        withinLimit,
+	"pool":         fixedPool,
+	"parent":       largeParent,
+	"spreadparent": largeParentOnAllCores,
 }
 
 func main() {

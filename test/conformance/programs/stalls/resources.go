@@ -167,33 +167,51 @@ func fixedPool() {
 	}
 }
 
-// largeParent starts children until it is killed. After a fork that copies page tables, the next write to
-// each page would fault.
+// A largeHeap shows whether a child was given a copy of the page tables: the next write to each page then faults.
+type largeHeap []byte
+
+func newLargeHeap() largeHeap {
+	heap := make(largeHeap, 48<<20)
+	heap.writesFault()
+	return heap
+}
+
+func (heap largeHeap) writesFault() bool {
+	var before, after syscall.Rusage
+	Check(syscall.Getrusage(syscall.RUSAGE_SELF, &before))
+	for at := 0; at < len(heap); at += 4096 {
+		heap[at]++
+	}
+	Check(syscall.Getrusage(syscall.RUSAGE_SELF, &after))
+	return after.Minflt-before.Minflt > 1000
+}
+
+func startChildren() {
+	// These descriptors are out of order, so the child must move them, and notes that in a list.
+	echo := exec.Command("sh", "-c", "echo $$")
+	echo.ExtraFiles = []*os.File{os.Stderr, os.Stdin, os.Stdout, os.Stdin, os.Stdin}
+	fmt.Printf("%s", Must(echo.Output()))
+	Assert(exec.Command("./no-such-program").Run() != nil, "a missing program ran")
+}
+
+// largeParent starts children until it is killed.
 func largeParent() {
-	heap := make([]byte, 48<<20)
-	faultsOfWrites := func() int64 {
-		var before, after syscall.Rusage
-		Check(syscall.Getrusage(syscall.RUSAGE_SELF, &before))
-		for at := 0; at < len(heap); at += 4096 {
-			heap[at]++
-		}
-		Check(syscall.Getrusage(syscall.RUSAGE_SELF, &after))
-		return after.Minflt - before.Minflt
-	}
-	startChildren := func() {
-		// These descriptors are out of order, so the child must move them, and notes that in a list.
-		echo := exec.Command("sh", "-c", "echo $$")
-		echo.ExtraFiles = []*os.File{os.Stderr, os.Stdin, os.Stdout, os.Stdin, os.Stdin}
-		fmt.Printf("%s", Must(echo.Output()))
-		Assert(exec.Command("./no-such-program").Run() != nil, "a missing program ran")
-	}
-	// A checkpoint also makes writes fault, but not in every round.
-	faultsOfWrites()
-	for copied := true; copied; copied = faultsOfWrites() > 1000 {
+	heap := newLargeHeap()
+	for copied := true; copied; copied = heap.writesFault() { // a checkpoint also makes writes fault, but not in every round
 		startChildren()
 	}
 	for fmt.Println("running"); ; time.Sleep(20 * time.Millisecond) {
 		startChildren()
 		runtime.KeepAlive(heap)
 	}
+}
+
+func largeParentOnAllCores() {
+	heap := newLargeHeap()
+	for runtime.GOMAXPROCS(0) == 1 {
+		time.Sleep(time.Millisecond)
+	}
+	heap.writesFault()
+	startChildren()
+	Assert(!heap.writesFault(), "the child was given a copy of the page tables")
 }
