@@ -7,9 +7,16 @@ type Relay struct {
 	// it is being made.
 	Phase  uint64
 	SP, BP uintptr // of the thread that has left the stack
-	// Return is 1 when the process's first thread may continue from SP and BP.
+	// Return is what the process's first thread is to do once its call has ended, or 0 to wait.
 	Return uint64
+	job    uintptr
 }
+
+// The values of Return.
+const (
+	relayResume = 1 + iota // continue from SP and BP
+	relayCall              // make the job's call, and wait again
+)
 
 // An Afterwards says what a thread does once it no longer has the driver's stack.
 type Afterwards uintptr
@@ -32,6 +39,16 @@ func (r *Relay) TakeOver(tls uintptr) { takeOver(r, tls) }
 
 // HandBack returns on the thread that is waiting with AwaitReturn. This one does as then says.
 func (r *Relay) HandBack(then Afterwards) { handBack(r, then) }
+
+// CallOnFirst has the thread that is waiting with AwaitReturn make j's call, and waits for that.
+func (r *Relay) CallOnFirst(j *Job) {
+	r.job = Addr(j)
+	Swap(&r.Return, 0, relayCall)
+	Wake(&r.Return)
+	for Load(&r.Return) != 0 {
+		Sleep(10)
+	}
+}
 
 //go:noescape
 func runRelayed(r *Relay, j *Job, then Afterwards) bool

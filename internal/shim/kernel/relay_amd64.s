@@ -53,7 +53,7 @@ TEXT ·handBack(SB),NOSPLIT|NOFRAME,$0-16
 	MOVQ	then+8(FP), R13
 	MOVQ	SP, Relay_SP(R12)
 	MOVQ	BP, Relay_BP(R12)
-	MOVQ	$1, Relay_Return(R12)
+	MOVQ	$const_relayResume, Relay_Return(R12)
 	MOVL	$const_SysFutex, AX
 	LEAQ	Relay_Return(R12), DI
 	MOVL	$const_FutexWake, SI
@@ -70,14 +70,27 @@ TEXT afterwards<>(SB),NOSPLIT|NOFRAME,$0
 	TESTQ	R13, R13
 	JLT	resume
 await:
-	CMPQ	Relay_Return(R12), $0
-	JNE	returned
+	CMPQ	Relay_Return(R12), $const_relayResume
+	JEQ	returned
+	JGT	call
 	MOVL	$const_SysFutex, AX
 	LEAQ	Relay_Return(R12), DI
 	MOVL	$const_FutexWait, SI
 	XORL	DX, DX
 	XORL	R10, R10
 	SYSCALL
+	JMP	await
+call:
+	MOVQ	Relay_job(R12), BX
+	MOVQ	Job_Nr(BX), AX
+	MOVQ	Job_Args+0(BX), DI
+	MOVQ	Job_Args+8(BX), SI
+	MOVQ	Job_Args+16(BX), DX
+	MOVQ	Job_Args+24(BX), R10
+	MOVQ	Job_Args+32(BX), R8
+	MOVQ	Job_Args+40(BX), R9
+	SYSCALL
+	MOVQ	$0, Relay_Return(R12)
 	JMP	await
 returned:
 	MOVQ	$0, Relay_Return(R12)

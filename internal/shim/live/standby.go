@@ -146,19 +146,22 @@ func standBy() {
 	}
 }
 
-// handBack continues on the process's first thread, if that is away and its call has returned.
+// handBack acts once the process's first thread is back from its call. That thread repeats the changes
+// of identity that it has missed, and takes its place again unless Go is running on other threads too.
 func (d *driver) handBack() {
 	s := &d.standby
-	if !s.away || s.forGood || d.outgrown || s.awayJob >= 0 && kernel.Load(&workerAt(s.awayJob).job.State) != kernel.JobDone {
+	if !s.away || s.forGood || s.awayJob >= 0 && kernel.Load(&workerAt(s.awayJob).job.State) != kernel.JobDone {
 		return
 	}
-	s.relay.HandBack(s.afterwards())
-	s.away, s.isParent = false, false
 	for _, n := range s.changes[:s.missed] {
-		workerAt(n).stage.Run()
+		s.relay.CallOnFirst(&workerAt(n).job)
 		d.workers.state[n].busy = false
 	}
 	s.missed = 0
+	if !d.outgrown {
+		s.relay.HandBack(s.afterwards())
+		s.away, s.isParent = false, false
+	}
 }
 
 // changedIdentity follows a call that has changed the rights of the thread that runs Go. Linux keeps
