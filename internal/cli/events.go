@@ -22,8 +22,10 @@ func eventsCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "events WINDOW",
 		Short: "List a window's events in the stored order, which respects causes",
-		Long: `List a window's events, its run-up included, in the stored order. If one event happened before
-another, it is listed first, whatever the hosts' clocks said.
+		Long: `List a window's events, its run-up included, in the stored order. If recorded messages lead from
+one event to another, it is listed first, whatever the hosts' clocks said. A cause that passed outside
+the record, as through a client or a database, is placed by the clocks alone. An event that may be
+listed before such a cause has ~ after its time, and order_uncertain in JSON.
 
 What a process printed is not stored. To show it, the process is replayed.`,
 		Args: cobra.ExactArgs(1),
@@ -47,8 +49,10 @@ What a process printed is not stored. To show it, the process is replayed.`,
 
 			out := bufio.NewWriter(a.stdout)
 			lines := json.NewEncoder(out)
+			var note orderNote
+			defer note.print(a)
 			err = in.Events(cmd.Context(), q, func(e inspect.Event) error {
-				if a.json {
+				if note.see(&e); a.json {
 					return lines.Encode(e)
 				}
 				_, err := fmt.Fprintln(out, showEvent(e))

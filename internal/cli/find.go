@@ -33,9 +33,12 @@ TEXT may also be one of the services' own trace ids, as OpenTelemetry writes the
 				return err
 			}
 			out, found := bufio.NewWriter(a.stdout), 0
+			var note orderNote
+			defer note.print(a)
 			lines := json.NewEncoder(out)
 			err = in.Find(cmd.Context(), q, func(some []inspect.Message) error {
 				for _, m := range some {
+					note.see(&m.Event)
 					if found++; !a.json {
 						printMessage(out, m, q.Text)
 					} else if err := lines.Encode(m); err != nil {

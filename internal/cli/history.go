@@ -24,7 +24,7 @@ func historyCommand(a *app) *cobra.Command {
 		Use:   "history (TEXT --around T -o W | WINDOW TEXT [--around T])",
 		Short: "Tell what became of something, given its id and roughly when",
 		Long: `History lists the messages and outputs that hold TEXT, with the other ends of those messages and
-their requests and replies, in an order that respects causes. It comes from a verified replay.
+their requests and replies, in the order of "reprise events". It comes from a verified replay.
 
 With -o it begins with no window. It pulls the epoch nearest to T, and searches that. If TEXT is not
 there, or is close to one end, it pulls and searches another epoch, and so on, right up to any
@@ -93,7 +93,10 @@ func (a *app) printHistory(h *inspect.History, err error) error {
 	}
 	out := bufio.NewWriter(a.stdout)
 	holding := 0
+	var note orderNote
+	defer note.print(a)
 	for _, m := range h.Events {
+		note.see(&m.Event)
 		if printMessage(out, m, h.Text); !m.Linking {
 			holding++
 		}

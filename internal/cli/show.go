@@ -82,7 +82,22 @@ func showEvent(e inspect.Event) string {
 	if e.Unconfirmed {
 		gist = append(gist, "[killed or stopped just then: perhaps never written]")
 	}
-	return strings.TrimSpace(fmt.Sprintf("%s  %-32v %-10s %s", e.Time.Format("15:04:05.000000"), e.ID, e.Kind, printable(strings.Join(gist, " "))))
+	mark := " "
+	if e.OrderUncertain {
+		mark = "~"
+	}
+	return strings.TrimSpace(fmt.Sprintf("%s%s %-32v %-10s %s", e.Time.Format("15:04:05.000000"), mark, e.ID, e.Kind, printable(strings.Join(gist, " "))))
+}
+
+// An orderNote explains the mark that showEvent puts on an event whose order is uncertain.
+type orderNote struct{ needed bool }
+
+func (n *orderNote) see(e *inspect.Event) { n.needed = n.needed || e.OrderUncertain }
+
+func (n *orderNote) print(a *app) {
+	if n.needed && !a.json {
+		fmt.Fprintf(a.stderr, "~ A cause that passed outside the record, as through a client or a database, may be listed up to %v later. `reprise why` tells.\n", inspect.DefaultUncertainty)
+	}
 }
 
 // printMessage writes an event, the part of its body around some text, and its links.

@@ -101,6 +101,14 @@ func method(l *inspect.Line) string {
 	return *l.Method
 }
 
+// order is "uncertain" for an event that may be stamped before one of its causes.
+func order(l *inspect.Line) string {
+	if l.OrderUncertain {
+		return "uncertain"
+	}
+	return ""
+}
+
 // title names an event in a viewer.
 func title(l *inspect.Line) string {
 	return strings.TrimSpace(string(l.Kind) + " " + method(l))

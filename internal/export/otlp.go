@@ -165,7 +165,7 @@ func (t *tracer) span(first, reply line) {
 		return
 	}
 	s := span{Name: title(first.Line), Kind: kindOf(first), Start: first.Time.UnixNano(), End: first.Time.UnixNano()}
-	s.Attributes = attributes("reprise.event", first.ID.String(), "peer.service", first.Peer, "reprise.detail", first.Detail, "reprise.body", first.body)
+	s.Attributes = attributes("reprise.event", first.ID.String(), "peer.service", first.Peer, "reprise.detail", first.Detail, "reprise.order", order(first.Line), "reprise.body", first.body)
 	isCall := s.Kind == serverSpan || s.Kind == clientSpan
 	switch {
 	case reply.Line != nil:

@@ -21,6 +21,7 @@ type row struct {
 	Peer      string `parquet:"peer,dict,optional"`
 	Method    string `parquet:"method,dict,optional"`
 	Reply     bool   `parquet:"reply"`
+	Uncertain bool   `parquet:"order_uncertain"`
 	Flow      uint64 `parquet:"flow,optional"`
 	Call      uint64 `parquet:"call,optional"`
 	TraceID   string `parquet:"trace_id,optional"`
@@ -46,7 +47,7 @@ func (t table) add(l line) error {
 	_, err := t.Write([]row{{
 		ID: l.ID.String(), Time: l.Time.UnixMicro(), WallTime: l.Wall.UnixMicro(), ProcessID: uint64(p.ID), Number: l.ID.Seq,
 		Cluster: p.Cluster, Host: p.Host, Service: p.Service, Process: p.Name,
-		Kind: string(l.Kind), Peer: l.Peer, Method: method(l.Line), Reply: l.Reply,
+		Kind: string(l.Kind), Peer: l.Peer, Method: method(l.Line), Reply: l.Reply, Uncertain: l.OrderUncertain,
 		Flow: l.Flow, Call: l.Call, TraceID: id, Detail: l.Detail, Body: l.body,
 	}})
 	return err

@@ -23,41 +23,52 @@ func (t *Tally) Add(r *abi.Record) {
 // Outside reports whether an event may tell the outside something, and whether it may learn
 // something from there.
 //
-// Processes can signal to each other past the tags, too. A log holds no paths and no flags, so
-// every file is taken to be shared, and every open to create one.
+// Processes can signal to each other past the tags, too: by files, locks, ports, output, and the opening
+// and closing of connections. A log holds no paths and no flags, so every file is taken to be shared, and
+// a system call does both unless it is listed here.
 func Outside(r *abi.Record) (leaves, returns bool) {
-	const eagain = 11
-	switch {
-	case r.Flags&abi.Tagged != 0:
+	const eagain, flock, fcntl = 11, 73, 72
+	tagged := r.Flags&abi.Tagged != 0
+	switch r.Kind {
+	case abi.Write:
 		// A datagram to another machine names no reader, and may have gone to an outside one.
-		return r.Kind == abi.Write && r.Conn == 0 && r.Peer == 0, false
-	case (r.Op == 3 || r.Op == 48) && r.Conn != 0: // a close or a shutdown: the peer's end of stream does not name it
+		return !tagged || r.Conn == 0 && r.Peer == 0, false
+	case abi.Read:
+		return false, !tagged
+	case abi.Output:
 		return true, false
-	case r.Kind != abi.Syscall && r.Kind != abi.Pending || r.Result == -eagain:
-		return r.Kind == abi.Write, r.Kind == abi.Read || r.Kind == abi.Signal
+	case abi.Signal:
+		return false, true
+	case abi.Syscall, abi.Pending, abi.Fault:
+	default:
+		return false, false
+	}
+	if r.Op >= abi.OpClock || r.Result == -eagain && r.Op != flock && r.Op != fcntl {
+		return false, false
 	}
 	switch r.Op { // as Linux numbers them on amd64; a pure package may not import their names
-	case 1, 20, 18, 296, 328, // write, writev, pwrite64, pwritev, pwritev2
-		76, 77, 285, 26, // truncate, ftruncate, fallocate, msync
+	case 1, 20, 18, 296, 328, 44, 46, // write, writev, pwrite64, pwritev, pwritev2, sendto, sendmsg
+		76, 77, 285, 26, 74, 75, // truncate, ftruncate, fallocate, msync, fsync, fdatasync
 		90, 91, 268, 452, // chmod, fchmod, fchmodat, fchmodat2
 		92, 93, 94, 260, // chown, fchown, lchown, fchownat
 		132, 235, 261, 280, // utime, utimes, futimesat, utimensat
 		188, 189, 190, 197, 198, 199, // setxattr and removexattr, in three forms each
+		3, 436, 48, 33, 292, // close, close_range, shutdown, dup2, dup3
 		62, 234, 424: // kill, tgkill, pidfd_send_signal
-		return true, false
-	case 0, 19, 17, 295, 327, 8, 9, // read, readv, pread64, preadv, preadv2, lseek, mmap
+		return true, r.Result < 0 // a failure tells that the peer, or the file, is gone
+	case 0, 19, 17, 295, 327, 45, 47, 8, 9, // read, readv, pread64, preadv, preadv2, recvfrom, recvmsg, lseek, mmap
 		4, 6, 5, 262, 332, // stat, lstat, fstat, newfstatat, statx
 		21, 269, 439, // access, faccessat, faccessat2
 		78, 217, 89, 267, // getdents, getdents64, readlink, readlinkat
 		191, 192, 193, 194, 195, 196, // getxattr and listxattr, in three forms each
-		61, 247: // wait4, waitid
+		55, 61, 247: // getsockopt, wait4, waitid
 		return false, true
-	case 2, 257, 437, 73, // open, openat, openat2, flock
-		83, 258, 133, 259, // mkdir, mkdirat, mknod, mknodat
-		84, 87, 263, 82, 264, 316, // rmdir, unlink, unlinkat, rename, renameat, renameat2
-		86, 265, 88, 266, // link, linkat, symlink, symlinkat
-		40, 275, 326, 56, 435: // sendfile, splice, copy_file_range, clone, clone3
-		return true, true
+	case 39, 186, 102, 104, 107, 108, 115, 63, 79, // getpid, gettid, getuid, getgid, geteuid, getegid, getgroups, uname, getcwd
+		318, 96, 201, 228, 229, 35, 230, 24, // getrandom, gettimeofday, time, clock_gettime, clock_getres, nanosleep, clock_nanosleep, sched_yield
+		10, 11, 25, 28, 13, 14, 131, // mprotect, munmap, mremap, madvise, rt_sigaction, rt_sigprocmask, sigaltstack
+		97, 160, 302, 98, 100, 204, 95, // getrlimit, setrlimit, prlimit64, getrusage, times, sched_getaffinity, umask
+		41, 53, 54, 51, 32, 22, 293, 290, 291, 233: // socket, socketpair, setsockopt, getsockname, dup, pipe, pipe2, eventfd2, epoll_create1, epoll_ctl
+		return false, false
 	}
-	return false, false
+	return true, true
 }

@@ -29,6 +29,8 @@ type Event struct {
 	Time    time.Time      `json:"time"`             // hybrid logical time, which respects causes
 	Wall    time.Time      `json:"wall_time"`        // what the process's own clock said, which need not
 	RunUp   bool           `json:"run_up,omitempty"` // it is before the window's From
+	// OrderUncertain says, in a list, that a cause of this event may have passed outside the record and be listed later.
+	OrderUncertain bool `json:"order_uncertain,omitempty"`
 	// Unconfirmed marks a write that may never have been made, since its process was killed or stopped just then.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 
@@ -100,6 +102,7 @@ type Inspector struct {
 	audiences func() []audience
 	ends      sync.Map // for a process and a connection, the other end that had to be looked for
 	schemas   sync.Map // for each binary, a function that scans it once
+	uncertain sync.Map // for each slice of time, a function that finds its uncertainSpans once
 }
 
 // New returns an Inspector.

@@ -123,8 +123,8 @@ func speaks(r *abi.Record) bool {
 // message describes an event, with its bytes if it is one that speaks, and without its links.
 func (in *Inspector) message(s *window.Segment, r *abi.Record, said []byte) (Message, error) {
 	m := Message{Event: in.Describe(s, r)}
-	if !speaks(r) {
-		return m, nil
+	if err := in.markOrder(&m.Event); err != nil || !speaks(r) {
+		return m, err
 	}
 	body, err := in.body(s, r, said)
 	if m.Body = &body; m.Kind == Output {

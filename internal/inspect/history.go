@@ -239,6 +239,9 @@ func (t *trail) history() (*History, error) {
 			for _, id := range []*format.EventID{m.SentAt, m.DeliveredAt, m.RepliedAt, m.RequestedAt} {
 				if id != nil && !held[*id] {
 					e, err := in.Event(*id)
+					if err == nil {
+						err = in.markOrder(&e)
+					}
 					if err != nil {
 						return nil, err
 					}

@@ -1,0 +1,76 @@
+package inspect
+
+import (
+	"sort"
+	"sync"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A cause that passes outside the record carries no tag, so it can be stamped up to
+// DefaultUncertainty later than the event at which it returns. Until that much time has passed,
+// every event that follows on the return may be stored before one of its causes.
+
+// uncertainSlice is how much of a window is read at a time to find those events, in µs.
+const uncertainSlice = 4_000_000
+
+// An uncertainSpan is a process's events from number first on that are stamped before until.
+type uncertainSpan struct {
+	first uint64
+	until int64
+}
+
+type uncertainSpans map[format.ProcessID][]uncertainSpan // in order of both fields
+
+// until returns the time before which a process's event may be out of order, or 0.
+func (u uncertainSpans) until(p format.ProcessID, seq uint64) int64 {
+	spans := u[p]
+	if i := sort.Search(len(spans), func(i int) bool { return spans[i].first > seq }); i > 0 {
+		return spans[i-1].until
+	}
+	return 0
+}
+
+// markOrder sets an event's OrderUncertain.
+func (in *Inspector) markOrder(e *Event) error {
+	if len(in.Processes) == 1 {
+		return nil
+	}
+	slice := e.Record.Time / uncertainSlice
+	find, ok := in.uncertain.Load(slice)
+	if !ok {
+		find, _ = in.uncertain.LoadOrStore(slice, sync.OnceValues(func() (uncertainSpans, error) {
+			return in.findUncertain(slice*uncertainSlice, (slice+1)*uncertainSlice-1)
+		}))
+	}
+	spans, err := find.(func() (uncertainSpans, error))()
+	e.OrderUncertain = e.Record.Time < spans.until(e.Segment.Process.ID, e.Record.Seq)
+	return err
+}
+
+func (in *Inspector) findUncertain(from, through int64) (uncertainSpans, error) {
+	// Spans end on a multiple of grain, so that a busy process has few.
+	const grain = 10_000
+	uncertainty := DefaultUncertainty.Microseconds()
+	scan := Scan{
+		Window: in.Window, Processes: in.Processes,
+		Keep: func(_ *window.Segment, r *abi.Record) bool {
+			_, returns := format.Outside(r)
+			return returns || r.Kind == abi.Read
+		},
+		Skip: func(p *window.Part) bool { return p.Returns == 0 && len(p.Heard) == 0 },
+	}
+	spans := uncertainSpans{}
+	for s, r := range scan.Records(from-uncertainty-grain, through) {
+		until := (r.Time+uncertainty)/grain*grain + grain
+		if _, returns := format.Outside(r); !returns {
+			until = spans.until(format.ProcessID(r.Peer), r.Sent)
+		}
+		if p := s.Process.ID; until > max(r.Time, spans.until(p, r.Seq)) {
+			spans[p] = append(spans[p], uncertainSpan{r.Seq, until})
+		}
+	}
+	return spans, scan.Err
+}
