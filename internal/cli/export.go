@@ -56,13 +56,16 @@ Bodies hold whatever the services sent. See docs/export.md for what --mask can a
 				return fmt.Errorf("cannot write %s: %w", file, errors.Unwrap(err))
 			}
 			defer os.Remove(draft.Name())
-			o.Progress = a.replayProgress()
+			o.Progress, o.Unsearched = a.replayProgress(), new(inspect.Unsearched)
 			events, err := export.Write(cmd.Context(), draft, in, o)
 			if err = errors.Join(err, draft.Close()); err == nil {
 				err = os.Rename(draft.Name(), file)
 			}
 			if err != nil {
 				return err
+			}
+			if o.About != "" {
+				printUnsearched(a.stderr, o.Unsearched.List())
 			}
 			if a.json {
 				return a.printJSON(map[string]any{"file": file, "format": o.Format, "events": events})

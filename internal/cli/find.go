@@ -21,6 +21,8 @@ func findCommand(a *app) *cobra.Command {
 		Long: `Find replays a window, and lists each message and output that holds TEXT, in the stored order.
 Bodies are shown as the application saw them, above TLS. Protobuf is decoded by the descriptors
 in the service's own binary. Each message names its other end, and its reply or request.
+A later part of a streamed body is listed at the write or read by which it passed. Whatever could
+not be read, such as TLS on a protocol with no hooks, is named on stderr.
 TEXT may also be one of the services' own trace ids, as OpenTelemetry writes them.`,
 		Args: cobra.ExactArgs(2),
 		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
@@ -33,6 +35,7 @@ TEXT may also be one of the services' own trace ids, as OpenTelemetry writes the
 				return err
 			}
 			out, found := bufio.NewWriter(a.stdout), 0
+			q.Unsearched = new(inspect.Unsearched)
 			var note orderNote
 			defer note.print(a)
 			lines := json.NewEncoder(out)
@@ -47,6 +50,7 @@ TEXT may also be one of the services' own trace ids, as OpenTelemetry writes the
 				}
 				return out.Flush()
 			})
+			printUnsearched(a.stderr, q.Unsearched.List())
 			if err == nil && found == 0 {
 				fmt.Fprintf(a.stderr, "Nothing holds %q. If it is not a string in its message, try --decoded.\n", q.Text)
 			}

@@ -103,6 +103,7 @@ func (a *app) printHistory(h *inspect.History, err error) error {
 	}
 	fmt.Fprintf(out, "%d events hold %q, and %d more link them.\nAll from %s to %s was replayed exactly, and searched.\n",
 		holding, h.Text, len(h.Events)-holding, showTime(h.From.UnixMicro()), showTime(h.To.UnixMicro()))
+	printUnsearched(out, h.Unsearched)
 	if h.Stopped {
 		fmt.Fprintln(out, "The replay was stopped there, so the last epoch's writes were verified, and its memory was not.")
 	}

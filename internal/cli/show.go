@@ -100,16 +100,26 @@ func (n *orderNote) print(a *app) {
 	}
 }
 
+// printUnsearched names what a search or an export could not read.
+func printUnsearched(w io.Writer, unsearched []string) {
+	for _, what := range unsearched {
+		fmt.Fprintln(w, "Not searched:", what)
+	}
+}
+
 // printMessage writes an event, the part of its body around some text, and its links.
 func printMessage(w io.Writer, m inspect.Message, around string) {
 	fmt.Fprintln(w, showEvent(m.Event))
-	if m.Body != nil && m.Text == nil {
+	if m.Body != nil && (m.Text == nil || *m.Text != *m.Body && !strings.Contains(*m.Text, around)) {
 		fmt.Fprintln(w, "   ", excerpt(*m.Body, around))
 	}
+	if strings.Contains(m.Metadata, around) {
+		fmt.Fprintln(w, "   ", excerpt(m.Metadata, around))
+	}
 	var links []string
-	for i, id := range []*format.EventID{m.SentAt, m.DeliveredAt, m.RepliedAt, m.RequestedAt} {
+	for i, id := range []*format.EventID{m.SentAt, m.DeliveredAt, m.RepliedAt, m.RequestedAt, m.BegunAt, m.EndedAt} {
 		if id != nil {
-			links = append(links, fmt.Sprint([]string{"sent", "delivered", "replied", "requested"}[i], " at ", id))
+			links = append(links, fmt.Sprint([]string{"sent", "delivered", "replied", "requested", "begun", "body ended"}[i], " at ", id))
 		}
 	}
 	if links != nil {

@@ -71,7 +71,7 @@ func Compare(ctx context.Context, a, b *inspect.Inspector, progress func(done, t
 
 	var output, replies [2][]inspect.Message
 	for i, in := range []*inspect.Inspector{a, b} {
-		said, err := hear(ctx, in, b.Window, inspect.Search{From: r.Spread[0].stamp.Time, To: to, Only: func(e *abi.Record) bool {
+		said, err := hear(ctx, in, b.Window, inspect.Search{From: r.Spread[0].stamp.Time, To: to, WholeBodies: true, Only: func(e *abi.Record) bool {
 			return e.Kind == abi.Output || toOutside(e)
 		}, Progress: func(done, total uint64) {
 			if progress != nil {

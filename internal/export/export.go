@@ -3,6 +3,7 @@ package export
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -26,8 +27,8 @@ type Options struct {
 // A line is one event on its way out.
 type line struct {
 	*inspect.Line
-	body   string // masked
-	wanted bool
+	body, metadata string // masked
+	wanted         bool
 }
 
 // An encoder writes one format. It hears the lines that are not wanted too, which may complete one that is.
@@ -57,9 +58,14 @@ func Write(ctx context.Context, w io.Writer, in *inspect.Inspector, o Options) (
 	e := formats[o.Format](out, source{window: in.Hash.String(), caveat: caveat(in), about: o.About})
 	hide := newMasker(mask.New(o.Mask), e.add)
 	o.EarlierOutput = len(o.Mask) > 0
+	holds := func(*inspect.Event) bool { return true }
+	if o.About != "" {
+		if holds, err = about(ctx, in, &o); err != nil {
+			return 0, err
+		}
+	}
 	err = in.Transcribe(ctx, o.Transcript, func(l *inspect.Line) error {
-		id, _ := trace(l)
-		next := line{Line: l, wanted: o.About == "" || o.About == id || l.Body != nil && strings.Contains(*l.Body, o.About)}
+		next := line{Line: l, wanted: holds(&l.Event)}
 		if next.wanted = next.wanted && !l.Earlier; next.wanted {
 			events++
 		}
@@ -67,7 +73,7 @@ func Write(ctx context.Context, w io.Writer, in *inspect.Inspector, o Options) (
 			l.Detail = "its process was killed or stopped just then, so this may never have been written"
 		}
 		if l.Body != nil && !o.NoBodies {
-			next.body = *l.Body
+			next.body, next.metadata = *l.Body, l.Metadata
 		}
 		return hide.add(next)
 	})
@@ -81,6 +87,16 @@ func Write(ctx context.Context, w io.Writer, in *inspect.Inspector, o Options) (
 		err = out.Flush()
 	}
 	return events, err
+}
+
+// about searches as `reprise find --decoded` does, in a replay of its own. It leaves o the second half of the progress.
+func about(ctx context.Context, in *inspect.Inspector, o *Options) (func(*inspect.Event) bool, error) {
+	q := inspect.Search{Text: o.About, Processes: o.Processes, From: cmp.Or(o.From, in.From), To: cmp.Or(o.To, in.To), Decoded: true}
+	if progress := o.Progress; progress != nil {
+		q.Progress = func(done, total uint64) { progress(done, 2*total) }
+		o.Progress = func(done, total uint64) { progress(total+done, 2*total) }
+	}
+	return in.Holding(ctx, q)
 }
 
 func caveat(in *inspect.Inspector) string {

@@ -55,6 +55,8 @@ func (m *masker) add(l line) error {
 	}
 	l.Traceparent = m.mask.Text(l.Traceparent)
 
+	l.metadata = m.metadata(l.metadata)
+
 	key := descriptor{l.Segment, l.Record.FD, l.Kind}
 	switch {
 	case l.body == "":
@@ -83,6 +85,20 @@ func (m *masker) add(l line) error {
 		l.body = m.mask.Body(l.body)
 	}
 	return m.next(l)
+}
+
+// metadata masks lines of "name: value". A binary value has no names to go by, so it is withheld.
+func (m *masker) metadata(lines string) (masked string) {
+	for line := range strings.Lines(lines) {
+		line = strings.TrimSuffix(line, "\n")
+		if name, value, ok := strings.Cut(line, ": "); !ok {
+			line = mask.Withheld(line)
+		} else if strings.HasSuffix(name, "-bin") {
+			line = name + ": " + mask.Withheld(value)
+		}
+		masked += m.mask.Field(line) + "\n"
+	}
+	return masked
 }
 
 // finish masks the writes that were held, each segment's in the state that the one before it left.

@@ -112,7 +112,7 @@ func (t *tracer) add(l line) error {
 	switch kind := kindOf(l); {
 	case kind == serverSpan, kind == clientSpan:
 		t.pair(l, l.Segment, func(l line) { t.strays = append(t.strays, l) })
-	case kind != internalSpan, t.about != "": // with no trace to join, an output says nothing here
+	case kind != internalSpan, l.Kind == inspect.More, t.about != "": // with no trace to join, an output says nothing here
 		t.span(l, line{})
 	}
 	return t.lastErr
@@ -165,12 +165,12 @@ func (t *tracer) span(first, reply line) {
 		return
 	}
 	s := span{Name: title(first.Line), Kind: kindOf(first), Start: first.Time.UnixNano(), End: first.Time.UnixNano()}
-	s.Attributes = attributes("reprise.event", first.ID.String(), "peer.service", first.Peer, "reprise.detail", first.Detail, "reprise.order", order(first.Line), "reprise.body", first.body)
+	s.Attributes = attributes("reprise.event", first.ID.String(), "peer.service", first.Peer, "reprise.detail", first.Detail, "reprise.order", order(first.Line), "reprise.body", first.body, "reprise.metadata", first.metadata)
 	isCall := s.Kind == serverSpan || s.Kind == clientSpan
 	switch {
 	case reply.Line != nil:
 		s.Name, s.End = method(first.Line), reply.Time.UnixNano()
-		s.Attributes = append(s.Attributes, attributes("reprise.reply.event", reply.ID.String(), "reprise.reply.body", reply.body)...)
+		s.Attributes = append(s.Attributes, attributes("reprise.reply.event", reply.ID.String(), "reprise.reply.body", reply.body, "reprise.reply.metadata", reply.metadata)...)
 	case isCall:
 		s.Attributes = append(s.Attributes, attributes("reprise.unpaired", "what was exported holds no request or reply to go with this")...)
 	}

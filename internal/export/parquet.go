@@ -27,6 +27,7 @@ type row struct {
 	TraceID   string `parquet:"trace_id,optional"`
 	Detail    string `parquet:"detail,optional"`
 	Body      string `parquet:"body,optional"`
+	Metadata  string `parquet:"metadata,optional"`
 }
 
 type table struct{ *parquet.GenericWriter[row] }
@@ -48,7 +49,7 @@ func (t table) add(l line) error {
 		ID: l.ID.String(), Time: l.Time.UnixMicro(), WallTime: l.Wall.UnixMicro(), ProcessID: uint64(p.ID), Number: l.ID.Seq,
 		Cluster: p.Cluster, Host: p.Host, Service: p.Service, Process: p.Name,
 		Kind: string(l.Kind), Peer: l.Peer, Method: method(l.Line), Reply: l.Reply, Uncertain: l.OrderUncertain,
-		Flow: l.Flow, Call: l.Call, TraceID: id, Detail: l.Detail, Body: l.body,
+		Flow: l.Flow, Call: l.Call, TraceID: id, Detail: l.Detail, Body: l.body, Metadata: l.metadata,
 	}})
 	return err
 }

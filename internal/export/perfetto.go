@@ -70,7 +70,7 @@ func (t *timeline) add(l line) error {
 	if l.Flow != 0 {
 		event = protowire.AppendFixed64(protowire.AppendTag(event, eventFlow, protowire.Fixed64Type), l.Flow)
 	}
-	for _, a := range [][2]string{{"event", l.ID.String()}, {"peer", l.Peer}, {"detail", l.Detail}, {"order", order(l.Line)}, {"traceparent", l.Traceparent}, {"body", l.body}} {
+	for _, a := range [][2]string{{"event", l.ID.String()}, {"peer", l.Peer}, {"detail", l.Detail}, {"order", order(l.Line)}, {"traceparent", l.Traceparent}, {"body", l.body}, {"metadata", l.metadata}} {
 		if a[1] != "" {
 			event = event.message(eventAnnotation, fields{}.text(annotationName, a[0]).text(annotationValue, a[1]))
 		}

@@ -31,8 +31,8 @@ func Outside(r *abi.Record) (leaves, returns bool) {
 	tagged := r.Flags&abi.Tagged != 0
 	switch r.Kind {
 	case abi.Write:
-		// A datagram to another machine names no reader, and may have gone to an outside one.
-		return !tagged || r.Conn == 0 && r.Peer == 0, false
+		// Until it names its reader, it may have gone to an outside one.
+		return !tagged || r.Peer == 0, false
 	case abi.Read:
 		return false, !tagged
 	case abi.Output:

@@ -4,8 +4,23 @@ import (
 	"context"
 	"fmt"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/window"
 )
+
+// Holding returns a function that tells whether Find would list an event.
+func (in *Inspector) Holding(ctx context.Context, q Search) (func(*Event) bool, error) {
+	type key struct {
+		id     format.EventID
+		stream uint64 // one write can carry parts of several bodies
+	}
+	found, err := in.FindIn(ctx, in.Window, q)
+	holding := map[key]bool{}
+	for i := range found {
+		holding[key{found[i].ID, found[i].Record.Stream}] = true
+	}
+	return func(e *Event) bool { return holding[key{e.ID, e.Record.Stream}] }, err
+}
 
 // FindIn is Find without the links. It replays only an excerpt: a window that has some of this
 // one's events, under the same numbers. That may be this window itself.
@@ -22,7 +37,7 @@ func (in *Inspector) FindIn(ctx context.Context, excerpt *window.Window, q Searc
 			}
 		}
 	}
-	found, err := other.newFinder(q, segments).listen(ctx)
+	found, err := other.newFinder(q, segments, new(seams)).listen(ctx)
 	if err != nil {
 		return nil, err
 	}

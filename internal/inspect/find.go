@@ -1,7 +1,6 @@
 package inspect
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -21,6 +20,10 @@ type Search struct {
 	Decoded bool
 	// Only, if set, chooses the events to look in.
 	Only func(*abi.Record) bool
+	// WholeBodies adds each later part of a body to the first that is found in its segment, and does not list it.
+	WholeBodies bool
+	// Unsearched, if set, counts what could not be read.
+	Unsearched *Unsearched
 	// Most, if not 0, ends a search with ErrCrowded once one replay has found more than so many.
 	Most int
 	// Remember keeps beside the window what makes a Stepper quick in the epochs that were searched.
@@ -32,6 +35,10 @@ type Search struct {
 type Message struct {
 	Event
 	Body *string `json:"body,omitempty"`
+	// Metadata is gRPC's, or an HTTP trailer, in lines of "name: value".
+	Metadata string `json:"metadata,omitempty"`
+	// Part marks a later part of a message's body. Its event is the write or the read by which it passed.
+	Part bool `json:"part,omitempty"`
 	// Traceparent is the W3C trace context that the services themselves gave an RPC, if any.
 	Traceparent string `json:"traceparent,omitempty"`
 	// Linking marks, in a History, a message that does not hold the text.
@@ -47,10 +54,11 @@ func (in *Inspector) Find(ctx context.Context, q Search, each func([]Message) er
 		return err
 	}
 	var waiting []*utterance
-	listed := map[causal.ID]bool{} // a long body may be found again in a later round
+	var seams seams
+	listed := map[utteranceID]bool{}
 	for _, r := range in.rounds(choose, q.Progress) {
 		q.Progress = r.progress
-		found, err := in.newFinder(q, r.segments).listen(ctx)
+		found, err := in.newFinder(q, r.segments, &seams).listen(ctx)
 		if err != nil {
 			return err
 		}
@@ -58,12 +66,12 @@ func (in *Inspector) Find(ctx context.Context, q Search, each func([]Message) er
 		for _, u := range append(waiting, found...) {
 			if u.record.Time >= r.next {
 				later = append(later, u)
-			} else if !listed[u.stamp().ID] {
+			} else if !listed[u.id()] {
 				ready = append(ready, u)
 			}
 		}
 		for _, u := range ready {
-			listed[u.stamp().ID] = true
+			listed[u.id()] = true
 		}
 		messages, err := in.messages(ready)
 		if waiting = later; err == nil {
@@ -76,10 +84,8 @@ func (in *Inspector) Find(ctx context.Context, q Search, each func([]Message) er
 	return nil
 }
 
-func (u *utterance) stamp() causal.Stamp { return stamp(u.segment, &u.record) }
-
-// messages puts what was found in order, with its links. One that was found twice, as when it ran
-// on through several epochs, is listed once.
+// messages puts what was found in order, with its links. An event that was found twice, as
+// in two pieces of a very long body, is listed once.
 func (in *Inspector) messages(found []*utterance) ([]Message, error) {
 	messages, err := in.unlinked(found)
 	if err != nil {
@@ -89,14 +95,22 @@ func (in *Inspector) messages(found []*utterance) ([]Message, error) {
 }
 
 func (in *Inspector) unlinked(found []*utterance) (messages []Message, err error) {
-	order := func(a, b *utterance) int { return causal.Compare(a.stamp(), b.stamp()) }
-	slices.SortFunc(found, func(a, b *utterance) int { return cmp.Or(order(a, b), bytes.Compare(b.said, a.said)) })
+	order := func(a, b *utterance) int {
+		return cmp.Or(causal.Compare(a.stamp(), b.stamp()), cmp.Compare(a.head, b.head))
+	}
+	// Of two with one event, that which holds the text comes first.
+	rank := func(u *utterance) int {
+		if u.linking {
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(found, func(a, b *utterance) int { return cmp.Or(order(a, b), rank(a)-rank(b)) })
 	for _, u := range slices.CompactFunc(found, func(a, b *utterance) bool { return order(a, b) == 0 }) {
-		m, err := in.message(u.segment, &u.record, u.said)
+		m, err := in.utter(u)
 		if err != nil {
 			return nil, err
 		}
-		m.Traceparent, m.Linking = u.trace, u.linking
 		messages = append(messages, m)
 	}
 	return messages, nil
@@ -105,10 +119,13 @@ func (in *Inspector) unlinked(found []*utterance) (messages []Message, err error
 func (in *Inspector) addLinks(messages []Message) error {
 	events := make([]Event, len(messages))
 	for i := range messages {
-		events[i] = messages[i].Event
+		if !messages[i].Part { // the two ends of a stream cut it in different places
+			events[i] = messages[i].Event
+		}
 	}
 	links, err := in.Link(events)
 	for i := range links {
+		links[i].BegunAt, links[i].EndedAt = messages[i].BegunAt, messages[i].EndedAt
 		messages[i].Links = links[i]
 	}
 	return err
@@ -118,6 +135,29 @@ func (in *Inspector) addLinks(messages []Message) error {
 func speaks(r *abi.Record) bool {
 	kind := KindOf(r)
 	return kind == Send || kind == Deliver || kind == Output
+}
+
+// utter describes an utterance, without the links that take a search of the logs.
+func (in *Inspector) utter(u *utterance) (Message, error) {
+	said := u.said
+	if len(u.before) > 0 {
+		said = slices.Concat([]byte("..."), u.before, said)
+	}
+	if u.part {
+		m := Message{Event: in.Describe(u.segment, &u.record), Body: new(readable(said)), Metadata: readable(u.metadata), Part: true}
+		if p := u.segment.Process; p.Segment(u.head) != nil {
+			m.BegunAt = new(p.Event(u.head))
+		}
+		return m, in.markOrder(&m.Event)
+	}
+	m, err := in.message(u.segment, &u.record, said)
+	if u.through != 0 {
+		m.EndedAt = new(u.segment.Process.Event(u.through))
+	}
+	if m.Metadata, m.Traceparent, m.Linking = readable(u.metadata), u.trace, u.linking; m.Text != nil {
+		*m.Text = string(u.said)
+	}
+	return m, err
 }
 
 // message describes an event, with its bytes if it is one that speaks, and without its links.

@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math"
 	"strings"
@@ -13,43 +14,51 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-// newFinder returns a finder for some segments.
-func (in *Inspector) newFinder(q Search, segments map[*window.Segment]bool) *finder {
+// newFinder returns a finder for some segments. Finders that share seams also find text that runs from one's segments into another's.
+func (in *Inspector) newFinder(q Search, segments map[*window.Segment]bool, seams *seams) *finder {
 	f := &finder{
 		in: in, q: q, text: []byte(q.Text), decoded: q.Decoded || strings.Trim(q.Text, "0123456789") == "",
-		recent: map[*window.Segment]*recent{},
+		searches: map[*window.Segment]*segmentSearch{}, seams: seams,
 	}
 	for s := range segments {
-		f.recent[s] = &recent{found: map[uint64]*utterance{}, asked: map[call]bool{}}
-		f.recent[s].heard.Store(s.From - 1)
+		search := &segmentSearch{asked: map[call]bool{}, bodies: map[uint64]*utterance{}, tails: tails{}}
+		search.assembler = newAssembler(s, q.Unsearched, func(u *utterance) error { return f.hear(search, u) })
+		search.heard.Store(s.From - 1)
+		f.searches[s] = search
 	}
 	return f
 }
 
 // listen replays the segments, and returns what holds the text, in no order.
 func (f *finder) listen(ctx context.Context) ([]*utterance, error) {
-	if len(f.recent) == 0 {
+	if len(f.searches) == 0 {
 		return nil, nil
 	}
 	_, err := replay.Run(ctx, f.in.Window, replay.Options{
-		Only:     func(s *window.Segment) bool { return f.recent[s] != nil },
+		Only:     func(s *window.Segment) bool { return f.searches[s] != nil },
 		Observe:  f.observe,
-		Parts:    f.part,
+		Parts:    func(s *window.Segment, of *abi.Record, part []byte) error { return f.searches[s].part(of, part) },
 		Progress: f.q.Progress,
 		Remember: f.q.Remember,
 	})
-	for _, u := range f.found {
-		u.linking = u.linking && !bytes.Contains(u.said, f.text)
+	return f.finish(err)
+}
+
+// finish returns what was found by a replay that has ended in err.
+func (f *finder) finish(err error) ([]*utterance, error) {
+	for s, search := range f.searches {
+		err = cmp.Or(err, search.finish())
+		f.seams.add(s, search.tails, search.openings)
 	}
-	return f.found, err
+	return append(f.found, f.seams.join(f.in, f.text)...), err
 }
 
 // reached returns a time through which every segment has been heard, and that of the latest event
 // that is known to hold the text, or 0.
 func (f *finder) reached() (through, latest int64) {
 	through = math.MaxInt64
-	for _, r := range f.recent {
-		through = min(through, r.heard.Load())
+	for _, search := range f.searches {
+		through = min(through, search.heard.Load())
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -58,36 +67,27 @@ func (f *finder) reached() (through, latest int64) {
 
 // A finder watches a replay for text.
 type finder struct {
-	in      *Inspector
-	q       Search
-	text    []byte
-	decoded bool
-	replies bool // keep the first reply to each request that is found
-	recent  map[*window.Segment]*recent
+	in       *Inspector
+	q        Search
+	text     []byte
+	decoded  bool
+	replies  bool // keep the first reply to each request that is found
+	searches map[*window.Segment]*segmentSearch
+	seams    *seams
 
 	mu     sync.Mutex
 	found  []*utterance
 	latest int64
 }
 
-// An utterance is an event that speaks, and as much as has been heard of what it said.
-type utterance struct {
-	segment *window.Segment
-	record  abi.Record
-	said    []byte
-	trace   string
-	found   bool
-	linking bool // it was kept as a reply, and not for its text
-}
-
-// recent is a segment's latest utterances. The body of an RPC message may come in parts, long
-// after its start and with no mark at its end, and the text may lie across two of them.
-type recent struct {
-	heard atomic.Int64 // a time through which all of it has been
-	ring  [64]*utterance
-	next  int
-	found map[uint64]*utterance // these stay, to be heard out
-	asked map[call]bool         // requests that were found, and await a reply
+// A segmentSearch is a finder's state in one segment.
+type segmentSearch struct {
+	*assembler
+	heard    atomic.Int64          // a time through which all of it has been
+	asked    map[call]bool         // requests that were found, and await a reply
+	bodies   map[uint64]*utterance // for Search.WholeBodies, by their first events
+	tails    tails
+	openings []opening
 }
 
 // A call names an RPC within one process.
@@ -101,106 +101,76 @@ func callOf(r *abi.Record) call { return call{r.FD, r.Stream >> 32} }
 // traceIDLength is that of a trace id in hexadecimal. Shorter text would match one by chance.
 const traceIDLength = 32
 
-// maxBody bounds what is kept of a body. All of it is searched.
-const maxBody = 4 << 20
-
-func (r *recent) add(s *window.Segment, record *abi.Record) *utterance {
-	r.next = (r.next + 1) % len(r.ring)
-	if u := r.ring[r.next]; u == nil || u.found {
-		r.ring[r.next] = new(utterance)
-	}
-	u := r.ring[r.next]
-	*u = utterance{segment: s, record: *record, said: u.said[:0]}
-	return u
-}
-
-func (f *finder) observe(s *window.Segment, r *abi.Record, said []byte) (err error) {
+func (f *finder) observe(s *window.Segment, r *abi.Record, said []byte) error {
 	const often = 32 // a process that says nothing must be seen to get on
-	if !speaks(r) && r.Seq%often != 0 && r.Seq != s.Last {
-		return nil
-	}
-	recent := f.recent[s]
-	if speaks(r) {
-		err = f.hear(recent, recent.add(s, r), said)
-	}
-	if recent.heard.Store(r.Time - 1); r.Seq == s.Last {
-		recent.heard.Store(math.MaxInt64)
-		clear(recent.ring[:])
+	search := f.searches[s]
+	err := search.observe(r, said, speaks(r))
+	if r.Seq == s.Last {
+		search.heard.Store(math.MaxInt64)
+	} else if r.Seq%often == 0 || speaks(r) {
+		search.heard.Store(search.through() - 1)
 	}
 	return err
 }
 
-func (f *finder) part(s *window.Segment, event uint64, part []byte) error {
-	recent := f.recent[s]
-	if event&abi.TraceOf != 0 { // it comes straight after its message
-		if u := recent.ring[recent.next]; u != nil && u.record.Seq == event&^abi.TraceOf {
-			u.trace = string(part)
-			return f.hear(recent, u, nil)
+// hear keeps an utterance if it holds the text, or the end of it.
+func (f *finder) hear(search *segmentSearch, u *utterance) error {
+	r := &u.record
+	before, continues := search.tails.extend(u, f.text)
+	if r.Time < f.q.From || r.Time > until(f.q.To) || f.q.Only != nil && !f.q.Only(r) {
+		return nil
+	}
+	if whole := search.bodies[u.head]; whole != nil {
+		if len(whole.said) < maxBody {
+			whole.said = append(whole.said, u.said...)
 		}
 		return nil
 	}
-	if u := recent.found[event]; u != nil {
-		return f.hear(recent, u, part)
-	}
-	for i := range recent.ring {
-		if u := recent.ring[(recent.next+len(recent.ring)-i)%len(recent.ring)]; u != nil && u.record.Seq == event {
-			return f.hear(recent, u, part)
-		}
-	}
-	// Its start is forgotten, or in an earlier segment, or before the window.
-	if s.Process.Segment(event) == nil {
-		return nil
-	}
-	e, err := f.in.Event(s.Process.Event(event))
+	found, err := f.holds(u)
 	if err != nil {
 		return err
 	}
-	return f.hear(recent, recent.add(e.Segment, &e.Record), append([]byte("..."), part...))
-}
-
-// hear adds to an utterance, and notes it if it now holds the text.
-func (f *finder) hear(recent *recent, u *utterance, more []byte) error {
-	if len(u.said) > maxBody {
-		if u.found {
-			return nil
-		}
-		u.said = append([]byte("..."), u.said[max(len(u.said)-len(f.text), 0):]...)
+	if !found && completes(before, u.said, f.text) {
+		found, u.before = true, before
 	}
-	from := max(len(u.said)-len(f.text), 0)
-	if u.said = append(u.said, more...); u.found {
-		return nil
+	if !found && continues && mayComplete(before, u.said, f.text) {
+		search.openings = append(search.openings, opening{u.clone(), before})
 	}
-	if r := &u.record; r.Time < f.q.From || r.Time > until(f.q.To) || f.q.Only != nil && !f.q.Only(r) {
-		return nil
-	}
-	u.found = bytes.Contains(u.said[from:], f.text) || len(f.text) == traceIDLength && strings.Contains(u.trace, string(f.text))
-	if !u.found && f.decoded && isGRPC(&u.record) {
-		body, err := f.in.body(u.segment, &u.record, u.said)
-		if err != nil {
-			return err
-		}
-		u.found = strings.Contains(body, string(f.text))
-	}
-	switch r := &u.record; {
-	case !f.replies || r.Kind != abi.Send && r.Kind != abi.Deliver:
-	case r.Flags&abi.Reply == 0 && u.found:
-		recent.asked[callOf(r)] = true
+	switch {
+	case !f.replies || u.part || r.Kind != abi.Send && r.Kind != abi.Deliver:
+	case r.Flags&abi.Reply == 0 && found:
+		search.asked[callOf(r)] = true
 	case r.Flags&abi.Reply == 0 && uint32(r.Stream) == 0: // a new call, on a descriptor that may have been used before
-		delete(recent.asked, callOf(r))
-	case r.Flags&abi.Reply != 0 && recent.asked[callOf(r)]:
-		delete(recent.asked, callOf(r))
-		u.found, u.linking = true, !u.found
+		delete(search.asked, callOf(r))
+	case r.Flags&abi.Reply != 0 && search.asked[callOf(r)]:
+		delete(search.asked, callOf(r))
+		found, u.linking = true, !found
 	}
-	if u.found {
-		recent.found[u.record.Seq] = u
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		if !u.linking {
-			f.latest = max(f.latest, u.record.Time)
-		}
-		if f.found = append(f.found, u); f.q.Most > 0 && len(f.found) > f.q.Most {
-			return ErrCrowded
-		}
+	if !found {
+		return nil
+	}
+	if u = u.clone(); f.q.WholeBodies && u.head != 0 {
+		search.bodies[u.head] = u
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !u.linking {
+		f.latest = max(f.latest, r.Time)
+	}
+	if f.found = append(f.found, u); f.q.Most > 0 && len(f.found) > f.q.Most {
+		return ErrCrowded
 	}
 	return nil
+}
+
+func (f *finder) holds(u *utterance) (bool, error) {
+	switch {
+	case bytes.Contains(u.said, f.text), bytes.Contains(u.metadata, f.text),
+		len(f.text) == traceIDLength && strings.Contains(u.trace, f.q.Text):
+		return true, nil
+	case !f.decoded || u.part || !isGRPC(&u.record):
+		return false, nil
+	}
+	body, err := f.in.body(u.segment, &u.record, u.said)
+	return strings.Contains(body, f.q.Text), err
 }

@@ -22,7 +22,9 @@ type History struct {
 	// Stopped says that the replay was ended at To, so that the memory of its last epoch was not compared.
 	Stopped bool `json:"stopped,omitempty"`
 	// Unfinished says, for each end that the text comes close to, why the search went no further.
-	Unfinished []string  `json:"unfinished,omitempty"`
+	Unfinished []string `json:"unfinished,omitempty"`
+	// Unsearched names what was sent in that time and could not be read.
+	Unsearched []string  `json:"unsearched,omitempty"`
 	Derived    string    `json:"derived,omitempty"`
 	Absent     []string  `json:"absent,omitempty"`
 	Events     []Message `json:"events"` // in the stored order
@@ -30,6 +32,7 @@ type History struct {
 
 // History searches all that q chooses.
 func (in *Inspector) History(ctx context.Context, q Search) (*History, error) {
+	q.Unsearched = new(Unsearched)
 	t := trail{Search: q}
 	if err := t.extend(ctx, Stretch{In: in}, 0); err != nil {
 		return nil, err
@@ -64,6 +67,7 @@ type Hunt struct {
 // Trace searches a wider and wider stretch, until the text is found and has stopped appearing.
 func Trace(ctx context.Context, q Search, h Hunt) (*History, error) {
 	const earlier, later = 0, 1
+	q.Unsearched = new(Unsearched)
 	t := trail{Search: q}
 	var epochs [2]int
 	var ended [2]string // why a side can be widened no more
@@ -123,6 +127,7 @@ type trail struct {
 	in       *Inspector
 	searched map[causal.ID]bool // segments, by their last events
 	found    []*utterance
+	seams    seams
 	from, to int64
 	stopped  int64 // if not 0, a replay was stopped, and had reached this time
 }
@@ -164,7 +169,7 @@ func (t *trail) extend(ctx context.Context, stretch Stretch, enough time.Duratio
 			}
 		}
 	}
-	f := in.newFinder(t.Search, fresh)
+	f := in.newFinder(t.Search, fresh, &t.seams)
 	f.replies = true
 	_, f.latest = t.span()
 	ctx, stop := context.WithCancelCause(ctx)
@@ -236,7 +241,7 @@ func (t *trail) history() (*History, error) {
 	for step, from := 0, 0; step < 2; step++ {
 		next := len(all)
 		for _, m := range all[from:next] {
-			for _, id := range []*format.EventID{m.SentAt, m.DeliveredAt, m.RepliedAt, m.RequestedAt} {
+			for _, id := range []*format.EventID{m.SentAt, m.DeliveredAt, m.RepliedAt, m.RequestedAt, m.BegunAt} {
 				if id != nil && !held[*id] {
 					e, err := in.Event(*id)
 					if err == nil {
@@ -256,7 +261,7 @@ func (t *trail) history() (*History, error) {
 	slices.SortFunc(all, func(a, b Message) int { return causal.Compare(a.Stamp(), b.Stamp()) })
 	return &History{
 		Text: t.Text, From: window.Time(t.from), To: window.Time(t.to), Stopped: t.stopped != 0, Derived: in.Derived, Absent: in.Absent,
-		Events: append([]Message{}, all...),
+		Unsearched: t.Unsearched.List(), Events: append([]Message{}, all...),
 	}, err
 }
 

@@ -20,6 +20,8 @@ type Links struct {
 	DeliveredAt *format.EventID `json:"delivered_at,omitempty"` // of a send
 	RepliedAt   *format.EventID `json:"replied_at,omitempty"`   // of a request: the first reply, in the same process
 	RequestedAt *format.EventID `json:"requested_at,omitempty"` // of a reply: the first request, in the same process
+	BegunAt     *format.EventID `json:"begun_at,omitempty"`     // of a later part of a body: its message, in the same process
+	EndedAt     *format.EventID `json:"ended_at,omitempty"`     // of a message whose body took some time: the last event before its end
 }
 
 // reach is how far from a message its links are sought.
@@ -50,6 +52,13 @@ func endOf(s *window.Segment, r *abi.Record) end {
 
 var opposite = map[abi.Kind]abi.Kind{abi.Send: abi.Deliver, abi.Deliver: abi.Send, abi.Write: abi.Read, abi.Read: abi.Write}
 
+func methodOf(r *abi.Record) string {
+	if r.Kind == abi.Send || r.Kind == abi.Deliver {
+		return string(r.Data)
+	}
+	return ""
+}
+
 // Link returns the links of each event, from the logs of their processes and peers.
 func (in *Inspector) Link(events []Event) ([]Links, error) {
 	links := make([]Links, len(events))
@@ -62,10 +71,11 @@ func (in *Inspector) Link(events []Event) ([]Links, error) {
 // link seeks the links that are still nil, so far from their events.
 func (in *Inspector) link(events []Event, links []Links, within time.Duration) error {
 	type seeker struct {
-		link  **format.EventID
-		from  causal.Stamp
-		ahead bool // it wants the nearest match after from, rather than before
-		asked end  // for a reply from or to the outside: the first request of its call
+		link   **format.EventID
+		from   causal.Stamp
+		ahead  bool   // it wants the nearest match after from, rather than before
+		method string // that of the event itself, which every link must share
+		asked  end    // for a reply from or to the outside: the first request of its call
 	}
 	// A call with the outside is named by its descriptor. If it is never answered, the next
 	// connection's first call may have the same name, and that one's reply is not its own.
@@ -83,7 +93,7 @@ func (in *Inspector) link(events []Event, links []Links, within time.Duration) e
 			for _, id := range among {
 				if p := in.Process(id); p != nil && *link == nil {
 					involved[id], times = p, append(times, r.Time)
-					seekers[at] = append(seekers[at], seeker{link, e.Stamp(), ahead, asked})
+					seekers[at] = append(seekers[at], seeker{link, e.Stamp(), ahead, methodOf(r), asked})
 				}
 			}
 		}
@@ -130,7 +140,7 @@ func (in *Inspector) link(events []Event, links []Links, within time.Duration) e
 				lastAsked[at] = stamp(s, r)
 			}
 			for _, k := range seekers[at] {
-				if causal.Compare(lastAsked[k.asked], k.from) > 0 {
+				if causal.Compare(lastAsked[k.asked], k.from) > 0 || k.method != methodOf(r) {
 					continue
 				}
 				if ahead := causal.Compare(stamp(s, r), k.from) > 0; ahead == k.ahead && (!ahead || *k.link == nil) {

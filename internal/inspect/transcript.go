@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"hash/fnv"
@@ -13,7 +14,7 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-// More is the kind of a line that carries on a body, long after its message began.
+// More is the kind of a line that is a later part of a body.
 const More Kind = "more"
 
 // A Line is an event of a transcript. It has no Links, which would take a second pass; instead,
@@ -37,10 +38,9 @@ type Transcript struct {
 	Progress  func(done, total uint64)
 	// EarlierOutput adds what the replayed segments printed before From, for a reader that must know where lines begin.
 	EarlierOutput bool
+	// Unsearched, if set, counts what could not be read.
+	Unsearched *Unsearched
 }
-
-// held is how many lines of a segment wait for the rest of their bodies.
-const held = 64
 
 // Transcribe replays a window, and passes on every event of the usual kinds with what it said.
 // A segment's lines come in order, and one at a time, but segments are mixed. So memory stays small.
@@ -49,7 +49,7 @@ func (in *Inspector) Transcribe(ctx context.Context, q Transcript, each func(*Li
 	if err != nil {
 		return err
 	}
-	t := &transcriber{in: in, each: each, from: in.From, to: in.To, earlierOutput: q.EarlierOutput}
+	t := &transcriber{in: in, each: each, from: in.From, to: in.To, earlierOutput: q.EarlierOutput, unsearched: q.Unsearched}
 	if q.From != 0 {
 		t.from = q.From
 	}
@@ -62,18 +62,17 @@ func (in *Inspector) Transcribe(ctx context.Context, q Transcript, each func(*Li
 		},
 		Observe: t.observe, Parts: t.part, Progress: q.Progress,
 	})
-	for _, waiting := range t.waiting.Range {
-		if err == nil {
-			err = t.release(waiting.(*[]draft), 0)
-		}
+	for _, a := range t.assemblers.Range {
+		err = cmp.Or(err, a.(*assembler).finish())
 	}
 	return err
 }
 
 type transcriber struct {
-	in       *Inspector
-	from, to int64
-	waiting  sync.Map // for each segment, its latest *[]draft
+	in         *Inspector
+	from, to   int64
+	assemblers sync.Map // by segment
+	unsearched *Unsearched
 
 	earlierOutput bool
 
@@ -81,92 +80,46 @@ type transcriber struct {
 	each func(*Line) error
 }
 
-type draft struct {
-	segment *window.Segment
-	record  abi.Record
-	said    []byte
-	trace   string
-	more    bool
-}
-
-func (t *transcriber) drafts(s *window.Segment) *[]draft {
-	d, ok := t.waiting.Load(s)
+func (t *transcriber) assembler(s *window.Segment) *assembler {
+	a, ok := t.assemblers.Load(s)
 	if !ok {
-		d, _ = t.waiting.LoadOrStore(s, new([]draft))
+		a, _ = t.assemblers.LoadOrStore(s, newAssembler(s, t.unsearched, t.pass))
 	}
-	return d.(*[]draft)
+	return a.(*assembler)
 }
 
 func (t *transcriber) observe(s *window.Segment, r *abi.Record, said []byte) error {
-	drafts := t.drafts(s)
-	begun := r.Time >= t.from || t.earlierOutput && r.Kind == abi.Output
-	if begun && r.Time <= t.to && slices.Contains(UsualKinds, KindOf(r)) {
-		d := draft{segment: s, record: *r, said: slices.Clone(said)}
-		d.record.Data = slices.Clone(r.Data)
-		*drafts = append(*drafts, d)
-	}
-	if r.Seq == s.Last {
-		return t.release(drafts, 1)
-	}
-	return t.release(drafts, held)
+	return t.assembler(s).observe(r, said, slices.Contains(UsualKinds, KindOf(r)))
 }
 
-func (t *transcriber) part(s *window.Segment, event uint64, part []byte) error {
-	drafts, isTrace := t.drafts(s), event&abi.TraceOf != 0
-	event &^= abi.TraceOf
-	for i := len(*drafts) - 1; i >= 0; i-- {
-		switch d := &(*drafts)[i]; {
-		case d.record.Seq != event:
-		case isTrace:
-			d.trace = string(part)
-			return nil
-		case len(d.said) < maxBody:
-			d.said = append(d.said, part...)
-			return nil
-		}
-	}
-	if isTrace || s.Process.Segment(event) == nil {
+func (t *transcriber) part(s *window.Segment, of *abi.Record, part []byte) error {
+	return t.assembler(s).part(of, part)
+}
+
+func (t *transcriber) pass(u *utterance) error {
+	r := &u.record
+	if r.Time > t.to || r.Time < t.from && (!t.earlierOutput || r.Kind != abi.Output) {
 		return nil
 	}
-	e, err := t.in.Event(s.Process.Event(event))
-	if err != nil || e.Record.Time < t.from || e.Record.Time > t.to {
+	line, err := t.line(u)
+	if err != nil {
 		return err
 	}
-	*drafts = append(*drafts, draft{segment: e.Segment, record: e.Record, said: slices.Clone(part), more: true})
-	return t.release(drafts, held)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.each(line)
 }
 
-// release passes on all but the latest few drafts.
-func (t *transcriber) release(drafts *[]draft, keep int) error {
-	for len(*drafts) > keep {
-		line, err := t.line(&(*drafts)[0])
-		if err != nil {
-			return err
-		}
-		(*drafts)[0], *drafts = draft{}, (*drafts)[1:]
-		t.mu.Lock()
-		err = t.each(line)
-		t.mu.Unlock()
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (t *transcriber) line(d *draft) (l *Line, err error) {
-	l, r := new(Line), &d.record
+func (t *transcriber) line(u *utterance) (l *Line, err error) {
+	l, r := new(Line), &u.record
 	l.Earlier = r.Time < t.from
-	if d.more {
-		l.Event, l.Body = t.in.Describe(d.segment, r), new(readable(d.said))
+	if l.Message, err = t.in.utter(u); u.part {
 		l.Kind = More
-		return l, nil
 	}
-	if l.Message, err = t.in.message(d.segment, r, d.said); l.Kind != Send && l.Kind != Deliver {
+	if l.Kind != Send && l.Kind != Deliver {
 		return l, err
 	}
-	l.Traceparent = d.trace
-	e := endOf(d.segment, r)
+	e := endOf(u.segment, r)
 	if l.Peer != Outside {
 		l.Flow = mix(e.conn, e.stream, uint64(r.Flags&abi.Reply))
 	}

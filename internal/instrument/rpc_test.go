@@ -90,8 +90,10 @@ func replayMessages(t *testing.T, path string) (messages []*message) {
 			}
 			return nil
 		},
-		Parts: func(_ *window.Segment, event uint64, part []byte) error {
-			bySeq[event].body += string(part)
+		Parts: func(_ *window.Segment, of *abi.Record, part []byte) error {
+			if of.Seq&abi.MetadataOf == 0 { // like HTTP's headers, it is left out
+				bySeq[of.Seq].body += string(part)
+			}
 			return nil
 		},
 	})

@@ -219,13 +219,20 @@ var errOutOfTurn = &puppet.Failure{What: "the process spoke out of turn"}
 
 // receive takes one record from the process. It confirms every event before its own.
 func (l *lane) receive(r *abi.Record) error {
-	if r.Op == abi.OpBody && l.parts != nil {
-		return l.parts(l.segment, r.Seq, r.Data)
+	isPart, next := r.Op == abi.OpBody && l.parts != nil, r.Seq
+	if isPart {
+		next = r.Sent + 1
 	}
-	for ; l.landed < l.sent && l.steps[l.landed].Seq < r.Seq && !l.steps[l.landed].show; l.landed++ {
+	for ; l.landed < l.sent && l.steps[l.landed].Seq < next && !l.steps[l.landed].show; l.landed++ {
 		if err := l.land(&l.steps[l.landed], nil); err != nil {
 			return err
 		}
+	}
+	if isPart {
+		of := *r
+		part, rest, _ := abi.NextPiece(r.Data)
+		of.Data, _, _ = abi.NextPiece(rest)
+		return l.parts(l.segment, &of, part)
 	}
 	var s *step
 	if l.landed < l.sent && l.steps[l.landed].Seq == r.Seq {

@@ -39,9 +39,10 @@ type Options struct {
 	// Only, if set, chooses the segments to replay. Others run, unobserved, as far as those need.
 	Only    func(*window.Segment) bool
 	Observe Observer
-	// Parts, if set, hears the rest of an RPC message's body, in order and after Observe has
-	// heard its start. The event is its Send or Deliver, which may be in an earlier segment.
-	Parts func(s *window.Segment, event uint64, part []byte) error
+	// Parts, if set, hears the rest of an RPC message, in order and after Observe has heard every
+	// event before it. The record is as abi has it for a tape, but its Data is the method alone.
+	// Its Seq is that of the Send or Deliver, which may be in an earlier segment or before the window.
+	Parts func(s *window.Segment, of *abi.Record, part []byte) error
 	// Logs, if set, is a folder for the regenerated NAME.out and NAME.err. They cover the window
 	// from its From to its To and leave out the run-up, which may have gaps; so each file is one
 	// unbroken stretch of what that name's lives wrote.

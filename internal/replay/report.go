@@ -117,7 +117,7 @@ func (d *Digest) UnmarshalText(text []byte) error {
 // An outcome is what is gathered from one segment as it replays.
 type outcome struct {
 	observer Observer
-	parts    func(s *window.Segment, event uint64, part []byte) error
+	parts    func(s *window.Segment, of *abi.Record, part []byte) error
 	logging  bool
 
 	Counts
@@ -137,7 +137,7 @@ func (o *outcome) note(w *window.Window, s *window.Segment, r *abi.Record, bytes
 			o.unconfirmed.Text = string(bytes)
 		}
 	} else if o.logging && r.Kind == abi.Output && r.Time >= w.From {
-		if r.FD == 2 {
+		if r.FD == 2 || r.Offset == 2 {
 			o.stderr = append(o.stderr, bytes...)
 		} else {
 			o.stdout = append(o.stdout, bytes...)

@@ -181,7 +181,8 @@ func (t *take) note(shown *abi.Record) error {
 	case shown.Op != abi.OpBody:
 		l.bytes = slices.Clone(shown.Data)
 	case len(l.bytes) < abi.MaxData:
-		l.bytes = append(l.bytes, shown.Data...)
+		part, _, _ := abi.NextPiece(shown.Data)
+		l.bytes = append(l.bytes, part...)
 	}
 	// The process has checked this itself, but what is shown must not rest on its word.
 	if (l.Kind == abi.Write || l.Kind == abi.Output) && (puppet.Checksum(l.bytes) != l.Digest || int64(len(l.bytes)) != l.Result) {

@@ -69,13 +69,17 @@ func (m Mask) HTTP(message string) string {
 	lines := strings.Split(head, "\n")
 	lines[0] = m.target(lines[0])
 	for i, line := range lines[1:] {
-		if name, _, ok := strings.Cut(line, ": "); ok && m.isKey(name) {
-			lines[i+1] = name + ": " + Hidden
-		} else {
-			lines[i+1] = m.Text(line)
-		}
+		lines[i+1] = m.Field(line)
 	}
 	return strings.Join(lines, "\n") + "\n\n" + m.Body(body)
+}
+
+// Field masks one line of a header.
+func (m Mask) Field(line string) string {
+	if name, _, ok := strings.Cut(line, ": "); ok && m.isKey(name) {
+		return name + ": " + Hidden
+	}
+	return m.Text(line)
 }
 
 // target masks the first line of a request.

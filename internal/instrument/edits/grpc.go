@@ -14,7 +14,7 @@ const GRPCVersions = "grpc-go v1.81 to v1.85"
 // GRPC tells the port of each message that passes through grpc-go. The hooks are at the few
 // places that every kind of call goes through, which change less often than the rest.
 var GRPC = []Edit{
-	field(grpcTransport+"transport.go", "Stream", "reprise *repriseStream"),
+	field(grpcTransport+"transport.go", "Stream", "reprise *repriseStream; repriseHeaded bool"),
 	field(grpcTransport+"client_stream.go", "ClientStream", "repriseStatus *status.Status"),
 
 	field(grpcClient, "http2Client", "reprise *repriseSocket"),
@@ -22,7 +22,7 @@ var GRPC = []Edit{
 		"mark the socket before the TLS handshake"),
 	after(grpcClient, "t := &http2Client{", "reprise: reprise,",
 		"keep the socket"),
-	after(grpcClient, "s.id = hdr.streamID", "; s.reprise = t.reprise.GRPC(repriseClient, s.id, s.method); s.repriseTrace(hdr.hf)",
+	after(grpcClient, "s.id = hdr.streamID", "; s.reprise = t.reprise.GRPC(repriseClient, s.id, s.method); s.repriseBegin(hdr.hf)",
 		"begin a call"),
 	before(grpcTransport+"client_stream.go", "return s.ct.write(s, hdr, data, opts)", "s.repriseSend(hdr, data); ",
 		"send a request"),
@@ -34,12 +34,12 @@ var GRPC = []Edit{
 		"mark the socket before the TLS handshake"),
 	after(grpcServer, "t := &http2Server{", "reprise: reprise,",
 		"keep the socket"),
-	after(grpcServer, "t.activeStreams[streamID] = s", "; s.reprise = t.reprise.GRPC(repriseServer, s.id, s.method); s.repriseTrace(frame.Fields)",
+	after(grpcServer, "t.activeStreams[streamID] = s", "; s.reprise = t.reprise.GRPC(repriseServer, s.id, s.method); s.repriseBegin(frame.Fields)",
 		"begin a call"),
 	before(grpcTransport+"server_stream.go", "return s.st.write(s, hdr, data, opts)", "s.repriseSend(hdr, data); ",
 		"send a reply"),
 	before(grpcServer, "t.finishStream(s, rst, http2.ErrCodeNo, trailingHeader, true)",
-		"s.reprise.SendStatus(st.Code().String(), st.Message()); ",
+		"s.repriseSendStatus(st, trailingHeader.hf); ",
 		"send the status"),
 
 	after(grpcUtil, "payload = compData", "; hdr = transport.RepriseHeader(hdr, data)",

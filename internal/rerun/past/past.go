@@ -107,7 +107,8 @@ type Opening struct {
 	EndedAt  int64 // when the end of the stream was read, if it was
 	Trips    Trips // of what was read at this end
 	Randoms  []Input
-	Blocks   bool // a device whose reads wait
+	Blocks   bool   // a device whose reads wait
+	Output   uint64 // 1 or 2, if it is another descriptor for stdout or stderr
 
 	OpenDigest uint32       // of the question that opened a file
 	Known      sparse.Bytes // what was read of it

@@ -141,6 +141,10 @@ func (st *student) read(r *abi.Record) {
 			o := st.opening(r)
 			o.FreeFrom = cmp.Or(o.FreeFrom, r.Seq)
 		}
+	case abi.Output:
+		if r.Offset != 0 {
+			st.opening(r).Output = r.Offset
+		}
 	case abi.Read, abi.Write, abi.Syscall:
 		st.syscall(r)
 	}

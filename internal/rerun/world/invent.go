@@ -209,11 +209,29 @@ func (p *process) answer(q *Question, r *abi.Record) []byte {
 	return nil
 }
 
+// standardFile returns 1 or 2 if d is another descriptor for stdout or stderr, and otherwise 0.
+func standardFile(d descriptor) uint64 {
+	var recorded *past.Opening
+	switch d := d.(type) {
+	case *socket:
+		recorded = d.recorded
+	case *handle:
+		if n := slices.Index([]string{"/dev/stdout", "/dev/stderr"}, d.name); n >= 0 {
+			return uint64(n + 1)
+		}
+		recorded = d.recorded
+	}
+	if recorded == nil {
+		return 0
+	}
+	return recorded.Output
+}
+
 func (p *process) syscall(q *Question, r *abi.Record, d descriptor) []byte {
 	switch {
-	case (q.Op == unix.SYS_WRITE || q.Op == unix.SYS_WRITEV) && (q.FD == 1 || q.FD == 2):
+	case (q.Op == unix.SYS_WRITE || q.Op == unix.SYS_WRITEV) && (q.FD == 1 || q.FD == 2 || standardFile(d) != 0):
 		if r.Result = q.Result; r.Result > 0 {
-			r.Kind = abi.Output
+			r.Kind, r.Offset = abi.Output, standardFile(d)
 		}
 		return nil
 	case duplicates(q) && d != nil && q.Op != unix.SYS_DUP2 && q.Op != unix.SYS_DUP3:

@@ -77,7 +77,8 @@ const (
 	Write
 	// Read is Result bytes taken from a socket. If Tagged, they all come from one Write.
 	Read
-	// Output is Result bytes written to standard output or standard error.
+	// Output is Result bytes written to standard output or standard error. If FD is neither 1 nor 2, Offset is the
+	// one of those that has the same file.
 	Output
 	// Send is an RPC message leaving the application. Data is its method.
 	Send
@@ -131,7 +132,7 @@ const (
 	OpSend                         // fd, stream, method and its length, body and its length
 	OpDeliver                      // as OpSend
 	OpAsk                          // only on a tape: see tape.go
-	OpBody                         // as OpSend, with an event for the fd: more of that message's body; no event, and never answered
+	OpBody                         // as OpSend: more of a message's body; no event, and never answered
 	OpCleared                      // none; what injected faults began before the event numbered Result has been cleared
 )
 

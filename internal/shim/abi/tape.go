@@ -18,8 +18,9 @@ package abi
 //   - For an answer with Show: the same Kind, Op, FD and Stream, and as Data the plain bytes
 //     written (Write, Output, a file's write) or the message's body (Send, Deliver).
 //   - After an answer with ShowParts: for each further part of a message's body, a record with
-//     OpBody, the part as Data, and the Seq of that message's Send or Deliver, however old.
-//     With TraceOf added to that Seq, the part is not of the body, but is its W3C traceparent.
+//     OpBody and the Seq of that message's Send or Deliver, however old. Data is two pieces: the part,
+//     and the method. Sent is the Seq of the last answer, Result is PartTraits, and FD, Peer, Conn,
+//     Reply and the top half of Stream are the message's. With TraceOf or MetadataOf added to Seq, the part is not of the body.
 //   - For a record whose Op is OpAsk, which answers nothing: a question. The process then
 //     waits at the port, and its memory is its state at that event.
 //   - For a record that does not fit: a question with Mismatch. The process then ignores
@@ -94,5 +95,24 @@ const (
 	DriverBase   = 0x4000_0000_0000 // from here to the stack is not Go's memory
 )
 
-// TraceOf marks a part that is a message's trace context. No event's number has this bit.
-const TraceOf = 1 << 63
+// These mark a part that is not of a body. No event's number has their bits.
+const (
+	TraceOf    = 1 << 63 // a message's W3C traceparent
+	MetadataOf = 1 << 62 // lines of gRPC's metadata, or of a trailer
+)
+
+// PartTraits describe the body that a part is of.
+type PartTraits int64
+
+// The traits. Those from Gzip on are HTTP's content encodings.
+const (
+	Outgoing PartTraits = 1 << iota // its message is a Send
+	Sized                           // its length was fixed when its message began
+	Ended                           // it is over, and this part is empty
+	Gzip
+	Deflate
+	Zstd
+	OtherEncoding
+
+	Encoded = Gzip | Deflate | Zstd | OtherEncoding
+)

@@ -270,7 +270,8 @@ type Stat struct {
 	Dev, Inode, Links uint64
 	Mode              uint32
 	User, Group       uint32
-	_                 [3]uint32
+	_                 uint32
+	Rdev              uint64
 	Size              int64
 	_, Blocks         int64
 	_                 Timespec

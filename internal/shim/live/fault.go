@@ -299,7 +299,7 @@ func (d *driver) keepCopy(x *exchange, s *socket) {
 // faultDisk applies the plan to a call about a file, and reports whether it has answered.
 func (d *driver) faultDisk(x *exchange) bool {
 	call := abi.NameOf(judge.DiskCall(x.call.Op))
-	if call.Size == 0 || isOutput(x) || string(call.Text()) != "sync" && d.mannerOf(x.record.FD) > synchronous {
+	if call.Size == 0 || d.isOutput(x) || string(call.Text()) != "sync" && d.mannerOf(x.record.FD) > synchronous {
 		return false
 	}
 	rule := d.faults.Disk(d.clock.fleet(), x.call.Op)

@@ -199,6 +199,9 @@ func (d *driver) record(x *exchange) {
 	r, payload := &x.record, x.payload.bytes()
 	x.recorded = true
 	r.Digest = x.call.Digest(&x.shape, r)
+	if r.Kind == abi.Output {
+		r.Offset = uint64(d.files[r.FD].standard)
+	}
 	if r.Kind == abi.Read && r.Flags&abi.Kept == 0 {
 		payload = nil
 	}
@@ -263,6 +266,7 @@ func (d *driver) message(x *exchange) {
 	} else {
 		m := x.call.Message()
 		r.Peer, r.Conn = m.Peer, m.Conn
+		d.sockets.closed.describe(r)
 	}
 	if !d.faults.Idle() && r.Op == abi.OpDeliver && r.Flags&abi.Collect == 0 {
 		d.faultDelivery(x, s)

@@ -87,7 +87,7 @@ func (d *driver) nextPart(x *exchange) {
 	if r.Result > 0 && x.shape.Traits&port.Takes != 0 {
 		x.payload = span{call.taken + done, uintptr(r.Result)}
 	}
-	if r.Result > 0 && isOutput(x) {
+	if r.Result > 0 && d.isOutput(x) {
 		r.Kind = abi.Output
 	}
 }

@@ -5,9 +5,35 @@ import (
 	"reprise.dev/reprise/internal/shim/kernel"
 )
 
-func isOutput(x *exchange) bool {
+// isOutput reports whether x writes to stdout or stderr, by whatever descriptor.
+func (d *driver) isOutput(x *exchange) bool {
 	r := &x.record
-	return (r.Op == kernel.SysWrite || r.Op == kernel.SysWritev) && (r.FD == 1 || r.FD == 2)
+	if r.Op != kernel.SysWrite && r.Op != kernel.SysWritev || uint32(r.FD) >= maxFiles {
+		return false
+	}
+	if r.FD == 1 || r.FD == 2 {
+		return true
+	}
+	f := &d.files[r.FD]
+	if !f.compared && f.socket == 0 {
+		f.compared, f.standard = true, standardFile(r.FD)
+	}
+	return f.standard != 0
+}
+
+// standardFile returns 1 or 2 if fd is open on the same file as that descriptor, as /dev/stdout is, and otherwise 0.
+func standardFile(fd int32) uint8 {
+	const character, null = 0o020000, 1<<8 | 3
+	var own, standard kernel.Stat
+	if kernel.Call3(kernel.SysFstat, uintptr(fd), kernel.Addr(&own), 0) < 0 || own.Mode&kernel.ModeFormat == character && own.Rdev == null {
+		return 0
+	}
+	for n := uint8(1); n <= 2; n++ {
+		if kernel.Call3(kernel.SysFstat, uintptr(n), kernel.Addr(&standard), 0) == 0 && standard.Dev == own.Dev && standard.Inode == own.Inode {
+			return n
+		}
+	}
+	return 0
 }
 
 // output writes to stdout or stderr. It records first where the write is sure to be quick and
@@ -20,7 +46,9 @@ func (d *driver) output(x *exchange) {
 		size <= atomic && kernel.Poll(int64(r.FD), kernel.PollOut, 0) == kernel.PollOut)
 	if sure {
 		r.Kind, r.Result = abi.Output, int64(size)
-		f.locate(uintptr(r.FD), &ring().Files[r.FD-1])
+		if f.standard == 0 {
+			f.locate(uintptr(r.FD), &ring().Files[r.FD-1])
+		}
 		d.recordFirst(x)
 		d.stage.LoadPayload(&x.shape)
 		d.settle(x, d.stage.Run())

@@ -81,6 +81,7 @@ type sockets struct {
 	count    int
 	free     uint16
 	conns    uint64
+	closed   closedStreams
 	heldSize int
 	held     [maxSockets]uint16 // those that wait for a time, and not for the kernel
 	all      [maxSockets]socket // 0 is not used
@@ -159,6 +160,7 @@ func (d *driver) closeSocket(s *socket, fd int32) {
 	}
 	d.withdraw(s)
 	d.announceEnd(s)
+	d.sockets.closed.add(s)
 	s.detach()
 	s.kind, s.watched, s.nextFree, d.sockets.free = 0, false, d.sockets.free, s.number
 }

@@ -317,6 +317,7 @@ func (d *driver) hangUp(x *exchange, s *socket) {
 	d.recordFirst(x)
 	d.announceEnd(s)
 	if x.call.Op == kernel.SysClose {
+		d.sockets.closed.add(s)
 		s.tagged = false
 		d.forget(x.record.FD)
 	}

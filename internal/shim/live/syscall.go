@@ -14,7 +14,9 @@ type file struct {
 	open      bool
 	manner    manner
 	whence    whence
-	described bool // the driver's description of it is from after the last call on it
+	compared  bool  // standard is known
+	standard  uint8 // 1 or 2, if this is another descriptor for stdout or stderr
+	described bool  // the driver's description of it is from after the last call on it
 }
 
 // A manner says whether reading or writing a descriptor may take long.
@@ -137,7 +139,7 @@ func (d *driver) fileCall(x *exchange) {
 	case x.shape.Long && !d.beginLong(x):
 		d.unmodelled(x)
 	case !d.faults.Idle() && d.faultDisk(x):
-	case isOutput(x) && !x.shape.Long:
+	case d.isOutput(x) && !x.shape.Long:
 		d.output(x)
 	default:
 		d.runOrOffload(x)
@@ -223,7 +225,7 @@ func (d *driver) took(x *exchange, st *port.Stage, result int64) {
 	}
 	x.payload, x.pieces = spanOf(st.Taken(&x.shape, result)), spanOf(st.Pieces(&x.shape, d.pieces[:]))
 	d.noteDescriptor(x)
-	if isOutput(x) && result > 0 {
+	if d.isOutput(x) && result > 0 {
 		x.record.Kind = abi.Output
 	}
 	if x.long != 0 {

@@ -5,7 +5,10 @@ import (
 	"context"
 	"net/url"
 	"strconv"
+	"strings"
 	"sync"
+
+	"reprise.dev/reprise/internal/shim/abi"
 )
 
 // An HTTP request is one message, and so is its reply. Each is sent and delivered with its
@@ -16,10 +19,17 @@ import (
 // HTTP/2's are odd and HTTP/1's are even, as one connection can carry both in turn.
 const httpStream = 1 << 31
 
+// unmatched is where a client begins to count its HTTP/1 requests if the server may have counted some before
+// them: its dialer may have made some by hand. No server counts so far, so the messages are linked to none.
+const unmatched = 1 << 29
+
 // HTTP1 begins the next exchange on the connection.
 func (s *Socket) HTTP1(side Side, method string, u *url.URL) *Stream {
 	if s == nil || method == "CONNECT" { // clients write these by hand, so the two counts would differ
 		return nil
+	}
+	if s.requests == 0 && side == Client && s.used {
+		s.requests = unmatched
 	}
 	s.requests++
 	return s.http(side, 2*s.requests, method, u)
@@ -37,70 +47,96 @@ func (s *Socket) http(side Side, id uint32, method string, u *url.URL) *Stream {
 	return s.GRPC(side, httpStream|id, cmp.Or(method, "GET")+" "+cmp.Or(u.EscapedPath(), "/"))
 }
 
-// SendRequest is Send for a request.
-func (s *Stream) SendRequest(u *url.URL, header map[string][]string) Message {
+// SendRequest is Send for a request, whose body has a length if that is above 0.
+func (s *Stream) SendRequest(u *url.URL, host string, header map[string][]string, length int64) Message {
 	if s == nil {
-		return 0
+		return Message{}
 	}
-	head := s.requestHead(u, header)
+	head := s.requestHead(u, host, header)
 	defer heads.Put(head)
-	return s.Send(*head)
-}
-
-// DeliverRequest is Deliver for a request. The server must then heed Refusal and Repeat.
-func (s *Stream) DeliverRequest(u *url.URL, header map[string][]string) Message {
-	if s == nil {
-		return 0
+	m := withBody(s.Send(*head), header)
+	if length > 0 {
+		m.traits |= abi.Sized
 	}
-	head := s.requestHead(u, header)
-	defer heads.Put(head)
-	var m Message
-	m, s.refusal = s.deliver(context.Background(), 0, *head) // only a client gives up
 	return m
 }
 
-// SendReply is Send for a reply.
-func (s *Stream) SendReply(status int, header map[string][]string) Message {
+// DeliverRequest is Deliver for a request. The server must then heed Refusal and Repeat.
+func (s *Stream) DeliverRequest(u *url.URL, host string, header map[string][]string) Message {
 	if s == nil {
-		return 0
+		return Message{}
 	}
-	head := newHead(strconv.Itoa(status), header)
+	head := s.requestHead(u, host, header)
 	defer heads.Put(head)
-	return s.Send(*head)
+	var m Message
+	m, s.refusal = s.deliver(context.Background(), 0, *head) // only a client gives up
+	return withBody(m, header)
+}
+
+// SendReply is Send for a reply. It is complete if its handler has returned.
+func (s *Stream) SendReply(status int, header map[string][]string, complete bool) Message {
+	if s == nil {
+		return Message{}
+	}
+	head := newHead(strconv.Itoa(status), "", header)
+	defer heads.Put(head)
+	m := withBody(s.Send(*head), header)
+	if complete {
+		m.traits |= abi.Sized
+	}
+	return m
 }
 
 // DeliverReply is Deliver for a reply.
 func (s *Stream) DeliverReply(ctx context.Context, status int, header map[string][]string) (Message, error) {
 	if s == nil {
-		return 0, nil
+		return Message{}, nil
 	}
-	head := newHead(strconv.Itoa(status), header)
+	head := newHead(strconv.Itoa(status), "", header)
 	defer heads.Put(head)
-	return s.Deliver(ctx, *head)
+	m, err := s.Deliver(ctx, *head)
+	return withBody(m, header), err
 }
 
-func (s *Stream) requestHead(u *url.URL, header map[string][]string) *[]byte {
+// withBody adds what a header says of the body that follows it.
+func withBody(m Message, header map[string][]string) Message {
+	if len(header["Content-Length"]) == 0 {
+		m.traits &^= abi.Sized
+	}
+	switch strings.ToLower(strings.Join(header["Content-Encoding"], ",")) {
+	case "", "identity":
+	case "gzip", "x-gzip":
+		m.traits |= abi.Gzip
+	case "deflate":
+		m.traits |= abi.Deflate
+	case "zstd":
+		m.traits |= abi.Zstd
+	default:
+		m.traits |= abi.OtherEncoding
+	}
+	return m
+}
+
+func (s *Stream) requestHead(u *url.URL, host string, header map[string][]string) *[]byte {
 	if values := header["Traceparent"]; len(values) > 0 {
 		s.Trace(values[0])
 	}
-	if u.RawQuery == "" {
-		return newHead(s.method, header)
+	first := s.path
+	if u.RawQuery != "" {
+		first += "?" + u.RawQuery
 	}
-	return newHead(s.method+"?"+u.RawQuery, header)
+	return newHead(first, cmp.Or(host, u.Host), header)
 }
 
 var heads = sync.Pool{New: func() any { return new([]byte) }}
 
 // newHead spells out a message's head, much as HTTP/1 would, in a buffer from heads.
-func newHead(first string, header map[string][]string) *[]byte {
+func newHead(first, host string, header map[string][]string) *[]byte {
 	head := heads.Get().(*[]byte)
 	b := append(append((*head)[:0], first...), '\n')
-	for name, values := range header {
-		for _, value := range values {
-			b = append(append(b, name...), ": "...)
-			b = append(append(b, value...), '\n')
-		}
+	if host != "" {
+		b = AppendField(b, "Host", host)
 	}
-	*head = append(b, '\n')
+	*head = append(appendFields(b, header), '\n')
 	return head
 }

@@ -13,13 +13,13 @@ import (
 var recorded bool
 
 //go:linkname carry runtime.repriseCarry
-func carry(fd uintptr, carrier bool)
+func carry(fd uintptr, carrier bool) (exchanged bool)
 
 //go:linkname runtimeTell runtime.repriseTell
 func runtimeTell(m port.Message, method string, body []byte) port.Message
 
 //go:linkname show runtime.repriseShow
-func show(event uint64, part []byte)
+func show(m port.Message, method string, part []byte)
 
 //go:linkname runtimeCleared runtime.repriseCleared
 func runtimeCleared() int64
@@ -43,7 +43,7 @@ type message struct {
 }
 
 // tell returns the event that m became, or else the fault that fired on it.
-func (s *Socket) tell(m message) (Message, firing) {
+func (s *Socket) tell(m message) (uint64, firing) {
 	const closed = ^uintptr(0)
 	head := m.body[:min(len(m.body), port.MaxPayload)]
 	q := port.Message{Call: port.Call{Op: m.op, Flags: m.flags}, Peer: s.peer, Conn: s.conn}
@@ -59,19 +59,5 @@ func (s *Socket) tell(m message) (Message, firing) {
 		return 0, firing{q.Seq, q.Result}
 	}
 	s.peer, s.conn = q.Peer, q.Conn
-	Message(q.Seq).Show(m.body[len(head):])
-	return Message(q.Seq), firing{}
-}
-
-// A Message is the number of a Send or Deliver event.
-type Message uint64
-
-// Show offers the next part of the message's body to whoever is searching a replay. This is not
-// an event and keeps nothing, so a body can be of any length and go at its own pace.
-func (m Message) Show(part []byte) {
-	for m != 0 && len(part) > 0 {
-		n := min(len(part), port.MaxPayload)
-		show(uint64(m), part[:n])
-		part = part[n:]
-	}
+	return q.Seq, firing{}
 }

@@ -17,7 +17,9 @@ import (
 // A Socket is a connection that carries RPCs.
 type Socket struct {
 	raw      syscall.RawConn
-	requests uint32 // how many HTTP/1 requests it has carried
+	fd       uintptr // as it was at first
+	used     bool    // the service had made an exchange of its own on it before Carry
+	requests uint32  // how many HTTP/1 requests it has carried
 
 	// Messages can be delivered after their socket is closed, when the port has forgotten it.
 	peer, conn uint64
@@ -29,12 +31,15 @@ func Carry(c net.Conn) *Socket {
 	if !recorded {
 		return nil
 	}
-	raw := unwrap(reflect.ValueOf(c), maxWrappers)
+	var session reflect.Value
+	raw := unwrap(reflect.ValueOf(c), maxWrappers, &session)
 	if raw == nil {
 		return nil
 	}
 	s := &Socket{raw: raw}
-	s.mark(true)
+	if s.used = s.mark(true); session.IsValid() {
+		s.used = hasWritten(session)
+	}
 	return s
 }
 
@@ -45,8 +50,29 @@ func (s *Socket) Release() {
 	}
 }
 
-func (s *Socket) mark(carrier bool) {
-	_ = s.raw.Control(func(fd uintptr) { carry(fd, carrier) }) // a closed socket needs no mark
+// mark reports whether the socket has been both read and written.
+func (s *Socket) mark(carrier bool) (exchanged bool) {
+	_ = s.raw.Control(func(fd uintptr) { s.fd, exchanged = fd, carry(fd, carrier) }) // a closed socket needs no mark
+	return exchanged
+}
+
+// hasWritten reports whether a tls.Conn has sent anything but its handshake, or may have.
+func hasWritten(session reflect.Value) bool {
+	const tls13 = 0x0304
+	out, version := session.FieldByName("out"), session.FieldByName("vers")
+	if out.Kind() != reflect.Struct || version.Kind() != reflect.Uint16 {
+		return true
+	}
+	number := out.FieldByName("seq")
+	if number.Kind() != reflect.Array {
+		return true
+	}
+	var records uint64
+	for i := range number.Len() {
+		records = records<<8 | number.Index(i).Uint()
+	}
+	// Before TLS 1.3, the handshake's last record is counted with the application's.
+	return records > 1 || records == 1 && version.Uint() >= tls13
 }
 
 // maxWrappers bounds the search for a socket, since wrappers may refer to each other.
@@ -55,8 +81,8 @@ const maxWrappers = 8
 // unwrap finds the socket within a net.Conn by following those fields that are net.Conns too.
 // That sees through TLS and through anyone's wrapper, and calls none of their code. It does not
 // see through a multiplexer's session, and must not: the streams of two connections that shared
-// a socket would be numbered alike.
-func unwrap(v reflect.Value, depth int) syscall.RawConn {
+// a socket would be numbered alike. It sets session to the outermost tls.Conn on the way, if any.
+func unwrap(v reflect.Value, depth int, session *reflect.Value) syscall.RawConn {
 	if v.Kind() == reflect.Interface {
 		v = v.Elem()
 	}
@@ -78,7 +104,10 @@ func unwrap(v reflect.Value, depth int) syscall.RawConn {
 		}
 	}
 	for i := range v.NumField() {
-		if raw := unwrap(v.Field(i), depth-1); raw != nil {
+		if raw := unwrap(v.Field(i), depth-1, session); raw != nil {
+			if v.Type().PkgPath() == "crypto/tls" {
+				*session = v
+			}
 			return raw
 		}
 	}

@@ -49,7 +49,7 @@ func TestUnwrap(t *testing.T) {
 		{"nil within", &private{}, false},
 		{"nil", nil, false},
 	} {
-		if found := unwrap(reflect.ValueOf(c.conn), maxWrappers) != nil; found != c.found {
+		if found := unwrap(reflect.ValueOf(c.conn), maxWrappers, new(reflect.Value)) != nil; found != c.found {
 			t.Errorf("%s: found a socket: %v", c.name, found)
 		}
 	}

@@ -2,13 +2,12 @@ package rpc
 
 import (
 	"context"
-	"io"
 	"math"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/port"
 )
 
 // A Side is the part that a process plays in an RPC.
@@ -31,6 +30,10 @@ type Stream struct {
 	method          string
 	sent, delivered uint32
 	traceparent     string
+	path            string                 // method, which this does not cut short
+	metadata        atomic.Pointer[[]byte] // of the call, until it has a message to be shown with
+
+	lastSent, lastDelivered Message
 
 	once, repeat bool   // a request cannot be handed over twice; a fault wants the last one to be
 	refusal      error  // why an HTTP request was not delivered
@@ -47,7 +50,7 @@ func (s *Socket) GRPC(side Side, id uint32, method string) *Stream {
 	if s == nil {
 		return nil
 	}
-	return &Stream{socket: s, id: id, side: side, method: method[:min(len(method), maxMethod)]}
+	return &Stream{socket: s, id: id, side: side, path: method, method: method[:min(len(method), maxMethod)]}
 }
 
 // Trace gives the call the service's own trace context, which is shown with each of its messages.
@@ -57,17 +60,44 @@ func (s *Stream) Trace(traceparent string) {
 	}
 }
 
-func (s *Stream) traced(event Message) Message {
-	if event != 0 && s.traceparent != "" {
-		(event | abi.TraceOf).Show(unsafe.Slice(unsafe.StringData(s.traceparent), len(s.traceparent)))
+// Metadata gives the call its client's metadata, as AppendField writes it. That is shown with its first message.
+func (s *Stream) Metadata(lines []byte) {
+	if s != nil {
+		s.metadata.Store(&lines)
 	}
-	return event
+}
+
+// Sent returns the latest message that left, if any.
+func (s *Stream) Sent() Message {
+	if s == nil {
+		return Message{}
+	}
+	return s.lastSent
+}
+
+// Delivered returns the latest message that arrived, if any.
+func (s *Stream) Delivered() Message {
+	if s == nil {
+		return Message{}
+	}
+	return s.lastDelivered
+}
+
+// begin returns the Message of an event, and shows what the event itself could not.
+func (s *Stream) begin(event uint64, traits abi.PartTraits, body []byte) Message {
+	m := Message{event, s, traits | abi.Sized}
+	m.Show(body[min(len(body), port.MaxPayload):])
+	m.showTrace(s.traceparent)
+	if lines := s.metadata.Swap(nil); lines != nil {
+		m.ShowMetadata(*lines)
+	}
+	return m
 }
 
 // Send notes the next message that leaves. It comes before the write that carries the message.
 func (s *Stream) Send(body []byte) Message {
 	if s == nil {
-		return 0
+		return Message{}
 	}
 	s.sent++
 	return s.send(s.sent-1, body)
@@ -80,7 +110,7 @@ func (s *Stream) Send(body []byte) Message {
 // server gets a late request regardless, as it would from a slow network.
 func (s *Stream) Deliver(ctx context.Context, body []byte) (Message, error) {
 	if s == nil {
-		return 0, nil
+		return Message{}, nil
 	}
 	s.delivered++
 	m, err := s.deliver(ctx, s.delivered-1, body)
@@ -120,7 +150,8 @@ func (s *Stream) message(op abi.Op, place uint32, body []byte) message {
 
 func (s *Stream) send(place uint32, body []byte) Message {
 	event, _ := s.socket.tell(s.message(abi.OpSend, place, body))
-	return s.traced(event)
+	s.lastSent = s.begin(event, abi.Outgoing, body)
+	return s.lastSent
 }
 
 func (s *Stream) deliver(ctx context.Context, place uint32, body []byte) (Message, error) {
@@ -135,51 +166,18 @@ func (s *Stream) deliver(ctx context.Context, place uint32, body []byte) (Messag
 		event, f := s.socket.tell(m)
 		switch code, left := abi.SplitVerdict(f.verdict); {
 		case event != 0:
-			return s.traced(event), nil
+			s.lastDelivered = s.begin(event, 0, body)
+			return s.lastDelivered, nil
 		case f.verdict >= 0:
 			if err := s.hold(ctx, f, m.flags&abi.Collect != 0); err != nil {
-				return 0, err
+				return Message{}, err
 			}
 		case code == abi.Refused:
-			return 0, ErrRefused
+			return Message{}, ErrRefused
 		case code == abi.Repeated:
 			s.repeat, s.repeated = true, f
 		default:
-			return 0, loss{f.event, time.Duration(left)}
+			return Message{}, loss{f.event, time.Duration(left)}
 		}
 	}
-}
-
-// Tee returns a reader that shows what is read from body.
-func (m Message) Tee(body io.Reader) io.Reader {
-	if m == 0 || body == nil {
-		return body
-	}
-	return &tee{body, m}
-}
-
-// TeeBody is Tee for a body that must be closed.
-func (m Message) TeeBody(body io.ReadCloser) io.ReadCloser {
-	if m == 0 || body == nil {
-		return body
-	}
-	return &teeCloser{tee{body, m}, body}
-}
-
-type tee struct {
-	body    io.Reader
-	message Message
-}
-
-type teeCloser struct {
-	tee
-	io.Closer
-}
-
-func (t *tee) Read(p []byte) (int, error) {
-	n, err := t.body.Read(p)
-	if 0 < n && n <= len(p) {
-		t.message.Show(p[:n])
-	}
-	return n, err
 }

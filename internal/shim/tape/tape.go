@@ -14,6 +14,7 @@ type driver struct {
 	memory     uintptr // the process's abi.Memory
 	derailed   bool    // an answer did not fit, so those after it are ignored
 	showParts  bool    // the last answer asked for the parts of bodies
+	last       uint64  // the Seq of that answer
 	start, end int     // the unread part of in
 	held       int     // the unsent part of out
 	in, out    [2 * maxRecord]byte
@@ -33,7 +34,7 @@ func Answer(c *port.Call) {
 	}
 	if c.Op == abi.OpBody {
 		if d.showParts {
-			d.send(&abi.Record{Op: abi.OpBody, Seq: uint64(c.Args[0]), Data: c.Body()})
+			d.showPart(c)
 		}
 		return
 	}
@@ -65,7 +66,7 @@ func Answer(c *port.Call) {
 			continue
 		}
 		c.Accept(&s, &r, payload, pieces)
-		d.showParts = r.Flags&abi.ShowParts != 0
+		d.showParts, d.last = r.Flags&abi.ShowParts != 0, r.Seq
 		port.TheControl().Limit, port.TheControl().Refused = abi.Runaway, false
 		if r.Checks != 0 {
 			port.TheControl().Limit = r.Checks
@@ -104,6 +105,16 @@ func (d *driver) show(c *port.Call, s *port.Shape, r *abi.Record) {
 		shown.Data = s.Gather(d.scratch[:r.Result])
 	}
 	d.send(&shown)
+}
+
+func (d *driver) showPart(c *port.Call) {
+	m := c.Message()
+	n := abi.PutPiece(d.scratch[:], c.Body())
+	n += abi.PutPiece(d.scratch[n:], c.Method())
+	d.send(&abi.Record{
+		Op: abi.OpBody, Flags: c.Flags, Seq: m.Seq, Sent: d.last, Result: c.Result,
+		FD: int32(c.Args[0]), Stream: uint64(c.Args[1]), Peer: m.Peer, Conn: m.Conn, Data: d.scratch[:n],
+	})
 }
 
 func (d *driver) ask(c *port.Call, s *port.Shape, seq uint64, flags abi.Flags) {

@@ -13,11 +13,12 @@ import (
 // These are how package rpc reaches the port.
 
 //go:linkname repriseCarry
-func repriseCarry(fd uintptr, carrier bool) {
+func repriseCarry(fd uintptr, carrier bool) (exchanged bool) {
 	f := repriseFileOf(fd)
 	if f.carrier = 0; carrier {
 		f.carrier = shim.Carrier
 	}
+	return f.used == repriseWasRead|repriseWasWritten
 }
 
 // repriseTell asks OpSend or OpDeliver, and returns m with its answer.
@@ -34,11 +35,11 @@ func repriseTell(m port.Message, method string, body []byte) port.Message {
 }
 
 //go:linkname repriseShow
-func repriseShow(event uint64, part []byte) {
-	c := port.Call{Op: shim.OpBody}
-	c.Args[0], c.Args[4], c.Args[5] = uintptr(event), uintptr(unsafe.Pointer(unsafe.SliceData(part))), uintptr(len(part))
+func repriseShow(m port.Message, method string, part []byte) {
+	m.Args[2], m.Args[3] = uintptr(unsafe.Pointer(unsafe.StringData(method))), uintptr(len(method))
+	m.Args[4], m.Args[5] = uintptr(unsafe.Pointer(unsafe.SliceData(part))), uintptr(len(part))
 	if repriseAlone {
-		gate.Ask(&c) // there is no answer, and so no time in it
+		gate.Ask(&m.Call) // there is no answer, and so no time in it
 	}
 }
 

@@ -16,9 +16,16 @@ type repriseFile struct {
 	watcher taggedPointer // its pollDesc, if it is watched
 	carrier shim.Flags    // Carrier, or none
 	dry     bool          // a read would fail, until its next Wakeup
+	used    uint8         // how it has been used since it was opened
 	locked  uint32        // if flock has locked it: 1 + repriseLockEra at the time
 	inode   repriseInode  // once a mirror has needed to know
 }
+
+// The bits of a repriseFile's used.
+const (
+	repriseWasRead = 1 << iota
+	repriseWasWritten
+)
 
 type repriseInode struct{ device, number uint64 }
 
@@ -121,6 +128,7 @@ func (r *repriseRequest) run(nr uintptr, gp *g) int64 {
 
 	switch nr {
 	case kernel.SysRead:
+		f.used |= repriseWasRead
 		if f.dry {
 			return -kernel.EAGAIN
 		}
@@ -136,15 +144,16 @@ func (r *repriseRequest) run(nr uintptr, gp *g) int64 {
 		r.Args[3] = uintptr(gp.repriseServing)
 		r.Args[4] = uintptr(gp.repriseStream.derive()) // and by this, in the digest, each goroutine
 	case kernel.SysWrite, kernel.SysWritev:
+		f.used |= repriseWasWritten
 		r.Flags = f.carrier
 		if f.watcher != 0 {
 			repriseServes()
 		}
 	case kernel.SysClose:
-		f.carrier, f.dry, f.locked, f.inode = 0, false, 0, repriseInode{}
+		f.carrier, f.used, f.dry, f.locked, f.inode = 0, 0, false, 0, repriseInode{}
 	case kernel.SysDup2, kernel.SysDup3:
 		to := repriseFileOf(a2)
-		to.carrier, to.dry, to.locked, to.inode = 0, false, 0, repriseInode{}
+		to.carrier, to.used, to.dry, to.locked, to.inode = 0, 0, false, 0, repriseInode{}
 	case kernel.SysExitGroup:
 		repriseExit(int32(a1))
 	}

@@ -8,7 +8,7 @@ import {line} from './findings.js';
 import {insidePanel} from './inside.js';
 import {button, load} from './notice.js';
 
-const links = {sent_at: 'Its send', delivered_at: 'Its delivery', replied_at: 'The reply', requested_at: 'The request'};
+const links = {sent_at: 'Its send', delivered_at: 'Its delivery', replied_at: 'The reply', requested_at: 'The request', begun_at: 'Its start'};
 
 export function eventPanel(e, r, signal, {step, races = []}) {
   const skew = e.wall - e.t, message = e.kind === 'send' || e.kind === 'deliver';
@@ -30,7 +30,7 @@ export function eventPanel(e, r, signal, {step, races = []}) {
       h('.actions', Object.entries(links).map(([link, name]) => e[link] && button(name, here({e: e[link]}), 'small')))),
     h('nav.tabs', tab('What it said', null), tab('Inside the process', 1)),
     r.inside ? insidePanel(e, r, signal) : [
-      h('section', bodyOf(e, r, signal)),
+      h('section', bodyOf(e, r, signal), r.q && e.metadata?.includes(r.q) && h('pre.body', marked(e.metadata, r.q))),
       message && (e.kind === 'deliver' || e.delivered_at) && delayForm(e, races),
       h('section', h('p.soft', h('kbd', 'Shift'), ' click another event to see whether one could have caused the other.')),
     ],

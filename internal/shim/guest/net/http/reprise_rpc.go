@@ -30,6 +30,9 @@ func RepriseCarry(c net.Conn) *RepriseSocket { return rpc.Carry(c) }
 // RepriseTimeout is rpc.Timeout.
 func RepriseTimeout(err, own error) error { return rpc.Timeout(err, own) }
 
+// RepriseAppendField is rpc.AppendField.
+func RepriseAppendField(b []byte, name, value string) []byte { return rpc.AppendField(b, name, value) }
+
 // RepriseRecorded is rpc.Recorded.
 func RepriseRecorded() bool { return rpc.Recorded() }
 
@@ -44,7 +47,7 @@ func (w *response) repriseDeliver(h Handler) Handler {
 		read = 0 // the server has lifted that deadline
 	}
 	w.reprise.ServerTimeouts(w, read, w.conn.server.WriteTimeout)
-	request := w.reprise.DeliverRequest(w.req.URL, w.req.Header)
+	request := w.reprise.DeliverRequest(w.req.URL, w.req.Host, w.req.Header)
 	// The server asks what type the body has, so it cannot be wrapped; what it reads from can.
 	if b, ok := any(w.reqBody).(*body); ok && b != nil {
 		b.reprise = request
@@ -55,13 +58,13 @@ func (w *response) repriseDeliver(h Handler) Handler {
 // repriseSend notes an HTTP/1 request.
 func (pc *persistConn) repriseSend(req *transportRequest) {
 	req.reprise = pc.reprise.HTTP1(rpc.Client, req.Method, req.URL)
-	req.repriseSent = req.reprise.SendRequest(req.URL, req.Header)
+	req.repriseSent = req.reprise.SendRequest(req.URL, req.Host, req.Header, req.ContentLength)
 }
 
 // repriseRequest returns a request that shows its body as it is written. It is a copy, since
 // the caller may be reading the original.
 func (req *transportRequest) repriseRequest() *Request {
-	if req.repriseSent == 0 || req.Body == nil {
+	if !req.repriseSent.Exists() || req.Body == nil {
 		return req.Request
 	}
 	shown := *req.Request
@@ -86,6 +89,25 @@ func (pc *persistConn) repriseDeliver(req *transportRequest, res *Response) (*Re
 		pc.reprise.Release()
 	} else if res.Body != NoBody {
 		res.Body = reply.TeeBody(res.Body)
+		if len(res.TransferEncoding) > 0 {
+			res.Body = &repriseChunked{res.Body, res, reply}
+		}
 	}
 	return res, nil
+}
+
+// A repriseChunked is a reply's body, which shows the trailer when it comes to its end.
+type repriseChunked struct {
+	io.ReadCloser
+	res   *Response
+	reply rpc.Message
+}
+
+func (c *repriseChunked) Read(p []byte) (int, error) {
+	n, err := c.ReadCloser.Read(p)
+	if err == io.EOF {
+		c.reply.ShowTrailer(c.res.Trailer)
+		c.reply = rpc.Message{}
+	}
+	return n, err
 }

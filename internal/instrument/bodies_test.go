@@ -1,0 +1,153 @@
+package instrument
+
+import (
+	"bytes"
+	"cmp"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"reprise.dev/reprise/internal/export"
+	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/record"
+	"reprise.dev/reprise/internal/replay"
+	"reprise.dev/reprise/internal/window"
+)
+
+func TestSearchesSeeAllThatWasSaid(t *testing.T) {
+	for _, toolchain := range toolchains {
+		t.Run(toolchain, func(t *testing.T) {
+			t.Parallel()
+			s := recordBodies(t, toolchain)
+			t.Run("every place", s.everyPlace)
+			t.Run("streams", s.streams)
+			t.Run("a request by hand", s.requestByHand)
+			t.Run("a reply that closes", s.replyThatCloses)
+			t.Run("reopened output", s.reopenedOutput)
+			t.Run("export", s.export)
+		})
+	}
+}
+
+type searches struct{ *inspect.Inspector }
+
+func recordBodies(t *testing.T, toolchain string) searches {
+	dir := t.TempDir()
+	program := filepath.Join(dir, "program")
+	if out, err := goWithShim(t, "testdata/programs", []string{"GOTOOLCHAIN=" + toolchain}, "build", "-o="+program, "./bodies"); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	var stdout, stderr bytes.Buffer
+	cmd := exec.CommandContext(t.Context(), program)
+	cmd.Stdout, cmd.Stderr = &stdout, &stderr
+	o := record.Options{Window: filepath.Join(dir, "window"), CheckpointEvery: time.Hour}
+	if result, err := record.Run(cmd, o); err != nil || result.ExitCode != 0 {
+		t.Fatalf("exit code %d, %v\n%s", result.ExitCode, err, &stderr)
+	}
+	w, err := window.Open(o.Window)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return searches{inspect.New(w)}
+}
+
+func (s searches) find(t *testing.T, text string) (found []inspect.Message) {
+	t.Helper()
+	err := s.Find(t.Context(), inspect.Search{Text: text}, func(some []inspect.Message) error {
+		found = append(found, some...)
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return found
+}
+
+func (s searches) everyPlace(t *testing.T) {
+	texts := []string{"grpc-metadata", "grpc-binary", "grpc-header", "grpc-trailer", "read-in-halves"}
+	for _, place := range []string{"-host", "-path-end", "-request-trailer", "-reply-trailer", "-zipped"} {
+		texts = append(texts, "h1"+place, "h2"+place)
+	}
+	for _, text := range texts {
+		shown := map[inspect.Kind]bool{}
+		for _, m := range s.find(t, text) {
+			shown[m.Kind] = strings.Contains(*m.Body+m.Metadata, text)
+		}
+		if !shown[inspect.Send] || !shown[inspect.Deliver] {
+			t.Errorf("%s is found and shown in %v", text, shown)
+		}
+	}
+	h, err := s.History(t.Context(), inspect.Search{Text: "nowhere"})
+	if err != nil || len(h.Unsearched) == 0 || !strings.Contains(h.Unsearched[0], "compressed HTTP bodies (4)") {
+		t.Errorf("a history says that it did not search %+v, %v", h, err)
+	}
+}
+
+func (s searches) streams(t *testing.T) {
+	for _, kind := range []string{"h1", "h2"} {
+		cause, found := s.find(t, kind+"-cause")[0], s.find(t, kind+"-streamed")
+		// The server's body may have ended so soon that it is one message, which must then say so.
+		if len(found) != 2 || slices.ContainsFunc(found, func(m inspect.Message) bool { return cmp.Or(m.EndedAt, &m.ID).Seq < cause.ID.Seq }) {
+			t.Errorf("%s: the text was written after %v, and is found at %+v", kind, cause.ID, found)
+		}
+	}
+}
+
+func (s searches) requestByHand(t *testing.T) {
+	found := s.find(t, "/counted?")
+	if len(found) != 8 {
+		t.Fatalf("found %d ends of 4 requests", len(found))
+	}
+	for i := 0; i < len(found); i += 2 {
+		send, delivery := found[i], found[i+1]
+		if at := send.DeliveredAt; at != nil && *at != delivery.ID || send.Record.Stream == delivery.Record.Stream-2<<32 {
+			t.Errorf("%v is numbered as the request before it, or linked to %v", send.ID, at)
+		}
+	}
+}
+
+func (s searches) replyThatCloses(t *testing.T) {
+	found := s.find(t, "last-word")
+	if len(found) != 2 || found[1].Peer != found[0].Process || found[1].SentAt == nil || *found[1].SentAt != found[0].ID {
+		t.Errorf("the reply's two ends are %+v", found)
+	}
+}
+
+func (s searches) reopenedOutput(t *testing.T) {
+	logs := t.TempDir()
+	if _, err := replay.Run(t.Context(), s.Window, replay.Options{Logs: logs}); err != nil {
+		t.Fatal(err)
+	}
+	for suffix, line := range map[string]string{".out": "reopened-stdout", ".err": "reopened-stderr"} {
+		text, err := os.ReadFile(filepath.Join(logs, s.Processes[0].Name+suffix))
+		if err != nil || !strings.HasSuffix(string(text), line+"\n") || len(s.find(t, line)) != 1 {
+			t.Errorf("%s is not found, or not in %q, %v", line, text, err)
+		}
+	}
+	if found := s.find(t, "discarded"); len(found) > 0 {
+		t.Errorf("a write to another file is found at %v", found[0].ID)
+	}
+}
+
+func (s searches) export(t *testing.T) {
+	for _, text := range []string{"grpc-bytes", "grpc-metadata", "h2-streamed", "read-in-halves"} {
+		var file bytes.Buffer
+		events, err := export.Write(t.Context(), &file, s.Inspector, export.Options{Format: "otlp", About: text, Mask: []string{"token"}})
+		found := s.find(t, text)
+		if err != nil || events != len(found) || events == 0 {
+			t.Errorf("%s is found in %d events, and exported in %d: %v", text, len(found), events, err)
+		}
+		for _, m := range found {
+			if !strings.Contains(file.String(), m.ID.String()) {
+				t.Errorf("the export about %s lacks %v", text, m.ID)
+			}
+		}
+		if out := file.String(); strings.Contains(out, "grpc-secret") || strings.Contains(out, "grpc-binary") || text == "grpc-metadata" && !strings.Contains(out, text) {
+			t.Errorf("the metadata is not masked as it should be:\n%s", out)
+		}
+	}
+}

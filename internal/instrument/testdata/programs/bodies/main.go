@@ -1,0 +1,148 @@
+// Bodies calls itself, with text in every place where a search must look.
+package main
+
+import (
+	"bufio"
+	"compress/gzip"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+)
+
+func main() {
+	for _, kind := range []string{"h1", "h2"} {
+		callHTTP(kind)
+	}
+	logIn(false)
+	logIn(true)
+	callAndClose()
+	callGRPC()
+	readInHalves()
+	must(fmt.Fprintln(must(os.OpenFile("/dev/stdout", os.O_WRONLY|os.O_APPEND, 0)), "reopened-stdout"))
+	must(fmt.Fprintln(must(os.OpenFile("/dev/stderr", os.O_WRONLY|os.O_APPEND, 0)), "reopened-stderr"))
+	must(fmt.Fprintln(must(os.OpenFile(os.DevNull, os.O_WRONLY, 0)), "discarded"))
+}
+
+func callHTTP(kind string) {
+	proceed := make(chan bool)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		must(io.ReadAll(r.Body))
+		switch r.URL.Path {
+		case "/stream":
+			w.(http.Flusher).Flush()
+			<-proceed
+			fmt.Fprint(w, kind+"-streamed")
+			w.(http.Flusher).Flush()
+			<-r.Context().Done()
+		case "/gzip":
+			w.Header().Set("Content-Encoding", "gzip")
+			z := gzip.NewWriter(w)
+			fmt.Fprint(z, strings.Repeat(kind+"-zip", 100)+"ped")
+			must(0, z.Close())
+		case "/brotli":
+			w.Header().Set("Content-Encoding", "br")
+			fmt.Fprint(w, "unreadable")
+		default:
+			w.Header().Set("Trailer", "Receipt")
+			fmt.Fprint(w, "body")
+			w.Header().Set("Receipt", kind+"-reply-trailer")
+		}
+	}))
+	server.EnableHTTP2 = kind == "h2"
+	server.StartTLS()
+	defer server.Close()
+	get := func(path string) io.ReadCloser { return must(server.Client().Get(server.URL + path)).Body }
+
+	stream := get("/stream")
+	fmt.Println(kind + "-cause")
+	close(proceed)
+	must(stream.Read(make([]byte, 100)))
+	must(0, stream.Close())
+	must(io.ReadAll(get("/gzip")))
+	must(io.ReadAll(get("/brotli")))
+
+	request := must(http.NewRequest("POST", server.URL+"/"+strings.Repeat("x", 300)+kind+"-path-end", io.MultiReader(strings.NewReader("body"))))
+	request.Host, request.Trailer = kind+"-host", http.Header{"Sum": {kind + "-request-trailer"}}
+	must(io.ReadAll(must(server.Client().Do(request)).Body))
+}
+
+// logIn makes two like calls on a connection whose dialer has made a third by hand.
+func logIn(secure bool) {
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	defer server.Close()
+	dial := func(_ context.Context, network, address string) (net.Conn, error) {
+		conn := must(net.Dial(network, address))
+		if secure {
+			conn = tls.Client(conn, &tls.Config{InsecureSkipVerify: true})
+		}
+		fmt.Fprint(conn, "HEAD /counted HTTP/1.1\r\nHost: x\r\n\r\n")
+		must(http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: "HEAD"}))
+		return conn, nil
+	}
+	client := http.Client{Transport: &http.Transport{DialContext: dial, DialTLSContext: dial}}
+	if secure {
+		server.StartTLS()
+	} else {
+		server.Start()
+	}
+	for n := range 2 {
+		must(client.Head(fmt.Sprintf("%s/counted?%v-%d", server.URL, secure, n)))
+	}
+}
+
+// callAndClose gets a reply that is delivered after its connection has closed.
+func callAndClose() {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Note", "last-word")
+		w.WriteHeader(http.StatusNoContent)
+	}))
+	defer server.Close()
+	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+	must(client.Get(server.URL))
+}
+
+func callGRPC() {
+	listener, server := must(net.Listen("tcp", "127.0.0.1:0")), grpc.NewServer()
+	server.RegisterService(&grpc.ServiceDesc{ServiceName: "bodies", Methods: []grpc.MethodDesc{{
+		MethodName: "Call",
+		Handler: func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+			must(0, grpc.SetHeader(ctx, metadata.Pairs("region", "grpc-header")))
+			must(0, grpc.SetTrailer(ctx, metadata.Pairs("receipt", "grpc-trailer")))
+			return new(wrapperspb.BytesValue), decode(new(wrapperspb.BytesValue))
+		},
+	}}}, nil)
+	go server.Serve(listener)
+	defer server.Stop()
+	conn := must(grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials())))
+	ctx := metadata.AppendToOutgoingContext(context.Background(), "id", "grpc-metadata", "id-bin", "grpc-binary", "token", "grpc-secret")
+	must(0, conn.Invoke(ctx, "/bodies/Call", wrapperspb.Bytes([]byte("grpc-bytes")), new(wrapperspb.BytesValue)))
+}
+
+func readInHalves() {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	client := must(net.Dial("tcp", listener.Addr().String()))
+	server := must(listener.Accept())
+	fmt.Fprint(client, "read-in-halves")
+	for range 2 {
+		must(io.ReadFull(server, make([]byte, 7)))
+	}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		log.Fatal(err)
+	}
+	return v
+}

@@ -1,0 +1,9 @@
+# R4: nothing is searched of an HTTP stream that was opened before the window
+
+State: fixed
+
+**How it showed.** `find`, `history` and `export` exited 0 without an item that passed in the middle of the window.
+**Cause.** A part belonged to its message's head, and was dropped if the window lacked that event.
+**Fix.** A part brings its own socket, stream and method, and is placed as in Q1.
+**Test.** `TestAStreamIsSearchedWhereverItBegan` in `internal/inspect`
+**Cost.** None.
