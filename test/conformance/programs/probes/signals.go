@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+	"unsafe"
 
 	. "example.com/programs/program"
 )
@@ -65,6 +66,7 @@ func execWithSignalsPending() {
 	var pipe [2]int
 	Check(syscall.Pipe(pipe[:]))
 	Check(syscall.Close(pipe[0]))
-	say(syscall.Write(pipe[1], []byte("unread")))
+	_, _, errno := syscall.RawSyscall(syscall.SYS_WRITE, uintptr(pipe[1]), uintptr(unsafe.Pointer(&pipe)), 1)
+	say(errno)
 	Check(syscall.Exec("/bin/sh", []string{"sh", "-c", "echo started"}, nil))
 }
