@@ -56,6 +56,8 @@ TEXT ·repriseDirect(SB),NOSPLIT,$24-64
 	LEAQ	8(SP), AX
 	MOVQ	AX, 0(SP)
 	CALL	·systemstack(SB)
+	MOVQ	nr+0(FP), AX // now the result
+	MOVQ	AX, ret+56(FP)
 	RET
 
 TEXT runDirect<>(SB),NOSPLIT,$8-0

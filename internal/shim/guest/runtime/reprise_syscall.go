@@ -103,8 +103,8 @@ func repriseSyscall(nr, a1, a2, a3, a4, a5, a6 uintptr) int64 {
 //go:linkname repriseDirect
 func repriseDirect(nr, a1, a2, a3, a4, a5, a6 uintptr) int64
 
-// repriseRunDirect is given the arguments of repriseDirect, and the place of its result.
-func repriseRunDirect(frame *[8]uintptr) {
+// repriseRunDirect is given the arguments of repriseDirect, and puts the result in place of the first.
+func repriseRunDirect(frame *[7]uintptr) {
 	if port.TheControl().Lent != 0 {
 		repriseAskFromChild(frame)
 		return
@@ -115,7 +115,7 @@ func repriseRunDirect(frame *[8]uintptr) {
 	if gp.m.curg != nil {
 		gp = gp.m.curg
 	}
-	frame[7] = uintptr(r.run(frame[0], gp))
+	frame[0] = uintptr(r.run(frame[0], gp))
 }
 
 // run makes the system call numbered nr for a goroutine.

@@ -53,8 +53,8 @@ func repriseNear(s stack, sp uintptr) shim.Span {
 }
 
 // repriseAskFromChild makes a call for a child that is using its parent's memory, and so must keep no notes.
-func repriseAskFromChild(frame *[8]uintptr) {
+func repriseAskFromChild(frame *[7]uintptr) {
 	c := port.Call{Op: shim.Op(frame[0]), Args: [6]uintptr(frame[1:])}
 	gate.Ask(&c)
-	frame[7] = uintptr(c.Result)
+	frame[0] = uintptr(c.Result)
 }

@@ -43,7 +43,7 @@ func repriseGettimeofday(tv *Timeval) Errno {
 	return errno
 }
 
-func repriseStockGettimeofday(tv *Timeval) Errno
+func repriseStockGettimeofday(tv *Timeval) (err Errno)
 
 //go:linkname repriseOnLastingThread runtime.repriseOnLastingThread
 func repriseOnLastingThread(f func())

@@ -66,7 +66,8 @@ func execWithSignalsPending() {
 	var pipe [2]int
 	Check(syscall.Pipe(pipe[:]))
 	Check(syscall.Close(pipe[0]))
-	_, _, errno := syscall.RawSyscall(syscall.SYS_WRITE, uintptr(pipe[1]), uintptr(unsafe.Pointer(&pipe)), 1)
-	say(errno)
-	Check(syscall.Exec("/bin/sh", []string{"sh", "-c", "echo started"}, nil))
+	argv := Must(syscall.SlicePtrFromStrings([]string{"/bin/sh", "-c", "echo started"}))
+	// Nothing between these two calls lets the process act on the SIGPIPE.
+	_, _, _ = syscall.RawSyscall(syscall.SYS_WRITE, uintptr(pipe[1]), uintptr(unsafe.Pointer(&pipe)), 1)
+	say(syscall.RawSyscall(syscall.SYS_EXECVE, uintptr(unsafe.Pointer(argv[0])), uintptr(unsafe.Pointer(&argv[0])), 0))
 }
