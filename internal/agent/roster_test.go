@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"reprise.dev/reprise/internal/must"
@@ -34,7 +33,7 @@ func TestEmptiedRecordersWaitForAHostThatHasYetToReturn(t *testing.T) {
 		}
 		return nil
 	})
-	second.signal(syscall.SIGSTOP)
+	second.kill()
 	for _, r := range f.recorders {
 		must.Do(t, os.RemoveAll(r.kill().dir))
 	}

@@ -104,7 +104,8 @@ func (r *recorder) keepRoster(ctx context.Context) {
 			}
 			return ro
 		})
-		if err == nil {
+		// Until its first cut, an emptied roster is lower than the one that the hosts last heard of.
+		if err == nil && changed.Through != 0 {
 			r.postRoster(board.Fenced, changed.Fenced(), changed.Height())
 			// Without the heading, an empty roster would look like no notice at all.
 			r.postRoster(board.Present, append([]string{"present:"}, changed.Present()...), changed.Height())
