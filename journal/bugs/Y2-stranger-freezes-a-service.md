@@ -4,6 +4,6 @@ State: fixed
 
 **How it showed.** Zeros sent to a companion port held up every other client.
 **Cause.** They were tags of empty frames, which the driver read until the socket was empty.
-**Fix.** No TCP port speaks tags. The driver stops reading its UDP socket at the 64th message that is not authentic, and goes back to the service. A flood of that port can still make a process lose tags.
+**Fix.** No TCP port speaks tags. The driver stops reading its UDP socket after 64 forged messages or 1,024 replayed ones, and goes back to the service. A flood of that port can still make a process lose tags.
 **Test.** `TestAFloodOfFalseTagsHoldsNobodyUp` and `TestSocketsAnswerAsInStockGo/listeners` in `test/conformance`
 **Cost.** See [K7](K7-exit-drops-written-bytes.md), which has the costs of sending tags out of band.

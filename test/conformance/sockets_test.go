@@ -31,7 +31,7 @@ func TestSocketsAnswerAsInStockGo(t *testing.T) {
 		"halfclosed":    "wrote 0 broken pipe",
 		"peerclosed":    "wrote 0 broken pipe",
 		"unread":        "connection reset by peer",
-		"stalled":       "wrote 0 broken pipe",
+		"stalled":       "closed",
 		"gone":          "wrote 0 connection refused",
 		"segments":      `"bbbbbbbbbbbbbbbbbbbb" 1000`,
 		"datagramsize":  "its size is 3000",

@@ -116,21 +116,30 @@ func (d *driver) greet(m *tag.Message) {
 	}
 }
 
-// receiveTags takes the messages that are queued. Anyone can send to the port, so it stops at the
-// 64th that is not authentic, and a flood costs the process tags but little time.
+// A waste is what a useless message counts towards maxWaste. Some authentic ones are useless in ordinary
+// running, such as those for a connection that has just closed; but they may also be a stranger's replays.
+type waste int
+
+const (
+	useful   waste = 0
+	stale    waste = 1
+	forged   waste = 16
+	maxWaste waste = 1024
+)
+
+// receiveTags takes the messages that are queued. Anyone can send to the port, so it stops at maxWaste,
+// and a flood costs the process tags but little time.
 func (d *driver) receiveTags() {
-	const maxRejected, maxBatches = 64, 2048
+	const maxBatches = 2048
 	c := &d.channel
-	for batches, rejected := 0, 0; c.fd > 0 && batches < maxBatches && rejected < maxRejected; batches++ {
+	for batches, wasted := 0, useful; c.fd > 0 && batches < maxBatches && wasted < maxWaste; batches++ {
 		for i := range c.batch {
 			c.vectors[i] = kernel.Iovec{Base: kernel.Addr(&c.buffers[i]), Len: tag.MaxMessage}
 			c.batch[i].header = kernel.Msghdr{Name: kernel.Addr(&c.sources[i].bytes), NameLen: 28, Iov: kernel.Addr(&c.vectors[i]), IovLen: 1}
 		}
 		n := kernel.Call(kernel.SysRecvmmsg, uintptr(c.fd), kernel.Addr(&c.batch), uintptr(len(c.batch)), kernel.MsgDontWait, 0, 0)
 		for i := range max(n, 0) {
-			if !d.takeMessage(c.buffers[i][:uint32(c.batch[i].size)], &c.sources[i]) {
-				rejected++
-			}
+			wasted += d.takeMessage(c.buffers[i][:uint32(c.batch[i].size)], &c.sources[i])
 		}
 		if n < int64(len(c.batch)) {
 			return
@@ -138,45 +147,49 @@ func (d *driver) receiveTags() {
 	}
 }
 
-// takeMessage acts on a message, and reports whether it was authentic and new.
-func (d *driver) takeMessage(b []byte, source *address) bool {
+// takeMessage acts on a message.
+func (d *driver) takeMessage(b []byte, source *address) waste {
 	if tag.IsShort(b) {
 		return d.takeShort(b, source)
 	}
 	var m tag.Message
 	if !m.Parse(b) {
-		return false
+		return forged
 	}
 	t := theFlows()
 	f, greets := t.find(m.Flow), m.Flags&tag.Greets != 0
 	if !greets && (f == nil || f.peer.Process == 0 || m.Kind == tag.Dialling || m.Kind >= tag.Datagram) {
-		return false
+		return forged
 	}
 	if !greets {
 		m.Hello.Conn = f.conn
 	}
 	if !tag.Authentic(b, host().Secret, m.Hello.Conn) {
-		return false
+		return forged
 	}
 	if greets {
 		t.rememberNames(&m.Hello)
 	}
+	var news bool
 	switch m.Kind {
 	case tag.Dialling:
-		t.expect(&m, d.clock.mono)
+		news = t.expect(&m, d.clock.mono)
 	case tag.Datagram, tag.Unsent:
-		return d.takeDatagramTag(&m, f)
+		news = d.takeDatagramTag(&m, f)
 	default:
-		d.takeStreamMessage(&m, f)
+		news = d.takeStreamMessage(&m, f)
 	}
-	return true
+	if !news {
+		return stale
+	}
+	return useful
 }
 
 // takeShort is takeMessage for a short message.
-func (d *driver) takeShort(b []byte, source *address) bool {
+func (d *driver) takeShort(b []byte, source *address) waste {
 	t, handle := theFlows(), tag.Handle(b)
 	if handle == 0 || handle > uint64(t.count) || !source.loopback() || source.port() != t.all[handle].peer.Port {
-		return false
+		return forged
 	}
 	f := &t.all[handle]
 	write, ok := tag.ParseShort(b, &f.latest, host().Secret, f.conn)
@@ -185,13 +198,14 @@ func (d *driver) takeShort(b []byte, source *address) bool {
 	case ok:
 		f.known = true // its handle came from our Hello
 		f.add(&arrival{Tag: write, short: true})
+		return useful
 	case f.socket != 0 && d.sockets.all[f.socket].tagged:
 		d.tell(&d.sockets.all[f.socket], &tag.Message{Kind: tag.Open, Flags: tag.Resync})
 		fallthrough
 	default:
 		f.latest = tag.Tag{}
 	}
-	return true
+	return stale
 }
 
 // tagDeadline is the monotonic time until which a call may wait for a tag.

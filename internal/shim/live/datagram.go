@@ -133,13 +133,15 @@ func (d *driver) takeDatagramTag(m *tag.Message, f *flow) bool {
 	t := theFlows()
 	switch from := t.senderOf(m.Hello.Process); {
 	case f == nil || f.sockets == 0:
+		return false
 	case m.Kind == tag.Unsent:
 		for before, n := int32(0), f.first; n != 0; before, n = n, t.arrivals[n].next {
 			if a := &t.arrivals[n]; a.Seq == m.Tag.Seq && a.from.Process == m.Hello.Process {
 				t.remove(&f.queue, before)
-				break
+				return true
 			}
 		}
+		return false
 	case m.Tag.Seq <= from.datagram:
 		return false
 	default:

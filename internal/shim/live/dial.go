@@ -118,6 +118,8 @@ func (d *driver) noticeDial(s *socket, e kernel.EpollEvent) {
 	}
 	if s.lookAfter = 0; s.connected {
 		d.lookAgain(s)
+	} else {
+		d.stopCounting(s)
 	}
 }
 

@@ -23,6 +23,7 @@ type flow struct {
 	known   bool   // the peer has our Hello
 
 	conn     uint64
+	accepted int64 // when, by the monotonic clock, if it was before the client greeted us
 	since    int64
 	peer     tag.Sender // once it has greeted us
 	ended    int64      // when the peer closed or shut down, or 0
@@ -231,16 +232,23 @@ func (t *flows) helloOf(from *tag.Sender) tag.Hello {
 	return tag.Hello{Sender: *from, Name: s.name, Service: s.service}
 }
 
-// expect notes a Dialling message.
-func (t *flows) expect(m *tag.Message, now int64) {
-	const patience = 5_000_000 // µs
+// diallerPatience is how long a Dialling message counts, in µs.
+const diallerPatience = 5_000_000
+
+// expect notes a Dialling message, and reports whether it is new and there was room for it.
+func (t *flows) expect(m *tag.Message, now int64) bool {
 	oldest := 0
 	for i := range t.diallers {
+		if t.diallers[i].conn == m.Hello.Conn {
+			return false
+		}
 		if t.diallers[i].until < t.diallers[oldest].until {
 			oldest = i
 		}
 	}
-	t.diallers[oldest] = dialler{listener: m.Flow, conn: m.Hello.Conn, port: m.Hello.Port, until: now + patience}
+	free := t.diallers[oldest].until <= now
+	t.diallers[oldest] = dialler{listener: m.Flow, conn: m.Hello.Conn, port: m.Hello.Port, until: now + diallerPatience}
+	return free
 }
 
 // expects reports whether some process is in the middle of connecting to a listener.
@@ -253,12 +261,14 @@ func (t *flows) expects(listener uint64, now int64) bool {
 	return false
 }
 
-func (t *flows) stopExpecting(conn uint64) {
+// stopExpecting returns when a connection's Dialling message came, or 0 if that is not known.
+func (t *flows) stopExpecting(conn uint64) (came int64) {
 	for i := range t.diallers {
-		if t.diallers[i].conn == conn {
-			t.diallers[i] = dialler{}
+		if t.diallers[i].conn == conn && conn != 0 {
+			came, t.diallers[i] = t.diallers[i].until-diallerPatience, dialler{}
 		}
 	}
+	return came
 }
 
 // hash is a keyed hash of an address, which goes on from an earlier one.

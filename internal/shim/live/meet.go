@@ -91,13 +91,13 @@ func (d *driver) meet(s *socket) {
 	}
 	d.receiveTags()
 	f := t.find(in)
-	if f == nil || f.closed || f.sockets > 0 {
+	if f == nil || f.closed || f.sockets > 0 || f.stopped && f.first == 0 {
 		var earlier flow
 		if f != nil {
 			earlier = *f
 		}
 		f = d.newFlow(in)
-		f.conn, f.since = earlier.conn, earlier.since
+		f.conn, f.since, f.accepted = earlier.conn, earlier.since, d.clock.mono
 	}
 	s.attach(f)
 	d.join(s)
@@ -122,13 +122,15 @@ func (d *driver) join(s *socket) {
 	}
 }
 
-// takeStreamMessage acts on an authentic message about a connection. f is nil if it has no flow yet.
-func (d *driver) takeStreamMessage(m *tag.Message, f *flow) {
+// takeStreamMessage acts on an authentic message about a connection, and reports whether it held any
+// news. f is nil if the connection has no flow yet.
+func (d *driver) takeStreamMessage(m *tag.Message, f *flow) (news bool) {
 	if m.Flags&tag.Greets != 0 {
+		news = f == nil || f.peer.Process == 0 || f.conn != m.Hello.Conn
 		f = d.takeHello(m, f)
 	}
 	if f == nil || f.closed {
-		return
+		return false
 	}
 	f.known = f.known || m.Flags&tag.Knows != 0
 	if m.Flags&tag.Resync != 0 {
@@ -140,17 +142,22 @@ func (d *driver) takeStreamMessage(m *tag.Message, f *flow) {
 			d.sockets.all[f.socket].tagged = false
 		}
 	case tag.End:
+		news = news || m.Tag.Time > f.ended
 		f.ended = max(f.ended, m.Tag.Time)
 	case tag.Write:
+		queued := f.queued
 		f.add(&arrival{Tag: m.Tag, unsure: m.Flags&tag.Unsure != 0})
+		news = news || f.queued > queued
 	}
+	return news
 }
 
 // takeHello returns the flow that a Hello belongs to, or nil if it is of an earlier connection.
 func (d *driver) takeHello(m *tag.Message, f *flow) *flow {
 	h := &m.Hello
+	var dialled int64
 	if m.Flags&tag.Dialler != 0 {
-		theFlows().stopExpecting(h.Conn)
+		dialled = theFlows().stopExpecting(h.Conn)
 	}
 	switch {
 	case m.Flags&tag.Dialler == 0:
@@ -161,6 +168,10 @@ func (d *driver) takeHello(m *tag.Message, f *flow) *flow {
 		f = d.newFlow(m.Flow)
 	case f.conn == h.Conn && f.peer.Process != 0:
 	case f.conn == h.Conn || f.conn != 0 && h.Since < f.since:
+		return nil
+	case f.closed && f.peer.Process == 0 && dialled != 0 && dialled <= f.accepted:
+		// We accepted and closed this connection before its Hello came. A new flow would be taken for the next one's.
+		f.conn, f.since = h.Conn, h.Since
 		return nil
 	case f.peer.Process != 0 || f.closed:
 		f = d.newFlow(m.Flow)

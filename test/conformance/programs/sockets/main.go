@@ -116,17 +116,20 @@ func fill(c net.Conn) int {
 	return n
 }
 
+// stalled closes a connection to a peer that never accepts it. The peer's socket blocks, so it is outside.
 func stalled() {
-	client, server := pair("unix")
-	socket := Must(os.Readlink(fmt.Sprint("/proc/self/fd/", descriptor(server))))
-	fill(server)
-	Check(server.Close())
+	peer := Must(syscall.Socket(syscall.AF_UNIX, syscall.SOCK_STREAM, 0))
+	Check(errors.Join(syscall.Bind(peer, &syscall.SockaddrUnix{Name: "peer"}), syscall.Listen(peer, 1)))
+	c := Must(net.Dial("unix", "peer"))
+	socket := Must(os.Readlink(fmt.Sprint("/proc/self/fd/", descriptor(c))))
+	fill(c)
+	Check(c.Close())
 	for _, e := range Must(os.ReadDir("/proc/self/fd")) {
 		if link, _ := os.Readlink("/proc/self/fd/" + e.Name()); link == socket {
 			fmt.Println("the closed socket is still open")
 		}
 	}
-	write(client, "hello")
+	fmt.Println("closed")
 }
 
 // lastBytes exits with bytes that its peer has not read.
