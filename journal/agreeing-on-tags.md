@@ -46,7 +46,8 @@ no read of that process waits for 50 ms. A read with no tag keeps its payload an
 ## What it does not handle
 
 - A tag is sent again only while TCP retransmits its bytes, every 10 ms. One that is lost alone, or that the bytes overtake as a link heals, leaves its read unlinked, and only the clocks order
-  such a read after its write. A rerun takes those bytes to be the next in the stream.
+  such a read after its write. A rerun takes those bytes to be the next in the stream. It cannot place them if no tag came between the last checkpoint and the change:
+  it may then stop with an error, or, if the two ends' checkpoints are far apart, repeat them.
 - A listener with `SO_REUSEPORT` is not listed, since its port may be shared with anything. Address translation makes the two ends name a connection differently. Both count as outside.
 - A process that is killed announces nothing, so only the clocks order what its peers then see.
 - Someone who can capture tags, and connect from the same address and port to the server's *next* life, can replay them. They apply only to writes that begin with the same 512 bytes.

@@ -319,7 +319,7 @@ func TestARerunPassesOverLostTags(t *testing.T) {
 	t.Parallel()
 	p := named("tcp")
 	p.from.build(t)
-	r := record(t, usual)
+	r := record(t, pace{length: time.Second, epoch: time.Hour}) // a checkpoint's descriptors would still know the tags
 	r.env = append(r.env, abi.EnvKeep+"=1")
 	p.launch(r.stage, "")
 	r.wait(0)

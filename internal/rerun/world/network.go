@@ -118,7 +118,8 @@ func (n *network) connect(s *socket) {
 	if len(o.Arrivals) > 0 {
 		read = o.Arrivals[len(o.Arrivals)-1].Sent
 	}
-	if o.Peer.Wrote > read {
+	// If it has read a later write, it read that one too, and only the tag was lost.
+	if o.Peer.Wrote > read && !o.Drained(o.Peer.Wrote) {
 		s.inbox = append(s.inbox, &frame{
 			at: o.Peer.OpenedAt, recorded: true, end: true,
 			doubt: "bytes were sent before the window and not read within it, so the stream stops there",
