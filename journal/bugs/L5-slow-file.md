@@ -6,7 +6,7 @@ State: fixed
 **Cause.** `open`, `stat`, `close`, `getdents` and small reads and writes were taken to be quick, and made on the one thread.
 **Fix.** They are still made there, but a standby thread looks every 0.6 ms (`shim/live/standby.go`). If it sees one call twice, it takes over the driver's stack and runs Go, and the call
 becomes a job: a Pending event, flagged Late, and later its result. The first thread takes its place back when the call returns, and repeats any change of identity that it missed.
-There is no hole, so a false alarm on a busy machine costs two events. On all cores, each thread makes such calls itself, outside the port's lock.
+There is no hole, so a false alarm on a busy machine costs two events. On all cores, each thread makes such calls itself, outside the port's lock, and the process does not return to one thread until they have ended.
 Sending every file call to a worker was rejected: it would add two context switches to each, and a wait for a core on a busy host.
 **Test.** `TestASlowFileHoldsUpOnlyItsGoroutineAndReplays`, and `TestAnUnmodelledWaitHoldsUpOnlyItsGoroutine` (`leases`), in `test/conformance`
 **Cost.** One more thread. A file call after a quiet 2 ms wakes it, and it then looks three times. Other goroutines wait up to 1.2 ms before it takes over. The log has a new flag.
