@@ -9,4 +9,5 @@ the thread and one list of descriptors, and puts it back after the exec. A repla
 **Tried.** Nothing for a process that has outgrown its core, or a child started by `clone3` (`UseCgroupFD`). Those still fork, within a hole.
 **Test.** `TestALargeProcessStartsChildrenWithoutCopyingItsMemory` in `test/conformance`; `TestKnownIssueAProcessOnAllCoresCopiesItsMemoryForAChild` there shows what is left
 **Cost.** A large process waits until the child has reached its exec, as the thread does in stock Go. If the program is on a slow file system, all its goroutines wait.
-Measured with 512 MB on a busy machine: a stall of 2.2 ms, and 1.8 in stock Go.
+Measured with 512 MB on a busy machine: a stall of 2.2 ms against 1.8 in stock Go, and in another run 3.8 against 1.4, which misses the promise.
+We take that to be the child waiting for a core, but have not shown it.

@@ -143,15 +143,16 @@ func lingeringClose() {
 func unmodelledWait() {
 	queue, _, errno := syscall.Syscall(unix.SYS_MSGGET, unix.IPC_PRIVATE, 0o600, 0)
 	Assert(errno == 0, "%v", errno)
-	defer syscall.Syscall(unix.SYS_MSGCTL, queue, unix.IPC_RMID, 0)
+	defer func() { _, _, _ = syscall.Syscall(unix.SYS_MSGCTL, queue, unix.IPC_RMID, 0) }() // only to tidy up
 	onceBlocked(unix.SYS_MSGRCV, func() {
 		for range 4 {
 			runtime.GC()
 		}
 		sent := [2]int64{1, 42}
-		syscall.Syscall6(unix.SYS_MSGSND, queue, uintptr(unsafe.Pointer(&sent)), 8, 0, 0, 0)
+		_, _, errno := syscall.Syscall6(unix.SYS_MSGSND, queue, uintptr(unsafe.Pointer(&sent)), 8, 0, 0, 0)
+		Assert(errno == 0, "%v", errno)
 	})
-	deepen(1000)
+	Assert(deepen(1000) == 1000, "the stack was not grown")
 	var got [2]int64
 	_, _, errno = syscall.Syscall6(unix.SYS_MSGRCV, queue, uintptr(unsafe.Pointer(&got)), 8, 0, 0, 0)
 	Assert(errno == 0 && got[1] == 42, "received %v: %v", got, errno)

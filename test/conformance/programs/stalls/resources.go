@@ -24,12 +24,12 @@ func lockMemory() {
 	fmt.Println(pages[1] >> 8)
 }
 
-var sink int
-
 func compute(steps int) {
+	sum := 0
 	for i := range steps {
-		sink += i
+		sum += i
 	}
+	runtime.KeepAlive(sum)
 }
 
 // reopen closes a listener and a locked file and opens them again, until it is killed. It keeps to one core
