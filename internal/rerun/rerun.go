@@ -134,11 +134,14 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 		return nil, err
 	}
 
-	m, err := derive(w, actors, until)
+	m, err := derive(w, actors, outcome.Until)
 	if err != nil {
 		return nil, err
 	}
 	m.Derived = fmt.Sprintf("%s, in window %.12s", change.Label, w.Hash)
+	if outcome.Ended != "" {
+		m.Derived += "; it ENDS EARLY, where " + outcome.Ended
+	}
 	for _, d := range outcome.Missed {
 		m.Derived += fmt.Sprintf("; but %v WAS NOT DELAYED, since the rerun has no such delivery", w.Process(d.Process).Event(d.Seq))
 	}

@@ -6,8 +6,8 @@ State: fixed
 
 **Cause.** The model did not keep a file's size from one opening to the next, and did not know which name an inherited descriptor had.
 
-**Fix.** Sizes that the process sees are kept with the file. A checkpoint stores each file's device and inode, which a recorded `stat` joins to its name. Where the size or the identity is still unknown, the read is listed as assumed. So is reading a file that another changed process writes.
+**Fix.** The record of an open now has the file's identity and size, and a checkpoint has the identity of each open file. Where the size is still unknown, a read is listed as assumed. So is reading a file that another changed process writes.
 
 **Test.** `TestAProcessReadsBackWhatItAppends` in `internal/rerun/world`
 
-**Cost.** Format: two unused fields of a checkpoint's descriptors now hold the device and inode. Reasoned.
+**Cost.** One `fstat` for each open. Format: unused fields of an open's record and of a checkpoint's descriptors now hold these. Reasoned.

@@ -42,8 +42,6 @@ type Life struct {
 	Randoms map[uint32][]byte
 	// Instructions are what the processor told it, which it asks only as it starts.
 	Instructions []abi.Record
-	// LastOverwrite is the last event that may have changed a file other than at its end, or 0.
-	LastOverwrite uint64
 	// LastFault is the last event that is an injected fault, or 0.
 	LastFault uint64
 	// Clears are the answers to OpCleared that told of a new clearing.
@@ -110,13 +108,15 @@ type Opening struct {
 	Blocks   bool   // a device whose reads wait
 	Output   uint64 // 1 or 2, if it is another descriptor for stdout or stderr
 
-	OpenDigest uint32       // of the question that opened a file
-	Known      sparse.Bytes // what was read of it
-	KnownSize  int64        // or -1
-	Written    bool
-	Listings   []abi.Record // the answers to getdents
-	Stat       []byte
-	Locks      []abi.Record // the answers to flock and fcntl
+	File          abi.FileID   // with its size, as it was opened, in Size
+	LastOverwrite uint64       // the last event that may have changed it other than at its end
+	OpenDigest    uint32       // of the question that opened a file
+	Known         sparse.Bytes // what was read of it
+	KnownSize     int64        // or -1
+	Written       bool
+	Listings      []abi.Record // the answers to getdents
+	Stat          []byte
+	Locks         []abi.Record // the answers to flock and fcntl
 
 	steps       []step // all but the receipts
 	receipts    []receipt
@@ -224,6 +224,14 @@ func (l *Life) MayBeInFlight(write *abi.Record) bool {
 // OpenAt reports whether o was open at a time in the recording.
 func (o *Opening) OpenAt(time int64) bool {
 	return o.OpenedAt <= time && (o.ClosedAt == 0 || time < o.ClosedAt) && (!o.Life.Ends || time <= o.Life.LastAt)
+}
+
+// FileID is that of the file that o is open on, or 0 if o is nil.
+func (o *Opening) FileID() abi.FileID {
+	if o == nil {
+		return 0
+	}
+	return o.File
 }
 
 // IfOpenedBy returns o if the question with that digest opened it, and nil otherwise.

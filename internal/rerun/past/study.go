@@ -158,6 +158,9 @@ func (st *student) inherit(checkpoint *abi.Record) {
 		}
 		o := st.add(d.FD, d.Type, &abi.Record{Time: checkpoint.Time})
 		o.Descriptor, o.Local, o.Remote, o.position = d, local, remote, d.Offset
+		if d.Type == abi.File {
+			o.File = abi.FileIDOf(d.Conn, d.Peer)
+		}
 		o.Refused = d.Traits&abi.IsDialling != 0 // until it is seen to connect
 	}
 }
@@ -236,8 +239,10 @@ func (in *Input) Sender() []byte {
 func (st *student) remark(r *abi.Record) {
 	o := st.open[r.FD]
 	switch r.Op {
-	case unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_FTRUNCATE, unix.SYS_TRUNCATE:
-		st.LastOverwrite = r.Seq
+	case unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_FTRUNCATE:
+		if o != nil {
+			o.LastOverwrite = r.Seq
+		}
 	case unix.SYS_FLOCK, unix.SYS_FCNTL:
 		if o != nil && o.Type == abi.File {
 			o.Locks = append(o.Locks, own(r))
@@ -322,7 +327,8 @@ func (st *student) syscall(r *abi.Record) {
 		}
 	case r.Op < abi.OpClock:
 		if IsOpen(r.Op) && ok {
-			st.add(int32(r.Result), abi.File, r).OpenDigest = r.Digest
+			o := st.add(int32(r.Result), abi.File, r)
+			o.OpenDigest, o.File, o.Size = r.Digest, abi.FileID(r.Offset), int64(r.Sent)
 		}
 		q := question{r.Op, r.Digest}
 		st.answers[q] = append(st.answers[q], own(r))

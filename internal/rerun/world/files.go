@@ -20,9 +20,9 @@ import (
 // files. Nothing reaches a real disk, and nobody else sees it but the next life; see inheritDisk.
 type disk struct {
 	files   map[string]*file
-	held    map[fileID]*file // those that were open at the checkpoint, which does not have their names
-	changed bool             // since the life left its log
-	stale   bool             // an earlier life may have left other files than it did live
+	held    map[abi.FileID]*file // those that were open at the checkpoint, which does not have their names
+	changed bool                 // since the life left its log
+	stale   bool                 // an earlier life may have left other files than it did live
 }
 
 type file struct {
@@ -34,10 +34,12 @@ type file struct {
 	gone    bool
 	folder  bool
 
-	id          fileID
+	id          abi.FileID
 	seen        *int64 // its size when it was last looked at, if it has been
 	touched     bool   // the process has changed it
 	overwritten bool   // and not only at its end, or not at a known offset
+	altered     bool   // and did so after it left its log
+	lost        bool   // an earlier life left it in a state that cannot be rebuilt
 	inherited   bool   // from an earlier life
 	uses        []use
 }
@@ -54,13 +56,13 @@ type handle struct {
 }
 
 func inheritFile(p *process, o *past.Opening) *handle {
-	f := &file{name: unnamed, size: o.Size, under: o.Size, id: fileID{o.Conn, o.Descriptor.Peer}}
+	f := &file{name: unnamed, size: o.Size, under: o.Size, id: o.File}
 	if o.Size < 0 { // as it may be at a rerun's checkpoint
 		f.under = never
 	}
 	if other := p.disk.held[f.id]; other != nil {
 		f = other
-	} else if f.id != (fileID{}) {
+	} else if f.id != 0 {
 		p.disk.held[f.id] = f
 	}
 	return &handle{file: f, owner: p, recorded: o, offset: o.Offset, appending: o.Traits&abi.IsAppending != 0}
@@ -106,7 +108,9 @@ func (p *process) fileAt(name string) *file {
 	return p.disk.files[name]
 }
 
-func (p *process) change(f *file) { f.touched, p.disk.changed = true, p.disk.changed || p.left }
+func (p *process) change(f *file) {
+	f.touched, f.altered, p.disk.changed = true, f.altered || p.left, p.disk.changed || p.left
+}
 
 // leavesOtherFiles reports whether a life's files may not be as they were live.
 func (p *process) leavesOtherFiles() bool {
@@ -121,11 +125,7 @@ func ofTheKernel(name string) bool {
 
 // openFile applies an open that succeeds.
 func (p *process) openFile(q *Question, recorded *past.Opening) *handle {
-	var stat []byte
-	if recorded != nil {
-		stat = recorded.Stat
-	}
-	f, flags := p.identify(p.pathOf(q, 0, 0), stat), q.Args[2]
+	f, flags := p.identify(p.pathOf(q, 0, 0), recorded.FileID()), q.Args[2]
 	switch {
 	case ofTheKernel(f.name) || f.known():
 	case f.inherited:
@@ -138,12 +138,15 @@ func (p *process) openFile(q *Question, recorded *past.Opening) *handle {
 		f.truncate(0)
 		p.change(f)
 	}
+	if recorded.FileID() != 0 && !ofTheKernel(f.name) && (!p.left || !f.touched && f.size < 0) {
+		f.observeSize(recorded.Size)
+	}
 	return &handle{file: f, owner: p, recorded: recorded, appending: flags&unix.O_APPEND != 0}
 }
 
 func (f *file) truncate(size int64) {
 	f.written.Truncate(size)
-	f.size, f.under, f.overwritten = size, min(f.under, size), size > 0
+	f.size, f.under, f.overwritten, f.lost = size, min(f.under, size), size > 0, f.lost && size > 0
 }
 
 // changePath applies a call that renames, removes or makes a name, and reports whether q is one.
@@ -248,10 +251,13 @@ func (p *process) pathCall(q *Question, r *abi.Record) bool {
 	switch {
 	case p.changePath(q, r.Result == 0), r.Result < 0:
 	case q.Op == unix.SYS_OPENAT:
-		r.Result = p.add(p.openFile(q, p.opened[recorded.Seq].IfOpenedBy(q.Digest)))
+		h := p.openFile(q, p.opened[recorded.Seq].IfOpenedBy(q.Digest))
+		if r.Result = p.add(h); h.id != 0 && h.size >= 0 {
+			r.Offset, r.Sent = uint64(h.id), uint64(h.size)
+		}
 	default:
 		stat, _, _ := abi.NextPiece(recorded.Data)
-		r.Data = pieces(p.identify(name, stat).stat(stat, p))
+		r.Data = pieces(p.identify(name, identity(stat)).stat(stat, p))
 	}
 	return true
 }
@@ -415,8 +421,6 @@ func (h *handle) read(q *Question, r *abi.Record) {
 	if b == nil && h.recorded != nil {
 		if b, _ = h.recorded.Known.Read(at, min(gap, h.under-at)); b != nil && (h.recorded.Written || h.overwritten) {
 			h.owner.assume(h.name, "the file was read as in the recording, where other things had been written to it")
-		} else if b != nil && h.mayBeHeld() {
-			h.owner.assume(h.name, "it was taken not to be a file that the process had written to since before the checkpoint, which does not have their names")
 		}
 	}
 	if b == nil {
@@ -428,7 +432,7 @@ func (h *handle) read(q *Question, r *abi.Record) {
 }
 
 func (h *handle) describe(fd int32) *abi.Descriptor {
-	d := &abi.Descriptor{FD: fd, Type: abi.File, Offset: h.offset, Size: h.end(), Conn: h.id.device, Peer: h.id.inode}
+	d := &abi.Descriptor{FD: fd, Type: abi.File, Offset: h.offset, Size: h.end(), Peer: uint64(h.id)}
 	if h.appending {
 		d.Traits = abi.IsAppending
 	}

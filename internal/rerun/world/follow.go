@@ -86,7 +86,7 @@ func (p *process) objection(r *abi.Record, q *Question) string {
 	}
 	s, ok := p.descriptors[r.FD].(*socket)
 	switch {
-	case p.meetsInheritedFile(r, q):
+	case p.inheritedFile(q, p.opened[r.Seq]) != nil:
 		return "its last life had left a file otherwise"
 	case !ok:
 	case r.Op == unix.SYS_CONNECT:
@@ -140,7 +140,7 @@ func (p *process) apply(r *abi.Record, q *Question) []byte {
 	case q != nil && p.changePath(atForm(q), ok):
 	case q != nil && ok && atForm(q).Op == unix.SYS_NEWFSTATAT:
 		stat, _, _ := abi.NextPiece(r.Data)
-		p.identify(p.pathOf(atForm(q), 0, 0), stat).observe(stat)
+		p.identify(p.pathOf(atForm(q), 0, 0), identity(stat)).observe(stat)
 	default:
 		switch d := p.descriptors[r.FD].(type) {
 		case *socket:

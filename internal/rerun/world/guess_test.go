@@ -137,8 +137,8 @@ func (w *World) assumes(words string) bool {
 func TestAProcessReadsBackWhatItAppends(t *testing.T) {
 	for _, manner := range []string{"reopened", "held"} {
 		held, reader := opening(3, abi.File), opening(4, abi.File)
-		held.Size, held.Descriptor.Peer, held.Traits = 4, 7, abi.IsAppending
-		reader.Opened, reader.Stat = 99, statOf(7, 9)
+		held.Size, held.File, held.Traits = 4, 7, abi.IsAppending
+		reader.Opened, reader.File, reader.Size = 99, 7, 9
 		reader.Known.Write(0, []byte("old live "))
 		life, fd := lifeOf("a", "h", reader), int64(3)
 		if manner == "held" {
@@ -171,6 +171,30 @@ func TestTheNextLifeFindsTheFilesOfTheRerun(t *testing.T) {
 	}
 	if got := next.reads(next.opens("count", 0)); got != "7" {
 		t.Errorf("it read %q", got)
+	}
+}
+
+func TestARerunEndsWhereARestartWouldReadAFileThatCannotBeRebuilt(t *testing.T) {
+	database, reopened := opening(3, abi.File), opening(3, abi.File)
+	database.File, database.Size, database.LastOverwrite = 7, 8192, 50
+	reopened.File, reopened.Opened = 7, 1
+	w, ps := changed(lifeOf("a", "h", database), lifeOf("a", "h", reopened))
+	first, next := ps[0], ps[1]
+	first.leave(0, "")
+	first.model(0, question(unix.SYS_PWRITE64, 3, "page", 0, 4, 4096))
+	first.pass(&abi.Record{Kind: abi.Exit})
+	next.succeed(0)
+	open := question(unix.SYS_OPENAT, unix.AT_FDCWD, "db", 0, unix.O_RDWR)
+	if next.replays(t, open, abi.Record{Result: 3}); !next.left {
+		t.Fatal("the next life goes on to read what it read live")
+	}
+	next.identify("db", 7) // as the recorded answer would
+	if err := next.invent(5 * ms); err != nil {
+		t.Fatal(err)
+	}
+	w.collect(next)
+	if w.agenda = []slot{{due: never}, {due: never}}; w.raiseFloor() != never || w.until != 5*ms {
+		t.Errorf("the rerun goes on until %d", w.until)
 	}
 }
 
@@ -293,7 +317,7 @@ func TestALockThatWasRefusedIsRefused(t *testing.T) {
 
 func TestALockTakenInStepIsListedIfItsHolderMayHaveChanged(t *testing.T) {
 	theirs, ours := opening(3, abi.File), opening(3, abi.File)
-	theirs.Descriptor.Peer, ours.Descriptor.Peer = 7, 7
+	theirs.File, ours.File = 7, 7
 	w, ps := changed(lifeOf("leader", "h", theirs), lifeOf("standby", "h", ours))
 	ps[0].leave(0, "")
 	ps[1].replays(t, question(unix.SYS_FLOCK, 3, "", unix.LOCK_EX), abi.Record{Time: ms})

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"path"
 	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -14,16 +13,13 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// A fileID tells a file from the others of its host. It is zero if it is not known.
-type fileID struct{ device, inode uint64 }
-
 // unnamed is what a file is called until it is known by a name.
 const unnamed = "a file that was open before the window"
 
 // The layout of a struct stat.
 const statSize, inodeAt, modeAt, sizeAt = 144, 8, 24, 48
 
-func newDisk() *disk { return &disk{files: map[string]*file{}, held: map[fileID]*file{}} }
+func newDisk() *disk { return &disk{files: map[string]*file{}, held: map[abi.FileID]*file{}} }
 
 // all yields every file, in no order, and some twice.
 func (d *disk) all() iter.Seq[*file] {
@@ -31,17 +27,17 @@ func (d *disk) all() iter.Seq[*file] {
 }
 
 // identity is that of the regular file which a struct stat describes.
-func identity(stat []byte) fileID {
+func identity(stat []byte) abi.FileID {
 	if len(stat) < statSize || binary.LittleEndian.Uint32(stat[modeAt:])&unix.S_IFMT != unix.S_IFREG {
-		return fileID{}
+		return 0
 	}
-	return fileID{binary.LittleEndian.Uint64(stat), binary.LittleEndian.Uint64(stat[inodeAt:])}
+	return abi.FileIDOf(binary.LittleEndian.Uint64(stat), binary.LittleEndian.Uint64(stat[inodeAt:]))
 }
 
-// identify returns the file that has a name. A recorded stat of it may show that it is one which was open at the checkpoint.
-func (p *process) identify(name string, stat []byte) *file {
-	f, id := p.fileAt(name), identity(stat)
-	if id == (fileID{}) || f.known() {
+// identify returns the file that has a name. Its recorded id may show that it is one which was open at the checkpoint.
+func (p *process) identify(name string, id abi.FileID) *file {
+	f := p.fileAt(name)
+	if id == 0 || f.known() {
 		return f
 	}
 	if held := p.disk.held[id]; held != nil && held != f && (held.touched || held.inherited) && !ofTheKernel(name) {
@@ -55,22 +51,9 @@ func (p *process) identify(name string, stat []byte) *file {
 	return f
 }
 
-// mayBeHeld reports whether h may be, under a name, a file that the process writes to through an older descriptor.
-func (h *handle) mayBeHeld() bool {
-	if h.id != (fileID{}) || ofTheKernel(h.name) || strings.HasPrefix(h.name, "/etc/") {
-		return false
-	}
-	for _, f := range h.owner.disk.held {
-		if f.name == unnamed && f.touched {
-			return true
-		}
-	}
-	return false
-}
-
 // observe notes the size that a recorded stat gives.
 func (f *file) observe(stat []byte) {
-	if identity(stat) != (fileID{}) && !ofTheKernel(f.name) {
+	if identity(stat) != 0 && !ofTheKernel(f.name) {
 		f.observeSize(int64(binary.LittleEndian.Uint64(stat[sizeAt:])))
 	}
 }
@@ -134,8 +117,8 @@ func (p *process) doubtSharedFiles() {
 	}
 }
 
-func (d *disk) withID(id fileID) *file {
-	if id == (fileID{}) || d.held[id] != nil {
+func (d *disk) withID(id abi.FileID) *file {
+	if id == 0 || d.held[id] != nil {
 		return d.held[id]
 	}
 	var found *file

@@ -94,6 +94,9 @@ func (p *process) invent(now int64) error {
 	if p.SilentFrom != 0 && now > p.SilentFrom+longWait {
 		p.assume("its host", "it was taken to be idle after its last recorded event, though it may have been paused")
 	}
+	if p.endsRun(q, now) {
+		return nil
+	}
 	p.last.Time = now
 	r := p.blank(now)
 

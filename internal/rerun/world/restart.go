@@ -1,8 +1,13 @@
 package world
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/rerun/past"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -54,29 +59,74 @@ func (p *process) releaseSuccessor() {
 	}})
 }
 
-// inheritDisk gives a life the files that the one before wrote in the rerun, if all of them are known. Otherwise it finds
-// them all as it did in the recording: a mix of the two would be a state that never was, which a database calls corrupt.
+// inheritDisk gives a life the files that the one before wrote. Each is what the rerun wrote, over what the next life
+// read in the recording. That is true only where the live run did not go on to write other things; otherwise the file is lost.
 func (p *process) inheritDisk() {
 	before, disk := p.before, p.disk
 	if disk.stale = before.leavesOtherFiles(); !disk.stale || !before.dead {
 		return
 	}
-	for f := range before.disk.all() {
-		appended := f.size >= 0 && !f.overwritten && before.LastOverwrite < before.leftAt
-		if f.touched && !f.known() && !appended {
-			return
+	overwritten := map[abi.FileID]bool{}
+	for _, o := range before.Openings {
+		if o.File != 0 && before.left && o.LastOverwrite >= before.leftAt {
+			overwritten[o.File], disk.held[o.File] = true, &file{name: unnamed, size: -1, under: never, id: o.File, inherited: true, lost: true}
 		}
 	}
+	inherits := func(f *file) bool {
+		exact := f.known() || f.size >= 0 && !f.overwritten && !overwritten[f.id]
+		f.lost = f.lost || !exact && (f.altered || overwritten[f.id])
+		f.inherited = !ofTheKernel(f.name) && (f.touched && exact || f.lost)
+		return f.inherited
+	}
 	for name, f := range before.disk.files {
-		if f.touched {
-			disk.files[name], f.inherited = f, true
+		if inherits(f) {
+			disk.files[name] = f
 		}
 	}
 	for id, f := range before.disk.held {
-		if f.touched {
-			disk.held[id], f.inherited = f, true
+		if inherits(f) {
+			disk.held[id] = f
 		}
 	}
+}
+
+// inheritedFile is the file of an earlier life that a call on a path is about, or nil. The opening is the recorded one, if any.
+func (p *process) inheritedFile(q *Question, o *past.Opening) *file {
+	if q == nil || !p.disk.stale {
+		return nil
+	}
+	if q = atForm(q); !isPathCall(q) {
+		return nil
+	}
+	if f := cmp.Or(p.disk.files[p.pathOf(q, 0, 0)], p.disk.held[o.FileID()]); f != nil && f.inherited {
+		return f
+	}
+	return nil
+}
+
+// endsRun ends the rerun if q opens a lost file to read it, and reports whether it does. As recorded, the file would disagree with
+// what the other processes know of the last life; with the rerun's writes laid over it, it would be corrupt.
+func (p *process) endsRun(q *Question, now int64) bool {
+	if !past.IsOpen(q.Op) || !p.disk.stale {
+		return false
+	}
+	recorded, _ := p.Answer(q.Op, q.Digest, now)
+	f, flags := p.inheritedFile(q, p.opened[recorded.Seq].IfOpenedBy(q.Digest)), atForm(q).Args[2]
+	if f == nil || !f.lost || flags&unix.O_ACCMODE == unix.O_WRONLY || flags&unix.O_TRUNC != 0 {
+		return false
+	}
+	w, name := p.world, p.pathOf(atForm(q), 0, 0)
+	p.awaited = p // for ever
+	p.cannotAnswer(name, "the rerun ends where a restarted process opens this file, since its last life wrote to it in place, and the bytes that the live run overwrote are not recorded")
+	p.errand(now, func() {
+		if w.outcome.Ended == "" {
+			w.outcome.Ended, w.until = fmt.Sprintf("%s restarts, and what it would find in %s is not known", p.Process.Name, name), now
+			for _, other := range w.processes {
+				w.until = max(w.until, other.last.Time)
+			}
+		}
+	})
+	return true
 }
 
 // instruct answers for the processor, to a process that left its log as it started. Its packages ask in a fixed order.
@@ -87,19 +137,4 @@ func (p *process) instruct(q *Question, r *abi.Record) {
 		return
 	}
 	p.instructed, r.Data = p.Instructions[i].Seq, p.Instructions[i].Data
-}
-
-// meetsInheritedFile reports whether a recorded call is about a file that an earlier life left otherwise.
-func (p *process) meetsInheritedFile(r *abi.Record, q *Question) bool {
-	if q == nil || !p.disk.stale {
-		return false
-	}
-	if q = atForm(q); !isPathCall(q) {
-		return false
-	}
-	f := p.disk.files[p.pathOf(q, 0, 0)]
-	if o := p.opened[r.Seq]; f == nil && o != nil {
-		f = p.disk.held[identity(o.Stat)]
-	}
-	return f != nil && f.inherited
 }

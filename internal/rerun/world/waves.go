@@ -79,6 +79,7 @@ func (w *World) Run(ctx context.Context, until int64, crew Crew, progress func(n
 	if err := w.run(ctx, until, lead, crew, progress); err != nil {
 		return nil, err
 	}
+	w.outcome.Until = w.until
 	return w.conclude(), nil
 }
 
@@ -89,13 +90,16 @@ func (w *World) run(ctx context.Context, until, ahead int64, crew Crew, progress
 		p.err = cmp.Or(p.turn(), p.actor.Rest())
 	}
 	var turns []int
-	for ; w.raiseFloor() <= until; w.outcome.Waves++ {
+	for ; ; w.outcome.Waves++ {
+		if floor := w.raiseFloor(); floor > w.until { // an errand may bring the end forward
+			return nil
+		}
 		if w.outcome.Waves%64 == 0 {
 			if progress(w.floor); ctx.Err() != nil {
 				return ctx.Err()
 			}
 		}
-		w.horizon, turns = min(w.floor+ahead, until+1), turns[:0]
+		w.horizon, turns = min(w.floor+ahead, w.until+1), turns[:0]
 		for i, s := range w.agenda {
 			if s.due < w.horizon && !s.held || s.due <= w.floor {
 				turns = append(turns, i)
@@ -106,7 +110,6 @@ func (w *World) run(ctx context.Context, until, ahead int64, crew Crew, progress
 			return err
 		}
 	}
-	return nil
 }
 
 // raiseFloor finds the floor, and does the errands from before it.

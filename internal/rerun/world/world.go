@@ -77,9 +77,11 @@ type Outcome struct {
 	Departures []Departure `json:"departures"` // in the order that they happened
 	Assumed    []*Doubt    `json:"assumed"`
 	Unanswered []*Doubt    `json:"unanswered"`
-	Writes     int64       `json:"writes"`    // that crossed the network after their writers had left their logs
-	Overtaken  int64       `json:"overtaken"` // of those, how many were seen late, by less than the lead
-	Missed     []Delay     `json:"-"`         // those whose deliveries never came
+	Writes     int64       `json:"writes"`          // that crossed the network after their writers had left their logs
+	Overtaken  int64       `json:"overtaken"`       // of those, how many were seen late, by less than the lead
+	Until      int64       `json:"-"`               // when it ended
+	Ended      string      `json:"ended,omitempty"` // why, if that was early
+	Missed     []Delay     `json:"-"`               // those whose deliveries never came
 	Waves      int64       `json:"waves"`
 }
 

@@ -64,3 +64,9 @@ func NextDescriptor(data []byte) (d Descriptor, local, remote, rest []byte, ok b
 	remote, rest, ok = NextPiece(rest)
 	return d, local, remote, rest, ok && copy(d.bytes(), head) == len(d.bytes())
 }
+
+// A FileID tells a regular file from the others of its host. It is 0 if it is not known.
+type FileID uint64
+
+// FileIDOf folds a device and an inode into one.
+func FileIDOf(device, inode uint64) FileID { return FileID(inode ^ device<<40) }

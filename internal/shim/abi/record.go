@@ -27,8 +27,8 @@ type Record struct {
 	Result int64  // a count of bytes, a system call's result or a negated errno; see each Kind
 	Peer   uint64 // the process at the other end; 0 if outside, or not yet known
 	Conn   uint64 // the connection, numbered alike at both ends; 0 for datagrams, or not yet known
-	Sent   uint64 // for a Tagged read: the Seq of the peer's write
-	Offset uint64 // for a Tagged read: where in that write these bytes begin; for pread, where in the file
+	Sent   uint64 // for a Tagged read: the Seq of the peer's write; for the open of a regular file, its size
+	Offset uint64 // for a Tagged read: where in that write these bytes begin; for pread, where in the file; for open, a FileID
 	Stream uint64 // for an RPC message: its stream << 32 | its place in that direction of the stream
 	Checks uint64 // for OpPreempt: how many preemption checks were made since the last event
 

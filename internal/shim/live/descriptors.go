@@ -104,3 +104,11 @@ func (d *driver) stagedAddress() (a address) {
 	}
 	return a
 }
+
+// describeOpened notes in the record of an open which regular file it found, and how long that is. A rerun needs both.
+func describeOpened(r *abi.Record) {
+	var stat kernel.Stat
+	if kernel.Call3(kernel.SysFstat, uintptr(r.Result), kernel.Addr(&stat), 0) == 0 && stat.Mode&kernel.ModeFormat == kernel.ModeRegular {
+		r.Offset, r.Sent = uint64(abi.FileIDOf(stat.Dev, stat.Inode)), uint64(stat.Size)
+	}
+}

@@ -240,6 +240,7 @@ func (d *driver) noteDescriptor(x *exchange) {
 	case x.record.Result < 0:
 	case op == kernel.SysOpenat, op == kernel.SysOpen:
 		d.opened(x.record.Result)
+		describeOpened(&x.record)
 	case x.shape.Traits&port.OnFD != 0 && op != kernel.SysClose:
 		d.opened(int64(x.record.FD))
 	}
