@@ -37,7 +37,7 @@ func TestAnAddressWithNoHostReachesARecordedProcess(t *testing.T) {
 		t.Fatalf("%s came from outside", all[i].ID)
 	}
 	o := f.rerun(w.path, "--faults", f.faultFile(`{kind: delay, to: caller, by: 1ms}`))
-	if o.FirstDifference == nil || len(o.Assumed)+len(o.Unanswered) > 0 {
+	if o.FirstDifference == nil || len(f.assumedBesidesStalls(w, o))+len(o.Unanswered) > 0 {
 		t.Errorf("the rerun did not find the server: %+v", o)
 	}
 	after := list[message](f, f.ok("events", o.path, "--kind", "output", "--process", "caller", "--from", w.From.Format(time.RFC3339Nano)))
@@ -46,4 +46,28 @@ func TestAnAddressWithNoHostReachesARecordedProcess(t *testing.T) {
 			t.Errorf("the rerun's server stopped answering over %s", network)
 		}
 	}
+}
+
+// assumedBesidesStalls is what a rerun assumes, less what it truthfully says of a busy machine: that it copied a stall,
+// where the window shows one. The processes must be ones that are otherwise never quiet for 0.1 s.
+func (f *fleet) assumedBesidesStalls(w window, o outcome) (others []string) {
+	const stall = 100 * time.Millisecond
+	stalled, last := map[string]bool{}, map[string]time.Time{}
+	for _, e := range list[message](f, f.ok("events", w.path, "--all", "--no-text")) {
+		if previous, ok := last[e.Process]; ok && e.Time.Sub(previous) >= stall {
+			stalled[e.Process] = true
+		}
+		last[e.Process] = e.Time
+	}
+	for process, at := range last {
+		if w.To.Sub(at) >= stall {
+			stalled[process] = true
+		}
+	}
+	for _, a := range o.Assumed {
+		if copied := a.Peer == "its host" && stalled[a.Process] || a.Peer == "the network" && len(stalled) > 0; !copied {
+			others = append(others, a.Why)
+		}
+	}
+	return others
 }
