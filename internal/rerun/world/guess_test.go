@@ -202,7 +202,7 @@ func TestARestartWaitsForTheLastLifeToEnd(t *testing.T) {
 	for _, stopped := range []bool{false, true} {
 		crashed := lifeOf("a", "h")
 		if crashed.Ends = true; stopped {
-			crashed.Fates = []abi.Record{{Kind: abi.Signal}}
+			crashed.Fates = []abi.Record{{Kind: abi.Signal, Result: int64(unix.SIGTERM)}}
 		}
 		w, ps := changed(crashed, lifeOf("a", "h"))
 		first, next := ps[0], ps[1]
@@ -262,6 +262,20 @@ func TestTheFirstWriteToAClosedConnectionIsLost(t *testing.T) {
 	write := question(unix.SYS_WRITE, int64(s.fd), "x")
 	if first, second := ps[1].model(10*ms, write).Result, ps[1].model(20*ms, write).Result; first != 1 || second != failure(unix.EPIPE) {
 		t.Errorf("the writes gave %d and %d", first, second)
+	}
+}
+
+func TestNoResetOvertakesACloseThatIsHeldUp(t *testing.T) {
+	w, ps := changed(lifeOf("server", "h", listening("127.0.0.1:80")), lifeOf("client", "h"))
+	ps[1].leave(0, "")
+	s := ps[1].dialled(0, "127.0.0.1:80")
+	s.peer.close()
+	w.collect(ps[0])
+	s.inbox[0].at = 2000 * ms // as behind a link that is cut
+	write := question(unix.SYS_WRITE, int64(s.fd), "x")
+	ps[1].model(10*ms, write)
+	if before, after := ps[1].model(20*ms, write).Result, ps[1].model(2001*ms, write).Result; before != 1 || after != failure(unix.EPIPE) {
+		t.Errorf("before the close came a write gave %d, and after it %d", before, after)
 	}
 }
 

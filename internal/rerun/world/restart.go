@@ -28,7 +28,9 @@ func (p *process) succeed(now int64) {
 		p.before = p.before.before
 	}
 	before := p.before
-	stopped := slices.ContainsFunc(before.Fates, func(r abi.Record) bool { return r.Kind == abi.Signal })
+	stopped := slices.ContainsFunc(before.Fates, func(r abi.Record) bool {
+		return r.Kind == abi.Signal && slices.Contains([]unix.Signal{unix.SIGTERM, unix.SIGINT, unix.SIGHUP, unix.SIGQUIT}, unix.Signal(r.Result))
+	})
 	switch {
 	case before.dead || !before.left || !before.Ends || before.LastAt > now || before.killedAsRecorded():
 		p.inheritDisk()

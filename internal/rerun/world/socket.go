@@ -254,10 +254,11 @@ func (s *socket) provokeReset(now int64) {
 	}
 }
 
-// isReset reports whether a write fails because the peer has closed.
+// isReset reports whether a write fails because the peer has closed. A reset is not ahead of the close, however
+// long that is held up: gRPC retries without a pause for as long as its writer has failed and its reader has not.
 func (s *socket) isReset(now int64) bool {
 	f := s.closing()
-	return f != nil && f.at <= now && (s.family == unix.AF_UNIX || f.result < 0) || s.resetAt != 0 && s.resetAt <= now
+	return f != nil && max(f.at, s.inbox[0].held) <= now && (s.family == unix.AF_UNIX || f.result < 0 || s.resetAt != 0 && s.resetAt <= now)
 }
 
 func (s *socket) frame(write *abi.Record, b []byte, at int64) *frame {
