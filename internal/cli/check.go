@@ -54,6 +54,9 @@ func (a *app) printCheck(r *check.Report) {
 	line("epochs", "%d", r.Epochs)
 	line("events", "%d", r.Events)
 	line("deliveries", "%d; wall clocks put %d of them before their send", r.Deliveries, r.Inversions)
+	if n := r.Deliveries - r.Paired; n > 0 {
+		line("unpaired", "%d of them name no send in the window, so their order rests on the clocks and was not checked", n)
+	}
 	line("tags", "%s, %.1f bytes a write", showBytes(int64(r.TagBytes)), float64(r.TagBytes)/float64(max(r.TaggedWrites, 1)))
 	line("log", "%s, %.1f bytes a delivery", showBytes(r.Log), float64(r.Log)/float64(max(r.Deliveries, 1)))
 	line("payloads", "%s", showBytes(r.Payload))

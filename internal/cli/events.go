@@ -21,7 +21,7 @@ func eventsCommand(a *app) *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:   "events WINDOW",
-		Short: "List a window's events in the stored order, which respects causes",
+		Short: "List a window's events in the stored order, which respects recorded causes",
 		Long: `List a window's events, its run-up included, in the stored order. If recorded messages lead from
 one event to another, it is listed first, whatever the hosts' clocks said. A cause that passed outside
 the record, as through a client or a database, is placed by the clocks alone. An event that may be

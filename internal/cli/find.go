@@ -52,7 +52,7 @@ TEXT may also be one of the services' own trace ids, as OpenTelemetry writes the
 			})
 			printUnsearched(a.stderr, q.Unsearched.List())
 			if err == nil && found == 0 {
-				fmt.Fprintf(a.stderr, "Nothing holds %q. If it is not a string in its message, try --decoded.\n", q.Text)
+				fmt.Fprintf(a.stderr, "Nothing holds %q. If it is not a string in its message, try --decoded. Files and pipes are not searched.\n", q.Text)
 			}
 			return err
 		}),

@@ -47,7 +47,7 @@ func (in *Inspector) Events(ctx context.Context, q Query, each func(Event) error
 	texts := map[causal.ID]string{}
 	for s, r := range scan.Records(q.From, until(q.To)) {
 		e := in.Describe(s, r)
-		if err := in.markOrder(&e); err != nil {
+		if err := in.MarkOrder(&e); err != nil {
 			return err
 		}
 		for ; e.Kind == Output && len(rounds) > 0 && rounds[0].first <= s.Epoch; rounds = rounds[1:] {

@@ -148,7 +148,7 @@ func (in *Inspector) utter(u *utterance) (Message, error) {
 		if p := u.segment.Process; p.Segment(u.head) != nil {
 			m.BegunAt = new(p.Event(u.head))
 		}
-		return m, in.markOrder(&m.Event)
+		return m, in.MarkOrder(&m.Event)
 	}
 	m, err := in.message(u.segment, &u.record, said)
 	if u.through != 0 {
@@ -163,7 +163,7 @@ func (in *Inspector) utter(u *utterance) (Message, error) {
 // message describes an event, with its bytes if it is one that speaks, and without its links.
 func (in *Inspector) message(s *window.Segment, r *abi.Record, said []byte) (Message, error) {
 	m := Message{Event: in.Describe(s, r)}
-	if err := in.markOrder(&m.Event); err != nil || !speaks(r) {
+	if err := in.MarkOrder(&m.Event); err != nil || !speaks(r) {
 		return m, err
 	}
 	body, err := in.body(s, r, said)

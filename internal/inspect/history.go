@@ -245,7 +245,7 @@ func (t *trail) history() (*History, error) {
 				if id != nil && !held[*id] {
 					e, err := in.Event(*id)
 					if err == nil {
-						err = in.markOrder(&e)
+						err = in.MarkOrder(&e)
 					}
 					if err != nil {
 						return nil, err

@@ -3,7 +3,6 @@ package inspect
 import (
 	"bytes"
 	"slices"
-	"syscall"
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -26,8 +25,7 @@ func (u *utterance) channel() (channel, bool) {
 	if u.head != 0 {
 		return channel{id: u.head}, true
 	}
-	plain := r.Op == syscall.SYS_READ || r.Op == syscall.SYS_WRITE || r.Op == syscall.SYS_WRITEV
-	return channel{r.Kind, r.FD, r.Conn}, r.Conn != 0 || plain && r.Flags&abi.Tagged == 0
+	return channel{r.Kind, r.FD, r.Conn}, r.Conn != 0 || r.Kind == abi.Output
 }
 
 // A tail is the end of what has passed on a channel, as far as that may be the start of the text.

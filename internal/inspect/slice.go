@@ -28,7 +28,7 @@ func (in *Inspector) Slice(ctx context.Context, processes []*window.Process, fro
 			return nil, ErrCrowded
 		}
 		m, at := Message{Event: in.Describe(s, r)}, endOf(s, r)
-		if err := in.markOrder(&m.Event); err != nil {
+		if err := in.MarkOrder(&m.Event); err != nil {
 			return nil, err
 		}
 		if m.Kind == Send {

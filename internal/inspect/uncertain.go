@@ -33,8 +33,8 @@ func (u uncertainSpans) until(p format.ProcessID, seq uint64) int64 {
 	return 0
 }
 
-// markOrder sets an event's OrderUncertain.
-func (in *Inspector) markOrder(e *Event) error {
+// MarkOrder sets an event's OrderUncertain.
+func (in *Inspector) MarkOrder(e *Event) error {
 	if len(in.Processes) == 1 {
 		return nil
 	}

@@ -98,14 +98,20 @@ func (s searches) streams(t *testing.T) {
 }
 
 func (s searches) requestByHand(t *testing.T) {
-	found := s.find(t, "/counted?")
-	if len(found) != 8 {
-		t.Fatalf("found %d ends of 4 requests", len(found))
-	}
-	for i := 0; i < len(found); i += 2 {
-		send, delivery := found[i], found[i+1]
-		if at := send.DeliveredAt; at != nil && *at != delivery.ID || send.Record.Stream == delivery.Record.Stream-2<<32 {
-			t.Errorf("%v is numbered as the request before it, or linked to %v", send.ID, at)
+	for text, ends := range map[string]int{"/counted?": 8, "/greeted?": 6} {
+		found := s.find(t, text)
+		if len(found) != ends {
+			t.Fatalf("%s is found in %d events", text, len(found))
+		}
+		// The two ends of a message are linked by their numbers.
+		sent := map[[2]uint64]string{}
+		for _, m := range found {
+			key := [2]uint64{m.Record.Conn, m.Record.Stream}
+			request, _, _ := strings.Cut(*m.Body, "\n")
+			if other, ok := sent[key]; ok && other != request {
+				t.Errorf("%q has the number of %q", request, other)
+			}
+			sent[key] = request
 		}
 	}
 }

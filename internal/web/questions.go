@@ -157,7 +157,10 @@ func (a *asking) history(ctx context.Context) (history, error) {
 }
 
 func (a *asking) event(context.Context) (m inspect.Message, err error) {
-	if m.Event, err = a.in.Event(a.Event); err != nil {
+	if m.Event, err = a.in.Event(a.Event); err == nil {
+		err = a.in.MarkOrder(&m.Event)
+	}
+	if err != nil {
 		return m, err
 	}
 	links, err := a.in.Link([]inspect.Event{m.Event})

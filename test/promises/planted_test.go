@@ -34,7 +34,7 @@ var planted = []struct {
 		"Seq: r.Seq}, Time: r.Time}", "Seq: r.Seq}, Time: r.Mono + r.Wall}",
 		"TestLostHost", "INVERSION"},
 	{"a cause through a client denied", "format/tally.go",
-		"return r.Kind == abi.Write, r.Kind", "return false, r.Kind",
+		"const eagain,", "defer func() { leaves = false }()\nconst eagain,",
 		"TestLostHost", "DENIED"},
 	{"a swallowed divergence", "replay/replay.go",
 		"ok && d.before(first) {", "ok && d.before(first) && false {",

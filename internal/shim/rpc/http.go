@@ -19,17 +19,21 @@ import (
 // HTTP/2's are odd and HTTP/1's are even, as one connection can carry both in turn.
 const httpStream = 1 << 31
 
-// unmatched is where a client begins to count its HTTP/1 requests if the server may have counted some before
-// them: its dialer may have made some by hand. No server counts so far, so the messages are linked to none.
-const unmatched = 1 << 29
+// If one end has made an exchange of its own before net/http had the connection, the other end may have counted
+// it. That end then counts from one of these, which the other never reaches, so its messages are linked to none.
+const unmatchedClient, unmatchedServer = 1 << 29, 1 << 28
 
 // HTTP1 begins the next exchange on the connection.
 func (s *Socket) HTTP1(side Side, method string, u *url.URL) *Stream {
 	if s == nil || method == "CONNECT" { // clients write these by hand, so the two counts would differ
 		return nil
 	}
-	if s.requests == 0 && side == Client && s.used {
-		s.requests = unmatched
+	switch {
+	case s.requests > 0 || !s.used:
+	case side == Client:
+		s.requests = unmatchedClient
+	case !s.secure: // a TLS server writes its session tickets unasked
+		s.requests = unmatchedServer
 	}
 	s.requests++
 	return s.http(side, 2*s.requests, method, u)

@@ -19,6 +19,7 @@ type Socket struct {
 	raw      syscall.RawConn
 	fd       uintptr // as it was at first
 	used     bool    // the service had made an exchange of its own on it before Carry
+	secure   bool    // it was under TLS by then
 	requests uint32  // how many HTTP/1 requests it has carried
 
 	// Messages can be delivered after their socket is closed, when the port has forgotten it.
@@ -38,7 +39,7 @@ func Carry(c net.Conn) *Socket {
 	}
 	s := &Socket{raw: raw}
 	if s.used = s.mark(true); session.IsValid() {
-		s.used = hasWritten(session)
+		s.secure, s.used = true, hasWritten(session)
 	}
 	return s
 }

@@ -27,6 +27,7 @@ func main() {
 	}
 	logIn(false)
 	logIn(true)
+	answerFirst()
 	callAndClose()
 	callGRPC()
 	readInHalves()
@@ -99,6 +100,29 @@ func logIn(secure bool) {
 	}
 	for n := range 2 {
 		must(client.Head(fmt.Sprintf("%s/counted?%v-%d", server.URL, secure, n)))
+	}
+}
+
+// A greeter answers each connection's first request by hand.
+type greeter struct{ net.Listener }
+
+func (g greeter) Accept() (net.Conn, error) {
+	conn, err := g.Listener.Accept()
+	if err == nil {
+		must(http.ReadRequest(bufio.NewReader(conn)))
+		fmt.Fprint(conn, "HTTP/1.1 204 No Content\r\n\r\n")
+	}
+	return conn, err
+}
+
+// answerFirst makes three like calls, of which net/http serves only the last two.
+func answerFirst() {
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.Listener = greeter{server.Listener}
+	server.Start()
+	defer server.Close()
+	for n := range 3 {
+		must(server.Client().Head(fmt.Sprintf("%s/greeted?%d", server.URL, n)))
 	}
 }
 
