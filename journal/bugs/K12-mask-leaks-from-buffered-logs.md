@@ -11,3 +11,5 @@ State: fixed
 **Test.** `FuzzASecretInAnyEncodingCutAnywhere` in `internal/export/mask`; `TestALineThatACheckpointCutsIsMasked` in `internal/export`
 
 **Cost.** Reasoned: a line that is cut between writes loses all that follows its masked name. The first write of an output in a window is withheld unless it begins a log record. A body's later pieces (`more`) are always withheld.
+
+**Checked.** Values of several lines, with a write for each, [got out](N-mask-misses-longer-names.md) in single quotes and in YAML lists. A line inside a quoted value that looks like the start of a log record still ends the hiding.

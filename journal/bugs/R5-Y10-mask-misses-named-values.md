@@ -11,3 +11,5 @@ State: fixed
 **Test.** `FuzzASecretInAnyEncodingCutAnywhere`, `TestASecretNeverGetsOut` and `TestEncodedBytesThatHoldAMaskedNameAreHidden` in `internal/export/mask`
 
 **Cost.** Reasoned: more is hidden than the value, and a name now matches as a part of a longer one, such as `old_password`.
+
+**Checked.** Two dozen new forms were tried, and several [got out](N-mask-misses-longer-names.md). A name inside one word, as in `PGPASSWORD` or `passwords`, is another name and is not masked. The replaced row is as strict about the secret.

@@ -130,7 +130,7 @@ func (m Mask) value(v any) any {
 		}
 		for name, field := range v {
 			switch {
-			case m.isKey(name), labelled && !m.isLabel(field):
+			case m.isKey(name), labelled && (!labelKey.MatchString(name) || !m.isLabel(field)):
 				masked[name] = Hidden
 			case m.holds(name):
 				masked[m.Text(name)] = Hidden
@@ -159,5 +159,5 @@ var labelKey = regexp.MustCompile(`(?i)(^k|name|key|field|label|header|path)$`)
 // isLabel reports whether a JSON value is itself a masked name, as in ["password", "x"] or {"key": "password", "value": "x"}.
 func (m Mask) isLabel(v any) bool {
 	text, ok := v.(string)
-	return ok && m.isKey(strings.TrimPrefix(text, "/"))
+	return ok && m.isKey(strings.ReplaceAll(text, "/", ".")) // a JSON Patch gives a path
 }

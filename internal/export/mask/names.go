@@ -51,12 +51,13 @@ func (m Mask) search(text []byte, encodings int, decoded bool) (safe int, found 
 	return min(safe, len(text)), safe <= len(text)
 }
 
-// word returns the end of the first masked name that is not part of a longer word, or -1.
+// word returns the end of the first masked name that is not part of a longer word, or -1. A capital
+// after a small letter begins a word, since JSON writes protobuf's old_password as oldPassword. A digit ends one, as in password2.
 // Decoded bytes are often random, so among them a short name counts only before a separator.
 func (m Mask) word(text []byte, decoded bool) int {
 	const short = 4
 	for i := range text {
-		if i > 0 && isAlphanumeric(text[i-1]) || text[i] == '_' || text[i] == '-' {
+		if i > 0 && isAlphanumeric(text[i-1]) && !beginsWord(text, i) || text[i] == '_' || text[i] == '-' {
 			continue
 		}
 		for _, name := range m {
@@ -66,12 +67,18 @@ func (m Mask) word(text []byte, decoded bool) int {
 			}
 			rest := text[i+n:]
 			separated := len(rest) > 0 && strings.IndexByte(`"=:`, rest[0]) >= 0
-			if separated || (len(rest) == 0 || !isAlphanumeric(rest[0])) && (!decoded || len(name) > short) {
+			if separated || (len(rest) == 0 || !isAlphanumeric(rest[0]) || rest[0] <= '9' || beginsWord(text, i+n)) && (!decoded || len(name) > short) {
 				return i + n
 			}
 		}
 	}
 	return -1
+}
+
+// beginsWord reports whether text[i] is a capital that begins a word inside a name, as in oldPassword and DBPassword.
+func beginsWord(text []byte, i int) bool {
+	isCapital := func(c byte) bool { return c >= 'A' && c <= 'Z' }
+	return isCapital(text[i]) && (!isCapital(text[i-1]) || i+1 < len(text) && text[i+1] >= 'a' && text[i+1] <= 'z')
 }
 
 // match returns the length of the name that text begins with, or -1.

@@ -78,7 +78,7 @@ func (s *Stream) line(line string) (shown string) {
 		s.partial = before + text
 		s.partial = s.partial[max(0, len(s.partial)-overlap):]
 	}
-	indented := strings.IndexByte(" \t\r\n", line[0]) >= 0
+	indented := strings.IndexByte(" \t\r\n", line[0]) >= 0 || strings.HasPrefix(line, "- ") // YAML need not indent a list
 	if s.hiding && before == "" && (s.mayEnd && !indented || recordStart.MatchString(line)) {
 		s.hiding = false
 	}
@@ -150,10 +150,11 @@ func (m Mask) record(line string) (masked string, ok bool) {
 
 // An extent follows the text after a masked name, to tell whether its value may go on.
 type extent struct {
-	depth           int // of brackets, and of PEM blocks
-	quoted, escaped bool
-	named           bool // nothing but the name has been read, so a quote closes the name
-	dangling        bool // the last thing read was the name or a separator
+	depth    int  // of brackets, and of PEM blocks
+	quote    byte // the one that is open, or 0
+	escaped  bool
+	named    bool // nothing but the name has been read, so a quote closes the name
+	dangling bool // the last thing read was the name or a separator
 }
 
 func (e *extent) begin(afterName string) {
@@ -169,12 +170,14 @@ func (e *extent) read(text string) {
 			e.escaped = false
 		case c == '\\':
 			e.escaped = true
-		case c == '"' && e.named:
+		case (c == '"' || c == '\'') && e.named:
 			e.named = false
 			continue
-		case c == '"':
-			e.quoted = !e.quoted
-		case e.quoted:
+		case c == e.quote:
+			e.quote = 0
+		case e.quote != 0:
+		case c == '"', (c == '\'' || c == '`') && e.dangling: // anywhere else it may be an apostrophe
+			e.quote = c
 		case c == '{', c == '[', c == '(', strings.HasPrefix(text[i:], "-----BEGIN"):
 			e.depth++
 		case c == '}', c == ']', c == ')', strings.HasPrefix(text[i:], "-----END"):
@@ -186,5 +189,5 @@ func (e *extent) read(text string) {
 	}
 }
 
-func (e *extent) open() bool     { return e.quoted || e.depth > 0 }
+func (e *extent) open() bool     { return e.quote != 0 || e.depth > 0 }
 func (e *extent) complete() bool { return !e.open() && !e.dangling }
