@@ -51,7 +51,25 @@ func MakeFolder(path string) error {
 	if err := checkOwner(path, info); err != nil || info.Mode()&0o022 == 0 {
 		return err
 	}
+	if info.Mode()&0o002 != 0 && isPublic(path, info) {
+		return fmt.Errorf("%s is shared with other programs, which could no longer write to it; name a new folder inside it, such as %s", path, filepath.Join(path, "reprise"))
+	}
 	return os.Chmod(path, info.Mode()&^0o022)
+}
+
+// isPublic reports whether a folder that anyone may write to is in use for something else. A volume
+// that was mounted for the agent alone often has that mode too.
+func isPublic(path string, info fs.FileInfo) bool {
+	for _, name := range []string{"/tmp", "/var/tmp", "/dev/shm", "/run/lock", os.TempDir()} {
+		if public, err := os.Stat(name); err == nil && os.SameFile(public, info) {
+			return true
+		}
+	}
+	entries, _ := os.ReadDir(path) // if it cannot be read, opening it fails later
+	return slices.ContainsFunc(entries, func(e fs.DirEntry) bool {
+		entry, err := e.Info()
+		return err == nil && ownerOf(entry) != ownerOf(info)
+	})
 }
 
 func ownerOf(info fs.FileInfo) uint32 { return info.Sys().(*syscall.Stat_t).Uid }

@@ -38,3 +38,17 @@ func TestAHardLinkIsNotTakenForABinary(t *testing.T) {
 		t.Error("the agent opened a file outside the host folder")
 	}
 }
+
+func TestTheMachinesTemporaryFolderIsNotTakenOver(t *testing.T) {
+	const public = 0o777 | os.ModeSticky | os.ModeDir
+	temporary, volume := t.TempDir(), t.TempDir()
+	ok(t, os.Chmod(temporary, public))
+	ok(t, os.Chmod(volume, public))
+	t.Setenv("TMPDIR", temporary)
+	refusal := hostdir.MakeFolder(temporary)
+	info, err := os.Stat(temporary)
+	if ok(t, err); refusal == nil || info.Mode() != public {
+		t.Errorf("got %v, and the mode is now %v", refusal, info.Mode())
+	}
+	ok(t, hostdir.MakeFolder(volume))
+}

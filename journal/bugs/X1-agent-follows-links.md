@@ -7,3 +7,4 @@ State: fixed
 **Fix.** Only the agent may write to either. It reaches services' files through descriptors that it opened at its start, and stops if one of those folders is replaced. A ring that it may not open is a hole, and no longer stops its work. Root or the agent's own user can still kill it by emptying the page; it then starts again and reports a hole.
 **Test.** `TestAFolderThatIsSwappedForALinkLeadsNowhere` in `internal/hostdir`; `TestANeighbourCanNeitherReadNorChangeAServicesFiles` in `test/conformance`
 **Cost.** None.
+**Checked.** Its change of an existing folder's mode [could have hit `/tmp`](N-agent-locks-others-out-of-tmp.md). Emptying the page needs the agent's own user or root, who can as well kill the agent.
