@@ -30,6 +30,8 @@ Now the lock is on an eventfd. All eventfds of a machine share one inode, so any
 A process that is not recorded derives the range from the folder's path and from its inode, so fleets that share a machine do not see each other's. The agent looks at every flush, and for unrecorded processes every 100 ms;
 one that could leave no ring waits for that look before it runs. An agent does not start on a kernel where such locks do not work. `internal/shim/abi/claim.go` has the layout.
 
+A host that joins late reads from the claims when each unrecorded process began ([S4](bugs/S4-host-that-never-joined.md)).
+
 ## What is not caught
 
 A claim ends with its process. One with no ring also marks a file that anyone may write; it is missed only if it cannot reach that file either, and its whole life falls while the agent is down. So is one whose ring alone is deleted, by its own user or root, if it ends before the agent has seen either.

@@ -36,5 +36,8 @@ func (a *agent) enlistOrAdmit(ctx context.Context) (joined int64, ok bool) {
 	if !admit.Stop() {
 		<-admitted
 	}
+	if ok {
+		a.noteEarly() // a service may have begun during the join, which stayOnRoster repeats
+	}
 	return joined, ok
 }

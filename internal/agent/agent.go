@@ -68,6 +68,7 @@ type agent struct {
 	troubles troubles
 
 	incarnation uint64 // as in a summary
+	early       int64  // as in a roster.Applicant, until a join succeeds
 
 	pageClock atomic.Pointer[pageClock]
 	opened    chan struct{} // closed once there is a pageClock

@@ -54,6 +54,7 @@ func (a *agent) enlist(ctx context.Context) (joined int64, ok bool) {
 		}
 		return err
 	}) || !retry(func() error {
+		a.noteEarly()
 		r, err := a.join(ctx)
 		for _, member := range slices.Backward(r.Members) {
 			if member.Host == a.Host {

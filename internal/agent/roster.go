@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"reprise.dev/reprise/internal/hostdir"
 	"reprise.dev/reprise/internal/recorder/board"
 	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/roster"
@@ -21,11 +22,24 @@ const rejoinEvery = time.Minute
 
 // join puts the host and its incarnation on the roster.
 func (a *agent) join(ctx context.Context) (roster.Roster, error) {
-	r, err := a.cluster.Apply(ctx, roster.Applicant{Host: a.Host, Incarnation: a.incarnation, Asked: a.clock.Now(), Peers: a.readPeers()})
+	r, err := a.cluster.Apply(ctx, roster.Applicant{Host: a.Host, Incarnation: a.incarnation, Asked: a.clock.Now(), Peers: a.readPeers(), Early: a.early})
 	if err == nil && !slices.Contains(r.Present(), roster.Key(a.Host, a.incarnation)) {
 		err = errors.New("another agent has just joined under this host's name")
 	}
+	if err == nil {
+		a.early = 0
+	}
 	return r, err
+}
+
+// noteEarly has the next join say since when the host's services have run, if they began without a
+// recorder. The fleet's time must be known.
+func (a *agent) noteEarly() {
+	since, err := hostdir.RunningSince(a.HostDir)
+	a.troubles.note("looking for services that began before the host joined", err)
+	if since != 0 {
+		a.early = since + a.clock.Offset()
+	}
 }
 
 // joinAfterRestart puts a new incarnation on the roster before its services can record, since its host
@@ -36,6 +50,7 @@ func (a *agent) joinAfterRestart(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, memberPatience/2)
 	defer cancel()
+	a.noteEarly()
 	if r, err := a.join(ctx); err == nil {
 		member, _ := r.Latest(a.Host)
 		client.Sleep(ctx, time.Duration(member.Since+1-a.clock.Now())*time.Microsecond)

@@ -161,7 +161,7 @@ func (d *Dir) open(c Config) (err error) {
 		h.Magic, h.ClockOffset = abi.HostMagic, cmp.Or(c.ClockOffset, time.Now().UnixMicro()-d.monotonic())
 		configure(h, c)
 		if c.Provisional {
-			h.Provisional = 1
+			h.Provisional = uint64(max(1, d.monotonic()))
 		}
 		h.Claims, h.Successors = d.claims.recorded(), d.claims.successors
 		// A bookmark that has outlived its page would hide whatever else went with that.

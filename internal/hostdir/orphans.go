@@ -61,23 +61,15 @@ type claims struct {
 
 // openClaims fails if locks on eventfds do not work as they do in Linux, as under some sandboxes.
 func (d *Dir) openClaims(c Config) error {
-	path, err := filepath.Abs(d.path)
+	unrecorded, resolved, err := unrecordedKeys(d.path)
 	if err != nil {
 		return err
 	}
-	resolved, err := filepath.EvalSymlinks(path)
-	if err != nil {
-		return err
-	}
-	var stat unix.Stat_t
-	if err := unix.Stat(path, &stat); err != nil {
-		return err
-	}
-	inode := abi.InodeKey(stat.Dev, stat.Ino)
+	inode := unrecorded[0]
 	byFolder := abi.ClaimKey(HostID(fmt.Sprint(c.Secret, " ", inode, " ", resolved)))
 	byName := abi.ClaimKey(HostID(fmt.Sprint(c.Secret, " ", c.Name)))
 	d.claims.keys = [...][]abi.ClaimKey{
-		Unrecorded: slices.Compact([]abi.ClaimKey{inode, abi.PathKey([]byte(path)), abi.PathKey([]byte(resolved))}),
+		Unrecorded: unrecorded,
 		ThisFolder: {byFolder},
 		ThisHost:   {byName},
 	}
@@ -103,6 +95,23 @@ func (d *Dir) openClaims(c Config) error {
 		return errors.Join(errors.New("this kernel does not share locks between eventfds, so services that cannot use the folder would go unnoticed"), err, findErr)
 	}
 	return nil
+}
+
+// unrecordedKeys returns the keys that a process claims if it cannot record to a folder, that of the
+// folder's inode first.
+func unrecordedKeys(path string) (keys []abi.ClaimKey, resolved string, err error) {
+	if path, err = filepath.Abs(path); err != nil {
+		return nil, "", err
+	}
+	if resolved, err = filepath.EvalSymlinks(path); err != nil {
+		return nil, "", err
+	}
+	var stat unix.Stat_t
+	if err := unix.Stat(path, &stat); err != nil {
+		return nil, "", err
+	}
+	keys = []abi.ClaimKey{abi.InodeKey(stat.Dev, stat.Ino), abi.PathKey([]byte(path)), abi.PathKey([]byte(resolved))}
+	return slices.Compact(keys), resolved, nil
 }
 
 // recorded returns the keys that a recorded process claims.

@@ -52,7 +52,9 @@ func (r *recorder) Roster(ctx context.Context, request *api.RosterRequest) (*api
 	mine := &rosterChange{done: make(chan struct{}), apply: func(ro roster.Roster) roster.Roster {
 		switch change := request.Change.(type) {
 		case *api.RosterRequest_Join:
-			return ro.Admit(roster.Applicant{Host: change.Join, Incarnation: request.Incarnation, Asked: cmp.Or(request.Asked, math.MaxInt64), Peers: request.Peers}, now)
+			return ro.Admit(roster.Applicant{
+				Host: change.Join, Incarnation: request.Incarnation, Asked: cmp.Or(request.Asked, math.MaxInt64), Peers: request.Peers, Early: request.Early,
+			}, now)
 		case *api.RosterRequest_Remove:
 			return ro.Remove(change.Remove, max(now, ro.Through), false)
 		case *api.RosterRequest_Amend:

@@ -33,6 +33,7 @@ type Applicant struct {
 	Incarnation uint64
 	Asked       int64    // when it made the request
 	Peers       []string // the hosts that it last saw on the roster
+	Early       int64    // if not 0, its services have been running since this time
 }
 
 // Admit joins an agent's host and its incarnation.
@@ -68,7 +69,12 @@ func (r Roster) Admit(a Applicant, now int64) Roster {
 			news.Members = append(news.Members, Member{Host: peer, Since: max(now, r.Through) + 1})
 		}
 	}
-	return r.Merge(news).Join(a.Host, now)
+	r = r.Merge(news).Join(a.Host, now)
+	if joined, _ := r.Latest(a.Host); a.Early > 0 && a.Early <= joined.Since && joined.Early == 0 {
+		joined.Early = a.Early
+		r = r.Merge(Roster{Members: []Member{joined}})
+	}
+	return r
 }
 
 func (r Roster) knows(host string) bool {

@@ -29,6 +29,9 @@ type Member struct {
 	Host  string `json:"host"`
 	Since int64  `json:"since"`
 	Until int64  `json:"until,omitempty"` // if not 0, the host was fenced, and is absent after this
+	// Early, if not 0, says that the host's services had been running since this time when it joined.
+	// Any of that time that was sealed lacks them.
+	Early int64 `json:"early,omitempty"`
 }
 
 // Latest returns a host's latest membership.
@@ -84,7 +87,13 @@ func (r Roster) Merge(other Roster) Roster {
 	slices.SortFunc(members, func(a, b Member) int {
 		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Since, b.Since), cmp.Compare(b.Until, a.Until))
 	})
-	members = slices.CompactFunc(members, func(a, b Member) bool { return a.Host == b.Host && a.Since == b.Since })
+	same := func(a, b Member) bool { return a.Host == b.Host && a.Since == b.Since }
+	for i := len(members) - 1; i > 0; i-- {
+		if kept, next := &members[i-1], members[i]; same(*kept, next) && next.Early != 0 {
+			kept.Early = min(cmp.Or(kept.Early, next.Early), next.Early)
+		}
+	}
+	members = slices.CompactFunc(members, same)
 	return Roster{
 		Through: max(r.Through, other.Through), Members: members,
 		Incarnations: mergeIncarnations(r.Incarnations, other.Incarnations), Removals: mergeRemovals(r.Removals, other.Removals),
@@ -96,6 +105,9 @@ func (r Roster) Height() int64 {
 	height := r.Through + int64(len(r.Members))
 	for _, m := range r.Members {
 		if m.Until != 0 {
+			height++
+		}
+		if m.Early != 0 {
 			height++
 		}
 	}

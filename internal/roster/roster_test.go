@@ -13,7 +13,7 @@ func TestAFencedHostComesBackAsANewMember(t *testing.T) {
 		t.Errorf("fenced: %v", r.Fenced())
 	}
 	r = r.Join("a", 60) // by a clock that is behind
-	if want := []Member{{"a", 11, 50}, {"a", 101, 0}}; !slices.Equal(r.Members, want) || r.Fenced() != nil {
+	if want := []Member{{Host: "a", Since: 11, Until: 50}, {Host: "a", Since: 101}}; !slices.Equal(r.Members, want) || r.Fenced() != nil {
 		t.Errorf("got %+v, want %+v", r, want)
 	}
 }

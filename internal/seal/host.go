@@ -37,6 +37,9 @@ func (v *Verdict) gatherHosts(e Evidence) {
 				member.Until = min(cmp.Or(member.Until, m.Heard(member)), removal.After)
 				v.firstRemoval = min(v.firstRemoval, removal.After)
 			}
+			if member.Early != 0 {
+				v.block(member.Early, member.Since, obstacle{state: Partial, wait: Wait{Host: member.Host}})
+			}
 			key := m.Cluster + "/" + member.Host
 			if v.hosts[key] == nil {
 				v.hosts[key] = &host{name: member.Host, cluster: m.Cluster, incarnations: m.Roster.IncarnationsOf(member.Host), chains: m.Chains}

@@ -46,9 +46,14 @@ func (m Manifest) returned(removal roster.Removal) int64 {
 }
 
 // Disproved is the time that may have been found sealed on a premise that m shows to be false: a
-// removed host was running, or two clusters disagreed about the time.
+// host was running before it joined or after it was removed, or two clusters disagreed about the time.
 func (m Manifest) Disproved() Stretches {
 	doubted := slices.Clone(m.Splits)
+	for _, member := range m.Roster.Members {
+		if member.Early != 0 {
+			doubted = append(doubted, Stretch{From: member.Early, To: member.Since})
+		}
+	}
 	for _, removal := range m.Roster.Removals {
 		if m.disproves(removal) {
 			again := m.Removal(roster.Member{Host: removal.Host, Since: removal.After})

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The bookmark has two files with reserved space, which are overwritten in turn. One that outgrows them on a full file system is dropped, so that freeing goes on; only an agent that is killed just then reports a hole.
 **Test.** `TestTheBookmarkMovesInAFullFolder` in `internal/hostdir`
 **Cost.** 256 KiB in each host folder.
+**Checked.** The change was read for siblings, and its case was run again and passed.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** Such rings are dropped only by a collector that has no bookmark from this boot, and which therefore reports all earlier time as lost. Every other ring is read.
 **Test.** `TestAProcessWithAStrangeBootIDIsRead` in `internal/collect`
 **Cost.** None.
+**Checked.** The change was read for siblings, and its case was run again and passed.

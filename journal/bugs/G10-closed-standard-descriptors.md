@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The shim does that first.
 **Test.** `TestClosedStandardDescriptorsBecomeDevNull` in `test/conformance`
 **Cost.** None.
+**Checked.** The change was read for siblings, and its case was run again and passed.

@@ -7,3 +7,4 @@ State: partly fixed
 **Fix.** Claims are found with `F_OFD_GETLK`, at every flush. An agent tries that when it starts, and refuses to run if it does not work. K21's other half, a recorder restored from a snapshot with its memory, is not addressed here.
 **Test.** `TestARingThatIsDeletedUnseenUnderARunningCollector` in `internal/collect`
 **Cost.** Reasoned: about four system calls for each process at each flush. A sandbox whose eventfds do not share locks cannot run an agent or `reprise record`.
+**Checked.** Claims are found from another PID namespace.

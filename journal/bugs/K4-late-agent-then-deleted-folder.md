@@ -7,3 +7,4 @@ State: fixed
 **Fix.** Its claim, as in [K3](K3-service-without-rights.md), is keyed by the folder's path and lasts as long as it lives. A service no longer makes the host folder.
 **Test.** `TestAnUnrecordedProcessOutlivesTheFolder` in `internal/collect`
 **Cost.** None beyond K3.
+**Checked.** The change was read for siblings, and its case was run again and passed.

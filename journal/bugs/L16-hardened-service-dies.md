@@ -7,3 +7,4 @@ State: fixed
 **Fix.** It reads its limits before it maps anything, and under a seccomp filter a child tries the calls first. It does without `sched_setscheduler`, and without the copier if files are limited. If it cannot record, the service runs as stock Go and is a hole.
 **Test.** `TestAHardenedServiceRuns` in `test/conformance`
 **Cost.** Reasoned: two more forks at start under a seccomp filter, each under a millisecond.
+**Checked.** The change was read for siblings, and its case was run again and passed.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The live driver puts them back for an `execve` by the process itself. The next program is recorded under the same name, if it was built for recording.
 **Test.** `TestAServiceThatExecutesItselfIsStillRecorded` in `test/conformance`
 **Cost.** A next program that was not built for recording sees the variables, as it would if the supervisor had started it.
+**Checked.** The change was read for siblings, and its case was run again and passed.

@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestRacesAgreeWithVectorClocks` in `internal/inspect`
 
 **Cost.** Reasoned: the list is longer, and the work is quadratic in a history's deliveries to one process, up to that bound.
+
+**Checked.** Both changed tests are stricter: one compares every pair with vector clocks, and the other expects one more race.

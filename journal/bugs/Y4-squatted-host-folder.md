@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The agent refuses a folder, or anything of its own in it, that another user owns. A service refuses a folder that anyone may write to, or that belongs to neither root, its user nor one of its groups. `deploy/systemd/tmpfiles.conf` makes the folder at boot, so that a member of the group cannot take the name either.
 **Test.** `TestAFolderOfSomeoneElsesIsRefused` in `internal/hostdir`; `TestAServiceDoesNotRecordToAStrangersFolder` in `test/conformance`
 **Cost.** A service that runs as root must now be in the group of an agent that does not.
+**Checked.** The change was read for siblings, and its case was run again and passed.

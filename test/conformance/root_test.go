@@ -53,3 +53,18 @@ func TestLockedGoroutinesHaveTheirOwnIdentities(t *testing.T) {
 func TestAMappingShowsAWriterThatIgnoresTheLock(t *testing.T) {
 	tryProbes(t, probe{name: "mapped-overwritten", hole: "mapping", lasting: true})
 }
+
+// In a container the host folder may have another path than the agent's.
+func TestAPrivilegedBinaryIsAHoleByAnyPathAndAfterItsEnd(t *testing.T) {
+	t.Parallel()
+	program, host, elsewhere := filepath.Join(t.TempDir(), "setgid"), filepath.Join(t.TempDir(), "host"), filepath.Join(t.TempDir(), "elsewhere")
+	run(t, command(t, "install", "-m", "2755", "-g", strconv.Itoa(os.Getgid()+1), plain.shimmed.path(t), program)).expect(t, 0)
+	must(t, openHost(t, host).Close())
+	must(t, os.Symlink(host, elsewhere))
+	c := command(t, program, "-for", "1ms", "timers")
+	c.Env = []string{abi.EnvHost + "=" + elsewhere}
+	run(t, c).expect(t, 0, "not recording a setuid or setcap binary")
+	if !sighted(t, openHost(t, host)) {
+		t.Error("the next agent did not learn of the service")
+	}
+}

@@ -146,13 +146,18 @@ func openHost(t *testing.T, path string) *hostdir.Dir {
 
 func TestAChildThatTakesOverFromItsParentIsAHole(t *testing.T) {
 	t.Parallel()
+	handOver(t, patience)
+}
+
+// handOver has a service leave a child in its place, and requires that to be a hole within some time.
+func handOver(t *testing.T, within time.Duration, env ...string) {
 	d := openHost(t, filepath.Join(t.TempDir(), "host"))
 	childsInput, endChild, err := os.Pipe()
 	must(t, err)
 	defer childsInput.Close()
 	defer endChild.Close()
 	parent := command(t, plain.shimmed.path(t), "successor")
-	parent.Env, parent.ExtraFiles = []string{abi.EnvHost + "=" + d.Path()}, []*os.File{childsInput}
+	parent.Env, parent.ExtraFiles = append(env, abi.EnvHost+"="+d.Path()), []*os.File{childsInput}
 	endParent, err := parent.StdinPipe()
 	must(t, err)
 	out, err := parent.StdoutPipe()
@@ -168,7 +173,7 @@ func TestAChildThatTakesOverFromItsParentIsAHole(t *testing.T) {
 	must(t, parent.Wait())
 	await := func(want bool) {
 		for start := time.Now(); sighted(t, d) != want; time.Sleep(time.Millisecond) {
-			if time.Since(start) > patience {
+			if time.Since(start) > within {
 				t.Fatalf("whether the child is a hole never became %v", want)
 			}
 		}

@@ -115,7 +115,8 @@ type Host struct {
 	Claims [2]ClaimKey
 	// Successors is the key that their children claim, or 0 if the agent takes no interest in those.
 	Successors ClaimKey
-	// Provisional is the agent's note that the clock has been a guess since the folder was made.
+	// Provisional is the agent's note that the clock has been a guess since the folder was made: it is
+	// CLOCK_MONOTONIC at that time, in µs, or else 0.
 	Provisional uint64
 	// Sighting is the agent's note of the latest process that it found with a claim and no ring.
 	Sighting uint64

@@ -101,11 +101,20 @@ func noteUnrecorded(folder int64) {
 }
 
 // DeclinePrivileged is Decline for a setuid or setcap binary. Whoever started it chose the path, so
-// nothing is opened there.
+// it makes no file there, and goes only where that user could. If the path changes after that check,
+// noteUnrecorded still changes only a file that anyone may write.
 func DeclinePrivileged(path uintptr) {
+	const access, search = 21, 1 // access goes by the real user and group, with no capabilities
 	var l log
 	l.chooseID()
-	claimUnrecorded(path, -1, l.process, true)
+	folder := int64(-1)
+	if kernel.Call3(access, path, search, 0) == 0 {
+		folder = kernel.Call3(kernel.SysOpen, path, kernel.OPath|kernel.OCloexec, 0)
+	}
+	if folder >= 0 {
+		noteUnrecorded(folder)
+	}
+	claimUnrecorded(path, folder, l.process, true)
 }
 
 func claimUnrecorded(given uintptr, folder int64, process uint64, wait bool) {
@@ -117,8 +126,12 @@ func claimUnrecorded(given uintptr, folder int64, process uint64, wait bool) {
 	if kernel.Call3(kernel.SysFstat, uintptr(folder), kernel.Addr(&stat), 0) == 0 {
 		keys[0] = abi.InodeKey(stat.Dev, stat.Inode)
 	}
+	const clockGettime, monotonic = 228, 1
+	var now struct{ seconds, nanoseconds int64 }
+	kernel.Call3(clockGettime, monotonic, kernel.Addr(&now), 0)
 	var c claim
 	c.open()
+	c.lock(abi.StartLock(abi.ClaimTag(process)), now.seconds+1)
 	c.take(keys, process)
 	if wait {
 		c.awaitCheck(keys)

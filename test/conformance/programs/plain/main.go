@@ -59,6 +59,7 @@ func main() {
 		"sharedmap":  sharedMapping,
 		"unmodelled": unmodelledCall,
 		"reexec":     executesItself,
+		"closer":     closesDescriptors,
 		"successor":  handsOver,
 		"daemon":     daemon,
 		"motto":      motto,

@@ -29,10 +29,22 @@ func handsOver(context.Context) {
 		input = os.NewFile(3, "input")
 	} else {
 		child := exec.Command(os.Args[0], os.Args[1:]...)
+		if os.Getenv("THROUGH_SHELL") != "" {
+			child = exec.Command("/bin/sh", append([]string{"-c", `exec "$0" "$@"`}, os.Args...)...)
+		}
 		child.Env, child.Stdout, child.ExtraFiles = append(os.Environ(), "SUCCESSOR=1"), os.Stdout, []*os.File{os.NewFile(3, "input")}
 		Check(child.Start())
 	}
 	_, _ = input.Read(make([]byte, 1)) // the end of the input will do
+}
+
+// closesDescriptors closes those that it may have inherited, and runs until its input ends.
+func closesDescriptors(context.Context) {
+	for fd := 3; fd < 64; fd++ {
+		_ = syscall.Close(fd) // most are not open
+	}
+	fmt.Println("closed")
+	_, _ = os.Stdin.Read(make([]byte, 1))
 }
 
 // daemon is started with no standard descriptors, and writes to a file what it finds in their place.

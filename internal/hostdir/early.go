@@ -1,0 +1,69 @@
+package hostdir
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+	"unsafe"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// RunningSince returns since when services that were given the folder at path have run with no
+// recorder's knowledge, on CLOCK_MONOTONIC in µs, or 0 if there is no sign of any. The folder need not be open.
+func RunningSince(path string) (int64, error) {
+	unrecorded, claimErr := unrecordedSince(path)
+	admitted, pageErr := admittedSince(path)
+	return earlier(unrecorded, admitted), errors.Join(claimErr, ignoreMissing(pageErr))
+}
+
+// earlier returns the earlier of two times, where 0 is none.
+func earlier(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
+// unrecordedSince returns when the oldest of the living processes that are not recorded began.
+func unrecordedSince(path string) (since int64, err error) {
+	keys, _, err := unrecordedKeys(path)
+	if err != nil {
+		return 0, err
+	}
+	var c claims
+	if c.file, err = eventFile(); err != nil {
+		return 0, err
+	}
+	defer c.file.Close()
+	var tags []int64
+	for _, key := range keys {
+		if tags, err = c.tags(tags, key, 0, abi.ClaimTags); err != nil {
+			return 0, err
+		}
+	}
+	for _, tag := range tags {
+		lock, err := findLock(c.file, abi.StartLock(tag), 1)
+		if err != nil {
+			return 0, err
+		}
+		if lock != nil && lock.Start == abi.StartLock(tag) && lock.Len > 0 {
+			since = earlier(since, max(1, (lock.Len-1)*time.Second.Microseconds()))
+		}
+	}
+	return since, nil
+}
+
+// admittedSince returns when a folder that is still provisional was made, if any service has come to it.
+func admittedSince(path string) (int64, error) {
+	page, err := os.ReadFile(filepath.Join(path, hostFile))
+	if len(page) != abi.HostSize { // a page that was cut short has had no service in this boot
+		return 0, err
+	}
+	h := (*abi.Host)(unsafe.Pointer(&page[0]))
+	if h.Magic != abi.HostMagic || h.Provisional == 0 {
+		return 0, nil
+	}
+	files, err := os.ReadDir(filepath.Join(path, processesFolder))
+	if note, noteErr := os.Stat(filepath.Join(path, abi.UnrecordedFile)); len(files) == 0 && (noteErr != nil || note.Size() == 0) {
+		return 0, err
+	}
+	return int64(h.Provisional), nil
+}
