@@ -207,7 +207,7 @@ func TestPullReplacesOnlyWhatCanBeHadAgain(t *testing.T) {
 	} {
 		dir := t.TempDir()
 		text, err := json.Marshal(window.Manifest{
-			Version: format.Version, From: p.at(c.from), To: p.at(c.to), Derived: c.derived,
+			Version: window.Version, From: p.at(c.from), To: p.at(c.to), Derived: c.derived,
 			Processes: []*window.Process{{Process: format.Process{ID: c.process}}},
 		})
 		must.Do(t, err)

@@ -35,7 +35,7 @@ const (
 var (
 	// ErrMalformed is wrapped by every error about bytes that no encoder would have written.
 	ErrMalformed = errors.New("malformed")
-	// ErrVersion is wrapped by the error for a stored form that a later Reprise wrote.
+	// ErrVersion is wrapped by the error for a stored form that another version of Reprise wrote.
 	ErrVersion = errors.New("written by another version of Reprise: read it with that one")
 )
 

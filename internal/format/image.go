@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 
 	"lukechampine.com/blake3"
@@ -27,6 +28,9 @@ func NewImageReader(r io.Reader) (*ImageReader, error) {
 	image := &ImageReader{r: bufio.NewReaderSize(r, 64<<10)}
 	if err := binary.Read(image.r, binary.LittleEndian, &image.Header); err != nil {
 		return nil, cutShort(err)
+	}
+	if image.Header.Magic == abi.ImageMagic&(1<<56-1)|1<<56 {
+		return nil, fmt.Errorf("image of version 1, not %d: %w", abi.Version, ErrVersion)
 	}
 	if image.Header.Magic != abi.ImageMagic {
 		return nil, malformed("image: it begins with %#x, not %#x", image.Header.Magic, uint64(abi.ImageMagic))

@@ -10,6 +10,10 @@ import (
 	"reprise.dev/reprise/internal/format"
 )
 
+// Version is that of a window as a whole. Those of Reprise 0.1 are of version 1: their digests are
+// CRC-32C, and their tables count other events as leaving the fleet.
+const Version = 2
+
 // A Manifest says what a window holds. Times are hybrid logical times, in µs since 1970.
 type Manifest struct {
 	Version int   `json:"version"`

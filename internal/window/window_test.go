@@ -242,7 +242,7 @@ func FuzzManifest(f *testing.F) {
 	text, err := json.Marshal(w.Manifest)
 	ok(f, err)
 	f.Add(text)
-	f.Add([]byte(`{"version":1,"processes":[{},null]}`))
+	f.Add([]byte(`{"version":2,"processes":[{},null]}`))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		ok(t, os.WriteFile(filepath.Join(w.Dir(), "manifest.json"), text, 0o600))
 		ok(t, os.WriteFile(filepath.Join(w.Dir(), "manifest.b3"), []byte(format.Sum(text).String()+"\n"), 0o600))

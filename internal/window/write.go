@@ -116,7 +116,7 @@ func (w *Writer) store(m *Manifest) (bytes int64, err error) {
 	if m.List, err = w.packs.Put(m.encodeList()); err != nil {
 		return 0, err
 	}
-	m.Version = format.Version
+	m.Version = Version
 	wanted := m.Chunks()
 	wanted[m.List] = true
 	for _, p := range m.Processes {

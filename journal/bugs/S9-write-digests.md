@@ -6,4 +6,4 @@ State: fixed
 **Cause.** The digest was CRC-32C, which is linear.
 **Fix.** It is the low 32 bits of XXH64 (`abi.Digest`). It detects accidents, not an attacker.
 **Test.** `TestFramesThatEndInTheirOwnCRCHaveDifferentDigests` in `internal/shim/port`
-**Cost.** Format: `abi.Version` is 2, so services must be built again, and windows of 0.1 need 0.1 to replay. The speed is of the same order (reasoned).
+**Cost.** Format: `abi.Version` is 2, so services must be built again, and a window of 0.1 is refused, with the advice to read it with 0.1. The speed is of the same order (reasoned).

@@ -114,11 +114,10 @@ func reservedMemory() {
 	const arena = 64 * megabyte
 	kept = make([]byte, 100)
 	pause()
-	faulted := 0
-	for at := uintptr(unsafe.Pointer(&kept[0])) &^ (arena - 1); at < uintptr(unsafe.Pointer(&kept[0]))|(arena-1) && faulted == 0; at += megabyte {
-		if faults(func() { kept[0] = *(*byte)(unsafe.Pointer(at)) }) {
-			faulted++
-		}
+	into := int(uintptr(unsafe.Pointer(&kept[0])) % arena)
+	faulted := false
+	for offset := 0; offset < arena && !faulted; offset += megabyte {
+		faulted = faults(func() { kept[0] = *(*byte)(unsafe.Add(unsafe.Pointer(&kept[0]), offset-into)) })
 	}
 	say(faulted)
 }
