@@ -181,6 +181,8 @@ func cpuProfileClient(ctx context.Context) {
 		p := unzip(profile("profile?seconds=1"))
 		Assert(bytes.Contains(p, []byte("main.heavyLifting")), "the profile lacks the busiest function")
 		fmt.Println(sum(p))
+		// A second is a whole number of epochs. Without this, every reply could meet a checkpoint, and be kept.
+		time.Sleep(150 * time.Millisecond)
 	})
 }
 
