@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestStateShowsNoValueThatItDoesNotKnow` in `internal/cli`
 
 **Cost.** The known fields of such a variable are refused too, as is a slice whose capacity is dead.
+
+**Checked.** Its case was run again and passed.

@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestThisMachinesLimitIsNotBlamedOnTheWindow` in `internal/cli`
 
 **Cost.** None.
+
+**Checked.** Its case was run again and passed.

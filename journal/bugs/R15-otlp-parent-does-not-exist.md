@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestASpanHangsOnlyBeneathOneThatExists` in `internal/export`
 
 **Cost.** Reasoned: an OTLP export holds its deliveries' spans in memory until it ends.
+
+**Checked.** Its case was run again and passed.

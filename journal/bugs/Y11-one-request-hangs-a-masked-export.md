@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestMaskingTakesLinearTime` in `internal/export/mask`
 
 **Cost.** None.
+
+**Checked.** Its case was run again and passed.

@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestACallerThatHasClosedItsSocketIsNotServed` in `internal/inspect/debug`
 
 **Cost.** A client that closes or half-closes before it is accepted is not served.
+
+**Checked.** Its case was run again and passed.
