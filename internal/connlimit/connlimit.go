@@ -1,11 +1,13 @@
 // Package connlimit bounds the connections that a listener keeps open, so that no peer can use up a
-// node's file descriptors. When a group of connections is full its oldest is closed. Refusing the
-// newest would let a peer that holds idle connections shut everyone else out.
+// node's file descriptors. When a group of connections is full, the oldest from the address that has
+// most in it is closed. Refusing the newest would let a peer that holds idle connections shut everyone
+// else out, and closing the oldest of all would let one that keeps connecting do so.
 package connlimit
 
 import (
 	"container/list"
 	"net"
+	"net/netip"
 	"sync"
 	"syscall"
 )
@@ -19,12 +21,38 @@ type Listener struct {
 	anonymous int
 
 	mu     sync.Mutex
-	groups map[string]*list.List // of *Conn, oldest first
+	groups map[string]*group
+}
+
+type group struct {
+	list.List                      // of *Conn, oldest first
+	from      map[netip.Prefix]int // how many of them each source has
+}
+
+// victim returns the oldest connection of the sources that have most.
+func (g *group) victim() *Conn {
+	most := 0
+	for _, n := range g.from {
+		most = max(most, n)
+	}
+	e := g.Front()
+	for g.from[e.Value.(*Conn).source] < most {
+		e = e.Next()
+	}
+	return e.Value.(*Conn)
+}
+
+// sourceOf returns a peer's address, or for IPv6 its network, all of which one machine may have.
+func sourceOf(peer net.Addr) netip.Prefix {
+	address, _ := netip.ParseAddrPort(peer.String()) // all that are not IP count as one
+	ip := address.Addr().Unmap()
+	source, _ := ip.Prefix(min(ip.BitLen(), 64))
+	return source
 }
 
 // New returns a listener that keeps at most so many anonymous connections.
 func New(l net.Listener, anonymous int) *Listener {
-	return &Listener{Listener: l, anonymous: anonymous, groups: map[string]*list.List{}}
+	return &Listener{Listener: l, anonymous: anonymous, groups: map[string]*group{}}
 }
 
 // Accept implements net.Listener. The connection is a *Conn.
@@ -33,7 +61,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Conn{Conn: accepted, listener: l}
+	c := &Conn{Conn: accepted, listener: l, source: sourceOf(accepted.RemoteAddr())}
 	c.Assign("", l.anonymous)
 	return c, nil
 }
@@ -42,6 +70,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 type Conn struct {
 	net.Conn
 	listener *Listener
+	source   netip.Prefix
 
 	// These are guarded by the listener's lock.
 	group  string
@@ -50,18 +79,18 @@ type Conn struct {
 }
 
 // Assign makes the connection the newest of a group, which may have at most limit of them.
-func (c *Conn) Assign(group string, limit int) {
+func (c *Conn) Assign(name string, limit int) {
 	var descriptors syscall.Rlimit // read each time, since an operator can change it
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors) == nil {
 		limit = int(min(uint64(limit), max(1, descriptors.Cur/descriptorShare)))
 	}
-	for _, oldest := range c.join(group, limit) {
+	for _, oldest := range c.join(name, limit) {
 		_ = oldest.Conn.Close() // its reader is told
 	}
 }
 
 // join returns the connections that it takes out of the group to make room.
-func (c *Conn) join(group string, limit int) (evicted []*Conn) {
+func (c *Conn) join(name string, limit int) (evicted []*Conn) {
 	l := c.listener
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -69,13 +98,14 @@ func (c *Conn) join(group string, limit int) (evicted []*Conn) {
 		return nil
 	}
 	c.leave()
-	if l.groups[group] == nil {
-		l.groups[group] = list.New()
+	if l.groups[name] == nil {
+		l.groups[name] = &group{from: map[netip.Prefix]int{}}
 	}
-	members := l.groups[group]
-	c.group, c.place = group, members.PushBack(c)
+	members := l.groups[name]
+	c.group, c.place = name, members.PushBack(c)
+	members.from[c.source]++
 	for members.Len() > limit {
-		oldest := members.Front().Value.(*Conn)
+		oldest := members.victim()
 		oldest.leave()
 		oldest.closed, evicted = true, append(evicted, oldest)
 	}
@@ -89,6 +119,10 @@ func (c *Conn) leave() {
 	members := c.listener.groups[c.group]
 	members.Remove(c.place)
 	c.place = nil
+	members.from[c.source]--
+	if members.from[c.source] == 0 {
+		delete(members.from, c.source)
+	}
 	if members.Len() == 0 {
 		delete(c.listener.groups, c.group)
 	}

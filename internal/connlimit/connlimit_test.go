@@ -28,3 +28,19 @@ func TestAConnectionDisplacesOnlyItsOwnGroupsOldest(t *testing.T) {
 		t.Errorf("closed connections still count: %v", l.groups)
 	}
 }
+
+func TestAFloodDisplacesOnlyItsOwnAddresssConnections(t *testing.T) {
+	l := New(must.Get(net.Listen("tcp", "127.0.0.1:0")), 4)
+	defer l.Close()
+	accept := func(from byte) net.Conn {
+		peer := must.Get((&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, from)}}).Dial("tcp", l.Addr().String()))
+		conn := must.Get(l.Accept())
+		t.Cleanup(func() { _, _ = peer.Close(), conn.Close() })
+		return conn
+	}
+	honest := accept(2)
+	for range 20 {
+		accept(3)
+	}
+	must.Get(honest.Write([]byte("x")))
+}
