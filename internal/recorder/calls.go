@@ -33,7 +33,7 @@ func (r *recorder) Put(ctx context.Context, request *api.PutRequest) (*api.PutRe
 		if err := r.cluster.Verify(it); err != nil {
 			return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 		}
-		if caller := callerOf(ctx); !r.mayStore(caller, it.Label) {
+		if caller := callerOf(ctx); !r.mayStore(caller, it) {
 			return nil, forbidden(caller, fmt.Sprintf("store item %x in the topic %.40q", it.Label.Id, it.Label.Topic))
 		}
 	}
@@ -60,10 +60,12 @@ func (r *recorder) Get(ctx context.Context, request *api.GetRequest) (*api.GetRe
 		return nil, unavailable(fmt.Errorf("the pull cannot be put in the audit log: %w", err))
 	}
 	current := r.current() // first, or an item could be repaired between the two
+	// The date is read before the item too, since it is deleted with it. Without one, a copy is only kept longer.
+	needed, _ := r.disk.Date(api.ID(request.Id))
 	it, err := r.disk.Get(api.ID(request.Id))
 	switch {
 	case err == nil:
-		return &api.GetResponse{Item: it}, nil
+		return &api.GetResponse{Item: it, Needed: needed}, nil
 	case errors.Is(err, pack.ErrDamaged):
 		return nil, connect.NewError(connect.CodeDataLoss, err.Error())
 	case !errors.Is(err, disk.ErrNotFound):

@@ -74,8 +74,13 @@ func (id *identity) checkCall(role config.Role, path string, e client.Envelope) 
 	if role != config.RoleClient {
 		return nil
 	}
-	// A client judges and pins only the clusters that it lists.
+	// A client judges and pins only the clusters that it lists, and so does a recorder that is asked for a seal.
 	maps.DeleteFunc(id.callers, func(_ string, at time.Time) bool { return time.Since(at) > callerMemory })
+	for _, cluster := range e.Clusters {
+		if path == api.RecorderSealProcedure && !slices.Contains(id.clusters, cluster) {
+			return fmt.Errorf("the caller knows of a cluster %s, which this recorder's config lacks; give every node the same config", cluster)
+		}
+	}
 	for _, cluster := range slices.Concat(id.clusters, slices.Sorted(maps.Keys(id.callers))) {
 		if !slices.Contains(e.Clusters, cluster) {
 			return fmt.Errorf("the fleet has a cluster %s, and the caller's config lists only %v; use the fleet's current config", cluster, e.Clusters)

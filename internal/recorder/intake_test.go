@@ -1,10 +1,13 @@
 package recorder
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"testing"
 	"testing/synctest"
+
+	"reprise.dev/reprise/internal/config"
 )
 
 func TestLargeCallsWaitAndSmallOnesDoNot(t *testing.T) {
@@ -20,5 +23,23 @@ func TestLargeCallsWaitAndSmallOnesDoNot(t *testing.T) {
 		}
 		done()
 		(<-admitted)()
+	})
+}
+
+// A host that sends its bodies slowly holds its places for as long as a call may take.
+func TestOneCallerCannotFillTheIntake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in, admitted := newIntake(), make(chan string, 4)
+		for _, host := range []string{"slow", "slow", "other", "third"} {
+			ctx := context.WithValue(t.Context(), callerKey{}, config.Caller{Name: host})
+			go func() {
+				in.admit(httptest.NewRecorder(), (&http.Request{ContentLength: intakeBytes}).WithContext(ctx))
+				admitted <- host
+			}()
+			synctest.Wait()
+		}
+		if len(admitted) != 2 || <-admitted != "slow" || <-admitted != "other" {
+			t.Error("want one call of each of the first two hosts, which fill it")
+		}
 	})
 }

@@ -80,8 +80,7 @@ type recorder struct {
 	kv      func() (clientv3.KV, error)
 	changes chan *rosterChange
 
-	judging  chan struct{} // holds a value while Judge runs
-	stopping <-chan struct{}
+	seals sealQueue
 
 	pulls    pulls
 	caughtUp atomic.Int32 // with how many peers, since it started
@@ -108,7 +107,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	defer fleet.Close()
 
 	r := &recorder{Options: o, fleet: fleet, cluster: fleet.Cluster(cluster.Name), changes: make(chan *rosterChange, 1024)}
-	r.judging = make(chan struct{}, 1)
+	r.seals.asked = make(chan struct{}, 1)
 	r.pulls.logged = map[audit.Deed]*loggedPull{}
 	if r.identity, err = newIdentity(o.Config, o.Name, r.cluster); err != nil {
 		return err
@@ -164,7 +163,6 @@ func (r *recorder) run(ctx context.Context, others []*client.Recorder) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancel()
-	r.stopping = ctx.Done()
 	served := make(chan error, 1)
 	tasks.Go(func() { served <- r.serve(ctx) })
 	tasks.Go(func() { r.clock.Run(ctx) })
@@ -172,6 +170,7 @@ func (r *recorder) run(ctx context.Context, others []*client.Recorder) error {
 	tasks.Go(func() { r.scrub(ctx) })
 	tasks.Go(func() { r.keepRoster(ctx) })
 	tasks.Go(func() { r.sweep(ctx) })
+	tasks.Go(func() { r.judgeSeals(ctx) })
 	tasks.Go(func() { r.announce(ctx) })
 	if r.member != nil {
 		tasks.Go(func() { r.member.Run(ctx) })
@@ -273,8 +272,9 @@ func (r *recorder) serve(ctx context.Context) error {
 				_ = refusals.Write(w, request, connect.NewError(connect.CodeFailedPrecondition, err.Error()))
 				return
 			}
+			request = request.WithContext(context.WithValue(request.Context(), callerKey{}, caller))
 			defer intake.admit(w, request)()
-			mux.ServeHTTP(w, request.WithContext(context.WithValue(request.Context(), callerKey{}, caller)))
+			mux.ServeHTTP(w, request)
 		default:
 			http.Error(w, "the recorder is stopping", http.StatusServiceUnavailable)
 		}

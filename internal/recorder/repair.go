@@ -112,6 +112,10 @@ func (r *recorder) fetch(ctx context.Context, peer *client.Recorder, id api.ID) 
 	if err := r.cluster.Verify(answer.Item); err != nil {
 		return connect.NewError(connect.CodeDataLoss, err.Error())
 	}
+	// The summaries that name a chunk may have expired here. With no date, it would pass for a new one.
+	if err := r.disk.SetDate(id, answer.Needed); err != nil {
+		return err
+	}
 	if err := r.disk.PutVital(answer.Item); err != nil {
 		return err
 	}

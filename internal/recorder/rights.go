@@ -51,11 +51,13 @@ func mayCall(role config.Role, path string) bool {
 // mayStore says who may store what. A disk keeps the first of two items with one id. So an item must
 // be named by its own hash, and be of a form that no other party's item has: then it cannot take the
 // place of one that is yet to come.
-func (r *recorder) mayStore(caller config.Caller, l *api.Label) bool {
-	role := caller.Role
+func (r *recorder) mayStore(caller config.Caller, it *api.Item) bool {
+	role, l := caller.Role, it.Label
 	switch {
 	case role == config.RoleRecorder:
 		return true
+	case len(l.Signature)+len(l.Signer)+len(l.ProtoReflect().GetUnknown())+len(it.ProtoReflect().GetUnknown()) > 0:
+		return false // these would be stored and served, and no limit on an answer's size counts them
 	case l.Topic == "":
 		return role == config.RoleAgent && api.ID(l.Id) == api.ChunkID(l.BodyHash) && len(l.Summary) == 0
 	case api.ID(l.Id) != format.Sum(l.Summary) || l.BodySize > 0:

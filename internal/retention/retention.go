@@ -126,9 +126,21 @@ func Add(ctx context.Context, c *client.Cluster, name string, from, to int64) er
 // AddSince is Add for a cluster that recorded nothing before a first instant.
 func AddSince(ctx context.Context, c *client.Cluster, first int64, name string, from, to int64) error {
 	old, err := find(ctx, c, name)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
+	}
+	return add(ctx, c, first, old, from, to)
+}
+
+// Adopt adds another cluster's pin to one that has never had a pin of that name. Its items are those
+// that a first Add would write, so it cannot undo a removal that races with it.
+func Adopt(ctx context.Context, c *client.Cluster, p Pin) error {
+	return add(ctx, c, 0, Pin{Name: p.Name, State: Removed}, p.From, p.To)
+}
+
+func add(ctx context.Context, c *client.Cluster, first int64, old Pin, from, to int64) error {
+	name := old.Name
+	switch {
 	case old.State != Removed && (old.From != from || old.To != to):
 		return fmt.Errorf("the pin %q is for another window; remove it, or choose another name", name)
 	case old.State == Held:

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** Repair uses `Holds`, which marks nothing. A pack is examined again after the last marking before it is dropped, since repair no longer protects a chunk that a late summary names.
 **Test.** `TestRepairDoesNotDelayDeletion` in `recorder`
 **Cost.** A pack's labels are read twice before it is dropped (reasoned).
+**Checked.** Repair still renewed a chunk that one recorder had deleted and another had spared. [That is fixed](N-copied-chunk-passes-for-new.md).

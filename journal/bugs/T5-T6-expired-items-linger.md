@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestWhatWasSparedGoesWhenNobodyAsksAfterIt` and `TestWhatIsOverdueGoesWhateverElseItsPackHolds` in `internal/recorder`
 
 **Cost.** None.
+
+**Checked.** 30 more runs gave one failure, of the new test: see [a chunk that is copied from a peer](N-copied-chunk-passes-for-new.md).

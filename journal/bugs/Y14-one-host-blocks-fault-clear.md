@@ -7,3 +7,4 @@ State: fixed
 **Fix.** A notice may be of 256 kB, and a host has two. An agent's report may be of 64 kB.
 **Test.** `TestCallsAreLimitedInSize` in `recorder`
 **Cost.** A host whose listeners do not fit in 256 kB cannot announce them, and says so in `status` (reasoned).
+**Checked.** Notices are measured with their unknown fields. [Labels were not](N-padded-labels.md), which is fixed.

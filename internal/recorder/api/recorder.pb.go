@@ -447,6 +447,7 @@ func (x *GetRequest) GetPurpose() string {
 type GetResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Item          *Item                  `protobuf:"bytes,1,opt,name=item,proto3" json:"item,omitempty"`
+	Needed        int64                  `protobuf:"varint,2,opt,name=needed,proto3" json:"needed,omitempty"` // for a chunk, the latest time that is known to need it, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -486,6 +487,13 @@ func (x *GetResponse) GetItem() *Item {
 		return x.Item
 	}
 	return nil
+}
+
+func (x *GetResponse) GetNeeded() int64 {
+	if x != nil {
+		return x.Needed
+	}
+	return 0
 }
 
 type FetchRequest struct {
@@ -2125,9 +2133,10 @@ const file_recorder_proto_rawDesc = "" +
 	"\n" +
 	"GetRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
-	"\apurpose\x18\x02 \x01(\tR\apurpose\"<\n" +
+	"\apurpose\x18\x02 \x01(\tR\apurpose\"T\n" +
 	"\vGetResponse\x12-\n" +
-	"\x04item\x18\x01 \x01(\v2\x19.reprise.recorder.v1.ItemR\x04item\":\n" +
+	"\x04item\x18\x01 \x01(\v2\x19.reprise.recorder.v1.ItemR\x04item\x12\x16\n" +
+	"\x06needed\x18\x02 \x01(\x03R\x06needed\":\n" +
 	"\fFetchRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\fR\x03ids\x12\x18\n" +
 	"\apurpose\x18\x02 \x01(\tR\apurpose\"@\n" +

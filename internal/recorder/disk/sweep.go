@@ -56,6 +56,23 @@ func (d *Disk) need(ids []api.ID, at int64, fetch bool) error {
 	return d.check(b.Commit(pebble.NoSync))
 }
 
+// Date returns the latest time that is known to need an item, or 0.
+func (d *Disk) Date(id api.ID) (int64, error) { return d.needed(id) }
+
+// SetDate raises the date of an item that is about to be stored.
+func (d *Disk) SetDate(id api.ID, at int64) error {
+	if at == 0 {
+		return nil
+	}
+	d.writing.Lock()
+	defer d.writing.Unlock()
+	before, err := d.needed(id)
+	if err == nil && before < at {
+		err = d.index.Set(idKey(needed, id), binary.BigEndian.AppendUint64(nil, uint64(at)), pebble.NoSync)
+	}
+	return d.check(err)
+}
+
 func (d *Disk) needed(id api.ID) (int64, error) {
 	value, err := get(d.index, idKey(needed, id))
 	if errors.Is(err, ErrNotFound) {

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/recorder"
@@ -23,6 +25,8 @@ type Fleet struct {
 	Path   string // of the config file
 	// Monotonic may hold a clock for a recorder to use, from when it is next started.
 	Monotonic map[string]func() int64
+	// FS may hold a file system for it in the same way.
+	FS map[string]vfs.FS
 	// These are given to each recorder as it starts; see recorder.Options.
 	Judge    func(ctx context.Context, fleet *client.Fleet, settings config.Recording, from, to int64) error
 	Archived func(ctx context.Context, cluster *client.Cluster, settings config.Recording) (int64, error)
@@ -92,11 +96,11 @@ func (f *Fleet) Start(name string) {
 	ctx, stop := context.WithCancel(context.Background())
 	n := &node{stop, make(chan struct{}), make(chan struct{})}
 	f.running[name] = n
-	monotonic := f.Monotonic[name]
+	monotonic, fsys := f.Monotonic[name], f.FS[name]
 	go func() {
 		defer close(n.done)
 		log := slog.New(slog.NewTextHandler(f.t.Output(), nil)).With("recorder", name)
-		o := recorder.Options{Config: f.Config, Name: name, Dir: f.Dir(name), RunDir: f.Dir("run"), Log: log, Monotonic: monotonic, Judge: f.Judge, Archived: f.Archived}
+		o := recorder.Options{Config: f.Config, Name: name, Dir: f.Dir(name), RunDir: f.Dir("run"), Log: log, Monotonic: monotonic, FS: fsys, Judge: f.Judge, Archived: f.Archived}
 		o.Serve = func(context.Context, *client.Fleet, *client.Cluster, int) { close(n.ready) }
 		if err := recorder.Run(ctx, o); err != nil {
 			f.t.Errorf("recorder %s: %v", name, err)
