@@ -2,12 +2,13 @@
 // windows can be pulled when the cluster's recorders are gone.
 //
 //	CLUSTER/chunks/ID              one chunk, still encrypted
+//	CLUSTER/repairs/ID             the same, if that object was found damaged or missing
 //	CLUSTER/summaries/MINUTE/HASH  some summaries of that minute
 //	CLUSTER/marks/TURN/HASH        a Mark; later turns sort first
 //
 // They are written in that order, so whatever a mark vouches for is there. Objects hold items as
 // recorders do, and a recorder signs each: the bucket can withhold, but cannot read or forge.
-// Nothing is changed or deleted, so writers that race or die do no harm.
+// Nothing sound is changed or deleted, so writers that race or die do no harm.
 package archive
 
 import (
@@ -24,6 +25,7 @@ import (
 
 	"gocloud.dev/blob"
 	_ "gocloud.dev/blob/s3blob" // and no other: the driver for plain files never syncs them
+	"gocloud.dev/gcerrors"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
@@ -134,13 +136,10 @@ func (a *Archive) Summaries(ctx context.Context, from, to int64) ([]client.Item,
 
 // Get returns a chunk, verified and decrypted.
 func (a *Archive) Get(ctx context.Context, id client.ID) ([]byte, error) {
-	stored, err := a.read(ctx, chunkKey(id))
-	if err == nil && len(stored) != 1 {
-		err = errors.New("it is damaged")
-	}
+	stored, err := a.chunk(ctx, id)
 	var it client.Item
 	if err == nil {
-		it, err = a.cluster.Unwrap(id, stored[0])
+		it, err = a.cluster.Unwrap(id, stored)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("item %x in the archive of cluster %s: %w", id, a.cluster.Name, err)
@@ -148,9 +147,32 @@ func (a *Archive) Get(ctx context.Context, id client.ID) ([]byte, error) {
 	return it.Body, nil
 }
 
-func chunkKey(id client.ID) string { return fmt.Sprintf("chunks/%x", id) }
-func summariesOf(t int64) string   { return fmt.Sprintf("summaries/%d/", t/minute) }
-func marksOf(turn int64) string    { return fmt.Sprintf("marks/%016x/", math.MaxInt64-turn) }
+// chunk returns a sound copy of a chunk, still encrypted. If there is none, it says what is wrong with the first.
+func (a *Archive) chunk(ctx context.Context, id client.ID) (_ *api.Item, first error) {
+	for _, key := range []string{chunkKey(id), repairKey(id)} {
+		stored, err := a.read(ctx, key)
+		if err == nil && len(stored) == 1 && client.ID(stored[0].Label.Id) == id {
+			return stored[0], nil
+		}
+		first = cmp.Or(first, err, errDamaged)
+		if !unsound(first) {
+			break
+		}
+	}
+	return nil, first
+}
+
+var errDamaged = errors.New("it is damaged")
+
+// unsound reports whether an error is about an object, and not about reaching the bucket.
+func unsound(err error) bool {
+	return errors.Is(err, errDamaged) || errors.Is(err, errUnsigned) || gcerrors.Code(err) == gcerrors.NotFound
+}
+
+func chunkKey(id client.ID) string  { return fmt.Sprintf("chunks/%x", id) }
+func repairKey(id client.ID) string { return fmt.Sprintf("repairs/%x", id) }
+func summariesOf(t int64) string    { return fmt.Sprintf("summaries/%d/", t/minute) }
+func marksOf(turn int64) string     { return fmt.Sprintf("marks/%016x/", math.MaxInt64-turn) }
 
 // read returns the sound items of one object.
 func (a *Archive) read(ctx context.Context, key string) ([]*api.Item, error) {
@@ -210,8 +232,8 @@ func (a *Archive) write(ctx context.Context, key string, items ...*api.Item) err
 	return a.bucket.WriteAll(ctx, key, b, &blob.WriterOptions{ContentType: "application/octet-stream"})
 }
 
-// writeInto stores items that have no bodies as one object in a folder, under a name that follows from theirs.
-func (a *Archive) writeInto(ctx context.Context, folder string, items ...client.Item) error {
+// writeInto stores items that have no bodies as one object, under a prefix and a name that follows from theirs.
+func (a *Archive) writeInto(ctx context.Context, prefix string, items ...client.Item) error {
 	var ids []byte
 	wrapped := make([]*api.Item, len(items))
 	for i, it := range items {
@@ -221,5 +243,5 @@ func (a *Archive) writeInto(ctx context.Context, folder string, items ...client.
 		}
 		ids = append(ids, it.ID[:]...)
 	}
-	return a.write(ctx, fmt.Sprintf("%s%x", folder, client.ID(format.Sum(ids))), wrapped...)
+	return a.write(ctx, fmt.Sprintf("%s%x", prefix, client.ID(format.Sum(ids))), wrapped...)
 }

@@ -38,6 +38,8 @@ type Copier struct {
 	Log   *slog.Logger
 	// Latest returns all that the cluster has published.
 	Latest func(context.Context, *client.Cluster) (seal.Manifest, error)
+	// Horizon returns the time before which the recorders keep only what is pinned.
+	Horizon func(context.Context, *client.Cluster) (int64, error)
 
 	mu    sync.Mutex
 	known map[client.ID]bool
@@ -47,6 +49,9 @@ type Copier struct {
 // stopped or are its own. That is only to save work, since any number may copy at once.
 func (c *Copier) Run(ctx context.Context) {
 	name := c.cluster.Recorders[c.Place].Name
+	var scrubbing sync.WaitGroup
+	defer scrubbing.Wait()
+	scrubbing.Go(func() { c.keepScrubbing(ctx, name) })
 	turn, moved, failing := int64(0), time.Now(), false
 	for ctx.Err() == nil {
 		last, err := c.Mark(ctx)

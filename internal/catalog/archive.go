@@ -13,6 +13,7 @@ import (
 	"reprise.dev/reprise/internal/archive"
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/retention"
 	"reprise.dev/reprise/internal/seal"
 )
 
@@ -34,7 +35,11 @@ func Copy(ctx context.Context, cluster *client.Cluster, place int, settings conf
 		return
 	}
 	defer a.Close()
-	(&archive.Copier{Archive: a, Place: place, Every: cutsPerCopy * settings.CutEvery, Log: log, Latest: latestManifest}).Run(ctx)
+	horizon := func(ctx context.Context, cluster *client.Cluster) (int64, error) {
+		kept, err := retention.Read(ctx, cluster)
+		return kept.Horizon, err
+	}
+	(&archive.Copier{Archive: a, Place: place, Every: cutsPerCopy * settings.CutEvery, Log: log, Latest: latestManifest, Horizon: horizon}).Run(ctx)
 }
 
 // ArchivedThrough returns the time through which a cluster is surely in its archive. That is all time
