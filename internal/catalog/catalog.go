@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -82,7 +81,9 @@ type view struct {
 	failures  []error         // by cluster: why it could not be read
 	copies    []Copied        // by cluster
 	sealed    seal.Stretches  // what was found sealed before
-	expired   seal.Stretches  // what some cluster no longer keeps
+	expired   seal.Stretches  // what some cluster no longer keeps, which includes what follows
+	// unlisted has the time that may need a cluster which was taken out of the config, by its name.
+	unlisted map[string]seal.Stretch
 
 	sealsStored int64
 }
@@ -112,7 +113,7 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 	if !slices.Contains(v.failures, nil) && !slices.ContainsFunc(v.copies, func(c Copied) bool { return c.Needed }) {
 		return nil, fmt.Errorf("no cluster can be read: %w", errors.Join(v.failures...))
 	}
-	if err := c.checkClusters(v.manifests); err != nil {
+	if err := c.noteUnlisted(v); err != nil {
 		return nil, err
 	}
 	v.noteSplits(nows)
@@ -137,19 +138,6 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 		v.began = min(v.began, v.sealed[0].From)
 	}
 	return v, nil
-}
-
-// checkClusters fails if the config lacks a cluster whose manifests another has seen. A name that was
-// only ever in some recorder's config does not count, or one misspelling would refuse every reader for good.
-func (c *Catalog) checkClusters(manifests []seal.Manifest) error {
-	for _, m := range manifests {
-		for _, name := range slices.Sorted(maps.Keys(m.Others)) {
-			if len(m.Others[name].Members) > 0 && c.fleet.Cluster(name) == nil {
-				return fmt.Errorf("cluster %s knows of a cluster %s, which the config lacks; use the fleet's current config", m.Cluster, name)
-			}
-		}
-	}
-	return nil
 }
 
 // noteSplits finds the clusters that disagree about the time, in case their recorders cannot reach

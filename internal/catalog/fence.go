@@ -56,6 +56,7 @@ func (p *publisher) sightOthers(now, latest int64) {
 			p.log.Warn("fencing a silent cluster", "cluster", name)
 			seen.Fenced = now - p.settings.FenceAfter.Microseconds()
 		}
+		seen.Listed = max(seen.Listed, now)
 		p.manifest.Others[name] = seen
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -40,6 +41,12 @@ func expired(k retention.Kept, first int64) seal.Stretches {
 
 // checkKept fails if any of the time from through to has expired.
 func (v *view) checkKept(from, to int64) error {
+	for _, name := range slices.Sorted(maps.Keys(v.unlisted)) {
+		if s := v.unlisted[name]; s.From <= to && s.To >= from {
+			return fmt.Errorf("the time from %s to %s may need cluster %s, which the config lacks; list it again, or choose another time",
+				window.Time(s.From).Format(time.RFC3339Nano), window.Time(s.To).Format(time.RFC3339Nano), name)
+		}
+	}
 	if !slices.ContainsFunc(v.expired, func(s seal.Stretch) bool { return s.From <= to && s.To >= from }) {
 		return nil
 	}

@@ -41,6 +41,8 @@ type Sighting struct {
 	// Fenced is a decision to do without the cluster, since no cut was seen from this time on, for
 	// long. It falls if anyone has seen one, so neither a cut link nor one bad observer can fence.
 	Fenced int64 `json:"fenced,omitempty"`
+	// Listed is the latest cut at which the cluster was in a publisher's config.
+	Listed int64 `json:"listed,omitempty"`
 }
 
 // Sighting is what another cluster learns from m.
@@ -82,7 +84,7 @@ func (m Manifest) forgotten(seen Sighting) (members []roster.Member) {
 
 // Merge returns all that either sighting says.
 func (s Sighting) Merge(other Sighting) Sighting {
-	return Sighting{Roster: s.Roster.Merge(other.Roster), Fenced: max(s.Fenced, other.Fenced)}
+	return Sighting{Roster: s.Roster.Merge(other.Roster), Fenced: max(s.Fenced, other.Fenced), Listed: max(s.Listed, other.Listed)}
 }
 
 // IsFenced reports whether a decision to do without the cluster stands.

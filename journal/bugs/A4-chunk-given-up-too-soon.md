@@ -7,3 +7,4 @@ State: fixed
 **Fix.** It waits until every recorder has answered, if only from an empty disk, and `status` says so. The limit of 45 s remains only after damage to the agent's own spool, when the chunk may never have been shipped. The wording of the refusals, which A4 also mentions, is unchanged.
 **Test.** `TestAChunkIsNotGivenUpWhileARecorderThatMayHoldItIsDown` in `agent`
 **Cost.** Availability (reasoned): after such a double failure that host's time stays open until the third recorder is started or retired.
+**Checked.** By reading, and repeated runs of its test on a loaded machine. Nothing was found.

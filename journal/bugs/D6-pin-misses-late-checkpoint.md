@@ -7,3 +7,4 @@ State: fixed
 **Fix.** A pin also keeps every summary that reports the image of a segment in a pinned summary, in whatever order they reached the disk.
 **Test.** `TestAPinKeepsImagesThatWereReportedLongAfterIt` in `recorder`
 **Cost.** A second scan of the summaries when pinned ones arrive out of order (reasoned).
+**Checked.** By reading, its case, and 30 runs of its tests on a loaded machine. Nothing was found.

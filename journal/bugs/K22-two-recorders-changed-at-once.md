@@ -7,3 +7,4 @@ State: fixed
 **Fix.** A recorder notes on its disk the list under which it last caught up, and refuses to start with one that is two changes from it. It refuses to count towards a quorum for a caller whose list is two changes from its own.
 **Test.** `TestTwoChangesToTheRecordersAtOnceAreRefused` in `recorder`
 **Cost.** Availability (reasoned): a recorder stops if the second change comes before it has caught up, and a node whose config is two changes old must be restarted with the current one. Format: one file and one header.
+**Checked.** By reading, and 30 runs of its tests on a loaded machine. Nothing was found.

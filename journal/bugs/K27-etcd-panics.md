@@ -7,3 +7,4 @@ State: fixed
 **Fix.** A member that resumes first raises its term above any leader's. One whose disk was not known to be whole drops its log if all its peers are up. The ids of a new etcd come from a nonce of each member, and no member uses the same ones twice. A fatal error for want of room ends only the member, which joins anew once there is room. The index waits for room. K27 also mentions four images of 600 that were lost for no known reason; that was not looked into here.
 **Test.** `TestALeaderThatWakesCannotCrashAMemberThatWasRolledBack`, `TestALogThatMayBeRolledBackElectsNobodyWhileAllAreUp`, `TestAMemberNeverStartsAnEmptyLogUnderAnOldID` and `TestAFullDiskStopsTheMemberAndNotTheRecorder` in `roster/etcd`, `TestTheIndexOutlastsAFullDisk` in `recorder/disk`
 **Cost.** Protocol: one field in `Health`. A member that was stopped by a full disk may leak its goroutines until the recorder restarts (reasoned).
+**Checked.** 30 runs of its tests in `roster/etcd` and `recorder/disk` on a loaded machine. None failed.

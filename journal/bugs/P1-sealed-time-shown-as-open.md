@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestEveryClusterKnowsWhatWasSealed` in `internal/catalog`
 
 **Cost.** One small write to each cluster for each new seal (reasoned).
+
+**Checked.** By reading, its case, and 30 runs of its tests on a loaded machine. Nothing was found.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** A client can store only the exact text of a pin. An agent can store only its own summaries, and chunks whose ids are hashes under another prefix. None of those can have the id of another kind of item.
 **Test.** `TestNobodyCanTakeTheIDOfAnothersItem` in `recorder`
 **Cost.** None.
+**Checked.** By reading, and 30 runs of its tests on a loaded machine. Nothing was found.

@@ -7,3 +7,4 @@ State: partly fixed
 **Fix.** Services now dial only the port that they asked for ([tags travel apart](../agreeing-on-tags.md)), so no notice can divert a connection. Agents also ignore an entry whose port for tags is outside `companion_ports`, or whose name is not just an address and a port. A host can still claim another's listener, which costs those connections their tags. Not tried yet: recorders would need to know each host's addresses, which they cannot learn from behind a gateway or on a pod network.
 **Test.** `TestANoticeCanNameOnlyAnAddressAndACompanionPort` in `agent`; `TestKnownIssueAHostCannotClaimAnothersListener` there is expected to fail
 **Cost.** Every host must have the same `companion_ports`, or connections between them have no tags (reasoned).
+**Checked.** By reading: a false entry changes only the port to which tags go, at the address that the service dialled, within `companion_ports`. Letting the first claim stand would keep a pod's old entry against its successor, and would not stop a host that claims first.
