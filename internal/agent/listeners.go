@@ -137,8 +137,24 @@ func announced(notices map[string][]byte, ports config.PortRange) listeners {
 	return all
 }
 
+// believed is announced, but where hosts claim one listener, it believes the one whose notice came from that address.
+func believed(b *board.Board, notices map[string][]byte, ports config.PortRange) listeners {
+	all, proven := listeners{}, listeners{}
+	for host, notice := range notices {
+		from, _ := netip.ParseAddr(b.From(board.Listeners + host)) // failing that, it proves nothing
+		for name, l := range announced(map[string][]byte{host: notice}, ports) {
+			all[name] = l
+			if ip, _, _ := parseListener(name); ip == from {
+				proven[name] = l
+			}
+		}
+	}
+	maps.Copy(all, proven)
+	return all
+}
+
 func (d *directory) wholeTurn(ctx context.Context, machine []netip.Addr, present, local listeners, notices map[string][]byte) error {
-	wanted := announced(notices, d.Config.CompanionPorts)
+	wanted := believed(d.board, notices, d.Config.CompanionPorts)
 	// Many machines have some addresses in common, a container bridge's for one. Here they are ours.
 	maps.DeleteFunc(wanted, func(name string, _ abi.Listener) bool {
 		ip, _, ok := parseListener(name)

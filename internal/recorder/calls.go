@@ -163,6 +163,9 @@ func (r *recorder) Post(ctx context.Context, request *api.PostRequest) (*api.Pos
 		if size := proto.Size(n); size > maxNotice && caller.Role != config.RoleRecorder {
 			return nil, connect.Errorf(connect.CodeInvalidArgument, "the notice is of %d bytes, and may be of %d at most", size, maxNotice)
 		}
+		if caller.Role == config.RoleAgent {
+			n.From = addressOf(ctx)
+		}
 		if caller.Role == config.RoleInjector {
 			if err := r.auditFaults(ctx, n); err != nil {
 				return nil, unavailable(fmt.Errorf("the faults cannot be put in the audit log: %w", err))

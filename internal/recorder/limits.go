@@ -74,6 +74,16 @@ func withConn(ctx context.Context, c net.Conn) context.Context {
 	return context.WithValue(ctx, connKey{}, c.(*tls.Conn).NetConn())
 }
 
+// addressOf returns the IP address from which the call that ctx belongs to came, or "" in a simulation.
+func addressOf(ctx context.Context) string {
+	conn, ok := ctx.Value(connKey{}).(net.Conn)
+	if !ok {
+		return ""
+	}
+	ip, _, _ := net.SplitHostPort(conn.RemoteAddr().String()) // a TCP address always has both
+	return ip
+}
+
 // countConn counts a call's connection against its caller, so that it can displace only that caller's others.
 func countConn(ctx context.Context, caller config.Caller) {
 	conn, ok := ctx.Value(connKey{}).(*connlimit.Conn)

@@ -2,6 +2,8 @@ package recorder_test
 
 import (
 	"errors"
+	"math"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -35,4 +37,12 @@ func TestALabelCarriesNothingThatItsMACDoesNotCover(t *testing.T) {
 		}
 	}
 	must.Do(t, put(func(*api.Item) {}))
+}
+
+func TestAHostCannotSayWhereItsNoticeCameFrom(t *testing.T) {
+	agent := startOne(t).Dial(config.RoleAgent).Cluster("us")
+	must.Do(t, agent.Post(t.Context(), &api.Notice{Key: "listeners/host", Value: []byte("{}"), Expires: math.MaxInt64, From: "192.0.2.7"}))
+	if notices := must.Get(agent.Notices(t.Context())); len(notices) != 1 || !strings.HasPrefix(notices[0].From, "127.") {
+		t.Errorf("the board has %v", notices)
+	}
 }

@@ -1470,6 +1470,7 @@ type Notice struct {
 	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	Posted        int64                  `protobuf:"varint,3,opt,name=posted,proto3" json:"posted,omitempty"` // of two notices with one key, the later stands
 	Expires       int64                  `protobuf:"varint,4,opt,name=expires,proto3" json:"expires,omitempty"`
+	From          string                 `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"` // for an agent's, the IP address from which a recorder saw it come
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1530,6 +1531,13 @@ func (x *Notice) GetExpires() int64 {
 		return x.Expires
 	}
 	return 0
+}
+
+func (x *Notice) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
 }
 
 type PostRequest struct {
@@ -2199,12 +2207,13 @@ const file_recorder_proto_rawDesc = "" +
 	"\fClockRequest\"9\n" +
 	"\rClockResponse\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\x03R\x05fleet\x12\x12\n" +
-	"\x04wall\x18\x02 \x01(\x03R\x04wall\"b\n" +
+	"\x04wall\x18\x02 \x01(\x03R\x04wall\"v\n" +
 	"\x06Notice\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06posted\x18\x03 \x01(\x03R\x06posted\x12\x18\n" +
-	"\aexpires\x18\x04 \x01(\x03R\aexpires\"D\n" +
+	"\aexpires\x18\x04 \x01(\x03R\aexpires\x12\x12\n" +
+	"\x04from\x18\x05 \x01(\tR\x04from\"D\n" +
 	"\vPostRequest\x125\n" +
 	"\anotices\x18\x01 \x03(\v2\x1b.reprise.recorder.v1.NoticeR\anotices\"\x0e\n" +
 	"\fPostResponse\"8\n" +

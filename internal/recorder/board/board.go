@@ -93,6 +93,13 @@ func (b *Board) Read(prefix string) map[string][]byte {
 	return values
 }
 
+// From returns the address from which the notice with a key was posted, or "".
+func (b *Board) From(key string) string {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.notices[key].GetFrom()
+}
+
 // News returns the notices that a watcher has not seen.
 func (b *Board) News(r *api.WatchRequest) *api.WatchResponse {
 	b.mu.Lock()
