@@ -4,7 +4,7 @@ State: partly fixed
 
 **How it showed.** Traffic queued without limit for a process that had called `LockOSThread` or `mmap`, had under eight callers or a fixed pool of workers, or got under 85% of a core.
 **Cause.** The first two kept the process on one thread for good. The others each lacked one of the three signs that `shim/strain` wanted.
-**Fix.** Three callers are enough. A goroutine that wakes another or writes to a socket is not taken for background work. A queue of eight that lasts ten times `outgrow_after` is enough without the full core.
+**Fix.** Three callers are enough. A goroutine that wakes another or writes to a socket is not taken for background work. A queue of eight that lasts ten times `outgrow_after`, and never empties, is enough without the full core.
 `mmap` and `LockOSThread` no longer keep the process on one thread, since their own fixes.
 **Tried.** Nothing for what is left: two callers, who each wait for the other's handler; a pool whose jobs take far over 30 ms; and computing handlers below a full core, where requests queue now and then
 but never for 3 s. Those need a sign that measures how long requests wait, and a hole for each such wait would cost most of the sealed time.

@@ -4,6 +4,6 @@ State: fixed
 
 **How it showed.** Helpers that were started while the process had all cores died when it returned to one.
 **Cause.** Returning ends every thread but the first, and Linux sends `Pdeathsig` when the thread that started a child ends.
-**Fix.** A child with `Pdeathsig` is started by the goroutine that keeps the first thread. A standby thread that has started a child sleeps in place of ending.
+**Fix.** A child with `Pdeathsig` is started by the goroutine that keeps the first thread. While a standby thread runs Go, children are started on a private thread that lasts.
 **Test.** `TestChildrenOutliveTheReturnToOneThread` in `test/conformance`
 **Cost.** Starting such a child on all cores waits up to 1 ms more. Reasoned.

@@ -117,6 +117,24 @@ func TestChildrenOutliveTheReturnToOneThread(t *testing.T) {
 	r.finish()
 }
 
+func TestChildrenStartedDuringASlowCallLeaveNoThreads(t *testing.T) {
+	t.Parallel()
+	bothWays(t, "meanwhile", 0, func(s *stage) func() {
+		s.env = append(s.env, "GOMAXPROCS=2")
+		return func() {}
+	}).finish()
+}
+
+func TestASlowCallIsNotTakenForAFullCore(t *testing.T) {
+	t.Parallel()
+	stalls.build(t)
+	r := record(t, oneEpoch, "--outgrow-after=500ms")
+	r.env = append(r.env, "GOMAXPROCS=4")
+	r.start("handover", stalls.shimmed.path(t), "handover")
+	r.wait(0)
+	r.finish()
+}
+
 // awaitText waits for a process to have printed something.
 func (s *stage) awaitText(name, text string) {
 	s.t.Helper()

@@ -25,7 +25,6 @@ type Afterwards uintptr
 const (
 	AwaitReturn Afterwards = iota // wait for HandBack
 	EndThread
-	SleepForEver // its end would send Pdeathsig to a child
 )
 
 // Run makes j's call, which must have been announced, and reports true if this thread finished it.

@@ -66,7 +66,6 @@ TEXT ·handBack(SB),NOSPLIT|NOFRAME,$0-16
 TEXT afterwards<>(SB),NOSPLIT|NOFRAME,$0
 	CMPQ	R13, $const_EndThread
 	JEQ	end
-	JGT	sleep
 	TESTQ	R13, R13
 	JLT	resume
 await:
@@ -98,14 +97,6 @@ resume:
 	MOVQ	Relay_SP(R12), SP
 	MOVQ	Relay_BP(R12), BP
 	RET
-sleep:
-	MOVL	$const_SysFutex, AX
-	LEAQ	Relay_Return+4(R12), DI // always 0, and never woken
-	MOVL	$const_FutexWait, SI
-	XORL	DX, DX
-	XORL	R10, R10
-	SYSCALL
-	JMP	sleep
 end:
 	MOVL	$const_SysExit, AX
 	XORL	DI, DI

@@ -23,14 +23,17 @@ func (d *driver) weigh(x *exchange) {
 		*g = strain.Gauge{}
 		return
 	}
+	if x.call.Op == abi.OpWait && waiting == 1 {
+		g.Idle()
+	}
 	if patience < 0 {
 		g.Drill(d.clock.mono, -patience)
 	} else if g.Look(d.clock.mono, int64(waiting)) {
-		clock := uintptr(kernel.ClockThread)
 		if g.Spread {
-			clock = kernel.ClockProcess
+			g.Judge(cpuTime(kernel.ClockProcess), patience)
+		} else {
+			g.Judge(d.standby.goCPU(), patience)
 		}
-		g.Judge(cpuTime(clock), patience)
 	}
 	if !g.Spread || x.record.Kind != abi.Poll {
 		return

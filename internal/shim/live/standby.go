@@ -19,12 +19,14 @@ type standby struct {
 	retired uint64 // 1 once it must end
 	ready   bool   // it has been started, and has neither taken over nor been retired
 
-	away     bool  // the first thread is blocked, or waits to have its place back
-	awayJob  int64 // its call, or -1 once that is collected
-	forGood  bool  // it has missed too many changes of identity to return
-	isParent bool  // the thread that runs Go in its place has started a child
-	missed   int
-	changes  [16]int64 // jobs whose stages hold the changes of identity that it has missed
+	away    bool  // the first thread is blocked, or waits to have its place back
+	awayJob int64 // its call, or -1 once that is collected
+	forGood bool  // it has missed too many changes of identity to return
+	missed  int
+	changes [16]int64 // jobs whose stages hold the changes of identity that it has missed
+
+	// The CPU time that standbys have spent running Go, in µs, and the present one's clock when that was counted.
+	spent, counted int64
 
 	thread kernel.Thread
 }
@@ -76,7 +78,7 @@ func (d *driver) guard(x *exchange) bool {
 	if !s.away {
 		s.away, s.awayJob = true, n
 	}
-	s.ready, s.isParent = false, false
+	s.ready, s.counted = false, cpuTime(kernel.ClockThread)
 	d.clock.read()
 	w.pend(x, n)
 	x.record.Flags |= abi.Late
@@ -85,11 +87,8 @@ func (d *driver) guard(x *exchange) bool {
 
 // afterwards is what the thread that runs Go does once another has its place.
 func (s *standby) afterwards() kernel.Afterwards {
-	switch {
-	case !s.away:
+	if !s.away {
 		return kernel.AwaitReturn
-	case s.isParent:
-		return kernel.SleepForEver
 	}
 	return kernel.EndThread
 }
@@ -159,9 +158,25 @@ func (d *driver) handBack() {
 	}
 	s.missed = 0
 	if !d.outgrown {
+		s.countCPU()
 		s.relay.HandBack(s.afterwards())
-		s.away, s.isParent = false, false
+		s.away = false
 	}
+}
+
+// goCPU is the CPU time of the threads that have run Go in turn, in µs. Each has its own clock.
+func (s *standby) goCPU() int64 {
+	if !s.away {
+		return s.spent + cpuTime(kernel.ClockThread)
+	}
+	const ofThread = 6 // the low bits of the clock that measures another thread
+	s.countCPU()
+	return s.spent + cpuTime(uintptr(^kernel.Call3(kernel.SysGetpid, 0, 0, 0)<<3|ofThread))
+}
+
+func (s *standby) countCPU() {
+	now := cpuTime(kernel.ClockThread)
+	s.spent, s.counted = s.spent+now-s.counted, now
 }
 
 // changedIdentity follows a call that has changed the rights of the thread that runs Go. Linux keeps
@@ -171,6 +186,9 @@ func (d *driver) changedIdentity(x *exchange) {
 	w.retire()
 	s.retire()
 	d.abandonCopier()
+	if t := d.threads.of(forChildren); t != nil && x.call.Lock != port.AllThreads {
+		t.owner = forEarlierChildren
+	}
 	if !s.away || s.forGood || x.record.Result < 0 {
 		return
 	}

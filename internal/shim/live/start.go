@@ -139,7 +139,6 @@ func (d *driver) fork(x *exchange) {
 			d.share(s)
 		}
 	}
-	d.standby.isParent = true
 	if !d.lendMemory(x) {
 		d.stage.Args[0] &^= kernel.CloneVM | kernel.CloneVfork
 		d.run(x)

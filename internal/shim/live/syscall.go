@@ -309,7 +309,6 @@ func (d *driver) unmodelled(x *exchange) {
 		return
 	}
 	if c.Op == kernel.SysClone3 {
-		d.standby.isParent = true
 		*kernel.At[uint64](c.Args[0]) &^= kernel.CloneVM | kernel.CloneVfork
 	}
 	call := *c

@@ -21,6 +21,13 @@ type privateThreads struct {
 
 const maxPrivateThreads = 10_000 // as many as Go allows itself
 
+// These owners are no goroutines. A standby thread ends, which would send Pdeathsig to its children,
+// so while one runs Go they are started on a private thread that lasts.
+const (
+	forChildren        = 1 + iota
+	forEarlierChildren // it has missed a change of identity
+)
+
 type privateThread struct {
 	seat   kernel.Seat
 	owner  uintptr // a goroutine, or 0
@@ -64,9 +71,16 @@ func needsThread(x *exchange) bool {
 // syscallOnItsThread answers a system call on the thread, or the threads, that it belongs on.
 func (d *driver) syscallOnItsThread(x *exchange) {
 	p, c := &d.threads, x.call
+	clones := c.Op == kernel.SysClone || c.Op == kernel.SysClone3
 	switch c.Lock {
 	case port.Unlocked:
-		d.syscall(x)
+		if !clones || !d.standby.away {
+			d.syscall(x)
+		} else if t := p.parentThread(); t != nil {
+			d.syscallOn(t, x)
+		} else {
+			x.record.Result = -kernel.EAGAIN
+		}
 		return
 	case port.AllThreads:
 		d.syscall(x)
@@ -84,9 +98,21 @@ func (d *driver) syscallOnItsThread(x *exchange) {
 		d.syscall(x)
 		return
 	}
-	p.enter(t)
+	t.parent = t.parent || clones
+	d.syscallOn(t, x)
+}
+
+// parentThread is the thread for children, or nil if none can be had.
+func (p *privateThreads) parentThread() *privateThread {
+	if t := p.of(forChildren); t != nil {
+		return t
+	}
+	return p.start(forChildren)
+}
+
+func (d *driver) syscallOn(t *privateThread, x *exchange) {
+	d.threads.enter(t)
 	x.seat = kernel.Addr(&t.seat)
-	t.parent = t.parent || c.Op == kernel.SysClone || c.Op == kernel.SysClone3
 	d.syscall(x)
 	if !d.forked { // a child has no other thread
 		t.seat.Leave()
@@ -103,20 +129,30 @@ func (p *privateThreads) enter(t *privateThread) {
 // assign gives a goroutine a thread. Making its call on a shared one would give others its rights, and
 // some calls cannot report an error; so if there is none to be had, the process ends as stock Go would.
 func (p *privateThreads) assign(owner uintptr) *privateThread {
-	free := p.count
 	for i := range p.count {
 		if t := &p.all[i]; t.spare {
 			t.owner, t.spare = owner, false
 			return t
-		} else if t.owner == 0 && !t.seat.Running() {
-			free = min(free, i)
 		}
 	}
-	if free == len(p.all) || !p.all[free].seat.Start() {
+	t := p.start(owner)
+	if t == nil {
 		var text kernel.Text
 		text.Add("fatal error: no thread could be started for a goroutine that called LockOSThread\n")
 		kernel.WriteAll(2, text.Bytes())
 		die(2)
+	}
+	return t
+}
+
+// start returns a new thread, or nil.
+func (p *privateThreads) start(owner uintptr) *privateThread {
+	free := 0
+	for free < p.count && (p.all[free].owner != 0 || p.all[free].seat.Running()) {
+		free++
+	}
+	if free == len(p.all) || !p.all[free].seat.Start() {
+		return nil
 	}
 	t := &p.all[free]
 	t.owner, t.parent, t.heard, p.count = owner, false, p.broadcasts, max(p.count, free+1)

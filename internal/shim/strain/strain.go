@@ -4,8 +4,8 @@
 // long as the operator says: in every period goroutines queue for the thread and traffic is coming
 // in, and over all those periods the thread really has a core. A process that is starved, that is
 // starting, or that computes in the background shows at most two. But traffic may not queue without
-// limit, so a long queue that lasts ten times as long is enough, however little CPU the thread gets.
-// All times are in µs.
+// limit, so a long queue that lasts ten times as long and never empties is enough, however little CPU
+// the thread gets. All times are in µs.
 package strain
 
 const (
@@ -44,6 +44,10 @@ type Gauge struct {
 
 // Read notes input from a socket.
 func (g *Gauge) Read(bytes int64) { g.reads, g.bytes = g.reads+1, g.bytes+bytes }
+
+// Idle notes that the thread has nothing to do. On a crowded host input piles up while the thread waits
+// for a core, but a process that then works it all off is keeping up.
+func (g *Gauge) Idle() { g.backedUp = 0 }
 
 // Look notes how many goroutines have been waiting since the last look. If it reports true, the
 // caller must read the CPU time and call Judge. That is never while the process is at ease.

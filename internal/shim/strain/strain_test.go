@@ -53,19 +53,44 @@ func TestVerdicts(t *testing.T) {
 
 // A neighbour takes some of the core in the last quarter of each second.
 func TestAMomentWithoutTheCoreDoesNotCount(t *testing.T) {
-	for left, want := range map[int64]bool{80: true, 50: true, 10: false} {
-		var g Gauge
-		cpu := int64(second)
-		for now := int64(second); now < 30*second && !g.Spread; now += 1000 {
-			if cpu += 990; now%second >= 3*second/4 {
-				cpu -= 990 - 10*left
+	// A long queue is enough by itself after 30 s, and a short one never is.
+	for waiting, horizon := range map[int64]int64{200: 30 * second, 7: 600 * second} {
+		for left, want := range map[int64]bool{80: true, 50: true, 10: false} {
+			var g Gauge
+			cpu := int64(second)
+			for now := int64(second); now < horizon && !g.Spread; now += 1000 {
+				if cpu += 990; now%second >= 3*second/4 {
+					cpu -= 990 - 10*left
+				}
+				if g.Read(1000); g.Look(now, waiting) {
+					g.Judge(cpu, patience)
+				}
 			}
-			if g.Read(1000); g.Look(now, 200) {
-				g.Judge(cpu, patience)
+			if g.Spread != want {
+				t.Errorf("with a queue of %d and %d%% of its core left, Spread is %v", waiting, left, g.Spread)
 			}
 		}
-		if g.Spread != want {
-			t.Errorf("left with %d%% of its core, Spread is %v", left, g.Spread)
+	}
+}
+
+// The thread gets a core every 50 ms, and finds 30 requests. It works them off in 3 ms.
+func TestAProcessThatKeepsUpOnACrowdedHostStays(t *testing.T) {
+	var g Gauge
+	cpu := int64(second)
+	look := func(now, waiting int64) {
+		if g.Look(now, waiting) {
+			g.Judge(cpu, patience)
+		}
+	}
+	for now := int64(second); now < 600*second; now += 50_000 {
+		for done := range int64(30) {
+			g.Read(1000)
+			cpu += 100
+			look(now+100*done, 30-done)
+		}
+		g.Idle()
+		if look(now+3000, 1); g.Spread {
+			t.Fatalf("it took all cores after %d s", now/second)
 		}
 	}
 }

@@ -247,6 +247,58 @@ func childrenWithPdeathsig() {
 	fmt.Println("done")
 }
 
+// childrenDuringSlowOpens starts each child while an open waits. They must live on, and cost no thread each.
+func childrenDuringSlowOpens() {
+	const rounds = 60
+	var children []*exec.Cmd
+	var inputs []io.Closer
+	for i := range rounds {
+		name := fmt.Sprint("file", i)
+		awaitOpen, release := leased(name)
+		var reader sync.WaitGroup
+		reader.Go(func() { Must(os.ReadFile(name)) })
+		awaitOpen()
+		child := exec.Command("cat")
+		child.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		children, inputs = append(children, child), append(inputs, Must(child.StdinPipe()))
+		Check(child.Start())
+		release()
+		reader.Wait()
+	}
+	threads := len(Must(os.ReadDir("/proc/self/task")))
+	Assert(threads < rounds/2, "%d threads after %d children", threads, rounds)
+	for i, child := range children {
+		Check(inputs[i].Close())
+		Check(child.Wait())
+	}
+	fmt.Println("done")
+}
+
+// queueAcrossASlowOpen has four callers queue for a thread that hardly uses its core, during and after a
+// slow open. Before that the first thread has computed for long, which must not count as recent.
+func queueAcrossASlowOpen() {
+	for used := (unix.Timespec{}); used.Sec < 1; {
+		Check(unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used))
+		compute(100_000)
+	}
+	awaitOpen, release := leased("file")
+	go func() { Must(os.ReadFile("file")) }()
+	awaitOpen()
+	time.AfterFunc(time.Second, release)
+	began := time.Now()
+	Together(4, func(int) {
+		conn := Must(net.ListenPacket("udp4", "127.0.0.1:0"))
+		for b := []byte{0}; time.Since(began) < 3*time.Second; runtime.Gosched() {
+			Must(conn.WriteTo(b, conn.LocalAddr()))
+			_, _, err := conn.ReadFrom(b)
+			Check(err)
+			_, _, _ = syscall.RawSyscall(syscall.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&syscall.Timespec{Nsec: 5e6})), 0, 0) // it only holds the thread
+			Assert(runtime.GOMAXPROCS(0) == 1, "it has taken all cores")
+		}
+	})
+	fmt.Println("done")
+}
+
 // slowPrint prints once the test has made its output slow, and makes a file meanwhile.
 func slowPrint() {
 	for _, err := os.Stat("print"); err != nil; _, err = os.Stat("print") {

@@ -21,6 +21,8 @@ var programs = map[string]func(){
 	"recursion": indirectRecursion,
 	"pull":      deadlockInPull,
 	"children":  childrenWithPdeathsig,
+	"handover":  queueAcrossASlowOpen,
+	"meanwhile": childrenDuringSlowOpens,
 
 	"mlockall":     lockMemory,
 	"reopen":       reopen,
