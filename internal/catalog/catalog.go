@@ -222,9 +222,10 @@ func (v *view) lackingHosts(verdict *seal.Verdict, s seal.Span, runUp int64) map
 	for _, summary := range verdict.Summaries() {
 		promised[summary.Host] = max(promised[summary.Host], summary.Time)
 	}
+	unnamed := verdict.WantsLater(s.From, s.To)
 	for _, m := range v.manifests {
 		for host, stored := range m.Stored {
-			awaited := slices.ContainsFunc(s.Waits, func(w seal.Wait) bool { return w.Host == host || w.Host == "" })
+			awaited := unnamed || slices.ContainsFunc(s.Waits, func(w seal.Wait) bool { return w.Host == host || w.Host == "" })
 			absent := slices.Contains(s.Absent, host)
 			if awaited && promised[host] <= s.To+runUp || absent && promised[host] <= s.To {
 				hosts[host] = max(hosts[host], stored)

@@ -75,7 +75,7 @@ func (c *Catalog) plan(ctx context.Context, r Request) (*window.Manifest, window
 		return nil, nil, err
 	}
 	summaries, closure := verdict.Summaries(), verdict.Closure(span.From, span.To)
-	m := window.Plan(summaries, window.Span{From: span.From, To: span.To, Sealed: true, Absent: span.Absent, Holds: closure.Holds})
+	m := window.Plan(summaries, window.Span{From: span.From, To: span.To, Sealed: true, Absent: verdict.Lacks(span), Holds: closure.Holds})
 	// Planning walks the logs in its own way, and so is a second opinion.
 	if err := cmp.Or(m.Whole(), m.Ended()); err != nil {
 		return nil, nil, err

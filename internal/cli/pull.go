@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -65,7 +66,7 @@ Such a folder serves only "reprise check" and "reprise replay --part I/N".`,
 			if err != nil {
 				return refused(err)
 			}
-			return a.printPulled(r.Dir, m, size)
+			return a.printPulled(r, m, size)
 		}),
 	}
 	flags := cmd.Flags()
@@ -93,14 +94,23 @@ func (a *app) telling(r catalog.Request) catalog.Request {
 	return r
 }
 
-func (a *app) printPulled(dir string, m *window.Manifest, size int64) error {
+func (a *app) printPulled(r catalog.Request, m *window.Manifest, size int64) error {
 	state := seal.Sealed
 	if len(m.Absent) > 0 {
 		state = seal.Partial
 	}
 	if a.json {
+		// Each absent host was accepted by name. The other names are those of fenced clusters.
+		hosts, clusters := []string{}, []string{}
+		for _, name := range m.Absent {
+			if slices.Contains(r.AcceptAbsent, name) {
+				hosts = append(hosts, name)
+			} else {
+				clusters = append(clusters, name)
+			}
+		}
 		report := map[string]any{
-			"from": window.Time(m.From), "to": window.Time(m.To), "state": state, "absent": append([]string{}, m.Absent...),
+			"from": window.Time(m.From), "to": window.Time(m.To), "state": state, "absent": hosts, "absent_clusters": clusters,
 			"bytes": size, "processes": len(m.Processes), "epochs": len(m.Share(m.Held)),
 		}
 		if m.InPart() {
@@ -109,7 +119,7 @@ func (a *app) printPulled(dir string, m *window.Manifest, size int64) error {
 		return a.printJSON(report)
 	}
 	fmt.Fprintf(a.stdout, "%s: a %v window from %s to %s, of %s, in %s\n",
-		dir, state, showTime(m.From), showTime(m.To), showCount(len(m.Processes), "process", "processes"), showBytes(size))
+		r.Dir, state, showTime(m.From), showTime(m.To), showCount(len(m.Processes), "process", "processes"), showBytes(size))
 	if m.InPart() {
 		fmt.Fprintf(a.stdout, "This is part %v alone: %d of its %d epochs.\n", m.Held, len(m.Share(m.Held)), len(m.Epochs()))
 	}

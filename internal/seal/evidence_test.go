@@ -186,3 +186,22 @@ func TestTheCausesOfAnUnfollowedWriteAreInNoWindow(t *testing.T) {
 	reader.Unfollowed[0].Seq = 0
 	f.want(t, 500, 600, seal.Sealed)
 }
+
+func TestAWindowLacksAFencedClusterAsAWhole(t *testing.T) {
+	f := newFleet("a")
+	f.say("a", 1, 900)
+	f.Others = map[string]seal.Sighting{"eu": {Roster: roster.Roster{}.Join("b", 0).Close(100), Fenced: 200}}
+	f.Roster = f.Roster.Close(900)
+	v := seal.Judge(seal.Evidence{Manifests: []seal.Manifest{f.Manifest, {Cluster: "eu"}}, Summaries: f.summaries})
+	if got := v.Lacks(v.Span(300, 400)); !slices.Equal(got, []string{"b", "eu"}) {
+		t.Errorf("it lacks only %q", got)
+	}
+}
+
+func TestAHoleFromAnUnknownSenderAsksForLaterEvidence(t *testing.T) {
+	f := newFleet("a")
+	f.say("a", 1, 900, born(7, "a", 10, 90, format.Heard{Sender: 8, Highest: 5, FirstNeeded: 5, LastNeeded: 5}))
+	if v := f.judge(0); v.Span(10, 90).State != seal.Broken || !v.WantsLater(10, 90) {
+		t.Errorf("got %+v, as a last word", v.Span(10, 90))
+	}
+}

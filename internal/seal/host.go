@@ -70,6 +70,7 @@ func (v *Verdict) blockCluster(m Manifest, seen Sighting) {
 	awaited := int64(never)
 	if seen.IsFenced() {
 		awaited = seen.Through
+		v.fencedClusters = append(v.fencedClusters, fencedCluster{m.Cluster, awaited})
 		hosts := seen.Hosts()
 		if len(hosts) == 0 { // none is known, so the cluster must be accepted by its own name
 			hosts = []string{m.Cluster}
@@ -79,6 +80,24 @@ func (v *Verdict) blockCluster(m Manifest, seen Sighting) {
 		}
 	}
 	v.block(m.Roster.Through+1, awaited, obstacle{state: Open, wait: Wait{Cluster: m.Cluster, For: "its manifest"}})
+}
+
+// A fencedCluster is one whose roster is not known after a time.
+type fencedCluster struct {
+	name  string
+	after int64
+}
+
+// Lacks returns all that a window of a span lacks: its absent hosts, and any fenced cluster as a whole,
+// since hosts may have joined it that no other cluster has seen.
+func (v *Verdict) Lacks(s Span) []string {
+	lacks := slices.Clone(s.Absent)
+	for _, c := range v.fencedClusters {
+		if c.after < s.To && !slices.Contains(lacks, c.name) {
+			lacks = append(lacks, c.name)
+		}
+	}
+	return lacks
 }
 
 // sensible reports whether a summary's numbers could be those of a log, and its processes are its own

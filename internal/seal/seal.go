@@ -101,6 +101,7 @@ type obstacle struct {
 	hole     Hole // if Broken
 	wait     Wait // if Open; if Partial, its Host is the absentee
 	earlier  bool // it stands only for want of evidence from before the horizon
+	unknown  bool // it comes of a sender that no summary names
 }
 
 // A Verdict is what the evidence shows, for any time from its horizon on.
@@ -110,6 +111,7 @@ type Verdict struct {
 
 	horizon, runUp int64
 	firstRemoval   int64 // no host was removed before this time
+	fencedClusters []fencedCluster
 	hosts          map[string]*host
 	logs           map[format.ProcessID]*log
 	segments       []*segment // by process, then in order
@@ -226,6 +228,12 @@ func (v *Verdict) Spans(from, to int64) []Span {
 // anything from one time through another.
 func (v *Verdict) WantsEarlier(from, to int64) bool {
 	return slices.ContainsFunc(v.obstacles, func(o obstacle) bool { return o.earlier && o.from <= to && o.to >= from })
+}
+
+// WantsLater reports whether some hole between two times comes of an unknown sender. A host that lost
+// its spool may name that sender long afterwards, which can make the hole shorter.
+func (v *Verdict) WantsLater(from, to int64) bool {
+	return slices.ContainsFunc(v.obstacles, func(o obstacle) bool { return o.unknown && o.state == Broken && o.from <= to && o.to >= from })
 }
 
 // block notes that o stands in the way from one time through another.

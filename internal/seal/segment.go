@@ -124,7 +124,9 @@ func (v *Verdict) lacks(s *segment, since int64, o obstacle) {
 		if v.horizon <= v.Began {
 			limit, cause = since, "it needs events that were never stored"
 		}
-		v.lacks(s, max(since, limit), s.flaw(cause))
+		flaw := s.flaw(cause)
+		flaw.unknown = o.unknown
+		v.lacks(s, max(since, limit), flaw)
 	}
 }
 
@@ -185,7 +187,7 @@ func (v *Verdict) checkHeard(s *segment, settled int64) {
 			}
 			sender := v.logs[h.Sender]
 			if sender == nil { // it was born too lately to be known, or died too long ago
-				v.lacks(s, run.From, obstacle{state: Open, earlier: run.To < settled,
+				v.lacks(s, run.From, obstacle{state: Open, earlier: run.To < settled, unknown: true,
 					wait: Wait{Process: h.Sender.String(), For: "the log of this unknown sender"}})
 				continue
 			}
@@ -311,7 +313,7 @@ func (s *segment) explain(state State, root obstacle, extent format.Hole) obstac
 	case !own:
 		extent.Cause = fmt.Sprintf("they depend on %s, which cannot be replayed: %s", owner.Name, root.hole.Cause)
 	}
-	return obstacle{state: Broken, hole: Hole{Process: s.log.Process, Hole: extent, KnockOn: !own}}
+	return obstacle{state: Broken, unknown: root.unknown, hole: Hole{Process: s.log.Process, Hole: extent, KnockOn: !own}}
 }
 
 // A queue yields segments in the order that they are spoiled.

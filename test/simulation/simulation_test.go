@@ -45,6 +45,9 @@ var kept = map[int]string{
 	2212: "the same, since the seeds have shifted",
 	3028: "a damaged index hung the simulation",
 	3450: "a damaged index made the simulation run away",
+
+	400811: "a pull stopped reading before the summary that named a sender, and took back a seal",
+	402144: "a partial window did not own up to a host that joined a fenced cluster",
 }
 
 func TestSeeds(t *testing.T) {
