@@ -20,7 +20,6 @@ var planted = map[string]bug{
 		{"recorder/disk/disk.go", "\tif err := d.packs.Sync(); err != nil {\n\t\treturn err\n\t}\n\tif err := batch.Commit", "\tif err := batch.Commit"},
 	}},
 	"a recorder acks 20 ms before it syncs": {"", []edit{
-		{"recorder/disk/disk.go", "\t\"sync/atomic\"\n", "\t\"sync/atomic\"\n\t\"time\"\n"},
 		{"recorder/disk/disk.go", "\tif err := d.packs.Sync(); err != nil {\n\t\treturn err\n\t}\n\tif err := batch.Commit",
 			"\ttime.AfterFunc(20*time.Millisecond, func() { d.writing.Lock(); defer d.writing.Unlock(); _ = d.packs.Sync() })\n\tif err := batch.Commit"},
 	}},
