@@ -10,8 +10,8 @@ import (
 )
 
 // A cause that passes outside the record carries no tag, so it can be stamped up to
-// DefaultUncertainty later than the event at which it returns. Until that much time has passed,
-// every event that follows on the return may be stored before one of its causes.
+// DefaultUncertainty later than the event at which it returns. An event that follows on the return
+// may be stored before one of its causes if it is stamped no later than a way out that such a cause may have taken.
 
 // uncertainSlice is how much of a window is read at a time to find those events, in µs.
 const uncertainSlice = 4_000_000
@@ -54,6 +54,10 @@ func (in *Inspector) findUncertain(from, through int64) (uncertainSpans, error) 
 	// Spans end on a multiple of grain, so that a busy process has few.
 	const grain = 10_000
 	uncertainty := DefaultUncertainty.Microseconds()
+	causes, err := in.latestCauses(from-uncertainty-grain, through, uncertainty)
+	if err != nil {
+		return nil, err
+	}
 	scan := Scan{
 		Window: in.Window, Processes: in.Processes,
 		Keep: func(_ *window.Segment, r *abi.Record) bool {
@@ -67,6 +71,8 @@ func (in *Inspector) findUncertain(from, through int64) (uncertainSpans, error) 
 		until := (r.Time+uncertainty)/grain*grain + grain
 		if _, returns := format.Outside(r); !returns {
 			until = spans.until(format.ProcessID(r.Peer), r.Sent)
+		} else if latest, known := causes[stamp(s, r).ID]; known {
+			until = latest + 1
 		}
 		if p := s.Process.ID; until > max(r.Time, spans.until(p, r.Seq)) {
 			spans[p] = append(spans[p], uncertainSpan{r.Seq, until})

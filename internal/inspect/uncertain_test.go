@@ -26,6 +26,7 @@ func TestEventsThatMayBeStoredBeforeACauseAreMarked(t *testing.T) {
 	timer(back, true)
 	earlier.Read()
 	timer(bystander, false)
+	bystander.Add(abi.Record{Kind: abi.Output, FD: 1, Result: 1})
 	b.Now += 2 * inspect.DefaultUncertainty.Microseconds()
 	timer(front, false)
 	timer(back, false)
@@ -36,6 +37,52 @@ func TestEventsThatMayBeStoredBeforeACauseAreMarked(t *testing.T) {
 			if e.OrderUncertain != want[e.ID.String()] {
 				t.Errorf("%v: OrderUncertain is %v", e.ID, e.OrderUncertain)
 			}
+		}
+	}
+}
+
+func TestOrderIsCertainWhereNoCauseCanBeListedLater(t *testing.T) {
+	output, doubt := abi.Record{Kind: abi.Output, FD: 1, Result: 1}, inspect.DefaultUncertainty.Microseconds()
+	for name, want := range map[string]bool{
+		"no other output": false, "output before the event": false, "output beyond the doubt": false, "output that follows": false,
+		"output within the doubt": true, "an exit": true, "a lost tag": true, "the window's end": true,
+	} {
+		b := windowtest.New(t)
+		front, back, other := b.Start("front", 1), b.Start("back", 1), b.Start("other", 1)
+		b.Now += 1e6
+		read := abi.Record{Kind: abi.Read, Flags: abi.Kept, Result: 1, Data: []byte{1, 0, 0, 0, 'x'}}
+		if name == "a lost tag" {
+			read.Flags |= abi.Unlinked
+		}
+		front.Add(read)
+		if name == "output before the event" {
+			other.Add(output)
+			b.Now += 1000
+		}
+		event := front.Event(front.Add(abi.Record{Kind: abi.Timer}).Seq)
+		front.Add(output)
+		front.Write(back, "y").Read()
+		back.Add(output)
+		switch name {
+		case "output that follows":
+			back.Write(other, "z").Read()
+			other.Add(output)
+		case "output beyond the doubt":
+			b.Now += doubt
+			other.Add(output)
+		case "output within the doubt":
+			b.Now += doubt / 2
+			other.Add(output)
+		case "an exit":
+			other.Add(abi.Record{Kind: abi.Exit})
+		}
+		if name != "the window's end" {
+			b.Now += 2 * doubt
+		}
+		front.Add(abi.Record{Kind: abi.Timer})
+		got := allEvents(t, inspect.New(b.Window()), inspect.Query{Kinds: []inspect.Kind{"timer"}})[0]
+		if got.ID != event || got.OrderUncertain != want {
+			t.Errorf("%s: OrderUncertain of %v is %v", name, got.ID, got.OrderUncertain)
 		}
 	}
 }
