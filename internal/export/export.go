@@ -92,6 +92,7 @@ func Write(ctx context.Context, w io.Writer, in *inspect.Inspector, o Options) (
 // about searches as `reprise find --decoded` does, in a replay of its own. It leaves o the second half of the progress.
 func about(ctx context.Context, in *inspect.Inspector, o *Options) (func(*inspect.Event) bool, error) {
 	q := inspect.Search{Text: o.About, Processes: o.Processes, From: cmp.Or(o.From, in.From), To: cmp.Or(o.To, in.To), Decoded: true}
+	q.Unsearched, o.Unsearched = o.Unsearched, nil
 	if progress := o.Progress; progress != nil {
 		q.Progress = func(done, total uint64) { progress(done, 2*total) }
 		o.Progress = func(done, total uint64) { progress(total+done, 2*total) }

@@ -93,7 +93,7 @@ func (m *masker) metadata(lines string) (masked string) {
 		line = strings.TrimSuffix(line, "\n")
 		if name, value, ok := strings.Cut(line, ": "); !ok {
 			line = mask.Withheld(line)
-		} else if strings.HasSuffix(name, "-bin") {
+		} else if strings.HasSuffix(strings.ToLower(name), "-bin") {
 			line = name + ": " + mask.Withheld(value)
 		}
 		masked += m.mask.Field(line) + "\n"

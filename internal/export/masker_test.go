@@ -9,6 +9,13 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
+func TestABinaryTrailerIsWithheld(t *testing.T) {
+	m := newMasker(mask.New([]string{"card_number"}), nil)
+	if got := m.metadata("details-bin: SECRET\nGrpc-Status-Details-Bin: SECRET\n"); strings.Contains(got, "SECRET") {
+		t.Errorf("got %q", got)
+	}
+}
+
 func TestALineThatACheckpointCutsIsMasked(t *testing.T) {
 	var got strings.Builder
 	m := newMasker(mask.New([]string{"card_number"}), func(l line) error {

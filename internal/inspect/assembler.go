@@ -14,7 +14,7 @@ import (
 type utterance struct {
 	segment *window.Segment
 	record  abi.Record
-	head    uint64 // for an RPC message or a part of one: the number of its Send or Deliver
+	head    uint64 // for an RPC message or a part of one: the number of its Send or Deliver, or 0 for a part that opens a call
 	// part says that this is a later part of a body. Its record has the number and times of the write
 	// or read by which the part passed, and is otherwise like the message's.
 	part bool
@@ -36,10 +36,10 @@ func (u *utterance) stamp() causal.Stamp { return stamp(u.segment, &u.record) }
 
 type utteranceID struct {
 	causal.ID
-	head uint64
+	head, stream uint64
 }
 
-func (u *utterance) id() utteranceID { return utteranceID{u.stamp().ID, u.head} }
+func (u *utterance) id() utteranceID { return utteranceID{u.stamp().ID, u.head, u.record.Stream} }
 
 func (u *utterance) clone() *utterance {
 	c := *u
@@ -68,14 +68,16 @@ type assembler struct {
 	unsearched *Unsearched
 	emit       func(*utterance) error // the utterance is valid only during the call
 
-	open      []*utterance // in order
-	openBytes int
-	spare     []*utterance
-	latest    map[uint64]*utterance  // of those that are open or unwritten, by head
-	heads     map[uint64]*utterance  // the messages that are open
-	unwritten map[int32][]*utterance // parts that wait for a write, by descriptor
-	reads     map[int32]abi.Record   // the latest of each carrier
-	decoders  map[uint64]*decoder    // by head
+	open       []*utterance // in order
+	openBytes  int
+	spare      []*utterance
+	latest     map[uint64]*utterance  // of those that are open or unwritten, by head
+	heads      map[uint64]*utterance  // the messages that are open
+	unwritten  map[int32][]*utterance // parts that wait for a write, by descriptor
+	reads      map[int32]abi.Record   // the latest of each carrier
+	decoders   map[uint64]*decoder    // by head
+	unreadable map[uint64]bool        // compressed bodies that are not being decoded, by head
+	openings   map[opener]*utterance  // metadata that may yet prove to go with a message
 
 	// clock counts the time that the process has waited, and a little for each other event, so that a
 	// stall does not cut a body in parts.
@@ -89,6 +91,7 @@ func newAssembler(s *window.Segment, unsearched *Unsearched, emit func(*utteranc
 		segment: s, unsearched: unsearched, emit: emit, last: abi.Record{Seq: s.First, Time: s.From, Mono: s.From},
 		latest: map[uint64]*utterance{}, heads: map[uint64]*utterance{},
 		unwritten: map[int32][]*utterance{}, reads: map[int32]abi.Record{}, decoders: map[uint64]*decoder{},
+		unreadable: map[uint64]bool{}, openings: map[opener]*utterance{},
 	}
 }
 
@@ -115,6 +118,9 @@ func (a *assembler) observe(r *abi.Record, said []byte, wanted bool) error {
 		u.record, u.said = *r, append(u.said, said...)
 		if r.Kind == abi.Send || r.Kind == abi.Deliver {
 			u.head, a.latest[r.Seq], a.heads[r.Seq] = r.Seq, u, u
+			if opening := a.openings[openerOf(r)]; opening != nil {
+				opening.merged = true // the message brings the same metadata
+			}
 		} else {
 			a.unsearched.noteEncrypted(r, said)
 		}
@@ -164,6 +170,8 @@ func (a *assembler) part(of *abi.Record, part []byte) error {
 		if u := a.latest[head]; u != nil {
 			u.trace = string(part)
 		}
+	case head == 0:
+		a.opening(of, part)
 	case abi.PartTraits(of.Result)&abi.Ended != 0:
 		a.end(head)
 	case of.Seq&abi.MetadataOf != 0:
@@ -177,11 +185,25 @@ func (a *assembler) part(of *abi.Record, part []byte) error {
 	return nil
 }
 
+// An opener is one direction of a gRPC call.
+type opener struct {
+	call
+	kind abi.Kind
+}
+
+func openerOf(r *abi.Record) opener { return opener{callOf(r), r.Kind} }
+
+// opening adds the metadata that opens one direction of a gRPC call. It is a part by itself, unless a message follows within patience.
+func (a *assembler) opening(of *abi.Record, lines []byte) {
+	u := a.home(0, of)
+	delete(a.latest, 0)
+	u.metadata, a.openings[openerOf(&u.record)] = slices.Clone(lines), u
+}
+
 // end gives a message that is still open the parts of its body.
 func (a *assembler) end(head uint64) {
-	if d := a.decoders[head]; d != nil {
-		d.stop()
-		delete(a.decoders, head)
+	if a.stopDecoding(head) {
+		a.unsearched.noteCompressed()
 	}
 	whole := a.heads[head]
 	if whole == nil || len(whole.parts) == 0 {
@@ -254,12 +276,17 @@ func (a *assembler) release(ending bool) error {
 	for len(a.open) > 0 {
 		u := a.open[0]
 		current := a.latest[u.head] == u || a.heads[u.head] == u
+		opens := u.part && a.openings[openerOf(&u.record)] == u
+		current = current || opens && !u.merged
 		waits := current && (u.record.Seq == a.last.Seq || !ending && a.clock-u.began <= patience)
 		if waits && len(a.open) <= maxOpen && a.openBytes <= maxOpenBytes {
 			break
 		}
 		if a.latest[u.head] == u {
 			delete(a.latest, u.head)
+		}
+		if opens {
+			delete(a.openings, openerOf(&u.record))
 		}
 		delete(a.heads, u.head)
 		a.open[0], a.open, a.openBytes = nil, a.open[1:], a.openBytes-len(u.said)
@@ -284,10 +311,12 @@ func (a *assembler) finish() error {
 	for fd := range a.unwritten {
 		a.written(fd)
 	}
-	for _, d := range a.decoders {
-		d.stop()
+	for head := range a.decoders {
+		if a.stopDecoding(head) {
+			a.unsearched.noteCompressed()
+		}
 	}
-	clear(a.decoders)
+	clear(a.openings)
 	clear(a.latest)
 	clear(a.heads)
 	return a.release(true)

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
@@ -15,7 +17,10 @@ import (
 )
 
 // Unsearched counts what a replay came upon and could not read. A nil one counts nothing.
-type Unsearched struct{ compressed, encrypted atomic.Int64 }
+type Unsearched struct {
+	compressed, encrypted atomic.Int64
+	strays                strays
+}
 
 // List names it.
 func (u *Unsearched) List() (list []string) {
@@ -23,10 +28,13 @@ func (u *Unsearched) List() (list []string) {
 		return nil
 	}
 	if n := u.compressed.Load(); n > 0 {
-		list = append(list, fmt.Sprintf("compressed HTTP bodies (%d) that are not valid gzip, deflate or zstd, or began before their epoch, or exceed 1 GiB", n))
+		list = append(list, fmt.Sprintf("compressed HTTP bodies (%d) that are not valid gzip, deflate or zstd, or are cut short, or began before their epoch, or expand over %d times or beyond 1 GiB", n, maxRatio))
 	}
 	if n := u.encrypted.Load(); n > 0 {
 		list = append(list, fmt.Sprintf("reads and writes (%d) that look like TLS, on connections that are neither net/http's nor gRPC's", n))
+	}
+	if events := u.strays.list(); events != "" {
+		list = append(list, "what net/http or gRPC did not pass on in a message, such as a refused request or an unread body; the text is in the bytes of "+events)
 	}
 	return list
 }
@@ -38,13 +46,32 @@ func (u *Unsearched) noteEncrypted(r *abi.Record, said []byte) {
 	}
 }
 
-// maxDecoded bounds the work that one body can cause.
-const maxDecoded = 1 << 30
+const (
+	// These bound the work that a body can cause, since anyone may have sent it. Its first freeBytes may have any ratio.
+	maxDecoded, maxRatio, freeBytes = 1 << 30, 256, 1 << 20
+	// maxDecoders bounds the memory of one segment's unfinished bodies.
+	maxDecoders = 1024
+)
+
+func (u *Unsearched) noteCompressed() {
+	if u != nil {
+		u.compressed.Add(1)
+	}
+}
 
 // decode adds a part of a compressed body. Once that proves unreadable, its parts are added as they are.
 func (a *assembler) decode(head uint64, of *abi.Record, part []byte) error {
+	if a.unreadable[head] {
+		return a.add(head, of, part)
+	}
 	d := a.decoders[head]
 	if d == nil {
+		if len(a.decoders) == maxDecoders {
+			oldest := slices.Min(slices.Collect(maps.Keys(a.decoders)))
+			a.stopDecoding(oldest)
+			a.unreadable[oldest] = true
+			a.unsearched.noteCompressed()
+		}
 		encoding := abi.PartTraits(of.Result) & abi.Encoded
 		if head < a.segment.First {
 			encoding = abi.OtherEncoding
@@ -52,20 +79,23 @@ func (a *assembler) decode(head uint64, of *abi.Record, part []byte) error {
 		d = newDecoder(encoding)
 		a.decoders[head] = d
 	}
-	if d.err == nil {
-		if err := d.feed(part, func(plain []byte) error { return a.add(head, of, plain) }); err != nil {
-			return err
-		}
-		if d.err == nil {
-			return nil
-		} else if errors.Is(d.err, io.EOF) {
-			delete(a.decoders, head)
-			return nil
-		} else if a.unsearched != nil {
-			a.unsearched.compressed.Add(1)
-		}
+	if err := d.feed(part, func(plain []byte) error { return a.add(head, of, plain) }); err != nil || d.err == nil {
+		return err
 	}
+	delete(a.decoders, head)
+	if errors.Is(d.err, io.EOF) {
+		return nil
+	}
+	a.unreadable[head] = true
+	a.unsearched.noteCompressed()
 	return a.add(head, of, part)
+}
+
+// stopDecoding ends a body's decoder, if it has one. It reports whether that had input left that was not searched.
+func (a *assembler) stopDecoding(head uint64) (cut bool) {
+	d := a.decoders[head]
+	delete(a.decoders, head)
+	return d != nil && d.stop()
 }
 
 // A decoder decompresses a body as its parts come. The libraries can only pull their input, so it has
@@ -77,6 +107,8 @@ type decoder struct {
 	unread []byte
 	fed    bool  // input is still open
 	err    error // io.EOF at the body's end
+	taken  int   // bytes of input
+	frames *zstdFrames
 }
 
 func newDecoder(encoding abi.PartTraits) *decoder {
@@ -101,7 +133,8 @@ func (d *decoder) run(encoding abi.PartTraits) (err error) {
 		plain, err = zlib.NewReader(source)
 	case abi.Zstd:
 		var z *zstd.Decoder
-		if z, err = zstd.NewReader(source, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(64<<20)); err == nil {
+		d.frames = &zstdFrames{source: source, d: d}
+		if z, err = zstd.NewReader(d.frames, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(64<<20)); err == nil {
 			defer z.Close()
 			plain = z
 		}
@@ -114,7 +147,7 @@ func (d *decoder) run(encoding abi.PartTraits) (err error) {
 			d.output <- buffer[:n]
 			<-d.resume
 		}
-		if total += n; total > maxDecoded {
+		if total += n; total > min(maxDecoded, freeBytes+maxRatio*d.taken) {
 			return io.ErrShortBuffer
 		}
 	}
@@ -147,7 +180,7 @@ func (d *decoder) Read(p []byte) (int, error) {
 		return 0, io.ErrClosedPipe
 	}
 	n := copy(p, d.unread)
-	d.unread = d.unread[n:]
+	d.unread, d.taken = d.unread[n:], d.taken+n
 	return n, nil
 }
 
@@ -166,9 +199,66 @@ func (d *decoder) feed(part []byte, each func([]byte) error) (err error) {
 	return err
 }
 
-func (d *decoder) stop() {
+// stop reports whether the input ended within a block.
+func (d *decoder) stop() (cut bool) {
 	close(d.input)
 	for range d.output {
+		cut = true
 		d.resume <- struct{}{}
+	}
+	return cut || d.frames != nil && d.frames.left > 0
+}
+
+// zstdFrames passes on zstd frames (RFC 8878) for as long as another is at hand. A zstd.Decoder would wait for one for ever.
+type zstdFrames struct {
+	source *bufio.Reader
+	d      *decoder
+
+	left             int // bytes of the current header or block
+	inFrame, checked bool
+}
+
+func (f *zstdFrames) Read(p []byte) (int, error) {
+	if f.left == 0 {
+		if err := f.next(); err != nil {
+			return 0, err
+		}
+	}
+	n, err := f.source.Read(p[:min(len(p), f.left)])
+	f.left -= n
+	return n, err
+}
+
+// next finds the length of the header or block that comes next.
+func (f *zstdFrames) next() error {
+	if f.inFrame {
+		b, err := f.source.Peek(3)
+		if err != nil {
+			return err
+		}
+		const runLength = 1
+		header := int(b[0]) | int(b[1])<<8 | int(b[2])<<16
+		f.left, f.inFrame = 3+header>>3, header&1 == 0
+		if header>>1&3 == runLength {
+			f.left = 3 + 1
+		}
+		if f.checked && !f.inFrame {
+			f.left += 4
+		}
+		return nil
+	}
+	if f.source.Buffered()+len(f.d.unread) == 0 {
+		return io.EOF
+	}
+	for n := 5; ; n++ {
+		b, err := f.source.Peek(n)
+		if err != nil {
+			return err
+		}
+		var header zstd.Header
+		if err := header.Decode(b); !errors.Is(err, io.ErrUnexpectedEOF) {
+			f.left, f.inFrame, f.checked = header.HeaderSize+int(header.SkippableSize), !header.Skippable, header.HasCheckSum
+			return err
+		}
 	}
 }

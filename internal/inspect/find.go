@@ -96,7 +96,7 @@ func (in *Inspector) messages(found []*utterance) ([]Message, error) {
 
 func (in *Inspector) unlinked(found []*utterance) (messages []Message, err error) {
 	order := func(a, b *utterance) int {
-		return cmp.Or(causal.Compare(a.stamp(), b.stamp()), cmp.Compare(a.head, b.head))
+		return cmp.Or(causal.Compare(a.stamp(), b.stamp()), cmp.Compare(a.head, b.head), cmp.Compare(a.record.Stream, b.record.Stream))
 	}
 	// Of two with one event, that which holds the text comes first.
 	rank := func(u *utterance) int {
@@ -145,7 +145,7 @@ func (in *Inspector) utter(u *utterance) (Message, error) {
 	}
 	if u.part {
 		m := Message{Event: in.Describe(u.segment, &u.record), Body: new(readable(said)), Metadata: readable(u.metadata), Part: true}
-		if p := u.segment.Process; p.Segment(u.head) != nil {
+		if p := u.segment.Process; u.head != 0 && p.Segment(u.head) != nil {
 			m.BegunAt = new(p.Event(u.head))
 		}
 		return m, in.MarkOrder(&m.Event)

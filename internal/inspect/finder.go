@@ -104,6 +104,9 @@ const traceIDLength = 32
 func (f *finder) observe(s *window.Segment, r *abi.Record, said []byte) error {
 	const often = 32 // a process that says nothing must be seen to get on
 	search := f.searches[s]
+	if carries(r) && f.q.Unsearched != nil && f.chooses(r) && bytes.Contains(said, f.text) {
+		f.q.Unsearched.strays.carried(s, r)
+	}
 	err := search.observe(r, said, speaks(r))
 	if r.Seq == s.Last {
 		search.heard.Store(math.MaxInt64)
@@ -113,11 +116,15 @@ func (f *finder) observe(s *window.Segment, r *abi.Record, said []byte) error {
 	return err
 }
 
+func (f *finder) chooses(r *abi.Record) bool {
+	return r.Time >= f.q.From && r.Time <= until(f.q.To) && (f.q.Only == nil || f.q.Only(r))
+}
+
 // hear keeps an utterance if it holds the text, or the end of it.
 func (f *finder) hear(search *segmentSearch, u *utterance) error {
 	r := &u.record
 	before, continues := search.tails.extend(u, f.text)
-	if r.Time < f.q.From || r.Time > until(f.q.To) || f.q.Only != nil && !f.q.Only(r) {
+	if !f.chooses(r) {
 		return nil
 	}
 	if whole := search.bodies[u.head]; whole != nil {
@@ -132,6 +139,9 @@ func (f *finder) hear(search *segmentSearch, u *utterance) error {
 	}
 	if !found && completes(before, u.said, f.text) {
 		found, u.before = true, before
+	}
+	if found && f.q.Unsearched != nil {
+		f.q.Unsearched.strays.listed(u.segment, r)
 	}
 	if !found && continues && mayComplete(before, u.said, f.text) {
 		search.openings = append(search.openings, opening{u.clone(), before})

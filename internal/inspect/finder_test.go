@@ -72,7 +72,7 @@ func (s *script) search(t *testing.T, w *window.Window, q Search) (found []uint6
 			t.Fatal(err)
 		}
 		for _, m := range messages {
-			if found = append(found, m.ID.Seq); !strings.Contains(*m.Body, q.Text) {
+			if found = append(found, m.ID.Seq); !strings.Contains(*m.Body+m.Metadata, q.Text) {
 				t.Errorf("%v is found for %q, and shows %q", m.ID, q.Text, *m.Body)
 			}
 		}

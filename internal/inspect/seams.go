@@ -25,7 +25,7 @@ func (u *utterance) channel() (channel, bool) {
 	if u.head != 0 {
 		return channel{id: u.head}, true
 	}
-	return channel{r.Kind, r.FD, r.Conn}, r.Conn != 0 || r.Kind == abi.Output
+	return channel{r.Kind, r.FD, r.Conn}, r.Conn != 0 && !u.part || r.Kind == abi.Output
 }
 
 // A tail is the end of what has passed on a channel, as far as that may be the start of the text.

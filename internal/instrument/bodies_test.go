@@ -24,6 +24,7 @@ func TestSearchesSeeAllThatWasSaid(t *testing.T) {
 			t.Parallel()
 			s := recordBodies(t, toolchain)
 			t.Run("every place", s.everyPlace)
+			t.Run("bytes of no message", s.strays)
 			t.Run("streams", s.streams)
 			t.Run("a request by hand", s.requestByHand)
 			t.Run("a reply that closes", s.replyThatCloses)
@@ -68,7 +69,7 @@ func (s searches) find(t *testing.T, text string) (found []inspect.Message) {
 }
 
 func (s searches) everyPlace(t *testing.T) {
-	texts := []string{"grpc-metadata", "grpc-binary", "grpc-header", "grpc-trailer", "read-in-halves"}
+	texts := []string{"grpc-metadata", "grpc-binary", "grpc-header", "grpc-trailer", "silent-metadata", "silent-header", "read-in-halves"}
 	for _, place := range []string{"-host", "-path-end", "-request-trailer", "-reply-trailer", "-zipped"} {
 		texts = append(texts, "h1"+place, "h2"+place)
 	}
@@ -84,6 +85,18 @@ func (s searches) everyPlace(t *testing.T) {
 	h, err := s.History(t.Context(), inspect.Search{Text: "nowhere"})
 	if err != nil || len(h.Unsearched) == 0 || !strings.Contains(h.Unsearched[0], "compressed HTTP bodies (4)") {
 		t.Errorf("a history says that it did not search %+v, %v", h, err)
+	}
+}
+
+func (s searches) strays(t *testing.T) {
+	for text, want := range map[string]bool{"lacks-a-host": true, "last-word": false} {
+		h, err := s.History(t.Context(), inspect.Search{Text: text})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if named := strings.Contains(strings.Join(h.Unsearched, "\n"), "the text is in the bytes of"); named != want {
+			t.Errorf("%s: not searched: %q", text, h.Unsearched)
+		}
 	}
 }
 
@@ -140,7 +153,7 @@ func (s searches) reopenedOutput(t *testing.T) {
 }
 
 func (s searches) export(t *testing.T) {
-	for _, text := range []string{"grpc-bytes", "grpc-metadata", "h2-streamed", "read-in-halves"} {
+	for _, text := range []string{"grpc-bytes", "typed-bytes", "silent-metadata", "grpc-metadata", "h2-streamed", "read-in-halves"} {
 		var file bytes.Buffer
 		events, err := export.Write(t.Context(), &file, s.Inspector, export.Options{Format: "otlp", About: text, Mask: []string{"token"}})
 		found := s.find(t, text)

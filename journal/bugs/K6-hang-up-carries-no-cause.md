@@ -7,3 +7,4 @@ State: fixed
 **Fix.** A close, a shutdown or an exit sends its time to the peer first, and the read that finds the end is stamped after it. The close counts as a way out of the record, so `why` says `unknown`. A process that is killed still sends nothing.
 **Test.** `TestAHangUpOrdersItsEffects` in `test/conformance`
 **Cost.** One more message for each close (reasoned).
+**Checked.** Its case passes, and `why` denies none of its causes.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** It lists those that cannot, and any other call counts as both a way out and a way in. So do a failed write and a busy lock; output and a close are ways out.
 **Test.** `TestEffectsWithNoMessageAreNotConcurrent` in `internal/inspect`
 **Cost.** `why` says `unknown` more often around new and closed connections. The counts in summaries and tables change their meaning (reasoned).
+**Checked.** Of 60 pairs of near events of two independent logging services, all are still concurrent. Of 60 such pairs in Larkspur under load, 53 are unknown, with the old rule and the new alike.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** At its first write, a descriptor is compared with those two by device and inode. `/dev/null` does not count. Reruns follow the recording.
 **Test.** `TestSearchesSeeAllThatWasSaid` in `internal/instrument`
 **Cost.** Three `fstat` calls for each file that is written (reasoned). An Output record's Offset names the standard file.
+**Checked.** Its test fails without the fix, and its case passes.

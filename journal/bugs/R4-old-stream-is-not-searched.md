@@ -7,3 +7,4 @@ State: fixed
 **Fix.** A part brings its own socket, stream and method, and is placed as in Q1.
 **Test.** `TestAStreamIsSearchedWhereverItBegan` in `internal/inspect`
 **Cost.** None.
+**Checked.** Its case fails before the fix and passes after it. Server-sent events through a reverse proxy were found at all four ends, each at its own read or write.

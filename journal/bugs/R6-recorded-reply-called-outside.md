@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The driver remembers the peers of the last 4096 tagged streams to close.
 **Test.** `TestSearchesSeeAllThatWasSaid` in `internal/instrument`
 **Cost.** 96 KiB for each process, touched as it is used (reasoned).
+**Checked.** Its case fails before the fix and passes after it. Its test passed without the fix, and now writes the request before the connection is accepted.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** It exports the events that `find --decoded` lists.
 **Test.** `TestSearchesSeeAllThatWasSaid` in `internal/instrument`
 **Cost.** `--about` replays twice (reasoned).
+**Checked.** Its case fails before the fix and passes after it. Its test had no field that is shown as base64, and now has one.

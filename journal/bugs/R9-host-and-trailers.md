@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The head has Host and the whole path. Trailers are shown as metadata, at both ends, in HTTP/1 and HTTP/2.
 **Test.** `TestSearchesSeeAllThatWasSaid` in `internal/instrument`
 **Cost.** One more line in each head, and a small wrapper on a chunked HTTP/1 reply (reasoned).
+**Checked.** Its test fails without the fix, and its case passes. Under `--mask`, a binary trailer in HTTP's spelling (`Details-Bin`) was exported; it is now withheld (`TestABinaryTrailerIsWithheld`).

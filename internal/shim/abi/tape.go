@@ -98,7 +98,7 @@ const (
 // These mark a part that is not of a body. No event's number has their bits.
 const (
 	TraceOf    = 1 << 63 // a message's W3C traceparent
-	MetadataOf = 1 << 62 // lines of gRPC's metadata, or of a trailer
+	MetadataOf = 1 << 62 // lines of gRPC's metadata, or of a trailer; with no event's number, those that open a call or its reply
 )
 
 // PartTraits describe the body that a part is of.

@@ -47,7 +47,7 @@ func (m Message) showTrace(traceparent string) {
 }
 
 func (m Message) show(mark uint64, part []byte) {
-	if !m.Exists() || len(part) == 0 && m.traits&abi.Ended == 0 {
+	if m.stream == nil || len(part) == 0 && m.traits&abi.Ended == 0 {
 		return
 	}
 	s := m.stream

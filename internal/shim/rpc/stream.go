@@ -60,11 +60,21 @@ func (s *Stream) Trace(traceparent string) {
 	}
 }
 
-// Metadata gives the call its client's metadata, as AppendField writes it. That is shown with its first message.
+// Metadata gives the call its client's metadata, as AppendField writes it. That is shown at once, and again with its first request.
 func (s *Stream) Metadata(lines []byte) {
 	if s != nil {
 		s.metadata.Store(&lines)
+		s.ShowOpening(Client, lines)
 	}
+}
+
+// ShowOpening shows the metadata that one side sends ahead of its messages, of which there may be none.
+func (s *Stream) ShowOpening(from Side, lines []byte) {
+	m := Message{stream: s}
+	if s != nil && from == s.side {
+		m.traits = abi.Outgoing
+	}
+	m.show(abi.MetadataOf, lines[:min(len(lines), port.MaxPayload)])
 }
 
 // Sent returns the latest message that left, if any.
@@ -88,6 +98,9 @@ func (s *Stream) begin(event uint64, traits abi.PartTraits, body []byte) Message
 	m := Message{event, s, traits | abi.Sized}
 	m.Show(body[min(len(body), port.MaxPayload):])
 	m.showTrace(s.traceparent)
+	if isReply := (traits&abi.Outgoing != 0) == (s.side == Server); isReply {
+		return m
+	}
 	if lines := s.metadata.Swap(nil); lines != nil {
 		m.ShowMetadata(*lines)
 	}

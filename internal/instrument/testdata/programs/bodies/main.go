@@ -12,11 +12,13 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"os"
 	"strings"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	grpctesting "google.golang.org/grpc/interop/grpc_testing"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 )
@@ -31,6 +33,8 @@ func main() {
 	callAndClose()
 	callGRPC()
 	readInHalves()
+	refuse()
+	refuseUnderTLS()
 	must(fmt.Fprintln(must(os.OpenFile("/dev/stdout", os.O_WRONLY|os.O_APPEND, 0)), "reopened-stdout"))
 	must(fmt.Fprintln(must(os.OpenFile("/dev/stderr", os.O_WRONLY|os.O_APPEND, 0)), "reopened-stderr"))
 	must(fmt.Fprintln(must(os.OpenFile(os.DevNull, os.O_WRONLY, 0)), "discarded"))
@@ -126,15 +130,17 @@ func answerFirst() {
 	}
 }
 
-// callAndClose gets a reply that is delivered after its connection has closed.
+// callAndClose gets a reply that is delivered after its connection has closed. Its request is
+// written before the connection is accepted, so the client does not yet know its peer.
 func callAndClose() {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Note", "last-word")
 		w.WriteHeader(http.StatusNoContent)
 	}))
 	defer server.Close()
 	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
-	must(client.Get(server.URL))
+	ctx := httptrace.WithClientTrace(context.Background(), &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { server.Start() }})
+	must(client.Do(must(http.NewRequestWithContext(ctx, "GET", "http://"+server.Listener.Addr().String(), nil))))
 }
 
 func callGRPC() {
@@ -147,11 +153,48 @@ func callGRPC() {
 			return new(wrapperspb.BytesValue), decode(new(wrapperspb.BytesValue))
 		},
 	}}}, nil)
+	server.RegisterService(&grpc.ServiceDesc{ServiceName: "grpc.testing.TestService", Streams: []grpc.StreamDesc{{
+		StreamName: "FullDuplexCall", ClientStreams: true, ServerStreams: true,
+		Handler: func(_ any, stream grpc.ServerStream) error {
+			must(0, stream.SendHeader(metadata.Pairs("region", "silent-header")))
+			_ = stream.RecvMsg(new(grpctesting.StreamingOutputCallRequest))
+			<-stream.Context().Done()
+			return nil
+		},
+	}}}, nil)
 	go server.Serve(listener)
 	defer server.Stop()
 	conn := must(grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials())))
 	ctx := metadata.AppendToOutgoingContext(context.Background(), "id", "grpc-metadata", "id-bin", "grpc-binary", "token", "grpc-secret")
 	must(0, conn.Invoke(ctx, "/bodies/Call", wrapperspb.Bytes([]byte("grpc-bytes")), new(wrapperspb.BytesValue)))
+
+	// One call has metadata and no request. The other has a field whose JSON is base64.
+	for _, id := range []string{"silent-metadata", "other"} {
+		ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(context.Background(), "id", id))
+		stream := must(grpctesting.NewTestServiceClient(conn).FullDuplexCall(ctx))
+		if id == "other" {
+			must(0, stream.Send(&grpctesting.StreamingOutputCallRequest{Payload: &grpctesting.Payload{Body: []byte("typed-bytes")}}))
+		}
+		must(stream.Header())
+		cancel()
+	}
+}
+
+// refuse sends a request that net/http turns away by itself.
+func refuse() {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	conn := must(net.Dial("tcp", server.Listener.Addr().String()))
+	fmt.Fprint(conn, "GET /lacks-a-host HTTP/1.1\r\n\r\n")
+	must(io.ReadAll(conn))
+}
+
+func refuseUnderTLS() {
+	server := httptest.NewTLSServer(http.NotFoundHandler())
+	defer server.Close()
+	conn := must(tls.Dial("tcp", server.Listener.Addr().String(), &tls.Config{InsecureSkipVerify: true}))
+	fmt.Fprint(conn, "GET /secretly-hostless HTTP/1.1\r\n\r\n")
+	must(io.ReadAll(conn))
 }
 
 func readInHalves() {

@@ -1,0 +1,9 @@
+# N-metadata-with-no-message: gRPC metadata is missed, or listed at a later reply
+
+State: fixed
+
+**How it showed.** `find` missed the metadata and the header of a stream that had no message. It listed a client's metadata at the server's first reply, a second later.
+**Cause.** Metadata was shown only with the call's first message, in either direction.
+**Fix.** It is also shown as it is sent or received, and a search lists that as a part unless a message in the same direction follows within 250 ms.
+**Test.** `TestSearchesSeeAllThatWasSaid` in `internal/instrument`; `TestMetadataWithNoRequestIsFoundWhereItPassed` in `internal/inspect`
+**Cost.** One more call of the port, with no event, at each end of a gRPC call (reasoned).
