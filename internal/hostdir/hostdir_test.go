@@ -112,6 +112,16 @@ func TestRingCutShortUnderTheAgent(t *testing.T) {
 	}
 }
 
+func TestAProcessOfAnotherVersionIsNamedWithWhatToDo(t *testing.T) {
+	d := open(t, t.TempDir())
+	p := hostdirtest.Start(t, d.Path(), "ledger")
+	p.Header.Magic = abi.UnrecordedMagic - 1<<56
+	ring := openRing(t, d, p)
+	if _, err := ring.Read(0, 0, &buffer, nil); ring.Name != "ledger" || err == nil || !strings.Contains(err.Error(), "build it again") {
+		t.Errorf("got %q, %v", ring.Name, err)
+	}
+}
+
 // FuzzRing writes anything anywhere in a ring.
 func FuzzRing(f *testing.F) {
 	for at := uint16(0); at < 600; at += 8 {

@@ -56,13 +56,16 @@ func (d *Dir) OpenRing(id format.ProcessID) (*Ring, error) {
 	r.header = (*abi.Ring)(unsafe.Pointer(&r.page[0]))
 	r.touch(func(h *abi.Ring) {
 		r.size = h.Size
-		if h.Magic != abi.RingMagic && h.Magic != abi.UnrecordedMagic {
+		const letters = 1<<56 - 1 // of a magic number, less its version
+		if m := h.Magic & letters; m != abi.RingMagic&letters && m != abi.UnrecordedMagic&letters {
 			r.damage = errors.New("its ring is not one that this version of Reprise can read")
 			return
 		}
 		r.Name, r.Service, r.Binary = text(h.Name[:]), text(h.Service[:]), text(h.Binary[:])
 		r.Features, r.Pid, r.Stale = h.Features, int(h.Pid), text(h.Boot[:]) != d.boot
-		if h.Magic == abi.UnrecordedMagic {
+		if h.Magic>>56 != abi.Version { // the fields above are where they have always been
+			r.damage = errors.New("another version of Reprise built it; build it again with this one, and restart it")
+		} else if h.Magic == abi.UnrecordedMagic {
 			r.damage = fmt.Errorf("it is not being recorded, and must be restarted; when it began, %s", text(h.LostCause[:]))
 		} else if h.Process != uint64(id) || r.size < abi.MinRingSize || r.size > maxRingSize || r.size%abi.RingBlock != 0 {
 			r.damage = errors.New("its ring's header is damaged")

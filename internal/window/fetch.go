@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/window/packs"
 )
 
@@ -39,7 +40,7 @@ func Write(ctx context.Context, dir string, m *Manifest, source Source) (bytes i
 	if err != nil {
 		return 0, err
 	}
-	if bytes, err = w.fetch(ctx, m, source); err != nil && w.packs.Empty() {
+	if bytes, err = w.fetch(ctx, m, source); errors.Is(err, errOtherVersion) || err != nil && w.packs.Empty() {
 		return 0, errors.Join(err, os.RemoveAll(scratch))
 	} else if err != nil {
 		return 0, fmt.Errorf("%w\nWhat has come so far is kept in %s, and the same command carries on from there", err, scratch)
@@ -92,7 +93,29 @@ func (w *Writer) fetch(ctx context.Context, m *Manifest, source Source) (int64, 
 			*name = h
 		}
 	})
+	if err := w.checkVersions(m); err != nil {
+		return 0, err
+	}
 	return w.store(m)
+}
+
+var errOtherVersion = errors.New("another version of Reprise recorded it, and this one cannot replay that. " +
+	"Choose a later span, or pull this one with that version's client and recorders; the stored data is unchanged")
+
+// checkVersions refuses processes that another version recorded. Recorders keep what they stored before an
+// upgrade, and a window of that, in this version's form, could be read by neither. Damage is left for its readers.
+func (w *Writer) checkVersions(m *Manifest) error {
+	return parallel.Each(context.Background(), m.Processes, func(p *Process) error {
+		for _, s := range p.Segments {
+			_, err := format.NewImageReader(format.JoinImage(s.Image, w.packs.Get))
+			if errors.Is(err, format.ErrVersion) {
+				return fmt.Errorf("the span needs process %s, but %w", p.Name, errOtherVersion)
+			} else if err == nil {
+				break
+			}
+		}
+		return nil
+	})
 }
 
 // fetchNew fetches those of some chunks that are not here.

@@ -1,13 +1,18 @@
 package window_test
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/klauspost/compress/zstd"
+
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 	"reprise.dev/reprise/internal/window/windowtest"
 )
@@ -146,5 +151,26 @@ func TestAPullCarriesOnPastWhatWasHalfRemoved(t *testing.T) {
 		if left, _ := os.ReadDir(parent); w.Verify(t.Context()) != nil || w.Hash != s.whole.Hash || len(left) != 1 {
 			t.Fatalf("with %06b gone: %v, and the folders %v", gone, w.Verify(t.Context()), left)
 		}
+	}
+}
+
+// Recorders keep their data through an upgrade.
+func TestAPullRefusesWhatAnEarlierVersionRecorded(t *testing.T) {
+	s, parent := newStore(t), t.TempDir()
+	encoder, err := zstd.NewWriter(nil)
+	ok(t, err)
+	magic, earlier := binary.LittleEndian.AppendUint64(nil, abi.ImageMagic), binary.LittleEndian.AppendUint64(nil, abi.ImageMagic&(1<<56-1)|1<<56)
+	m := window.Plan(s.summaries, window.Span{From: s.whole.From, To: s.whole.To})
+	_, err = window.Write(t.Context(), filepath.Join(parent, "w"), m, windowtest.Source(func(name format.Hash) ([]byte, error) {
+		chunk, err := s.whole.Chunk(name)
+		if err != nil || format.ImageSize(chunk) == 0 {
+			return chunk, err
+		}
+		const head = 3 // the version, the letter and the number of pages
+		plain, err := zstd.DecodeTo(nil, chunk[head:])
+		return encoder.EncodeAll(bytes.Replace(plain, magic, earlier, 1), bytes.Clone(chunk[:head])), err
+	}))
+	if left, _ := os.ReadDir(parent); err == nil || !strings.Contains(err.Error(), "another version of Reprise recorded it") || len(left) != 0 {
+		t.Errorf("got %v, and the folders %v", err, left)
 	}
 }

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** Pending signals are acted on first, and the handler only notes one that comes later.
 **Test.** `TestSignalsAreTheKernels` (`exec-pending`) in `test/conformance`
 **Cost.** None.
+**Checked.** `syscall.Exec` from a private thread gives the next program the stock mask and actions.

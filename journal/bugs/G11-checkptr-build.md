@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The drivers are compiled with `-d=checkptr=0`, and they, `runtime` and `syscall` with the usual inlining, which also lets `-gcflags=all=-l=4` build.
 **Test.** `TestBuildsThatChangeEveryPackageAreRecorded` in `test/conformance`
 **Cost.** None.
+**Checked.** The test's flags were given to 0.1, which cannot build with them.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** A raw system call runs on the system stack. It needs about 70 bytes more than under stock Go, in place of 400.
 **Test.** `TestFileCallsAreTheKernels` (`nosplit`) in `test/conformance`
 **Cost.** None (reasoned).
+**Checked.** The test's function was given to 0.1, which cannot link it.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** As L12. Also, pending signals are acted on before `kill` and its kin return. While the process is on all cores they may still come up to 1 ms later.
 **Test.** `TestSignalsAreTheKernels` (`ignored`, `raise`, `sent-fault`, `sent-fault-dumps`) in `test/conformance`
 **Cost.** One more event for each call of `kill`.
+**Checked.** `tgkill` and SIGPIPE were lost for threads other than the first; fixed (N-signals-for-one-thread).

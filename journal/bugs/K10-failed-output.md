@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The service gets the kernel's result. If that differs, the record is amended; or, if the agent has already taken it, a hole begins.
 **Test.** `TestFailedOutputIsReported` in `test/conformance`
 **Cost.** None.
+**Checked.** A 3 MB write, and a broken pipe as stdout, which kills the process as under stock Go. Both replay.

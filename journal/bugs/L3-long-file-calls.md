@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The driver makes the whole call once, and reports its outcome 1 MB at a time (`live/long.go`). The log shows consecutive reads or writes, so replay needs no change. Other goroutines run between the parts. A rerun answers each part separately.
 **Test.** `TestFileCallsAreTheKernels` (`long-read`, `long-append`) in `test/conformance`
 **Cost.** A long read holds a second copy of its bytes until they are handed over (reasoned).
+**Checked.** A 3 MB write to stdout, to a blocking pipe, from a goroutine's stack while the collector ran, and to a mapped file: all as stock.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** Every call about a mapping goes through one table, under a lock (`guest/runtime/reprise_mappings.go`), so `mmap` no longer keeps a process on one thread.
 **Test.** `TestMappingsAreTheKernels` (`no-access`, `grown`) in `test/conformance`
 **Cost.** None.
+**Checked.** 20,000 mappings, an impossible size, and advice on shared memory. `MADV_REMOVE` failed, and is fixed (N-mapped-copy-follows-wrongly).

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** It is refused whenever `go build` would use cgo outside the standard library. `CGO_ENABLED=0` says that the service works without.
 **Test.** `TestRefusals` in `internal/instrument`
 **Cost.** One `go list` for each build, unless cgo is off (reasoned).
+**Checked.** 0.1 builds the test's package without a word, and this version refuses it.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The runtime's `madvise` maps fresh pages where it cannot empty them, as stock Go does, and always reports success, so Go's memory never holds the machine's answer.
 **Test.** `TestMappingsAreTheKernels` (`locked-pages`) in `test/conformance`
 **Cost.** None.
+**Checked.** `MADV_DONTNEED` on a locked mapping fails as under stock Go.

@@ -48,11 +48,23 @@ func following(t *testing.T, w *window.Window, seq uint64, kind abi.Kind) (ids [
 	return ids
 }
 
-// midRun records a program, and keeps what follows its second checkpoint.
+// midRun records a program, and keeps what follows its second checkpoint and its first output.
+// An epoch may end just after a process begins, and so before its main function has set anything up.
 func midRun(t *testing.T, p program, stock string) *window.Window {
 	t.Helper()
 	_, w := p.record(t, usual, stock)
-	return rewritten(t, w, dropFirstEpochs)
+	var printed uint64
+	for r := range events(t, w, w.Processes[0]) {
+		if r.Kind == abi.Output {
+			printed = r.Seq
+			break
+		}
+	}
+	return rewritten(t, w, func(m *window.Manifest) {
+		dropFirstEpochs(m)
+		p := m.Processes[0]
+		p.Segments = slices.DeleteFunc(p.Segments, func(s *window.Segment) bool { return s.Checkpoint < printed })
+	})
 }
 
 // flip changes one byte of some words in the window's first image.

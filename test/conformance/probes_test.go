@@ -22,11 +22,12 @@ var probes = collect("probes")
 type probe struct {
 	name     string
 	status   int
-	hole     string // a word that the cause of its first hole must hold; with none, it is exact
-	lasting  bool   // that hole lasts to its end
-	env      string // one more variable
-	anyHoles bool   // it may or may not have holes
-	dump     string // something that it must write to standard error
+	hole     string   // a word that the cause of its first hole must hold; with none, it is exact
+	lasting  bool     // that hole lasts to its end
+	env      string   // one more variable
+	anyHoles bool     // it may or may not have holes
+	flags    []string // for reprise record
+	dump     string   // something that it must write to standard error
 }
 
 func TestFileCallsAreTheKernels(t *testing.T) {
@@ -35,6 +36,7 @@ func TestFileCallsAreTheKernels(t *testing.T) {
 		probe{name: "long-append"},
 		probe{name: "direct"},
 		probe{name: "bad-pointers", hole: "bad pointer"},
+		probe{name: "past-the-heap", hole: "bad pointer"},
 		probe{name: "copies"},
 		probe{name: "clocks"},
 		probe{name: "nosplit"},
@@ -59,6 +61,9 @@ func TestMappingsAreTheKernels(t *testing.T) {
 		probe{name: "freed-pages", env: "GODEBUG=efence=1"},
 		probe{name: "mapped-file"},
 		probe{name: "mapped-unlocked", hole: "mapping", lasting: true},
+		probe{name: "mapped-appended", hole: "mapping"},
+		probe{name: "mapped-locked-pages"},
+		probe{name: "shared-removed"},
 		probe{name: "mapped-closed", hole: "mapping"},
 		probe{name: "mapped-punched", hole: "mapping", lasting: true},
 	)
@@ -71,12 +76,15 @@ func TestSignalsAreTheKernels(t *testing.T) {
 		probe{name: "sent-fault-dumps", status: 2, dump: "main.sentFaultDumps"},
 		probe{name: "ignored"},
 		probe{name: "raise", status: -int(syscall.SIGTERM)},
+		probe{name: "to-a-thread"},
+		probe{name: "broken-pipes"},
 		probe{name: "exec-pending", hole: "execve"},
 	)
 }
 
 func TestLockedGoroutinesHaveTheirOwnThreads(t *testing.T) {
-	tryProbes(t, probe{name: "own-thread"}, probe{name: "all-threads"})
+	tryProbes(t, probe{name: "own-thread"}, probe{name: "all-threads"},
+		probe{name: "thread-self", hole: "outgrew", flags: []string{"--outgrow-after=-50ms"}})
 }
 
 // One build takes all these flags, since each build compiles the standard library again.
@@ -112,7 +120,7 @@ func (p probe) try(t *testing.T, stock, shimmed string) {
 	const epoch = 100 * time.Millisecond
 	want := p.run(t, os.Environ(), stock, func() bool { return true })
 
-	r := record(t, pace{epoch: epoch})
+	r := record(t, pace{epoch: epoch}, p.flags...)
 	// A pause lasts for a checkpoint. Where there must be none, it lasts for many chances of one.
 	var first int64
 	var since time.Time

@@ -66,6 +66,8 @@ const (
 	SysExitGroup         = 231
 	SysEpollWait         = 232
 	SysEpollCtl          = 233
+	SysTkill             = 200
+	SysTgkill            = 234
 	SysOpenat            = 257
 	SysFstatat           = 262
 	SysUnlinkat          = 263
@@ -116,8 +118,11 @@ const (
 	EINPROGRESS  = 115
 )
 
-// SigKill is the signal that a process cannot catch.
-const SigKill = 9
+// The signals that a driver names.
+const (
+	SigKill = 9
+	SigPipe = 13
+)
 
 // Flags and commands, under the names that the manual gives them.
 const (
@@ -155,6 +160,7 @@ const (
 	MapAnonymous = 0x20
 	MapNoReserve = 0x4000
 	MadvDontNeed = 4
+	MadvRemove   = 9
 	MadvDontFork = 10
 
 	ProtExec          = 0x4
@@ -237,8 +243,8 @@ func Discards(advice uintptr) bool {
 
 // SendsSignal reports whether a system call is kill, or one of its kin.
 func SendsSignal(nr uintptr) bool {
-	const sigqueue, tkill, tgkill, tgsigqueue, pidfdSend = 129, 200, 234, 297, 424
-	return nr == SysKill || nr == sigqueue || nr == tkill || nr == tgkill || nr == tgsigqueue || nr == pidfdSend
+	const sigqueue, tgsigqueue, pidfdSend = 129, 297, 424
+	return nr == SysKill || nr == sigqueue || nr == SysTkill || nr == SysTgkill || nr == tgsigqueue || nr == pidfdSend
 }
 
 // A Timespec is a time or a duration.

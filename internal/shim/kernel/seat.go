@@ -32,6 +32,9 @@ func (s *Seat) Start() bool {
 // Running reports whether the thread has started and not yet ended.
 func (s *Seat) Running() bool { return Load(&s.id) != 0 }
 
+// Is reports whether the thread has an id.
+func (s *Seat) Is(id int32) bool { return id > 0 && int32(Load(&s.id)) == id }
+
 // Busy reports whether the thread is still in the call of a job.
 func (s *Seat) Busy() bool { return Load(&s.state) == seatWorking }
 

@@ -76,15 +76,16 @@ func host() *abi.Host { return kernel.At[abi.Host](hostAt) }
 
 // An exchange is a question on its way to being answered.
 type exchange struct {
-	call     *port.Call
-	shape    port.Shape
-	record   abi.Record
-	payload  span // what the answer brings in
-	pieces   span
-	note     span // the Data of a Fault
-	recorded bool
-	seat     uintptr // the kernel.Seat that the driver is running on, or 0
-	long     int     // 1 + its place among the longCalls, or 0
+	call       *port.Call
+	shape      port.Shape
+	record     abi.Record
+	payload    span // what the answer brings in
+	pieces     span
+	note       span // the Data of a Fault
+	recorded   bool
+	seat       uintptr // the kernel.Seat that the driver is running on, or 0
+	sharesSeat bool    // other goroutines use that seat too, so it takes no job
+	long       int     // 1 + its place among the longCalls, or 0
 }
 
 // A span is a slice that can be stored without a write barrier.
@@ -129,7 +130,8 @@ func Answer(c *port.Call) {
 
 	d.handBack()
 	x := exchange{call: c}
-	x.shape.Describe(c, kernel.At[abi.Memory](d.setup.Memory))
+	memory := port.Mapped(d.setup.Memory)
+	x.shape.Describe(c, &memory)
 	x.record = c.Question(&x.shape)
 	d.clock.read()
 	d.heedPlan()

@@ -16,6 +16,15 @@ func (p *poller) collectSignals() {
 	}
 }
 
+// noteBrokenPipe is told of a call that another thread made. Linux sent its SIGPIPE to that thread alone,
+// where it is blocked and nothing reads it.
+func (d *driver) noteBrokenPipe(x *exchange, result int64) {
+	if result == -kernel.EPIPE && flagsOf(x)&kernel.MsgNoSignal == 0 {
+		d.poller.collectSignals() // if it was this thread after all, the signal must not come twice
+		changeCaught(1<<(kernel.SigPipe-1), 0)
+	}
+}
+
 func changeCaught(set, unset uint64) {
 	caught := &port.TheControl().Caught
 	for {

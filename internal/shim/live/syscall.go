@@ -104,6 +104,9 @@ func (d *driver) syscall(x *exchange) {
 			d.stage.Args[0] |= onFault
 		}
 		d.run(x)
+	case kernel.SysTkill, kernel.SysTgkill:
+		d.threads.redirectSignal(&d.stage)
+		d.run(x)
 	case kernel.SysSocket:
 		d.newSocket(x)
 	case kernel.SysEpollCtl:
@@ -124,7 +127,7 @@ func (d *driver) syscall(x *exchange) {
 			d.fileCall(x)
 		}
 	}
-	if kernel.SendsSignal(uintptr(c.Op)) {
+	if kernel.SendsSignal(uintptr(c.Op)) || r.Result == -kernel.EPIPE {
 		d.poller.collectSignals()
 	}
 	if x.shape.Traits&port.Identity != 0 && x.seat == 0 {
@@ -190,6 +193,7 @@ func (d *driver) collect(x *exchange) {
 	if c.Direct {
 		r.Result = c.Result
 		d.noteDescriptor(x)
+		d.noteBrokenPipe(x, c.Result)
 		return
 	}
 	n := c.Result
@@ -197,6 +201,7 @@ func (d *driver) collect(x *exchange) {
 		d.standby.awayJob = -1
 	}
 	st, result := d.workers.collect(n)
+	d.noteBrokenPipe(x, result)
 	if d.workers.state[n].unmodelled {
 		r.Result = result
 		d.checkpoints.unshared--
@@ -248,7 +253,7 @@ func (d *driver) noteDescriptor(x *exchange) {
 
 // offload makes x a job, and reports whether it could.
 func (d *driver) offload(x *exchange) bool {
-	return x.call.MayPark && (x.long == 0 || !movable(x)) && d.workers.start(x, d.poller.bell)
+	return x.call.MayPark && !x.sharesSeat && (x.long == 0 || !movable(x)) && d.workers.start(x, d.poller.bell)
 }
 
 func (d *driver) mayWait(x *exchange) bool {

@@ -60,12 +60,15 @@ func needsThread(x *exchange) bool {
 		// Keepcaps, seccomp, a bound, securebits, timer slack, no_new_privs, ambient capabilities.
 		const setters = 1<<8 | 1<<22 | 1<<24 | 1<<28 | 1<<29 | 1<<38 | 1<<47
 		return uint64(setters)>>c.Args[0]&1 != 0 || c.Args[0] == setName && c.Lock != port.LockedToFirst
-	case kernel.SysOpenat:
-		const own = "/proc/thread-self/attr/" // security labels
-		path := x.shape.Buffers()
-		return len(path) > 0 && path[0].Size > uintptr(len(own)) && string(path[0].Bytes()[:len(own)]) == own
 	}
-	return false
+	return opens(x, "/proc/thread-self/attr/") // security labels
+}
+
+// opens reports whether x opens a path that has a prefix.
+func opens(x *exchange, prefix string) bool {
+	path := x.shape.Buffers()
+	return x.call.Op == kernel.SysOpenat && len(path) > 0 && path[0].Size > uintptr(len(prefix)) &&
+		string(path[0].Bytes()[:len(prefix)]) == prefix
 }
 
 // syscallOnItsThread answers a system call on the thread, or the threads, that it belongs on.
@@ -75,7 +78,7 @@ func (d *driver) syscallOnItsThread(x *exchange) {
 	switch c.Lock {
 	case port.Unlocked:
 		if !clones || !d.standby.away {
-			d.syscall(x)
+			d.syscallOnAnyThread(x)
 		} else if t := p.parentThread(); t != nil {
 			d.syscallOn(t, x)
 		} else {
@@ -95,11 +98,24 @@ func (d *driver) syscallOnItsThread(x *exchange) {
 		t = p.assign(c.Thread)
 	}
 	if t == nil || c.Flags&abi.Collect != 0 {
-		d.syscall(x)
+		d.syscallOnAnyThread(x)
 		return
 	}
 	t.parent = t.parent || clones
 	d.syscallOn(t, x)
+}
+
+// syscallOnAnyThread answers a call that needs no thread of its own. Go's threads end when the process
+// gives back its cores, and their files in /proc then cannot be read, so a lasting thread opens those.
+func (d *driver) syscallOnAnyThread(x *exchange) {
+	if d.outgrown && x.call.Flags&abi.Collect == 0 && opens(x, "/proc/thread-self") {
+		if t := d.threads.parentThread(); t != nil {
+			x.sharesSeat = true
+			d.syscallOn(t, x)
+			return
+		}
+	}
+	d.syscall(x)
 }
 
 // parentThread is the thread for children, or nil if none can be had.
@@ -183,6 +199,21 @@ func (p *privateThreads) repeat(x *exchange) {
 		if t := &p.all[i]; (t.owner != 0 || t.spare) && !t.seat.Busy() {
 			p.enter(t)
 			t.seat.Leave()
+		}
+	}
+}
+
+// redirectSignal makes a staged tkill or tgkill of a private thread a kill of the process. That thread
+// blocks every signal, and os/signal cannot tell which thread had one.
+func (p *privateThreads) redirectSignal(st *port.Stage) {
+	self := uintptr(kernel.Call3(kernel.SysGetpid, 0, 0, 0))
+	process, thread, signal := self, st.Args[0], st.Args[1]
+	if st.Nr == kernel.SysTgkill {
+		process, thread, signal = st.Args[0], st.Args[1], st.Args[2]
+	}
+	for i := range p.count {
+		if process == self && p.all[i].seat.Is(int32(thread)) {
+			st.Nr, st.Args = kernel.SysKill, [6]uintptr{self, signal}
 		}
 	}
 }

@@ -127,6 +127,8 @@ type Control struct {
 	Refused bool // the kernel has refused a mapping since the last question
 
 	Lent uint64 // not 0 while a child is running in the process's memory
+
+	HeapMapped uint64 // if not 0, the heap is only reserved from this address on
 }
 
 // Slice is how long a live process runs before it looks for input, in µs. A request needs about

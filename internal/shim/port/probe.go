@@ -12,6 +12,15 @@ type probe struct {
 	failed bool // some memory was not usable
 }
 
+// Mapped returns the abi.Memory at an address, less the part of the heap that is only reserved.
+func Mapped(at uintptr) abi.Memory {
+	memory := *kernel.At[abi.Memory](at)
+	if end := TheControl().HeapMapped; end != 0 {
+		memory[abi.Heap].End = end
+	}
+	return memory
+}
+
 // usable reports whether size bytes at an address can be read, and if asked, written.
 func (p *probe) usable(addr, size uintptr, write bool) bool {
 	if size == 0 || p.holds(abi.Heap, addr, size) || p.holds(abi.Stack, addr, size) || p.holds(abi.Data, addr, size) {

@@ -197,12 +197,16 @@ func (s *Shape) Size() (size uintptr) {
 }
 
 // alignedLike is the first address from free on that is as far into its page as the payload is.
-// Direct I/O then accepts or refuses a copy of the payload as it would the payload.
+// Direct I/O then accepts or refuses a copy of the payload as it would the payload. Several parts
+// are joined in the copy, so it is no better aligned than the worst of their addresses and of the joins.
 func (s *Shape) alignedLike(free uintptr) uintptr {
-	if s.parts() == 0 {
-		return free
+	var bits, joined uintptr
+	for i := range s.parts() {
+		if v := s.whole(i); v.Len != 0 {
+			bits, joined = bits|v.Base|joined, joined+v.Len
+		}
 	}
-	return free + (s.whole(0).Base-free)%abi.PageSize
+	return free + (bits-free)%abi.PageSize
 }
 
 // Gather copies as much as fits of the payload that the call gives into b, and returns it.

@@ -39,7 +39,8 @@ func Answer(c *port.Call) {
 		return
 	}
 	var s port.Shape
-	s.Describe(c, kernel.At[abi.Memory](d.memory))
+	memory := port.Mapped(d.memory)
+	s.Describe(c, &memory)
 	for {
 		r := d.next()
 		if r.Op == abi.OpAsk {

@@ -76,6 +76,9 @@ func repriseMapping(r *repriseRequest) (result int64) {
 		result = repriseProtect(r, start, end)
 	case r.Op == kernel.SysMadvise && kernel.Discards(a[2]):
 		result = repriseDiscard(r, start, end)
+	case r.Op == kernel.SysMadvise && a[2] == kernel.MadvRemove && repriseSharedZeros(start, end):
+		a[2] = kernel.MadvDontNeed // which empties the private pages that stand in for them
+		result = repriseDrop(r, start, end)
 	default:
 		result = repriseChange(r, start, end)
 	}
@@ -237,6 +240,16 @@ func repriseDiscard(r *repriseRequest, start, end uintptr) int64 {
 		}
 	}
 	return repriseDrop(r, start, end)
+}
+
+// repriseSharedZeros reports whether a range is all of shared anonymous mappings that were made here.
+func repriseSharedZeros(start, end uintptr) bool {
+	for _, m := range repriseParts(start, end) {
+		if !m.shared || m.foreign || m.mirror {
+			return false
+		}
+	}
+	return repriseCovered(start, end)
 }
 
 func repriseDrop(r *repriseRequest, start, end uintptr) int64 {

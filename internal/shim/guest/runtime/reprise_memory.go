@@ -57,6 +57,9 @@ func repriseMmap(hint unsafe.Pointer, size uintptr, prot, flags, fd int32, offse
 		systemstack(func() { repriseLose("the kernel refused the runtime more memory (mmap)") })
 	case !fixed && inHeap:
 		heap.End = max(heap.End, at+pages) // the caller has the heap's lock
+	case inHeap && prot != _PROT_NONE:
+		mapped := &port.TheControl().HeapMapped
+		*mapped = max(*mapped, at+pages)
 	}
 	return p, errno
 }

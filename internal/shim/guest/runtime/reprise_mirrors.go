@@ -22,6 +22,7 @@ const repriseMaxMirror = 256 << 20
 var (
 	repriseMirrorStores uint64 // counts them, so that a load can tell whether one overtook it
 	repriseLockEra      uint32 // rises when a lock may have been released through another descriptor
+	repriseFlagsEra     uint32 // rises when a descriptor may have been given O_APPEND
 )
 
 // beMirror makes m a mirror if a call of mmap allows it, and returns how much of it the file fills.
@@ -145,7 +146,7 @@ func repriseAfterCall(r *repriseRequest) {
 	inode, ok := repriseMirrored(fd)
 	switch written := uintptr(r.Result); {
 	case !ok:
-	case !followed:
+	case !followed, (r.Op == kernel.SysPwrite || r.Op == kernel.SysPwritev) && repriseAppends(fd):
 		repriseStopMirroring(inode)
 	case r.Op == kernel.SysPwrite:
 		lock(&repriseMappingsLock)
@@ -163,6 +164,19 @@ func repriseAfterCall(r *repriseRequest) {
 		end := uintptr(repriseRawSyscall(kernel.SysLseek, fd, 0, current, 0, 0, 0))
 		repriseLoad(repriseReaderOf(inode), inode, end-written, end)
 	}
+}
+
+// repriseAppends reports whether a descriptor has O_APPEND, with which Linux ignores the offset of a pwrite.
+// The kernel is asked again only after an F_SETFL, which may have been made through a duplicate.
+func repriseAppends(fd uintptr) bool {
+	f := repriseFileOf(fd)
+	if f.inPlace != repriseFlagsEra+1 {
+		if repriseRawSyscall(kernel.SysFcntl, fd, kernel.FGetFlags, 0, 0, 0, 0)&kernel.OAppend != 0 {
+			return true
+		}
+		f.inPlace = repriseFlagsEra + 1
+	}
+	return false
 }
 
 // repriseMirrored returns a descriptor's inode, and whether that has a mirror. Sockets and pipes never do.
@@ -233,6 +247,7 @@ func repriseStore(inode repriseInode, from, to uintptr, source unsafe.Pointer) {
 		if source == nil {
 			whole := alignUp(at, shim.PageSize)
 			madvise(unsafe.Pointer(whole), m.end-whole, _MADV_DONTNEED)
+			repriseMprotect(whole, m.end, kernel.ProtRead) // locked pages were replaced by writable ones
 			last = first + whole - at
 		}
 		start, end := alignDown(at, shim.PageSize), alignUp(at+last-first, shim.PageSize)

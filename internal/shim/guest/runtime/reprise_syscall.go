@@ -18,6 +18,7 @@ type repriseFile struct {
 	dry     bool          // a read would fail, until its next Wakeup
 	used    uint8         // how it has been used since it was opened
 	locked  uint32        // if flock has locked it: 1 + repriseLockEra at the time
+	inPlace uint32        // if it is known to lack O_APPEND: 1 + repriseFlagsEra at the time
 	inode   repriseInode  // once a mirror has needed to know
 }
 
@@ -150,10 +151,14 @@ func (r *repriseRequest) run(nr uintptr, gp *g) int64 {
 			repriseServes()
 		}
 	case kernel.SysClose:
-		f.carrier, f.used, f.dry, f.locked, f.inode = 0, 0, false, 0, repriseInode{}
+		*f = repriseFile{watcher: f.watcher}
 	case kernel.SysDup2, kernel.SysDup3:
 		to := repriseFileOf(a2)
-		to.carrier, to.used, to.dry, to.locked, to.inode = 0, 0, false, 0, repriseInode{}
+		*to = repriseFile{watcher: to.watcher}
+	case kernel.SysFcntl:
+		if a2 == kernel.FSetFlags && r.Args[2]&kernel.OAppend != 0 {
+			repriseFlagsEra++
+		}
 	case kernel.SysExitGroup:
 		repriseExit(int32(a1))
 	}

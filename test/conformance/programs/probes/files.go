@@ -20,6 +20,7 @@ func init() {
 	probes["long-append"] = longAppend
 	probes["direct"] = direct
 	probes["bad-pointers"] = badPointers
+	probes["past-the-heap"] = pastTheHeap
 	probes["copies"] = copies
 	probes["full-output"] = fullOutput
 	probes["short-output"] = shortOutput
@@ -69,6 +70,7 @@ func direct() {
 		say(unix.Pwrite(fd, b, 0))
 		say(unix.Pread(fd, b, 0))
 	}
+	say(unix.Pwritev(fd, [][]byte{block[:page], block[1:][:page]}, 0))
 }
 
 func badPointers() {
@@ -85,6 +87,17 @@ func badPointers() {
 			say(errno)
 		}
 	}
+}
+
+// pastTheHeap writes from the far end of the heap's arena, which the runtime has reserved and not mapped.
+// Stock Go begins at a random place in it, so only the call's return is reported.
+func pastTheHeap() {
+	const arena = 64 * megabyte
+	fd := Must(unix.Open("data", unix.O_RDWR|unix.O_CREAT, 0o600))
+	kept = make([]byte, 100)
+	last := uintptr(unsafe.Pointer(&kept[0])) | (arena - 1)
+	_, _, errno := unix.Syscall(unix.SYS_WRITE, uintptr(fd), last, 1)
+	say(errno == 0 || errno == unix.EFAULT)
 }
 
 // copies has the kernel move bytes from a file to another, to a pipe, and to a connection with itself.

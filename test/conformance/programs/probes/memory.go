@@ -24,6 +24,11 @@ func init() {
 	probes["mapped-unlocked"] = mappedUnlocked
 	probes["mapped-overwritten"] = mappedOverwritten
 	probes["mapped-stored"] = mappedStored
+	probes["mapped-appended"] = mappedAppended
+	probes["mapped-locked-pages"] = mappedLockedPages
+	probes["shared-removed"] = sharedRemoved
+	probes["mapped-past-end"] = mappedPastEnd
+	probes["mapped-reverted"] = mappedReverted
 	probes["mapped-closed"] = mappedClosed
 	probes["mapped-punched"] = mappedPunched
 }
@@ -140,6 +145,52 @@ func mappedFile() {
 	say(price)
 	Check(unix.Munmap(price))
 	Check(unix.Close(fd))
+}
+
+// mappedAppended uses pwrite on a descriptor that appends, for which Linux ignores the offset.
+func mappedAppended() {
+	_, price := lockAndMap()
+	Must(unix.Pwrite(Must(unix.Open("table", unix.O_WRONLY|unix.O_APPEND, 0)), []byte("25"), 0))
+	say(unsafe.Slice(&price[0], 5))
+}
+
+// mappedLockedPages shortens a file whose mapping is locked in memory, and must stay read-only.
+func mappedLockedPages() {
+	fd, _ := lockAndMap()
+	Check(unix.Ftruncate(fd, 2*page))
+	both := Must(unix.Mmap(fd, 0, 2*page, unix.PROT_READ, unix.MAP_SHARED))
+	Check(unix.Mlock(both))
+	Check(unix.Ftruncate(fd, page))
+	Check(unix.Ftruncate(fd, 2*page))
+	say(faults(func() { both[page] = 1 }))
+}
+
+// sharedRemoved empties shared memory, which MADV_REMOVE does and MADV_DONTNEED does not.
+func sharedRemoved() {
+	shared := Must(unix.Mmap(-1, 0, page, readWrite, unix.MAP_SHARED|unix.MAP_ANON))
+	for _, advice := range []int{unix.MADV_REMOVE, unix.MADV_DONTNEED} {
+		shared[0] = 1
+		err := unix.Madvise(shared, advice)
+		say(err, shared[0])
+	}
+	pause()
+}
+
+func mappedPastEnd() {
+	fd, _ := lockAndMap()
+	both := Must(unix.Mmap(fd, 0, 2*page, unix.PROT_READ, unix.MAP_SHARED))
+	say(faults(func() { kept = append(kept, both[page]) }))
+}
+
+func mappedReverted() {
+	Check(os.WriteFile("table", []byte("100"), 0o600))
+	fd := Must(unix.Open("table", unix.O_RDONLY, 0))
+	private := Must(unix.Mmap(fd, 0, 3, unix.PROT_READ, unix.MAP_PRIVATE))
+	Check(unix.Close(fd))
+	Check(unix.Mprotect(private, readWrite))
+	private[0] = '9'
+	Check(unix.Madvise(private, unix.MADV_DONTNEED))
+	say(string(private))
 }
 
 func mappedUnlocked() {

@@ -18,6 +18,8 @@ func init() {
 	probes["sent-fault-dumps"] = sentFaultDumps
 	probes["ignored"] = ignored
 	probes["raise"] = raise
+	probes["to-a-thread"] = toAThread
+	probes["broken-pipes"] = brokenPipes
 	probes["exec-pending"] = execWithSignalsPending
 }
 
@@ -60,6 +62,34 @@ func raise() {
 	runtime.LockOSThread()
 	say("raising")
 	Check(syscall.Tgkill(os.Getpid(), syscall.Gettid(), syscall.SIGTERM))
+}
+
+// toAThread signals the thread of another goroutine.
+func toAThread() {
+	heard := make(chan os.Signal, 1)
+	signal.Notify(heard, syscall.SIGUSR1)
+	var thread int
+	locked()(func() { thread = syscall.Gettid() })
+	Check(syscall.Tgkill(os.Getpid(), thread, syscall.SIGUSR1))
+	say(<-heard)
+}
+
+// brokenPipes makes writes for which Linux signals only the thread that made them.
+func brokenPipes() {
+	heard := make(chan os.Signal, 1)
+	signal.Notify(heard, syscall.SIGPIPE)
+	apart := locked()
+	apart(func() { syscall.Gettid() })
+	for _, flags := range []int{0, syscall.O_NONBLOCK} {
+		var pipe [2]int
+		Check(syscall.Pipe2(pipe[:], flags))
+		Check(syscall.Close(pipe[0]))
+		write := func() { say(syscall.Write(pipe[1], []byte{0})) }
+		write()
+		say(<-heard)
+		apart(write)
+		say(<-heard)
+	}
 }
 
 func execWithSignalsPending() {

@@ -1,12 +1,14 @@
 package main
 
 import (
+	"io"
 	"iter"
 	"os"
 	"os/exec"
 	"runtime"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -18,6 +20,14 @@ func init() {
 	probes["impersonate"] = impersonate
 	probes["own-namespace"] = ownNamespace
 	probes["all-threads"] = allThreads
+	probes["thread-self"] = threadSelf
+	if os.Args[1] == "first-thread" {
+		runtime.LockOSThread() // only in init is the main goroutine sure to be on the first thread
+	}
+	probes["first-thread"] = func() {
+		Check(unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
+		say(unix.Gettid() == os.Getpid())
+	}
 }
 
 // locked starts a goroutine that is locked to its thread, and returns a way to run things there.
@@ -113,4 +123,23 @@ func allThreads() {
 	<-read
 	idle(func() { say(errno, noNewPrivileges()) })
 	blocked(func() { say(noNewPrivileges()) })
+}
+
+// threadSelf opens its thread's status while it has all cores, and reads it once it has given them back.
+func threadSelf() {
+	recorded := os.Getenv("REPRISE_PROCESS") == "" // both builds are given it, and a recorded one does not see it
+	await := func(spread bool) {
+		for recorded && (runtime.GOMAXPROCS(0) > 1) != spread {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	read := func() {
+		await(true)
+		status := Must(os.Open("/proc/thread-self/status"))
+		await(false)
+		_, err := io.ReadAll(status)
+		say(err)
+	}
+	read()
+	locked()(read)
 }
