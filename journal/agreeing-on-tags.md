@@ -27,6 +27,9 @@ We had rejected "no tags in the stream; match by byte offset", since offline mat
 On one machine a tag is in the reader's queue before the bytes are. Between machines it can be late, so a read waits up to 1 ms for it, and after one wait in vain
 no read of that process waits for 50 ms. A read with no tag keeps its payload and is flagged `Unlinked`; `why` then says `unknown`, and never `concurrent`.
 
+On one machine a tag is lost when the reader's queue overflows. The reader then asks for the writer's last tag, and is stamped after that
+([N-overflowed-tags-invert-order](bugs/N-overflowed-tags-invert-order.md)). Where bytes could belong to either of two tags, the read names neither.
+
 ## Details that mattered
 
 - **A write is recorded before it is made, but only the kernel knows its result.** If they differ, the process appends a second record with the same number, and the agent
@@ -45,8 +48,8 @@ no read of that process waits for 50 ms. A read with no tag keeps its payload an
 
 ## What it does not handle
 
-- A tag is sent again only while TCP retransmits its bytes, every 10 ms. One that is lost alone, or that the bytes overtake as a link heals, leaves its read unlinked, and only the clocks order
-  such a read after its write. A rerun takes those bytes to be the next in the stream. It cannot place them if no tag came between the last checkpoint and the change:
+- A tag is sent again only while TCP retransmits its bytes, every 10 ms. One that is lost alone, or that the bytes overtake as a link heals, leaves its read unlinked. Unless a later tag has come, only an estimate of
+  the writer's clock orders such a read after its write. A rerun takes those bytes to be the next in the stream. It cannot place them if no tag came between the last checkpoint and the change:
   it may then stop with an error, or, if the two ends' checkpoints are far apart, repeat them.
 - A listener with `SO_REUSEPORT` is not listed, since its port may be shared with anything. Address translation makes the two ends name a connection differently. Both count as outside.
 - A process that is killed announces nothing, so only the clocks order what its peers then see.

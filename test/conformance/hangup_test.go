@@ -15,12 +15,8 @@ func TestAHangUpOrdersItsEffects(t *testing.T) {
 	t.Parallel()
 	sockets.build(t)
 	r := record(t, unhurried)
-	wrapper := r.in("ahead")
-	must(t, os.WriteFile(wrapper+".txt", []byte("#!/bin/sh\nexec unshare --time --monotonic 1 --boottime 1 "+sockets.shimmed.path(t)+` "$@"`), 0o600))
-	// A file that we wrote may still be open in another test's fork, and could not then be run.
-	run(t, command(t, "install", wrapper+".txt", wrapper)).expect(t, 0)
 	r.start("server", sockets.shimmed.path(t), "hangups", "server")
-	r.start("client", wrapper, "hangups", "client")
+	r.start("client", r.secondAhead(), "hangups", "client")
 	r.wait(0)
 	time.Sleep(1100 * time.Millisecond) // a window ends at the present, and the last events are stamped ahead of that
 	w := r.finish()
@@ -39,5 +35,47 @@ func TestAHangUpOrdersItsEffects(t *testing.T) {
 	reprise(t, "why", w.Dir(), ids["client"], ids["server"], "--json").expect(t, 0).decode(t, &answer)
 	if answer.Relation != "unknown" && answer.Relation != "before" {
 		t.Errorf("why says %q", answer.Relation)
+	}
+}
+
+// secondAhead returns a command that runs the socket programs with their clock a second ahead.
+func (r *recording) secondAhead() string {
+	t := r.t
+	wrapper := r.in("ahead")
+	must(t, os.WriteFile(wrapper+".txt", []byte("#!/bin/sh\nexec unshare --time --monotonic 1 --boottime 1 "+sockets.shimmed.path(t)+` "$@"`), 0o600))
+	// A file that we wrote may still be open in another test's fork, and could not then be run.
+	run(t, command(t, "install", wrapper+".txt", wrapper)).expect(t, 0)
+	return wrapper
+}
+
+// The server is stopped and its channel is full, so the kernel drops the tag of the client's second line.
+func TestAReadIsAfterItsWriteThoughTheChannelOverflowed(t *testing.T) {
+	r, server := lineServer(t)
+	began := time.Now()
+	r.start("client", r.secondAhead(), "steps", "client")
+	r.until("the first echo", func() bool { return read(t, r.in("client.out")) == "echoed\n" })
+	slowest := time.Since(began) // the first tag took no longer, so the client's lead is known to within this
+	r.pause("server")
+	overflow(t, r.channelOf("tcp", int(server.Port())))
+	must(t, os.WriteFile(r.in("work/step"), nil, 0o600))
+	r.until("the second line", func() bool { return read(t, r.in("client.out")) == "echoed\nsent\n" })
+	time.Sleep(slowest)
+	r.resume("server")
+	r.wait(0)
+	time.Sleep(1100 * time.Millisecond) // as above
+	w := r.finish()
+	r.checksAndReplays(w)
+	var wrote, got int64
+	for _, p := range w.Processes {
+		for e := range events(t, w, p) {
+			if p.Name == "client" && e.Kind == abi.Write {
+				wrote = e.Time
+			} else if p.Name == "server" && e.Kind == abi.Read {
+				got = e.Time
+			}
+		}
+	}
+	if got <= wrote {
+		t.Errorf("the read is stamped %d µs before its write", wrote-got)
 	}
 }

@@ -17,6 +17,7 @@ type channel struct {
 	family     uint16
 	port       uint16
 	waitsAfter int64 // no read waits for a tag before this monotonic time
+	losses     losses
 	batch      [16]struct {
 		header kernel.Msghdr
 		size   uint64
@@ -32,7 +33,8 @@ const (
 	tagWait      = 1000
 	tagWaitPause = 50_000
 
-	// channelBuffer is room for about 20,000 tags, which queue while the process is stopped.
+	// channelBuffer is room for about 20,000 tags, which queue while the process is stopped. Without
+	// CAP_NET_ADMIN it is held to net.core.rmem_max, whose usual value is room for about 500.
 	channelBuffer = 8 << 20
 )
 
@@ -132,7 +134,8 @@ const (
 func (d *driver) receiveTags() {
 	const maxBatches = 2048
 	c := &d.channel
-	for batches, wasted := 0, useful; c.fd > 0 && batches < maxBatches && wasted < maxWaste; batches++ {
+	batches, wasted := 0, useful
+	for ; c.fd > 0 && batches < maxBatches && wasted < maxWaste; batches++ {
 		for i := range c.batch {
 			c.vectors[i] = kernel.Iovec{Base: kernel.Addr(&c.buffers[i]), Len: tag.MaxMessage}
 			c.batch[i].header = kernel.Msghdr{Name: kernel.Addr(&c.sources[i].bytes), NameLen: 28, Iov: kernel.Addr(&c.vectors[i]), IovLen: 1}
@@ -142,8 +145,11 @@ func (d *driver) receiveTags() {
 			wasted += d.takeMessage(c.buffers[i][:uint32(c.batch[i].size)], &c.sources[i])
 		}
 		if n < int64(len(c.batch)) {
-			return
+			break
 		}
+	}
+	if batches > 0 || wasted >= forged {
+		d.noticeOverflow()
 	}
 }
 
@@ -170,6 +176,7 @@ func (d *driver) takeMessage(b []byte, source *address) waste {
 	if greets {
 		t.rememberNames(&m.Hello)
 	}
+	d.noteLead(m.Tag.Time)
 	var news bool
 	switch m.Kind {
 	case tag.Dialling:
@@ -192,14 +199,19 @@ func (d *driver) takeShort(b []byte, source *address) waste {
 		return forged
 	}
 	f := &t.all[handle]
+	// Any user can send from the port that a peer has on another machine, and could guess again after each long message.
+	if f.socket != 0 && !d.sockets.all[f.socket].overLoopback() {
+		return forged
+	}
 	write, ok := tag.ParseShort(b, &f.latest, host().Secret, f.conn)
 	switch {
-	case f.closed:
+	case f.closed || f.socket == 0:
 	case ok:
 		f.known = true // its handle came from our Hello
+		d.noteLead(write.Time)
 		f.add(&arrival{Tag: write, short: true})
 		return useful
-	case f.socket != 0 && d.sockets.all[f.socket].tagged:
+	case d.sockets.all[f.socket].tagged:
 		d.tell(&d.sockets.all[f.socket], &tag.Message{Kind: tag.Open, Flags: tag.Resync})
 		fallthrough
 	default:

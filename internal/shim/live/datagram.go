@@ -237,7 +237,11 @@ func (d *driver) readDatagram(x *exchange, s *socket) {
 	if !held && !p.present && s.readable() { // an error, or a datagram that has only just come
 		p, held = d.heldDatagram(s)
 	} else if !p.present {
-		s.inbound().markMissed(d.clock.mono)
+		f := s.inbound()
+		f.markMissed(d.clock.mono)
+		if f.doubts = 0; f.backlog {
+			f.drops, f.backlog = d.dropsAt(s), false
+		}
 		held = true
 	}
 	if held {
@@ -256,11 +260,14 @@ func (d *driver) readDatagram(x *exchange, s *socket) {
 		}
 		if r.Result > 0 && p.unlinked {
 			r.Flags |= abi.Unlinked
+			d.followLead()
 		}
 		return
 	}
 	a := &t.arrivals[p.tag]
-	if d.hear(r, &a.from, &a.Tag); r.Result > int64(len(payload)) {
+	if r.Result > 0 && d.doubted(s, a) {
+		r.Kind, r.Flags = abi.Read, r.Flags|abi.Kept|abi.Unlinked
+	} else if d.hear(r, &a.from, &a.Tag); r.Result > int64(len(payload)) {
 		r.Flags |= abi.Kept
 	}
 	if p.source.internet() {

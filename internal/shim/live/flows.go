@@ -21,6 +21,7 @@ type flow struct {
 	closed  bool   // its socket has closed, or stopped counting bytes
 	stopped bool   // the peer has stopped
 	known   bool   // the peer has our Hello
+	follows bool   // an earlier connection between its addresses may still wait to be accepted
 
 	conn     uint64
 	accepted int64 // when, by the monotonic clock, if it was before the client greeted us
@@ -30,6 +31,10 @@ type flow struct {
 	handle   uint32     // the peer's, for short messages
 	latest   tag.Tag    // of the last Write message, or zero if one has been missed
 	previous tag.Tag    // likewise, of those that we have sent
+
+	drops   uint32 // dropsAt, when a datagram socket was last empty after a backlog
+	backlog bool   // it has had several tags queued since then
+	doubts  uint64 // a bit for each Sum, modulo 64, whose datagrams cannot be told apart
 
 	queue
 }
@@ -45,9 +50,10 @@ type arrival struct {
 	tag.Tag
 	from   tag.Sender
 	next   int32
-	short  bool  // Sum is only its lowest byte
-	unsure bool  // a write's Size may yet be corrected
-	missed int64 // when a datagram socket was first found empty after this came, or 0
+	drops  uint32 // the channel's, when it came
+	short  bool   // Sum is only its lowest byte
+	unsure bool   // a write's Size may yet be corrected
+	missed int64  // when a datagram socket was first found empty after this came, or 0
 }
 
 // A dialler has said that it is about to connect, and has not yet said from which port.

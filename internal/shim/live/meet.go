@@ -91,6 +91,13 @@ func (d *driver) meet(s *socket) {
 	}
 	d.receiveTags()
 	f := t.find(in)
+	if f != nil && f.follows && !f.closed && f.sockets == 0 && kernel.Poll(int64(s.fd), 0, 0)&kernel.PollHup != 0 {
+		// This connection has ended, so it may be the earlier one. The flow is left for one that has not.
+		s.counting = false
+		d.follow(&f.peer, &tag.Tag{Time: max(f.since, f.latest.Time, f.ended)})
+		d.followLead()
+		return
+	}
 	if f == nil || f.closed || f.sockets > 0 || f.stopped && f.first == 0 {
 		var earlier flow
 		if f != nil {
@@ -134,7 +141,7 @@ func (d *driver) takeStreamMessage(m *tag.Message, f *flow) (news bool) {
 	}
 	f.known = f.known || m.Flags&tag.Knows != 0
 	if m.Flags&tag.Resync != 0 {
-		f.previous = tag.Tag{}
+		d.repeatTag(f)
 	}
 	switch m.Kind {
 	case tag.Stop:
@@ -146,7 +153,7 @@ func (d *driver) takeStreamMessage(m *tag.Message, f *flow) (news bool) {
 		f.ended = max(f.ended, m.Tag.Time)
 	case tag.Write:
 		queued := f.queued
-		f.add(&arrival{Tag: m.Tag, unsure: m.Flags&tag.Unsure != 0})
+		f.add(&arrival{Tag: m.Tag, unsure: m.Flags&tag.Unsure != 0, drops: d.channel.losses.drops})
 		news = news || f.queued > queued
 	}
 	return news
@@ -174,7 +181,9 @@ func (d *driver) takeHello(m *tag.Message, f *flow) *flow {
 		f.conn, f.since = h.Conn, h.Since
 		return nil
 	case f.peer.Process != 0 || f.closed:
+		queued := !f.closed && f.sockets == 0
 		f = d.newFlow(m.Flow)
+		f.follows = queued
 	}
 	if f.peer.Process == 0 && !f.closed {
 		f.peer, f.conn, f.since, f.handle = h.Sender, h.Conn, h.Since, h.Handle
@@ -218,7 +227,7 @@ func (d *driver) tell(s *socket, m *tag.Message) {
 func (d *driver) tellWrite(s *socket, t *tag.Tag, flags tag.Flags) {
 	var b [tag.MaxMessage]byte
 	f, n := s.inbound(), 0
-	if flags == 0 && f.known && t.Seq != f.previous.Seq && (!s.remote.internet() || s.remote.loopback()) {
+	if flags == 0 && f.known && t.Seq != f.previous.Seq && s.overLoopback() {
 		n = t.PutShort(&b, &f.previous, f.handle, host().Secret, s.conn)
 	}
 	f.previous = *t
@@ -228,6 +237,9 @@ func (d *driver) tellWrite(s *socket, t *tag.Tag, flags tag.Flags) {
 		d.tell(s, &tag.Message{Kind: tag.Write, Flags: flags, Tag: *t})
 	}
 }
+
+// overLoopback reports whether a stream's tags go between loopback addresses.
+func (s *socket) overLoopback() bool { return !s.remote.internet() || s.remote.loopback() }
 
 // stopCounting ends the tags of a stream whose offsets can no longer be known, as when another
 // process may read or write it. Its peer is outside from now on.

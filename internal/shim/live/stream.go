@@ -77,6 +77,10 @@ func (d *driver) findWrite(s *socket) (*arrival, uintptr) {
 	}
 	d.receiveTags()
 	a, limit = s.nextWrite()
+	if f := s.inbound(); f.first == 0 && f.ended == 0 && s.tagged && s.peer.Process != 0 && !s.distant && !s.unlinked && s.queued() > 0 {
+		d.askForTag(s)
+		a, limit = s.nextWrite()
+	}
 	for deadline := d.tagDeadline(); a == nil && s.awaitsTags() && s.queued() > 0 && d.awaitTags(deadline); {
 		a, limit = s.nextWrite()
 	}
@@ -151,10 +155,10 @@ func (d *driver) readTagged(x *exchange, s *socket) {
 	if d.took(x, st, st.Run()); r.Result <= 0 {
 		return
 	}
-	if head == nil {
+	if begins && head == nil {
 		head = x.payload.bytes()
 	}
-	if a == nil || uintptr(r.Result) > limit {
+	if a == nil || uintptr(r.Result) > limit || d.mayBeUncorrected(a, head) {
 		a, begins = nil, false
 		d.followWrites(s, s.received+uint64(r.Result))
 	}
@@ -188,15 +192,6 @@ func sumOf(offset uint64, b []byte) uint64 {
 func (a *arrival) matches(head []byte) bool {
 	sum := sumOf(a.Offset, head)
 	return a.Sum == sum || a.short && a.Sum == sum&tag.ShortSum
-}
-
-// followWrites moves our clock past every known write that began before an offset.
-func (d *driver) followWrites(s *socket, end uint64) {
-	d.receiveTags()
-	t := theFlows()
-	for n := s.inbound().first; n != 0 && t.arrivals[n].Offset < end; n = t.arrivals[n].next {
-		d.follow(&t.arrivals[n].from, &t.arrivals[n].Tag)
-	}
 }
 
 // followEnd moves our clock past the close or shutdown that has ended a stream.

@@ -32,6 +32,8 @@ func main() {
 	Main(programs, map[string]Pair{
 		"lines":   {Server: lineServer, Client: lineClient},
 		"lost":    {Server: lateServer, Client: oneWriteClient},
+		"steps":   {Server: lineServer, Client: stepClient},
+		"killed":  {Server: hangUpServer, Client: killedClient},
 		"hangups": {Server: hangUpServer, Client: hangUpClient},
 	})
 }
@@ -312,4 +314,28 @@ func hangUpClient(context.Context) {
 	c := Must(net.Dial("tcp", Address()))
 	fmt.Println("cause")
 	Check(c.Close())
+}
+
+func killedClient(context.Context) {
+	c := Must(net.Dial("tcp", Address()))
+	defer c.Close()
+	fmt.Println("cause")
+	Check(syscall.Kill(os.Getpid(), syscall.SIGKILL))
+}
+
+// stepClient exchanges one line, and another once the file "step" exists.
+func stepClient(context.Context) {
+	c := Must(net.Dial("tcp", Address()))
+	lines := bufio.NewScanner(c)
+	fmt.Fprintln(c, "first")
+	for lines.Text() != "first" {
+		Assert(lines.Scan(), "no echo: %v", lines.Err())
+	}
+	fmt.Println("echoed")
+	for _, err := os.Stat("step"); err != nil; _, err = os.Stat("step") {
+		time.Sleep(time.Millisecond)
+	}
+	fmt.Fprintln(c, "second")
+	fmt.Println("sent")
+	Assert(lines.Scan(), "no echo: %v", lines.Err())
 }
