@@ -53,6 +53,9 @@ type Life struct {
 	readers   map[uint64][]*Opening // the other ends of its streams, by their Conn
 	answers   map[question][]abi.Record
 	durations map[abi.Op][]int64
+
+	fileChanges map[abi.FileID][]Change
+	nameChanges []Change
 }
 
 // A Delivery is that of an RPC message.

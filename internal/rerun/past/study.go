@@ -70,7 +70,7 @@ type student struct {
 func (l *Life) study(w *window.Window, course *course) error {
 	l.Writes, l.Asks = map[uint64]*Write{}, map[uint64]*Exchange{}
 	l.answers, l.durations = map[question][]abi.Record{}, map[abi.Op][]int64{}
-	l.Randoms = map[uint32][]byte{}
+	l.Randoms, l.fileChanges = map[uint32][]byte{}, map[abi.FileID][]Change{}
 	l.readers, l.Tempo.from = map[uint64][]*Opening{}, course.from
 	st := student{Life: l, course: course, open: map[int32]*Opening{}, closedAt: map[int32]uint64{}, pending: map[int64]abi.Record{}}
 	for _, s := range l.Segments {
@@ -238,6 +238,7 @@ func (in *Input) Sender() []byte {
 // remark notes what else a call shows, besides what syscall makes of it.
 func (st *student) remark(r *abi.Record) {
 	o := st.open[r.FD]
+	st.noteChange(r, o)
 	switch r.Op {
 	case unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_FTRUNCATE:
 		if o != nil {

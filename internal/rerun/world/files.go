@@ -21,6 +21,8 @@ import (
 type disk struct {
 	files   map[string]*file
 	held    map[abi.FileID]*file // those that were open at the checkpoint, which does not have their names
+	made    map[uint32]bool      // the digests of the calls on paths that have succeeded
+	missing map[string][]lookup  // for each name that was ever not found, the calls at which it went and came
 	changed bool                 // since the life left its log
 	stale   bool                 // an earlier life may have left other files than it did live
 }
@@ -118,14 +120,16 @@ func (p *process) leavesOtherFiles() bool {
 	return p.disk.stale || p.disk.changed || p.left && slices.ContainsFunc(p.Openings, wrote)
 }
 
-// ofTheKernel reports whether a path names nothing that is kept on a disk.
+// ofTheKernel reports whether a path names something that the kernel makes up, and not a file that holds what was written to it.
 func ofTheKernel(name string) bool {
-	return slices.ContainsFunc([]string{"/proc/", "/sys/", "/dev/"}, func(folder string) bool { return strings.HasPrefix(name, folder) })
+	return !strings.HasPrefix(name, "/dev/shm/") &&
+		slices.ContainsFunc([]string{"/proc/", "/sys/", "/dev/"}, func(folder string) bool { return strings.HasPrefix(name, folder) })
 }
 
 // openFile applies an open that succeeds.
 func (p *process) openFile(q *Question, recorded *past.Opening) *handle {
 	f, flags := p.identify(p.pathOf(q, 0, 0), recorded.FileID()), q.Args[2]
+	p.disk.made[q.Digest] = true
 	switch {
 	case ofTheKernel(f.name) || f.known():
 	case f.inherited:
@@ -159,6 +163,7 @@ func (p *process) changePath(q *Question, succeeds bool) bool {
 	if !succeeds {
 		return true
 	}
+	p.disk.made[q.Digest] = true
 	f := p.fileAt(p.pathOf(q, 0, 0))
 	left := &file{name: f.name, gone: q.Op != unix.SYS_MKDIRAT, folder: q.Op == unix.SYS_MKDIRAT}
 	if p.disk.files[f.name] = left; q.Op == unix.SYS_RENAMEAT || q.Op == unix.SYS_RENAMEAT2 {
@@ -224,6 +229,9 @@ func (p *process) pathCall(q *Question, r *abi.Record) bool {
 	creates := q.Op == unix.SYS_MKDIRAT || q.Op == unix.SYS_OPENAT && q.Args[2]&unix.O_CREAT != 0
 	exclusive := q.Op == unix.SYS_MKDIRAT || creates && q.Args[2]&unix.O_EXCL != 0
 	recorded, ok := p.Answer(asked, q.Digest, r.Time)
+	if ok {
+		recorded = p.withoutLiveChanges(q, name, recorded)
+	}
 
 	switch {
 	case f != nil && f.gone && !creates:
@@ -233,6 +241,7 @@ func (p *process) pathCall(q *Question, r *abi.Record) bool {
 	case f.known():
 	case ok:
 		r.Result = min(recorded.Result, 0)
+		p.noteLookup(q, r)
 	case f != nil:
 	case creates:
 		if !exclusive && q.Args[2]&unix.O_TRUNC == 0 {
@@ -388,7 +397,7 @@ func (h *handle) answer(q *Question, r *abi.Record) bool {
 			r.Result = failure(unix.EIO)
 			break
 		}
-		if p.disk.changed || p.disk.stale {
+		if p.disk.changed || p.disk.stale || p.listedWithLiveChanges(h.recorded.Listings[h.listed].Seq) {
 			p.assume(h.name, "it was listed as in the recording, though the process had made other files")
 		}
 		r.Result, r.Data = h.recorded.Listings[h.listed].Result, h.recorded.Listings[h.listed].Data
@@ -414,13 +423,21 @@ func (h *handle) read(q *Question, r *abi.Record) {
 	}
 	b, gap := h.written.Read(at, room)
 	if end := h.end(); b == nil && (room == 0 || end >= 0 && at >= end) {
+		if room > 0 {
+			h.doubtEnd(at)
+		}
 		return
 	} else if b == nil && at >= h.under {
 		b = make([]byte, min(gap, end-at))
 	}
 	if b == nil && h.recorded != nil {
+		if end := h.end(); end >= 0 && !h.touched { // what lies beyond was added later
+			gap = min(gap, end-at)
+		}
 		if b, _ = h.recorded.Known.Read(at, min(gap, h.under-at)); b != nil && (h.recorded.Written || h.overwritten) {
 			h.owner.assume(h.name, "the file was read as in the recording, where other things had been written to it")
+		} else if b != nil {
+			h.doubtRecordedBytes()
 		}
 	}
 	if b == nil {

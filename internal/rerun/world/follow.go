@@ -125,6 +125,9 @@ func (p *process) apply(r *abi.Record, q *Question) []byte {
 	if r.Kind != abi.Read && r.Kind != abi.Write && r.Kind != abi.Syscall || r.Op >= abi.OpClock {
 		return nil
 	}
+	if q != nil && isPathCall(atForm(q)) {
+		p.noteLookup(atForm(q), r)
+	}
 	switch ok := r.Result >= 0; {
 	case r.Op == unix.SYS_SOCKET && ok:
 		s := p.socketOpenedBy(r)
@@ -140,7 +143,9 @@ func (p *process) apply(r *abi.Record, q *Question) []byte {
 	case q != nil && p.changePath(atForm(q), ok):
 	case q != nil && ok && atForm(q).Op == unix.SYS_NEWFSTATAT:
 		stat, _, _ := abi.NextPiece(r.Data)
-		p.identify(p.pathOf(atForm(q), 0, 0), identity(stat)).observe(stat)
+		f := p.identify(p.pathOf(atForm(q), 0, 0), identity(stat))
+		f.observe(stat)
+		f.use(p, false)
 	default:
 		switch d := p.descriptors[r.FD].(type) {
 		case *socket:

@@ -19,7 +19,9 @@ const unnamed = "a file that was open before the window"
 // The layout of a struct stat.
 const statSize, inodeAt, modeAt, sizeAt = 144, 8, 24, 48
 
-func newDisk() *disk { return &disk{files: map[string]*file{}, held: map[abi.FileID]*file{}} }
+func newDisk() *disk {
+	return &disk{files: map[string]*file{}, held: map[abi.FileID]*file{}, made: map[uint32]bool{}, missing: map[string][]lookup{}}
+}
 
 // all yields every file, in no order, and some twice.
 func (d *disk) all() iter.Seq[*file] {
@@ -77,12 +79,13 @@ type use struct {
 	seq  uint64
 	time int64
 	lock bool
+	id   abi.FileID // of the file that had the name then
 }
 
 func (f *file) use(p *process, lock bool) {
 	const coarse = 10_000 // µs; uses that are closer than this count as one
-	if n := len(f.uses); p.world.changed && (n == 0 || p.last.Time-f.uses[n-1].time >= coarse || lock && !f.uses[n-1].lock) {
-		f.uses = append(f.uses, use{p.seq, p.last.Time, lock})
+	if n := len(f.uses); p.world.changed && (n == 0 || p.last.Time-f.uses[n-1].time >= coarse || lock && !f.uses[n-1].lock || f.id != f.uses[n-1].id) {
+		f.uses = append(f.uses, use{p.seq, p.last.Time, lock, f.id})
 	}
 }
 
@@ -106,6 +109,8 @@ func (p *process) doubtSharedFiles() {
 			}
 			for _, u := range f.uses {
 				switch {
+				case !u.lock && (theirs == nil || !theirs.touched) && other.changedLiveBy(u.id, u.time):
+					p.doubt(u.seq, f.name, "it was read with what another process wrote to it live, and not in the rerun")
 				case theirs == nil || u.time < other.departure.Time.UnixMicro():
 				case u.lock:
 					p.doubt(u.seq, f.name, lockedAsRecorded)

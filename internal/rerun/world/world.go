@@ -139,6 +139,7 @@ func (w *World) conclude() *Outcome {
 	var doubts []*Doubt
 	for _, p := range w.processes {
 		p.doubtSharedFiles()
+		p.doubtMissingFiles()
 		if p.mourn(); p.left {
 			o.Departures = append(o.Departures, p.departure)
 		}

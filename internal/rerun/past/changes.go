@@ -1,0 +1,65 @@
+package past
+
+import (
+	"sort"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// A Change is a call by which the live run changed a file or a name, at or after the start of a rerun.
+// A record does not hold its path, so a file is known by its identity, and a name only by the digest of the call.
+type Change struct {
+	Seq    uint64
+	Time   int64
+	Digest uint32 // of a call on a path; 0 for a write
+	Keeps  int64  // how many of a file's first bytes it is taken to leave alone
+}
+
+// noteChange keeps r if it may have changed a file or a name. The opening is that of its descriptor, if any.
+func (st *student) noteChange(r *abi.Record, o *Opening) {
+	if r.Kind != abi.Syscall || r.Result < 0 || r.Time < st.change {
+		return
+	}
+	c, id := Change{Seq: r.Seq, Time: r.Time}, o.FileID()
+	switch r.Op {
+	case unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_UNLINK, unix.SYS_UNLINKAT, unix.SYS_RMDIR, unix.SYS_MKDIR, unix.SYS_MKDIRAT:
+		c.Digest = r.Digest
+		st.nameChanges = append(st.nameChanges, c)
+		return
+	case unix.SYS_OPEN, unix.SYS_OPENAT:
+		if r.Sent > 0 { // otherwise the file is empty, and the call may have made or truncated it
+			return
+		}
+		c.Digest, id = r.Digest, abi.FileID(r.Offset)
+	case unix.SYS_WRITE, unix.SYS_WRITEV:
+		if o != nil {
+			c.Keeps = o.Size
+		}
+	case unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_FTRUNCATE:
+	default:
+		return
+	}
+	if id != 0 {
+		st.fileChanges[id] = append(st.fileChanges[id], c)
+	}
+}
+
+func changesFrom(changes []Change, event uint64) []Change {
+	return changes[sort.Search(len(changes), func(i int) bool { return changes[i].Seq >= event }):]
+}
+
+// FileChanges are those to one file from an event on, in order.
+func (l *Life) FileChanges(id abi.FileID, event uint64) []Change {
+	return changesFrom(l.fileChanges[id], event)
+}
+
+// NameChanges are the calls that rename, remove or make a folder, from an event on, in order.
+func (l *Life) NameChanges(event uint64) []Change { return changesFrom(l.nameChanges, event) }
+
+// AnswersUpTo are what the kernel said to one question, in order, up to and including an event.
+func (l *Life) AnswersUpTo(op abi.Op, digest uint32, event uint64) []abi.Record {
+	answers := l.answers[question{op, digest}]
+	return answers[:sort.Search(len(answers), func(i int) bool { return answers[i].Seq > event })]
+}
