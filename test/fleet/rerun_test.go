@@ -88,7 +88,7 @@ func incident(t *testing.T) (f *fleet, w window, seed string, miss, double race)
 	time.Sleep(2 * blur) // so that the change comes in the midst of traffic
 	f.eventually("a rival misses widely enough that a small delay leaves it a miss", func() bool {
 		r := f.load("-collide", "-lag", lag)(false)
-		if len(r.NearMisses) > 0 {
+		if len(r.NearMisses) > 0 && strings.HasSuffix(r.NearMisses[0].First.Order, "-A") { // or else the first order was overtaken
 			seed, miss = fmt.Sprint(r.Seed), r.NearMisses[0]
 		}
 		return miss.MarginMS >= 200
@@ -120,8 +120,9 @@ func TestRerun(t *testing.T) {
 		}
 	})
 	t.Run("and so it does live", func(t *testing.T) {
-		// The seed gives a new fleet the same orders at the same times.
+		// The seed gives a new fleet the same pair of orders, under the same load.
 		live := larkspur(t, 12)
+		defer live.load("-contested", "0")(true)
 		time.Sleep(epoch)
 		plan := fmt.Sprintf("faults: [{kind: delay, from: %s, to: %s, method: %s, by: %v, for: 5m}]",
 			notice.Process, notice.Peer, notice.Method, margin+blur)
