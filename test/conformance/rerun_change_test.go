@@ -34,7 +34,7 @@ func TestRerunChangesJustWhatItIsAskedTo(t *testing.T) {
 			t.Errorf("live:\n%s\nin the rerun:\n%s", strings.Join(live, "\n"), strings.Join(again, "\n"))
 		}
 		words := strings.Fields(strings.Join(live, " "))
-		if slices.Sort(words); len(slices.Compact(words)) != 5*len(live) {
+		if slices.Sort(words); len(slices.Compact(words)) != 7*len(live) {
 			t.Errorf("some were rolled twice:\n%s", strings.Join(live, "\n"))
 		}
 	})

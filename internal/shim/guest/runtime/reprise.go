@@ -116,7 +116,7 @@ func repriseBegin() {
 	repriseFiles = (*[repriseMaxFiles]repriseFile)(sysAlloc(unsafe.Sizeof(*repriseFiles), &memstats.other_sys, "descriptors"))
 	repriseFuel = repriseTank
 	repriseReadActions()
-	repriseStreams.key = [2]uint64{rand(), rand()}
+	repriseBeginStreams()
 	gate.Ask(&port.Call{Op: port.OpBegin})
 	repriseReadClock()
 }

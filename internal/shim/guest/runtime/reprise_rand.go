@@ -12,25 +12,42 @@ import (
 // from the request that it is handling, so in a rerun a request keeps its numbers whatever others do meanwhile.
 //
 // A number is SipHash-1-3 of that id and a count, under a key that is drawn at the start. So the numbers are
-// independent, and cannot be predicted from others.
+// independent, and cannot be predicted from others. Maps and selects have counts of their own, since libraries
+// use more or fewer of them from one run to the next.
 type repriseStream struct {
 	id      uint64
 	drawn   uint64 // numbers
+	seeded  uint64 // seeds of hashes, and starting points in maps
+	chosen  uint64 // steps in the shuffle of a select
 	derived uint64 // ids
 }
 
 var repriseStreams struct {
 	key    [2]uint64
+	salt   uint64        // of the choices of selects, which need not be secret
 	roots  atomic.Uint64 // how many goroutines have had no goroutine for a parent
 	latest uint64        // the last delivery that began a stream
 }
 
-// derive returns a new id, with the finalizer of SplitMix64.
+// repriseBeginStreams draws the keys, and gives the main goroutine its id.
+func repriseBeginStreams() {
+	repriseStreams.key, repriseStreams.salt = [2]uint64{rand(), rand()}, rand()
+	getg().repriseStream.id = 1
+}
+
+// derive returns a new id.
 //
 //go:nosplit
 func (s *repriseStream) derive() uint64 {
 	s.derived++
-	x := s.id + s.derived*0x9e3779b97f4a7c15
+	return repriseMix(s.id, s.derived)
+}
+
+// repriseMix is the n-th number of SplitMix64 from a seed.
+//
+//go:nosplit
+func repriseMix(seed, n uint64) uint64 {
+	x := seed + n*0x9e3779b97f4a7c15
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
 	x = (x ^ x>>27) * 0x94d049bb133111eb
 	return x ^ x>>31
@@ -71,6 +88,26 @@ func repriseRand() uint64 {
 	return repriseHash(s.id, s.drawn)
 }
 
+// repriseSeed is the runtime's rand for a goroutine that has a stream. Maps, package maphash and the names of temporary files use it.
+//
+//go:nosplit
+func repriseSeed() uint64 {
+	s := &getg().repriseStream
+	s.seeded++
+	return repriseHash(s.id, 1<<63|s.seeded)
+}
+
+// repriseChoose is cheaprandn for a select.
+func repriseChoose(n uint32) uint32 {
+	if !repriseOn {
+		return cheaprandn(n)
+	}
+	s := &getg().repriseStream
+	s.chosen++
+	return uint32(repriseMix(s.id^repriseStreams.salt, s.chosen) >> 32 * uint64(n) >> 32)
+}
+
+//go:nosplit
 func repriseHash(a, b uint64) uint64 {
 	k := &repriseStreams.key
 	v0, v1, v2, v3 := k[0]^0x736f6d6570736575, k[1]^0x646f72616e646f6d, k[0]^0x6c7967656e657261, k[1]^0x7465646279746573

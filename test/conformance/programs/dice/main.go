@@ -4,6 +4,7 @@ package main
 import (
 	secret "crypto/rand"
 	"fmt"
+	"hash/maphash"
 	"io"
 	old "math/rand"
 	"math/rand/v2"
@@ -17,15 +18,19 @@ func main() {
 		for {
 			time.Sleep(time.Millisecond + rand.N(time.Millisecond))
 			secret.Text()
+			shuffled()
+			time.AfterFunc(0, func() {})
 		}
 	}()
+	fromMain := make(chan uint64, 1)
 	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		child := make(chan uint64)
 		go func() { child <- rand.Uint64() }()
-		fmt.Println(r.URL.Path, rand.Uint64(), old.Uint64(), <-child, secret.Text())
+		fmt.Println(r.URL.Path, rand.Uint64(), old.Uint64(), <-child, secret.Text(), shuffled(), <-fromMain)
 	}))
 	for n := range 20 {
 		time.Sleep(30 * time.Millisecond)
+		go func() { fromMain <- rand.Uint64() }()
 		reply, err := http.Get(fmt.Sprint(server.URL, "/", n))
 		if err != nil {
 			panic(err)
@@ -34,4 +39,27 @@ func main() {
 		_ = reply.Body.Close()
 	}
 	time.Sleep(2 * time.Second) // time for a rerun that is behind
+}
+
+// shuffled is a word that the runtime's own random choices make: the order of a map, those of a select, and a hash's seed.
+func shuffled() (word string) {
+	letters := map[rune]bool{}
+	for _, letter := range "abcdefghijklmnopqrstuvwxyz" {
+		letters[letter] = true
+	}
+	for letter := range letters {
+		word += string(letter)
+	}
+	left, right := make(chan bool), make(chan bool)
+	close(left)
+	close(right)
+	for range 16 {
+		select {
+		case <-left:
+			word += "<"
+		case <-right:
+			word += ">"
+		}
+	}
+	return fmt.Sprint(word, maphash.String(maphash.MakeSeed(), ""))
 }
