@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestAFaultDoesJustWhatItsFileSays` in `test/fleet`
 
 **Cost.** One `ioctl` for each arrival from outside while a fault is in force; an atomic add and an uncontended lock for each gRPC message. Reasoned.
+
+**Checked.** Bytes that came behind held ones were read with them, so early, or with small reads up to twice as late. Each arrival now has its own time, and a read stops at its end; scene `spaced-bytes` fails without that. A socket keeps 16 such times (390 bytes), and with more arrivals than that in one delay, some run over by about an eighth.

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"regexp"
@@ -24,6 +25,7 @@ var scenes = []struct {
 	{name: "refused-stream", fault: "kind: error", result: "ran: false.*Unavailable desc = reprise"},
 	{name: "late-items", fault: "kind: delay, by: 4s", result: "100 EOF", takes: 4 * time.Second},
 	{name: "late-bytes", fault: "kind: delay, by: 4s, from: outside", result: "10000 <nil>", takes: 4 * time.Second},
+	{name: "spaced-bytes", fault: "kind: delay, by: 4s, from: outside", result: "^.0 of 40 came early", takes: 4 * time.Second},
 	{name: "dropped-request", fault: "kind: drop", cleared: true},
 	{name: "dropped-item", fault: "kind: drop", cleared: true},
 	{name: "held-bytes", fault: "kind: delay, by: 1h, from: outside", result: "10000 <nil>", cleared: true},
@@ -41,6 +43,7 @@ func TestAFaultDoesJustWhatItsFileSays(t *testing.T) {
 	go func() {
 		for conn, err := database.Accept(); err == nil; conn, err = database.Accept() {
 			_, _ = conn.Write(make([]byte, 10_000)) // the scene says if it does not come
+			go io.Copy(conn, conn)                  //nolint:errcheck // likewise
 			defer conn.Close()
 		}
 	}()

@@ -104,38 +104,6 @@ func (d *driver) releaseHolds() {
 	}
 }
 
-// A batch is the bytes that were in an outside stream's socket when it was last judged. The kernel does not say where
-// the peer's writes end, so they count as one arrival, however many reads take them.
-type batch struct {
-	left int32 // bytes that have yet to be read
-	next int64 // if not 0, when the latest bytes behind them came, in the fleet's time
-}
-
-// beginBatch makes a batch of what is in s, and returns when that came, if it was before now.
-func (s *socket) beginBatch(now int64) (arrived int64) {
-	if arrived = s.batch.next; arrived == 0 {
-		arrived = now
-	}
-	s.batch = batch{left: s.queued()}
-	return arrived
-}
-
-// noticeBatch notes when bytes come behind a batch, so that their own delay counts from then.
-func (d *driver) noticeBatch(s *socket, bits abi.Wakeup) {
-	if bits&abi.Readable != 0 && s.batch != (batch{}) {
-		s.batch.next = d.clock.fleet()
-	}
-}
-
-// passJudged counts what a read has taken of a batch.
-func (d *driver) passJudged(x *exchange) {
-	if s := d.socketOf(x.record.FD); s != nil && flagsOf(x)&kernel.MsgPeek == 0 {
-		if s.batch.left = max(0, s.batch.left-int32(x.record.Result)); x.record.Flags&abi.Dry != 0 {
-			s.batch = batch{}
-		}
-	}
-}
-
 // fire makes a fault the answer.
 func (d *driver) fire(x *exchange, rule *abi.Rule, result int64, ends bool, method []byte) {
 	x.record.Kind, x.record.Result = abi.Fault, result
@@ -202,7 +170,7 @@ func (d *driver) faultRead(x *exchange, s *socket) bool {
 	}
 	hello, arrived, ok := d.nextArrival(s)
 	if !ok {
-		s.batch.next = 0
+		s.batch.waiting = 0
 		return false
 	}
 	if s.kind == stream && hello.Process == 0 {

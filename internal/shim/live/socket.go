@@ -219,12 +219,18 @@ func (d *driver) readOutside(x *exchange, s *socket) {
 		return
 	}
 	d.keepCopy(x, s)
-	d.run(x)
+	cut := d.cutsRead(x, s)
+	if st := &d.stage; cut {
+		st.SetPayload(&x.shape, st.Payload[:s.batch.left])
+		d.took(x, st, st.Run())
+	} else {
+		d.run(x)
+	}
 	if r := &x.record; r.Result > 0 {
 		r.Kind, r.Flags = abi.Read, r.Flags|abi.Kept
 		r.Conn = s.conn
 		// A short read empties a TCP socket. Saying so saves the read that would only fail.
-		if s.kind == stream && s.family != kernel.FamilyUnix && !s.hungUp && flagsOf(x) == 0 && uintptr(r.Result) < x.shape.Room {
+		if s.kind == stream && s.family != kernel.FamilyUnix && !s.hungUp && !cut && flagsOf(x) == 0 && uintptr(r.Result) < x.shape.Room {
 			r.Flags |= abi.Dry
 		}
 	} else if r.Result != -kernel.EAGAIN {

@@ -30,7 +30,7 @@ func main() {
 	result := map[string]func(http2 bool) any{
 		"late-reply": lateReply, "late-request": lateRequest, "dropped-request": droppedRequest, "duplicated-stream": duplicatedStream,
 		"refused-stream": refusedStream, "late-items": items, "dropped-item": items,
-		"late-bytes": query, "held-bytes": query, "held-sync": sync,
+		"late-bytes": query, "held-bytes": query, "spaced-bytes": ticker, "held-sync": sync,
 	}[scene](http2)
 	fmt.Printf("took=%v result=%q\n", time.Since(began).Round(time.Millisecond), fmt.Sprint(result))
 	time.Sleep(time.Hour)
@@ -138,6 +138,26 @@ func items(bool) any {
 func query(bool) any {
 	n, err := bufio.NewReaderSize(must(net.Dial("tcp", os.Args[3])), 100).Discard(10_000)
 	return fmt.Sprint(n, " ", err)
+}
+
+// ticker has an outside server echo the time, 40 times in 2 s, and counts the replies that are less late than the test's delay of 4 s.
+func ticker(bool) any {
+	const replies, delay = 40, 4 * time.Second
+	conn, began := must(net.Dial("tcp", os.Args[3])), time.Now()
+	go func() {
+		for range replies {
+			time.Sleep(50 * time.Millisecond)
+			must(fmt.Fprintln(conn, time.Since(began)))
+		}
+	}()
+	early, lines := 0, bufio.NewReaderSize(conn, 64<<10)
+	must(lines.Discard(10_000))
+	for range replies {
+		if sent := must(time.ParseDuration(strings.TrimSpace(must(lines.ReadString('\n'))))); time.Since(began)-sent < delay {
+			early++
+		}
+	}
+	return fmt.Sprint(early, " of ", replies, " came early")
 }
 
 func sync(bool) any { return must(os.Create("held-sync")).Sync() }
