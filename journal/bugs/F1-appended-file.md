@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestAProcessReadsBackWhatItAppends` in `internal/rerun/world`
 
 **Cost.** One `fstat` for each open. Format: unused fields of an open's record and of a checkpoint's descriptors now hold these. Reasoned.
+
+**Checked.** The case passes, and the test fails with the fix disabled. A service that appends, rewrites, renames and holds a lock lists nothing after a delay of 1 µs. Longer delays showed [another bug](N-rerun-reads-a-later-file.md), and that files in `/dev/shm` were left out; both are fixed.

@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestTheNextLifeFindsTheFilesOfTheRerun` and `TestARerunEndsWhereARestartWouldReadAFileThatCannotBeRebuilt` in `internal/rerun/world`
 
 **Cost.** A rerun cannot be followed through the restart of an embedded database. Reasoned.
+
+**Checked.** The case passes, and the test fails with the fix disabled.

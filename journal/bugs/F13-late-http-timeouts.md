@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestAFaultDoesJustWhatItsFileSays` in `test/fleet`
 
 **Cost.** One more reading of the clock for each request that has a `ResponseHeaderTimeout`. Reasoned.
+
+**Checked.** The case passes. The code was read, and nothing was found.

@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestAnEmptyFieldIsRefused` in `internal/fault`
 
 **Cost.** None.
+
+**Checked.** The case passes, and the test fails with the fix disabled.

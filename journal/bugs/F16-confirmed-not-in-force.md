@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestAHostTakesAFileWholeOrSaysThatItHasNoRoom` in `internal/fault`
 
 **Cost.** Protocol: new fields in bulletins and receipts. Reasoned.
+
+**Checked.** The case passes, and the test fails with the fix disabled.

@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestTheFirstWriteToAClosedConnectionIsLost` in `internal/rerun/world`
 
 **Cost.** None.
+
+**Checked.** The case passes, and the test fails with the fix disabled. Its first form let a reset overtake a held close, which cost `TestRerunAcrossKillsAndACut` a fifth of its deliveries once. Since that was fixed, every run has kept over 97%.

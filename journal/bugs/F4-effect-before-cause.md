@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestWhatABrokerPassesOnBeforeItIsPublishedIsListed` in `internal/rerun/world`
 
 **Cost.** None.
+
+**Checked.** The case passes, and the test fails with the fix disabled.

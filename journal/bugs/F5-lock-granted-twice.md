@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestALockThatWasRefusedIsRefused` and `TestALockTakenInStepIsListedIfItsHolderMayHaveChanged` in `internal/rerun/world`
 
 **Cost.** None.
+
+**Checked.** The case passes, and the test fails with the fix disabled. A lock that is merely held is not listed.

@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestAFaultDoesJustWhatItsFileSays` in `test/fleet`; `TestADelayEndsWithItsFault` in `internal/fault`
 
 **Cost.** Format: a new question at the port, five events a second while a fault holds a message. Reasoned.
+
+**Checked.** The case passes. The code was read, and nothing was found.

@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestAFaultDoesJustWhatItsFileSays` in `test/fleet`
 
 **Cost.** Format: the verdict of a duplicate also says how long its fault has left. Reasoned.
+
+**Checked.** The case passes. The code was read, and nothing was found.

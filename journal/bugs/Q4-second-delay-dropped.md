@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestRerunChangesJustWhatItIsAskedTo` in `test/conformance`
 
 **Cost.** Format: two optional fields in the manifest. Reasoned.
+
+**Checked.** By reading: a later delay can take another message only if the sender has left its log or the message is a reply, and both are listed.

@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestAPauseInTheLastSecondIsListed` in `internal/rerun/world`
 
 **Cost.** None.
+
+**Checked.** The test fails with the fix disabled.
