@@ -20,6 +20,9 @@ demo: build ## from a double booking to its cause, in three clusters on this mac
 # How many whole fleets a test may have up at once.
 FLEETS := $(shell echo $$(($$(nproc) / 6 + 1)))
 
+# The simulation runs the seeds from 1 to this, on any machine.
+SEEDS := 256
+
 # The simulation, the conformance suite and whole fleets run by themselves, after the rest, so that
 # a small machine holds one at a time. The last two build what they test, which Go's test cache cannot see.
 test: build lint ## everything, the end-to-end tests included
@@ -27,7 +30,7 @@ test: build lint ## everything, the end-to-end tests included
 		packages=$$(go -C $$module list ./... | grep -Ev '/test/(simulation|conformance|fleet)$$|/promises$$'); \
 		go -C $$module test -timeout 30m $$packages; \
 	done
-	go test -timeout 40m ./test/simulation
+	go test -timeout 40m ./test/simulation -seeds $(SEEDS)
 	go test -timeout 40m -count 1 -parallel $$(($$(nproc) / 2 + 2)) -tags "$(ROOT)" ./test/conformance
 	go test -timeout 40m -count 1 -parallel $$(($$(nproc) / 2 + 2)) ./test/conformance -go go1.27.3 -grpc v1.81.1
 	go test -timeout 60m -count 1 -parallel $(FLEETS) -tags "$(ROOT)" ./test/fleet

@@ -42,7 +42,7 @@ collector and the scheduler's global queue. The last cause showed in a trace of 
 because a context keeps its children in a map by address. The overlay is a dozen edits to Go 1.26, in `build_test.go`, and fails loudly if they
 stop fitting. A seed names a run of one commit only. Real files and large maps are still outside our control; we saw no effect of them.
 
-A seed costs about 0.75 s of CPU and 160 MB (1,500 seeds, on a shared and very busy machine). The default is 256 seeds, and 32 with a wrong clock, on every machine.
+A seed costs about 0.75 s of CPU and 160 MB (1,500 seeds, on a shared and very busy machine). The default is 256 seeds, and 32 with a wrong clock, on every machine. `.ci/run` asks for 2,048 and those 32.
 
 ## What it found
 

@@ -7,7 +7,7 @@
 //
 // Run it like this. journal/simulation.md says how far a seed names a run.
 //
-//	go test ./test/simulation                              some seeds for each core
+//	go test ./test/simulation                              the same seeds on any machine
 //	go test ./test/simulation -seeds 50000 -first 10000    a soak
 //	go test ./test/simulation -run Story -seed 17 -v       one seed, and its story
 //	go test ./test/simulation -run Astray                  longer seeds, in which a host's clock is far out
