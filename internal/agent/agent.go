@@ -69,6 +69,7 @@ type agent struct {
 
 	incarnation uint64 // as in a summary
 	early       int64  // as in a roster.Applicant, until a join succeeds
+	ran         int64  // likewise
 
 	pageClock atomic.Pointer[pageClock]
 	opened    chan struct{} // closed once there is a pageClock
@@ -170,7 +171,7 @@ func (a *agent) openSpool() error {
 	}
 	a.sink.latest = last
 	if last.Incarnation != a.incarnation {
-		a.inherited = last.Time
+		a.inherited, a.ran = last.Time, last.Time
 	}
 	return nil
 }

@@ -21,7 +21,8 @@ import (
 const reportEvery = 2 * time.Second
 
 // enlist waits until the host may record: it knows the fleet's time, and is on the roster from
-// before now. A host with a past need not be answered. If the host is new, enlist says when it joined.
+// before now. A host with a past need not be answered, unless it said farewell. If the host is new, or
+// had left and has restarted, enlist says when it joined.
 func (a *agent) enlist(ctx context.Context) (joined int64, ok bool) {
 	a.Log.Info("learning the fleet's time")
 	select {
@@ -30,6 +31,9 @@ func (a *agent) enlist(ctx context.Context) (joined int64, ok bool) {
 		return 0, false
 	}
 	if a.sink.latest != nil {
+		if a.sink.latest.Farewell {
+			return a.joinAfterFarewell(ctx)
+		}
 		a.joinAfterRestart(ctx)
 		return 0, true
 	}

@@ -22,14 +22,22 @@ const rejoinEvery = time.Minute
 
 // join puts the host and its incarnation on the roster.
 func (a *agent) join(ctx context.Context) (roster.Roster, error) {
-	r, err := a.cluster.Apply(ctx, roster.Applicant{Host: a.Host, Incarnation: a.incarnation, Asked: a.clock.Now(), Peers: a.readPeers(), Early: a.early})
+	r, err := a.cluster.Apply(ctx, roster.Applicant{
+		Host: a.Host, Incarnation: a.incarnation, Asked: a.clock.Now(), Peers: a.readPeers(), Early: a.early, Idle: a.idle(), Ran: a.ran,
+	})
 	if err == nil && !slices.Contains(r.Present(), roster.Key(a.Host, a.incarnation)) {
 		err = errors.New("another agent has just joined under this host's name")
 	}
 	if err == nil {
-		a.early = 0
+		a.early, a.ran = 0, 0
 	}
 	return r, err
+}
+
+// idle reports whether the host's last summary is a farewell, and no service has come to its folder since.
+func (a *agent) idle() bool {
+	last := a.sink.last()
+	return last != nil && last.Farewell && !hostdir.HasServices(a.HostDir)
 }
 
 // noteEarly has the next join say since when the host's services have run, if they began without a
@@ -55,6 +63,35 @@ func (a *agent) joinAfterRestart(ctx context.Context) {
 		member, _ := r.Latest(a.Host)
 		client.Sleep(ctx, time.Duration(member.Since+1-a.clock.Now())*time.Microsecond)
 	}
+}
+
+// joinAfterFarewell is enlist for a host that may have left. A summary that came before its join would
+// disprove its removal, and take back the time that was sealed meanwhile. So it waits for the join,
+// unless services are already running in the folder that it left.
+func (a *agent) joinAfterFarewell(ctx context.Context) (joined int64, ok bool) {
+	last := a.sink.latest
+	sameFolder := last.Incarnation == a.incarnation
+	for ; ctx.Err() == nil; client.Pause(ctx) {
+		if sameFolder && !a.idle() {
+			return 0, true
+		}
+		a.noteEarly()
+		r, err := a.join(ctx)
+		if a.troubles.note("joining the roster", err); err != nil {
+			continue
+		}
+		member, _ := r.Latest(a.Host)
+		client.Sleep(ctx, time.Duration(member.Since+1-a.clock.Now())*time.Microsecond)
+		switch {
+		case member.Since <= last.Time: // it had not left yet
+		case sameFolder && !a.idle(): // a service began during the join, which stayOnRoster repeats
+			a.ran = member.Since
+		case slices.Contains(r.Incarnations, roster.Incarnation{Host: a.Host, ID: a.incarnation, Since: member.Since}):
+			joined = member.Since // no other folder has been in use since then
+		}
+		return joined, ctx.Err() == nil
+	}
+	return 0, false
 }
 
 // stayOnRoster joins again whenever the roster lacks this incarnation: it was fenced, removed or

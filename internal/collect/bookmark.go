@@ -97,6 +97,9 @@ func (c *Collector) resume() error {
 		if last != nil || c.config.Joined == 0 || dropped {
 			c.saved.Promised, c.saved.Lost = c.dir.Now(), lostFolder
 		}
+		if last != nil && last.Farewell && c.config.Joined != 0 && !dropped {
+			c.saved.Promised = c.config.Joined // what it cannot account for is the time that it was off the roster
+		}
 		if last != nil {
 			c.saved.Promised = max(c.saved.Promised, last.Time+1)
 			c.saved.Unfollowed = last.Unfollowed

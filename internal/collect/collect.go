@@ -37,7 +37,7 @@ type Config struct {
 	// Last is the last summary that the sink committed, or nil if it knows of none.
 	Last *format.Summary
 
-	// Joined, if not 0, says that the host is new, and ran no recorded process between that time
+	// Joined, if not 0, says that the host is new or had left, and ran no recorded process between that time
 	// and the making of its folder. Without it, a host with no past says that its past is lost.
 	Joined int64
 

@@ -61,9 +61,16 @@ func admittedSince(path string) (int64, error) {
 	if h.Magic != abi.HostMagic || h.Provisional == 0 {
 		return 0, nil
 	}
-	files, err := os.ReadDir(filepath.Join(path, processesFolder))
-	if note, noteErr := os.Stat(filepath.Join(path, abi.UnrecordedFile)); len(files) == 0 && (noteErr != nil || note.Size() == 0) {
-		return 0, err
+	if !HasServices(path) {
+		return 0, nil
 	}
 	return int64(h.Provisional), nil
+}
+
+// HasServices reports whether the folder at path holds a trace of any service that has yet to be accounted
+// for. If it cannot be read, it may. The folder need not be open.
+func HasServices(path string) bool {
+	files, err := os.ReadDir(filepath.Join(path, processesFolder))
+	note, noteErr := os.Stat(filepath.Join(path, abi.UnrecordedFile))
+	return len(files) > 0 || ignoreMissing(err) != nil || noteErr == nil && note.Size() > 0
 }

@@ -53,7 +53,8 @@ func (r *recorder) Roster(ctx context.Context, request *api.RosterRequest) (*api
 		switch change := request.Change.(type) {
 		case *api.RosterRequest_Join:
 			return ro.Admit(roster.Applicant{
-				Host: change.Join, Incarnation: request.Incarnation, Asked: cmp.Or(request.Asked, math.MaxInt64), Peers: request.Peers, Early: request.Early,
+				Host: change.Join, Incarnation: request.Incarnation, Asked: cmp.Or(request.Asked, math.MaxInt64), Peers: request.Peers,
+				Early: request.Early, Idle: request.Idle, Ran: request.Ran,
 			}, now)
 		case *api.RosterRequest_Remove:
 			return ro.Remove(change.Remove, max(now, ro.Through), false)

@@ -22,6 +22,10 @@ type Incarnation struct {
 	Until int64 `json:"until,omitempty"`
 	// Returns counts the times that it joined again, each of which cleared Fenced and Until.
 	Returns int64 `json:"returns,omitempty"`
+	// Missed and Back, if not 0, are its first Until and the latest return that cleared one. Time between
+	// them may have been sealed without it.
+	Missed int64 `json:"missed,omitempty"`
+	Back   int64 `json:"back,omitempty"`
 }
 
 // Key names an incarnation of a host.
@@ -34,6 +38,8 @@ type Applicant struct {
 	Asked       int64    // when it made the request
 	Peers       []string // the hosts that it last saw on the roster
 	Early       int64    // if not 0, its services have been running since this time
+	Idle        bool     // no service has begun on it since its farewell
+	Ran         int64    // if not 0, it was running at this time
 }
 
 // Admit joins an agent's host and its incarnation.
@@ -44,9 +50,12 @@ func (r Roster) Admit(a Applicant, now int64) Roster {
 	}
 	latest, known := r.Latest(a.Host)
 	i := slices.IndexFunc(own, func(in Incarnation) bool { return in.ID == a.Incarnation })
-	var news Roster
+	news := Roster{Removals: r.voidedAt(a.Host, a.Ran)}
 	for _, removal := range r.RemovalsOf(latest) {
-		removal.Void = i >= 0
+		if removal.Left && i >= 0 && a.Asked <= removal.After {
+			return r // the request was delayed, and its sender has said farewell since
+		}
+		removal.Void = i >= 0 && !a.Idle
 		news.Removals = append(news.Removals, removal)
 	}
 	switch since := max(now, r.Through) + 1; {
@@ -60,7 +69,11 @@ func (r Roster) Admit(a Applicant, now int64) Roster {
 			}
 		}
 	case !own[i].Current():
-		news.Incarnations = []Incarnation{{Host: a.Host, ID: a.Incarnation, Since: own[i].Since, Returns: own[i].Returns + 1}}
+		back := Incarnation{Host: a.Host, ID: a.Incarnation, Since: own[i].Since, Returns: own[i].Returns + 1}
+		if own[i].Until != 0 {
+			back.Missed, back.Back = own[i].Until, since
+		}
+		news.Incarnations = []Incarnation{back}
 	}
 	// An agent remembers a roster that lacks it only if every recorder has lost its disk. The other
 	// hosts may still be running, and must be awaited though they have yet to find that out.
@@ -137,7 +150,8 @@ func mergeIncarnations(a, b []Incarnation) (merged []Incarnation) {
 			continue
 		}
 		last := &merged[n-1]
-		last.Since = min(last.Since, next.Since)
+		last.Since, last.Back = min(last.Since, next.Since), max(last.Back, next.Back)
+		last.Missed = min(cmp.Or(last.Missed, next.Missed), cmp.Or(next.Missed, last.Missed))
 		if last.Returns == next.Returns {
 			last.Fenced, last.Until = max(last.Fenced, next.Fenced), max(last.Until, next.Until)
 		}

@@ -36,3 +36,10 @@ func TestAnEmptiedRosterLearnsItsHostsFromTheFirstToReturn(t *testing.T) {
 		t.Errorf("got %v, want %v", r.Members, want)
 	}
 }
+
+func TestADelayedJoinDoesNotUndoAFarewell(t *testing.T) {
+	r := Roster{}.Admit(Applicant{Host: "a", Incarnation: 1, Asked: 10}, 10).Remove("a", 50, true)
+	if r = r.Admit(Applicant{Host: "a", Incarnation: 1, Asked: 40}, 90); len(r.Present()) != 0 || r.Removals[0].Void {
+		t.Errorf("got %+v", r)
+	}
+}

@@ -13,7 +13,8 @@ type Removal struct {
 	After int64  `json:"after"`
 	// Left says that the host asked for this, and that it had accounted for all its time.
 	Left bool `json:"left,omitempty"`
-	// Void says that the host was still running: it joined again without having restarted.
+	// Void says that the host was still running: it joined again without having restarted and
+	// may have run services, or its logs go on beyond After.
 	Void bool `json:"void,omitempty"`
 }
 
@@ -41,6 +42,21 @@ func (r Roster) RemovalsOf(m Member) []Removal {
 	first, _ := slices.BinarySearchFunc(r.Removals, Removal{Host: m.Host, After: m.Since}, compareRemovals)
 	end, _ := slices.BinarySearchFunc(r.Removals, Removal{Host: m.Host, After: back}, compareRemovals)
 	return r.Removals[first:end:end]
+}
+
+// voidedAt returns, made void, the removals that had a host off the roster at a time when it was running.
+func (r Roster) voidedAt(host string, ran int64) (void []Removal) {
+	for _, m := range slices.Backward(r.Members) {
+		if m.Host != host || m.Since >= ran {
+			continue
+		}
+		for _, removal := range r.RemovalsOf(m) {
+			removal.Void = removal.After < ran
+			void = append(void, removal)
+		}
+		break
+	}
+	return void
 }
 
 func (r Roster) left(m Member) bool {

@@ -46,7 +46,7 @@ func (m Manifest) returned(removal roster.Removal) int64 {
 }
 
 // Disproved is the time that may have been found sealed on a premise that m shows to be false: a
-// host was running before it joined or after it was removed, or two clusters disagreed about the time.
+// host was running before it joined or after it was removed or replaced, or two clusters disagreed about the time.
 func (m Manifest) Disproved() Stretches {
 	doubted := slices.Clone(m.Splits)
 	for _, member := range m.Roster.Members {
@@ -58,6 +58,11 @@ func (m Manifest) Disproved() Stretches {
 		if m.disproves(removal) {
 			again := m.Removal(roster.Member{Host: removal.Host, Since: removal.After})
 			doubted = append(doubted, Stretch{From: removal.After + 1, To: cmp.Or(again.After, m.returned(removal))})
+		}
+	}
+	for _, in := range m.Roster.Incarnations {
+		if in.Back != 0 {
+			doubted = append(doubted, Stretch{From: in.Missed + 1, To: in.Back})
 		}
 	}
 	return Stretches{}.With(doubted...)

@@ -1007,6 +1007,8 @@ type RosterRequest struct {
 	Asked         int64    `protobuf:"varint,7,opt,name=asked,proto3" json:"asked,omitempty"` // when the request was made
 	Peers         []string `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty"`  // the hosts that the agent last saw on the roster
 	Early         int64    `protobuf:"varint,9,opt,name=early,proto3" json:"early,omitempty"` // if not 0, the host's services have been running since this time
+	Idle          bool     `protobuf:"varint,10,opt,name=idle,proto3" json:"idle,omitempty"`  // no service has begun on the host since its farewell
+	Ran           int64    `protobuf:"varint,11,opt,name=ran,proto3" json:"ran,omitempty"`    // if not 0, the host was running at this time
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1117,6 +1119,20 @@ func (x *RosterRequest) GetPeers() []string {
 func (x *RosterRequest) GetEarly() int64 {
 	if x != nil {
 		return x.Early
+	}
+	return 0
+}
+
+func (x *RosterRequest) GetIdle() bool {
+	if x != nil {
+		return x.Idle
+	}
+	return false
+}
+
+func (x *RosterRequest) GetRan() int64 {
+	if x != nil {
+		return x.Ran
 	}
 	return 0
 }
@@ -2179,7 +2195,7 @@ const file_recorder_proto_rawDesc = "" +
 	"\x06labels\x18\x02 \x03(\v2\x1a.reprise.recorder.v1.LabelR\x06labels\x12/\n" +
 	"\x04next\x18\x03 \x01(\v2\x1b.reprise.recorder.v1.CursorR\x04next\x12\x12\n" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12\x12\n" +
-	"\x04lost\x18\x05 \x01(\bR\x04lost\"\xe1\x02\n" +
+	"\x04lost\x18\x05 \x01(\bR\x04lost\"\x87\x03\n" +
 	"\rRosterRequest\x12\x14\n" +
 	"\x04join\x18\x01 \x01(\tH\x00R\x04join\x12%\n" +
 	"\rclose_through\x18\x02 \x01(\x03H\x00R\fcloseThrough\x12@\n" +
@@ -2189,7 +2205,10 @@ const file_recorder_proto_rawDesc = "" +
 	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05asked\x18\a \x01(\x03R\x05asked\x12\x14\n" +
 	"\x05peers\x18\b \x03(\tR\x05peers\x12\x14\n" +
-	"\x05early\x18\t \x01(\x03R\x05early\x1a1\n" +
+	"\x05early\x18\t \x01(\x03R\x05early\x12\x12\n" +
+	"\x04idle\x18\n" +
+	" \x01(\bR\x04idle\x12\x10\n" +
+	"\x03ran\x18\v \x01(\x03R\x03ran\x1a1\n" +
 	"\x05Fence\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05afterB\b\n" +

@@ -24,7 +24,10 @@ func (c *Cluster) Join(ctx context.Context, host string) (roster.Roster, error) 
 
 // Apply is Join for an agent, which also has an incarnation.
 func (c *Cluster) Apply(ctx context.Context, a roster.Applicant) (roster.Roster, error) {
-	return c.changeRoster(ctx, &api.RosterRequest{Change: &api.RosterRequest_Join{Join: a.Host}, Incarnation: a.Incarnation, Asked: a.Asked, Peers: a.Peers, Early: a.Early})
+	return c.changeRoster(ctx, &api.RosterRequest{
+		Change: &api.RosterRequest_Join{Join: a.Host}, Incarnation: a.Incarnation, Asked: a.Asked, Peers: a.Peers,
+		Early: a.Early, Idle: a.Idle, Ran: a.Ran,
+	})
 }
 
 // DeadAfter is how long a host's agent must have been silent before the host can be removed.
