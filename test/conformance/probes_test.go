@@ -87,6 +87,8 @@ func TestLockedGoroutinesHaveTheirOwnThreads(t *testing.T) {
 		probe{name: "thread-self", hole: "outgrew", flags: []string{"--outgrow-after=-50ms"}})
 }
 
+func TestAPackageMayDeclareItsOwnInt32(t *testing.T) { tryProbes(t, probe{name: "own-int32"}) }
+
 // One build takes all these flags, since each build compiles the standard library again.
 func TestBuildsThatChangeEveryPackageAreRecorded(t *testing.T) {
 	t.Parallel()

@@ -27,6 +27,38 @@ var _repriseFuel int32
 func _repriseRefuel()
 `
 
+// A package that declares its own int32 cannot name the type of the fuel, so its ticks are calls.
+const (
+	calledTick             = "_repriseTick();"
+	calledTickDeclarations = `package %s
+
+import _ "unsafe"
+
+//go:linkname _repriseTick runtime.repriseTick
+func _repriseTick()
+`
+)
+
+// declares reports whether a package has a name at its top level.
+func declares(files []*ast.File, name string) (found bool) {
+	for _, f := range files {
+		ast.Inspect(f, func(n ast.Node) bool {
+			switch n := n.(type) {
+			case *ast.FuncDecl:
+				found = found || n.Recv == nil && n.Name.Name == name
+			case *ast.TypeSpec:
+				found = found || n.Name.Name == name
+			case *ast.ValueSpec:
+				found = found || slices.ContainsFunc(n.Names, func(id *ast.Ident) bool { return id.Name == name })
+			default:
+				return true
+			}
+			return false
+		})
+	}
+	return found
+}
+
 // A Package is the Go source that one run of the compiler is given.
 type Package struct {
 	Path     string
@@ -52,6 +84,10 @@ func Ticks(p Package) (changed map[string][]byte, declarations []byte) {
 		}
 	}
 
+	tick, tickDeclarations := tick, tickDeclarations
+	if declares(files, "int32") {
+		tick, tickDeclarations = calledTick, calledTickDeclarations
+	}
 	changed = map[string][]byte{}
 	recursive := branchingRecursion(files, p.Standard)
 	for _, f := range files {

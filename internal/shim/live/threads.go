@@ -118,7 +118,7 @@ func (d *driver) syscallOnAnyThread(x *exchange) {
 	d.syscall(x)
 }
 
-// parentThread is the thread for children, or nil if none can be had.
+// parentThread is the lasting thread for children, or nil if none can be had.
 func (p *privateThreads) parentThread() *privateThread {
 	if t := p.of(forChildren); t != nil {
 		return t

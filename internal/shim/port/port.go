@@ -128,7 +128,7 @@ type Control struct {
 
 	Lent uint64 // not 0 while a child is running in the process's memory
 
-	HeapMapped uint64 // if not 0, the heap is only reserved from this address on
+	HeapMapped abi.Span // outside this, the heap is only reserved; a restore does not set it
 }
 
 // Slice is how long a live process runs before it looks for input, in µs. A request needs about

@@ -12,12 +12,10 @@ type probe struct {
 	failed bool // some memory was not usable
 }
 
-// Mapped returns the abi.Memory at an address, less the part of the heap that is only reserved.
+// Mapped returns a live process's abi.Memory, less the ends of the heap, which are only reserved.
 func Mapped(at uintptr) abi.Memory {
 	memory := *kernel.At[abi.Memory](at)
-	if end := TheControl().HeapMapped; end != 0 {
-		memory[abi.Heap].End = end
-	}
+	memory[abi.Heap] = TheControl().HeapMapped
 	return memory
 }
 

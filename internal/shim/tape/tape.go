@@ -39,8 +39,7 @@ func Answer(c *port.Call) {
 		return
 	}
 	var s port.Shape
-	memory := port.Mapped(d.memory)
-	s.Describe(c, &memory)
+	s.Describe(c, kernel.At[abi.Memory](d.memory))
 	for {
 		r := d.next()
 		if r.Op == abi.OpAsk {

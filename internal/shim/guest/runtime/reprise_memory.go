@@ -59,7 +59,10 @@ func repriseMmap(hint unsafe.Pointer, size uintptr, prot, flags, fd int32, offse
 		heap.End = max(heap.End, at+pages) // the caller has the heap's lock
 	case inHeap && prot != _PROT_NONE:
 		mapped := &port.TheControl().HeapMapped
-		*mapped = max(*mapped, at+pages)
+		if mapped.End == 0 || at < mapped.Start {
+			mapped.Start = at // the runtime begins at a random place in its first arena
+		}
+		mapped.End = max(mapped.End, at+pages)
 	}
 	return p, errno
 }

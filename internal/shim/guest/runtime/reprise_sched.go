@@ -53,6 +53,18 @@ func (g *repriseGauge) preempted(ran int64) {
 // repriseSliceBegan is the time of the last look for input.
 var repriseSliceBegan int64
 
+// repriseTick is a whole tick, for a package that cannot declare repriseFuel.
+//
+//go:linkname repriseTick
+func repriseTick() {
+	if repriseFuel == 0 {
+		return
+	}
+	if repriseFuel--; repriseFuel == 0 {
+		repriseRefuel()
+	}
+}
+
 // repriseRefuel is where a busy goroutine can be preempted, at a place that a replay can find again.
 //
 //go:linkname repriseRefuel

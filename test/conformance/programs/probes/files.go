@@ -89,15 +89,17 @@ func badPointers() {
 	}
 }
 
-// pastTheHeap writes from the far end of the heap's arena, which the runtime has reserved and not mapped.
-// Stock Go begins at a random place in it, so only the call's return is reported.
+// pastTheHeap writes from all over the heap's arena, of which the runtime has mapped only a part.
 func pastTheHeap() {
 	const arena = 64 * megabyte
 	fd := Must(unix.Open("data", unix.O_RDWR|unix.O_CREAT, 0o600))
 	kept = make([]byte, 100)
-	last := uintptr(unsafe.Pointer(&kept[0])) | (arena - 1)
-	_, _, errno := unix.Syscall(unix.SYS_WRITE, uintptr(fd), last, 1)
-	say(errno == 0 || errno == unix.EFAULT)
+	start, refused := uintptr(unsafe.Pointer(&kept[0]))&^(arena-1), false
+	for at := start; at < start+arena; at += megabyte {
+		_, _, errno := unix.Syscall(unix.SYS_WRITE, uintptr(fd), at, 1)
+		refused = refused || errno == unix.EFAULT
+	}
+	say(refused)
 }
 
 // copies has the kernel move bytes from a file to another, to a pipe, and to a connection with itself.

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"example.com/programs/probes/shadow"
 	. "example.com/programs/program"
 )
 
@@ -20,6 +21,7 @@ func init() {
 	probes["impersonate"] = impersonate
 	probes["own-namespace"] = ownNamespace
 	probes["all-threads"] = allThreads
+	probes["own-int32"] = func() { say(shadow.Spin()) }
 	probes["thread-self"] = threadSelf
 	if os.Args[1] == "first-thread" {
 		runtime.LockOSThread() // only in init is the main goroutine sure to be on the first thread
