@@ -134,6 +134,7 @@ func (f *fleet) replaysExactly(w window, services []node) map[string]string {
 	for _, n := range services {
 		live, again := f.read(n.Stdout), f.read(filepath.Join(logs[0], n.Name+".out"))
 		outputs[n.Name] = again
+		during := printedDuring(printedBy(n.Stdout, live, w.To.Add(-blur)), w.span)
 		switch {
 		case !digested[n.Name]:
 			f.Errorf("%s has no digests", n.Name)
@@ -141,15 +142,19 @@ func (f *fleet) replaysExactly(w window, services []node) map[string]string {
 			f.Errorf("%s printed different things in two replays", n.Name)
 		case !strings.Contains(live, again):
 			f.Errorf("%s printed in replay what is no stretch of its live stdout:\n%.1000s", n.Name, again)
-		case !strings.Contains(again, printedDuring(live, w.span)):
-			f.Errorf("%s printed less in replay than it did live during the window", n.Name)
+		case !strings.Contains(again, during):
+			f.Errorf("%s printed less in replay than it did live during %v. Live:\n%s\nIn replay:\n%s", n.Name, w.span, ends(during), ends(again))
 		}
 	}
 	f.Logf("%v replayed: %d lives, %+v", w.To.Sub(w.From), len(first.Processes), checked)
 	return outputs
 }
 
-// printedDuring returns the stretch of a log whose lines were surely printed within a span.
+func ends(text string) string {
+	return text[:min(len(text), 300)] + "\n...\n" + text[max(len(text)-300, 0):]
+}
+
+// printedDuring returns the stretch of a log whose lines were surely made within a span.
 func printedDuring(log string, s span) string {
 	var start, end, offset int
 	for line := range strings.Lines(log) {
