@@ -9,3 +9,4 @@ literals do too. In the standard library only function values count that way; it
 **Test.** `TestTicks` in `internal/instrument/rewrite`; `TestAWaitHoldsUpOnlyItsGoroutineAndReplays` (`recursion`) in `test/conformance`
 **Cost.** Most functions outside the standard library that make two calls now have a tick: a load and a branch, 2 ns when recorded, and some are no longer inlined.
 Measured with `testdata/programs/ticks`, best of four on a busy machine: protobuf 2% slower, flate 7%, sort 8%, JSON and regexp within the noise.
+**Checked.** Recursions through `defer`, a generic function, an iterator and `reflect` were all preempted. The change to `TestTicks` is as strict: the old row is kept for the library, and the new behaviour has rows of its own.

@@ -11,3 +11,4 @@ the thread and one list of descriptors, and puts it back after the exec. A repla
 **Cost.** A large process waits until the child has reached its exec, as the thread does in stock Go. If the program is on a slow file system, all its goroutines wait.
 Measured with 512 MB on a busy machine: a stall of 2.2 ms against 1.8 in stock Go, and in another run 3.8 against 1.4, which misses the promise.
 We take that to be the child waiting for a core, but have not shown it.
+**Checked.** Over 1,000 children of a 48 MB heap, with sessions, groups, credentials, capabilities, `Chroot`, namespaces, `PidFD`, `Pdeathsig`, up to 33 extra files and failing starts, from locked goroutines too. Each window without a hole replayed exactly. Terminals, `Ptrace` and `UseCgroupFD` were not tried.

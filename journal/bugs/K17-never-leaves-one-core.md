@@ -10,3 +10,4 @@ State: partly fixed
 but never for 3 s. Those need a sign that measures how long requests wait, and a hole for each such wait would cost most of the sealed time.
 **Test.** `TestVerdicts` in `internal/shim/strain`, and `TestAFixedPoolOutgrowsItsCore` in `test/conformance`. `TestKnownIssueTwoCallersNeverGetTwoCores` in `internal/shim/strain` shows what is left.
 **Cost.** More holes: a process that fills its core with three callers makes one, and so does one whose traffic has queued for 30 s on a crowded host. Reasoned.
+**Checked.** The starved trigger fired for a process that kept up ([N-outgrows-without-cause](N-outgrows-without-cause.md)), which is now fixed. `TestAMomentWithoutTheCoreDoesNotCount` had lost half its horizon, and now also runs for 600 s with a short queue.

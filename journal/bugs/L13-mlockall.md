@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The driver adds `MCL_ONFAULT`, so each page is locked once it exists. A worker's memory is mapped only when it is first needed.
 **Test.** `TestLockingMemoryDoesNotFillTheShimsReserves` in `test/conformance`
 **Cost.** No page is ever swapped out, but the first touch of one still faults. Measured: 2 MB resident after the call.
+**Checked.** By reading, and by the case that first showed it. Nothing was found.

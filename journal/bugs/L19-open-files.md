@@ -8,3 +8,4 @@ State: fixed
 **Test.** `TestManyFilesAreDescribedWhileTheProcessRuns` in `test/conformance`
 **Cost.** The size of a high-numbered file that the process is not using is from shortly before the checkpoint. The stop still copies 52 bytes for each file.
 Measured once on a busy machine, with 15,000 files: the median of each epoch's worst delay fell from 21 ms to 4.4, where stock Go had 5.0.
+**Checked.** 3,000 files that were written, closed and made again across ten checkpoints replayed exactly. The stop was not timed.

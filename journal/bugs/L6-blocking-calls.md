@@ -8,3 +8,4 @@ State: fixed
 pinned, and its hole lasts until it returns. There may be 10,240 jobs, more than the 10,000 threads at which stock Go dies. A place is used again once its thread has ended.
 **Test.** `TestAWaitHoldsUpOnlyItsGoroutineAndReplays` (`linger`, `locks`, `users`) and `TestAnUnmodelledWaitHoldsUpOnlyItsGoroutine` in `test/conformance`
 **Cost.** A system call needs about 400 bytes more of its goroutine's stack, and closing a socket one `getsockopt`. Reasoned.
+**Checked.** By the mixed load of [L5](L5-slow-file.md), with hundreds of changes of group among waiting calls. Nothing more was found.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** It first looks at the counts of goroutines that wait for a descriptor, a job or a signal, and walks only when all are zero.
 **Test.** `TestBlockedGoroutinesDoNotSlowAWait` in `test/conformance`
 **Cost.** None.
+**Checked.** The counts gave no false deadlock for waits on a signal, a FIFO or a closed listener, and missed no true one.

@@ -10,3 +10,4 @@ and `reprise status` says why. A copy is given up if the process meanwhile grows
 A service with a tight limit gets no checkpoints. All three would be cured by having the agent allocate these files' pages, so that they are charged to it. The test shows the process made-up cgroup files; no real limit was tried.
 **Test.** `TestNoImageIsWrittenBeyondTheCgroupsLimit` in `test/conformance`; `TestKnownIssueAnImageStaysChargedToItsService` there shows what is left
 **Cost.** A service whose limit is under three times its size takes no checkpoints, so its inputs are kept and its run-up grows. Two to four small reads for each level of cgroup at each checkpoint. Reasoned.
+**Checked.** By reading only, against the files of both versions of cgroups. Still no real limit was tried.

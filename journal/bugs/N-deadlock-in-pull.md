@@ -7,3 +7,4 @@ State: fixed
 **Fix.** It does now.
 **Test.** `TestADeadlockInACoroutineIsFatal` in `test/conformance`
 **Cost.** None.
+**Checked.** Nested and idle coroutines die as in stock Go, and one that waits for a signal or a FIFO does not. All replay.

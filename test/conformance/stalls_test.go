@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/shim/abi"
 )
 
 var stalls = collect("stalls")
@@ -49,7 +51,7 @@ func (r *recording) replaysOutput(name string) {
 
 func TestAWaitHoldsUpOnlyItsGoroutineAndReplays(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"accept", "read", "linger", "locks", "users", "recursion"} {
+	for _, name := range []string{"accept", "read", "pipe", "linger", "locks", "users", "recursion"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			bothWays(t, name, 0, nil).replaysOutput(name)
@@ -121,6 +123,23 @@ func TestChildrenStartedDuringASlowCallLeaveNoThreads(t *testing.T) {
 	t.Parallel()
 	bothWays(t, "meanwhile", 0, func(s *stage) func() {
 		s.env = append(s.env, "GOMAXPROCS=2")
+		return func() {}
+	}).finish()
+}
+
+func TestTheFirstThreadKeepsItsIDAndSignalsDuringASlowCall(t *testing.T) {
+	t.Parallel()
+	bothWays(t, "first", 0, nil).finish()
+}
+
+func TestPdeathsigThatIsSetDuringASlowCallLasts(t *testing.T) {
+	t.Parallel()
+	bothWays(t, "orphan", 0, func(s *stage) func() {
+		for _, variable := range s.env {
+			if strings.HasPrefix(variable, abi.EnvHost+"=") {
+				s.env = append(s.env, "FOR_CHILD="+variable) // a child is not recorded unless it is told to be
+			}
+		}
 		return func() {}
 	}).finish()
 }

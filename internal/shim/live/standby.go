@@ -159,10 +159,27 @@ func (d *driver) handBack() {
 	s.missed = 0
 	if !d.outgrown {
 		s.countCPU()
+		d.poller.collectSignals() // each thread sees only those that were sent to it, or to the process
 		s.relay.HandBack(s.afterwards())
+		d.poller.collectSignals()
 		s.away = false
 	}
 }
+
+// threadCall answers gettid or tgkill, in which a standby stands for the first thread.
+func (d *driver) threadCall(x *exchange) {
+	if st := &d.stage; d.standby.away && x.seat == 0 {
+		switch first := uintptr(kernel.Call3(kernel.SysGetpid, 0, 0, 0)); {
+		case x.call.Op == sysGettid && x.call.Lock == port.LockedToFirst:
+			st.Nr = kernel.SysGetpid
+		case st.Nr == kernel.SysTgkill && st.Args[1] == first && !d.outgrown:
+			st.Args[1] = uintptr(kernel.Call3(sysGettid, 0, 0, 0))
+		}
+	}
+	d.run(x)
+}
+
+const sysGettid = 186
 
 // goCPU is the CPU time of the threads that have run Go in turn, in µs. Each has its own clock.
 func (s *standby) goCPU() int64 {

@@ -106,7 +106,9 @@ func (d *driver) syscall(x *exchange) {
 		d.run(x)
 	case kernel.SysTkill, kernel.SysTgkill:
 		d.threads.redirectSignal(&d.stage)
-		d.run(x)
+		d.threadCall(x)
+	case sysGettid:
+		d.threadCall(x)
 	case kernel.SysSocket:
 		d.newSocket(x)
 	case kernel.SysEpollCtl:
@@ -266,8 +268,8 @@ func (d *driver) mayWait(x *exchange) bool {
 	switch d.mannerOf(x.record.FD) {
 	case cached:
 		return x.shape.Room > long
-	case nonblocking:
-		return false
+	case nonblocking: // the mode may since have been changed through another descriptor, or by another process
+		return kernel.Call3(kernel.SysFcntl, uintptr(x.record.FD), kernel.FGetFlags, 0)&kernel.ONonblock == 0
 	}
 	return true
 }

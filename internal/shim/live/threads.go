@@ -21,8 +21,8 @@ type privateThreads struct {
 
 const maxPrivateThreads = 10_000 // as many as Go allows itself
 
-// These owners are no goroutines. A standby thread ends, which would send Pdeathsig to its children,
-// so while one runs Go they are started on a private thread that lasts.
+// These owners are no goroutines. A standby thread ends, which would send Pdeathsig to its children
+// and cancel its own. So while one runs Go, those calls are made on a private thread that lasts.
 const (
 	forChildren        = 1 + iota
 	forEarlierChildren // it has missed a change of identity
@@ -54,7 +54,7 @@ func needsThread(x *exchange) bool {
 		101, 135, 250, kernel.SysUnshare, kernel.SysSetns, 317, 446, // ptrace, personality, keyctl, seccomp, Landlock
 		kernel.SysClone, kernel.SysClone3:
 		return true
-	case 186: // gettid
+	case sysGettid:
 		return c.Lock != port.LockedToFirst
 	case kernel.SysPrctl:
 		// Keepcaps, seccomp, a bound, securebits, timer slack, no_new_privs, ambient capabilities.
@@ -74,16 +74,9 @@ func opens(x *exchange, prefix string) bool {
 // syscallOnItsThread answers a system call on the thread, or the threads, that it belongs on.
 func (d *driver) syscallOnItsThread(x *exchange) {
 	p, c := &d.threads, x.call
-	clones := c.Op == kernel.SysClone || c.Op == kernel.SysClone3
 	switch c.Lock {
 	case port.Unlocked:
-		if !clones || !d.standby.away {
-			d.syscallOnAnyThread(x)
-		} else if t := p.parentThread(); t != nil {
-			d.syscallOn(t, x)
-		} else {
-			x.record.Result = -kernel.EAGAIN
-		}
+		d.syscallOnAnyThread(x)
 		return
 	case port.AllThreads:
 		d.syscall(x)
@@ -101,13 +94,24 @@ func (d *driver) syscallOnItsThread(x *exchange) {
 		d.syscallOnAnyThread(x)
 		return
 	}
-	t.parent = t.parent || clones
+	t.parent = t.parent || clones(c)
 	d.syscallOn(t, x)
 }
+
+func clones(c *port.Call) bool { return c.Op == kernel.SysClone || c.Op == kernel.SysClone3 }
 
 // syscallOnAnyThread answers a call that needs no thread of its own. Go's threads end when the process
 // gives back its cores, and their files in /proc then cannot be read, so a lasting thread opens those.
 func (d *driver) syscallOnAnyThread(x *exchange) {
+	const setPdeathsig = 1
+	if c := x.call; d.standby.away && (clones(c) || c.Op == kernel.SysPrctl && c.Args[0] == setPdeathsig) {
+		if t := d.threads.parentThread(); t != nil {
+			d.syscallOn(t, x)
+		} else {
+			x.record.Result = -kernel.EAGAIN
+		}
+		return
+	}
 	if d.outgrown && x.call.Flags&abi.Collect == 0 && opens(x, "/proc/thread-self") {
 		if t := d.threads.parentThread(); t != nil {
 			x.sharesSeat = true

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"os/signal"
 	"runtime"
 	"strings"
 	"sync"
@@ -70,6 +71,18 @@ func blockingRead() {
 	makeBlocking(conn.(*net.TCPConn))
 	time.AfterFunc(10*time.Millisecond, func() { Must(syscall.Write(client, []byte("done\n"))) })
 	Must(io.CopyN(os.Stdout, conn, 5))
+}
+
+// blockingPipe changes a pipe's mode through another descriptor, as a child that shares it could.
+func blockingPipe() {
+	var ends [2]int
+	Check(syscall.Pipe2(ends[:], syscall.O_NONBLOCK))
+	_, err := syscall.Read(ends[0], make([]byte, 1)) // so the shim has seen it not block
+	Assert(err == syscall.EAGAIN, "%v", err)
+	Check(syscall.SetNonblock(Must(syscall.Dup(ends[0])), false))
+	time.AfterFunc(10*time.Millisecond, func() { Must(syscall.Write(ends[1], []byte{0})) })
+	Must(syscall.Read(ends[0], make([]byte, 1)))
+	fmt.Println("done")
 }
 
 // leased makes a file whose next open waits until it is released, as though its server were slow.
@@ -247,23 +260,79 @@ func childrenWithPdeathsig() {
 	fmt.Println("done")
 }
 
+// duringASlowOpen runs f while another goroutine's open waits.
+func duringASlowOpen(name string, f func()) {
+	awaitOpen, release := leased(name)
+	var reader sync.WaitGroup
+	reader.Go(func() { Must(os.ReadFile(name)) })
+	awaitOpen()
+	f()
+	release()
+	reader.Wait()
+}
+
+func init() {
+	if name := os.Args[len(os.Args)-1]; name == "first" || name == "orphan" {
+		runtime.LockOSThread()
+	}
+}
+
+// firstThreadDuringASlowOpen has the goroutine that is locked to the first thread name it and signal it.
+func firstThreadDuringASlowOpen() {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGUSR1)
+	duringASlowOpen("file", func() {
+		Assert(syscall.Gettid() == os.Getpid(), "main is on thread %d of process %d", syscall.Gettid(), os.Getpid())
+		Check(syscall.Tgkill(os.Getpid(), os.Getpid(), syscall.SIGUSR1))
+		<-signals
+	})
+	// This signal comes from elsewhere, and may have to wait for the thread.
+	duringASlowOpen("another", func() { Check(exec.Command(os.Args[0], "tgkill").Run()) })
+	<-signals
+	fmt.Println("done")
+}
+
+func signalParentsFirstThread() { Check(syscall.Tgkill(os.Getppid(), os.Getppid(), syscall.SIGUSR1)) }
+
+// pdeathsigDuringASlowOpen asks to hear of its parent's end, and waits for that.
+func pdeathsigDuringASlowOpen() {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGUSR1)
+	duringASlowOpen("file", func() { Check(unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(syscall.SIGUSR1), 0, 0, 0)) })
+	fmt.Println("ready")
+	select {
+	case <-signals:
+	case <-time.After(time.Minute):
+		Assert(false, "no signal told of the parent's end")
+	}
+}
+
+// orphanAChild starts that program from a thread which ends once it is ready.
+func orphanAChild() {
+	child, ready := exec.Command(os.Args[0], "pdeathsig"), make(chan struct{})
+	child.Stderr, child.Env = os.Stderr, append(os.Environ(), os.Getenv("FOR_CHILD"))
+	output := Must(child.StdoutPipe())
+	go func() {
+		runtime.LockOSThread()
+		Check(child.Start())
+		Must(output.Read(make([]byte, 16)))
+		close(ready)
+	}()
+	<-ready
+	Check(child.Wait())
+	fmt.Println("done")
+}
+
 // childrenDuringSlowOpens starts each child while an open waits. They must live on, and cost no thread each.
 func childrenDuringSlowOpens() {
 	const rounds = 60
 	var children []*exec.Cmd
 	var inputs []io.Closer
 	for i := range rounds {
-		name := fmt.Sprint("file", i)
-		awaitOpen, release := leased(name)
-		var reader sync.WaitGroup
-		reader.Go(func() { Must(os.ReadFile(name)) })
-		awaitOpen()
 		child := exec.Command("cat")
 		child.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		children, inputs = append(children, child), append(inputs, Must(child.StdinPipe()))
-		Check(child.Start())
-		release()
-		reader.Wait()
+		duringASlowOpen(fmt.Sprint("file", i), func() { Check(child.Start()) })
 	}
 	threads := len(Must(os.ReadDir("/proc/self/task")))
 	Assert(threads < rounds/2, "%d threads after %d children", threads, rounds)

@@ -21,6 +21,11 @@ var programs = map[string]func(){
 	"recursion": indirectRecursion,
 	"pull":      deadlockInPull,
 	"children":  childrenWithPdeathsig,
+	"tgkill":    signalParentsFirstThread,
+	"pipe":      blockingPipe,
+	"first":     firstThreadDuringASlowOpen,
+	"orphan":    orphanAChild,
+	"pdeathsig": pdeathsigDuringASlowOpen,
 	"handover":  queueAcrossASlowOpen,
 	"meanwhile": childrenDuringSlowOpens,
 
