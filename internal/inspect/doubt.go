@@ -52,7 +52,7 @@ func (in *Inspector) latestCauses(from, through, uncertainty int64) (map[causal.
 			leaves[index[step.Process]] = append(leaves[index[step.Process]], step.Stamp)
 		}
 		// The write that an unlinked read came from is not counted as a way out.
-		step.returns = step.returns && r.Flags&abi.Unlinked == 0 && r.Time >= in.From && r.Time <= min(through, in.To-uncertainty)
+		step.returns = step.returns && !unlinked(r) && r.Time >= in.From && r.Time <= min(through, in.To-uncertainty)
 		if step.hears || step.returns {
 			steps = append(steps, step)
 		}

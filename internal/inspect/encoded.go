@@ -34,7 +34,7 @@ func (u *Unsearched) List() (list []string) {
 		list = append(list, fmt.Sprintf("reads and writes (%d) that look like TLS, on connections that are neither net/http's nor gRPC's", n))
 	}
 	if events := u.strays.list(); events != "" {
-		list = append(list, "what net/http or gRPC did not pass on in a message, such as a refused request or an unread body; the text is in the bytes of "+events)
+		list = append(list, "what is in no message, such as a refused request, an unread body or a blocking read; the text is in the bytes of "+events)
 	}
 	return list
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
@@ -103,6 +104,16 @@ func TestADecompressionBombIsCutShortAndNamed(t *testing.T) {
 	f.deliver(abi.Zstd, compress(abi.Zstd, strings.Repeat("x", 32<<20)))
 	if named := f.named(); named != 1 || f.said.Len() > 4<<20 {
 		t.Errorf("%d bytes decoded, and %d bodies named", f.said.Len(), named)
+	}
+}
+
+func TestTextInABlockingReadIsNamed(t *testing.T) {
+	s := newScript(t)
+	read := s.add(abi.Record{Kind: abi.Syscall, Op: syscall.SYS_RECVFROM, Flags: abi.Collect, FD: 5, Result: 4, Data: []byte("\x04\x00\x00\x00item")}, "")
+	q := Search{Text: "item", Unsearched: new(Unsearched)}
+	s.search(t, s.b.Window(), q)
+	if got := q.Unsearched.strays.list(); got != s.Event(read).String() {
+		t.Errorf("named %q", got)
 	}
 }
 

@@ -104,7 +104,7 @@ const traceIDLength = 32
 func (f *finder) observe(s *window.Segment, r *abi.Record, said []byte) error {
 	const often = 32 // a process that says nothing must be seen to get on
 	search := f.searches[s]
-	if carries(r) && f.q.Unsearched != nil && f.chooses(r) && bytes.Contains(said, f.text) {
+	if f.q.Unsearched != nil && f.chooses(r) && bytes.Contains(strayBytes(r, said), f.text) {
 		f.q.Unsearched.strays.carried(s, r)
 	}
 	err := search.observe(r, said, speaks(r))

@@ -8,6 +8,7 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
@@ -90,7 +91,7 @@ func (l *logs) steps(at place) []causal.Step {
 			leaves, returns := format.Outside(r)
 			leaves = leaves || r.Kind == abi.Exit // it resets the process's connections, and no tag goes with that
 			returns = returns || hears && !l.in.holds(step.From) || r.Seq == at.segment.First && followsAGap(at.segment)
-			for kind, is := range [...]bool{causal.Hear: hears, causal.Leave: leaves, causal.Return: returns, causal.Unlinked: r.Flags&abi.Unlinked != 0} {
+			for kind, is := range [...]bool{causal.Hear: hears, causal.Leave: leaves, causal.Return: returns, causal.Unlinked: unlinked(r)} {
 				if step.Kind = causal.StepKind(kind); is {
 					steps = append(steps, step)
 				}
@@ -100,6 +101,19 @@ func (l *logs) steps(at place) []causal.Step {
 		return steps
 	}))
 	return decode.(func() []causal.Step)()
+}
+
+// unlinked reports whether a read may have come from a tagged write that it does not name.
+func unlinked(r *abi.Record) bool { return r.Flags&abi.Unlinked != 0 || isBlockingRead(r) }
+
+// isBlockingRead reports whether an event completes a read that a worker thread waited for. The log does not say
+// whether that was of a socket. If so, it took no tag, and its writer may not yet have known that.
+func isBlockingRead(r *abi.Record) bool {
+	switch r.Op {
+	case syscall.SYS_READ, syscall.SYS_READV, syscall.SYS_RECVFROM, syscall.SYS_RECVMSG:
+		return r.Kind == abi.Syscall && r.Flags&abi.Collect != 0 && r.Result > 0
+	}
+	return false
 }
 
 func followsAGap(s *window.Segment) bool { return s.First > 0 && s.Process.Segment(s.First-1) == nil }

@@ -27,7 +27,7 @@ type strayKey struct {
 }
 
 func strayKeyOf(s *window.Segment, r *abi.Record) strayKey {
-	return strayKey{s.Process.ID, r.FD, r.Conn, r.Kind == abi.Read || r.Kind == abi.Deliver}
+	return strayKey{s.Process.ID, r.FD, r.Conn, r.Kind != abi.Write && r.Kind != abi.Send && r.Kind != abi.Output}
 }
 
 // names returns the two keys by which a message can be matched. It has no descriptor if its socket has closed,
@@ -38,9 +38,15 @@ func (k strayKey) names() (byDescriptor, byConnection strayKey) {
 	return byDescriptor, byConnection
 }
 
-// carries reports whether an event is a read or a write beneath RPC messages.
-func carries(r *abi.Record) bool {
-	return (r.Kind == abi.Read || r.Kind == abi.Write) && r.Flags&abi.Carrier != 0
+// strayBytes returns the bytes of a read or a write that is beneath RPC messages, or of a blocking read.
+func strayBytes(r *abi.Record, said []byte) []byte {
+	switch {
+	case (r.Kind == abi.Read || r.Kind == abi.Write) && r.Flags&abi.Carrier != 0:
+		return said
+	case isBlockingRead(r):
+		return r.Data
+	}
+	return nil
 }
 
 func (s *strays) carried(segment *window.Segment, r *abi.Record) {

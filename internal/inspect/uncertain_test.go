@@ -87,6 +87,19 @@ func TestOrderIsCertainWhereNoCauseCanBeListedLater(t *testing.T) {
 	}
 }
 
+func TestAWriteIsNotConcurrentWithItsBlockingRead(t *testing.T) {
+	b := windowtest.New(t)
+	writer, reader := b.Start("writer", 1), b.Start("reader", 1)
+	b.Now += 1e6
+	cause := writer.Add(abi.Record{Kind: abi.Timer})
+	writer.Write(reader, "x")
+	effect := reader.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_READ, Flags: abi.Collect, Result: 1})
+	reader.Add(abi.Record{Kind: abi.Timer, Time: b.Now + 5e6})
+	if got := why(t, b.Window(), writer, cause, reader, effect); got != "unknown" {
+		t.Errorf("got %s", got)
+	}
+}
+
 func TestEffectsWithNoMessageAreNotConcurrent(t *testing.T) {
 	call := func(op abi.Op, errno unix.Errno) abi.Record {
 		return abi.Record{Kind: abi.Syscall, Op: op, Result: -int64(errno)}
