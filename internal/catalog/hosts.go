@@ -44,10 +44,16 @@ func (p *publisher) unended(host string) []roster.Incarnation {
 	return slices.DeleteFunc(slices.Clone(p.manifest.Roster.IncarnationsOf(host)), func(in roster.Incarnation) bool { return in.Until != 0 })
 }
 
-// leaving reports whether the last thing that a host said was a farewell.
+// leaving reports whether the last thing that a host said was a farewell, and it has not left on that
+// one already.
 func (p *publisher) leaving(host string) bool {
 	own := p.unended(host)
-	return len(own) == 1 && p.farewells[roster.Key(host, own[0].ID)] >= max(1, p.manifest.Stored[host])
+	if len(own) != 1 {
+		return false
+	}
+	farewell := p.farewells[roster.Key(host, own[0].ID)]
+	used := func(r roster.Removal) bool { return r.Host == host && r.Left && r.After >= farewell }
+	return farewell >= max(1, p.manifest.Stored[host]) && !slices.ContainsFunc(p.manifest.Roster.Removals, used)
 }
 
 // silentFor reports whether this recorder has heard nothing from a host or an incarnation for some time.
@@ -70,7 +76,7 @@ func (p *publisher) removeHosts(ctx context.Context, now int64) error {
 			continue
 		}
 		switch last := p.manifest.Heard(m); {
-		case m.Until == 0 && p.leaving(m.Host) && p.silentFor(leaveAfter, m.Host, last, now):
+		case p.leaving(m.Host) && p.silentFor(leaveAfter, m.Host, last, now):
 			p.log.Info("a host has left", "host", m.Host)
 			decided = decided.Remove(m.Host, last, true)
 		case m.Until != 0 && p.expired(m.Host, last, now):
@@ -96,7 +102,7 @@ func (p *publisher) endTwin(r roster.Roster, host string, now int64) roster.Rost
 	for _, in := range twins {
 		key := roster.Key(host, in.ID)
 		switch last := max(in.Since, p.manifest.Chains[key]); {
-		case p.farewells[key] >= last && p.silentFor(leaveAfter, key, last, now):
+		case p.farewells[key] >= max(last, in.Back) && p.silentFor(leaveAfter, key, last, now):
 			in.Until = last
 		case in.Fenced != 0 && p.expired(key, last, now):
 			in.Until = now

@@ -98,3 +98,30 @@ func TestAnOldOutageIsJudgedWithoutAllThatCameAfter(t *testing.T) {
 		t.Errorf("it kept %d summaries of %d, and found %+v", len(c.parsed), len(items), span)
 	}
 }
+
+func TestAFarewellCountsOnceEvenIfTheHostWasFenced(t *testing.T) {
+	f := recordertest.Start(t, "us")
+	us := f.Dial(config.RoleRecorder).Cluster("us")
+	long := time.Now().Add(-10 * time.Minute)
+	p := &publisher{
+		cluster: us, settings: config.DefaultRecording(), log: slog.New(slog.DiscardHandler), steady: long,
+		heard: map[string]time.Time{}, farewells: map[string]int64{}, promised: map[string]int64{},
+		manifest: seal.Manifest{Cluster: "us"}.Merge(seal.Manifest{}),
+	}
+	began, r := long.UnixMicro(), roster.Roster{}
+	for _, host := range []string{"fenced", "returned"} {
+		r = r.Admit(roster.Applicant{Host: host, Incarnation: 1}, began)
+		p.manifest.Stored[host] = began + 2*minute
+		p.noteIncarnation(&format.Summary{Host: host, Incarnation: 1, Time: began + 2*minute, Farewell: true})
+	}
+	// One was cut off before its farewell. The other left, began a service, and died just after joining again.
+	r = r.Fence("fenced", began+minute).Remove("returned", began+2*minute, true)
+	p.manifest.Roster = r.Admit(roster.Applicant{Host: "returned", Incarnation: 1, Asked: began + 3*minute}, began+3*minute)
+	must.Eventually(t, "removing", func() error { return p.removeHosts(t.Context(), began+10*minute) })
+	must.Eventually(t, "the roster", func() (err error) { p.manifest.Roster, err = us.Amend(t.Context(), p.manifest.Roster); return err })
+	for host, want := range map[string]bool{"fenced": true, "returned": false} {
+		if member, _ := p.manifest.Roster.Latest(host); p.manifest.Removal(member).Left != want {
+			t.Errorf("host %s has the removal %+v", host, p.manifest.Removal(member))
+		}
+	}
+}

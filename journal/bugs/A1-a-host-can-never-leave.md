@@ -14,4 +14,4 @@ State: partly fixed
 
 **Cost.** Sealing pauses for 15 s when a host leaves. A client's certificate may now remove a silent host. The roster keeps every host that has left, so it grows with turnover (reasoned).
 
-**Checked.** `up` and `down` with the same, fewer and more hosts kept every seal, and replayed. A service that began 3 s before its stopped agent was back was sealed whole. One that began after its host had left was left out, as above. Two more bugs are fixed: [a clean return](N-clean-return-costs-sealed-time.md) and [late logs](N-late-logs-leave-seals-standing.md).
+**Checked.** `up` and `down` with the same, fewer and more hosts kept every seal, and replayed. A service that began 3 s before its stopped agent was back was sealed whole. One that began after its host had left was left out, as above. Three more bugs are fixed: [a clean return](N-clean-return-costs-sealed-time.md), [late logs](N-late-logs-leave-seals-standing.md) and [farewells](N-farewell-counted-twice-or-never.md). An agent that is stopped just as it resumes from a long pause says no farewell, since its clock is unconfirmed; its host is fenced, and removed after `remove_after`.
