@@ -18,6 +18,12 @@ func TestAHangUpOrdersItsEffects(t *testing.T) {
 	r.start("server", sockets.shimmed.path(t), "hangups", "server")
 	r.start("client", r.secondAhead(), "hangups", "client")
 	r.wait(0)
+	r.ordersTheTwoLines()
+}
+
+// ordersTheTwoLines requires that what the client printed is a possible cause of what the server did.
+func (r *recording) ordersTheTwoLines() {
+	t := r.t
 	time.Sleep(1100 * time.Millisecond) // a window ends at the present, and the last events are stamped ahead of that
 	w := r.finish()
 	times, ids := map[string]int64{}, map[string]string{}

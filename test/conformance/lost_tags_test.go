@@ -180,13 +180,17 @@ func TestALaterTagOrdersAReadWhoseOwnIsLost(t *testing.T) {
 // The kernel refused or cut short write 1, and its correction was lost, as was the tag of the write after it.
 func TestAnUncorrectedTagNamesNoRead(t *testing.T) {
 	t.Parallel()
-	for name, meant := range map[string]string{"refused": "other", "cut short": "hello, and more\n"} {
+	for name, meant := range map[string]string{"refused": "other", "cut short": "hello, and more\n", "cut short with room": "hello, and more\n"} {
 		t.Run(name, func(t *testing.T) {
 			r, server := lineServer(t)
 			r.pause("server")
 			h := r.dialByHand(server, 0, 1)
-			h.tell(tag.Write, tag.Unsure, h.tagOf(1, 0, meant))
-			if name == "cut short" {
+			flags := tag.Unsure
+			if name == "cut short with room" {
+				flags = 0
+			}
+			h.tell(tag.Write, flags, h.tagOf(1, 0, meant))
+			if name != "refused" {
 				overflow(t, h.channel)
 			}
 			h.send("hello\n")

@@ -209,7 +209,7 @@ func (d *driver) takeShort(b []byte, source *address) waste {
 	case ok:
 		f.known = true // its handle came from our Hello
 		d.noteLead(write.Time)
-		f.add(&arrival{Tag: write, short: true})
+		f.add(&arrival{Tag: write, short: true, drops: d.channel.losses.drops})
 		return useful
 	case d.sockets.all[f.socket].tagged:
 		d.tell(&d.sockets.all[f.socket], &tag.Message{Kind: tag.Open, Flags: tag.Resync})

@@ -97,8 +97,13 @@ func (d *driver) followWrites(s *socket, end uint64) {
 
 // mayBeUncorrected reports whether a write may have been refused or cut short without our hearing of it,
 // so that the bytes at its place are another's. head is the start of those bytes, or nil.
-func (d *driver) mayBeUncorrected(a *arrival, head []byte) bool {
-	return a.unsure && (a.drops != d.channel.losses.drops || uint64(len(head)) >= min(a.Size, tag.SumSize) && !a.matches(head))
+func (d *driver) mayBeUncorrected(s *socket, a *arrival, head []byte) bool {
+	overflowed := a.drops != d.channel.losses.drops
+	if !a.unsure {
+		// Even a write that had room can be cut short, so the last tag before an overflow is in doubt.
+		return overflowed && (a.next == 0 || theFlows().arrivals[a.next].drops != a.drops)
+	}
+	return overflowed || s.distant || uint64(len(head)) >= min(a.Size, tag.SumSize) && !a.matches(head)
 }
 
 // doubted reports whether a datagram may belong to another tag than the one that match has found for it,

@@ -42,6 +42,7 @@ type socket struct {
 	distant        bool  // the peer may be on another machine, so a tag may come after its bytes
 	verified       bool  // the bytes of some write have matched its Sum
 	unlinked       bool  // the last read had no tag
+	misjudged      bool  // the kernel has cut short a write that had room, as TCP_NOTSENT_LOWAT makes it do
 	awaitedEnd     bool  // it has waited once for the tag of its end
 	resending      bool  // it is among the driver's resends
 	unacked        queue // the tags that may have to be sent again

@@ -81,7 +81,7 @@ func (d *driver) findWrite(s *socket) (*arrival, uintptr) {
 		d.askForTag(s)
 		a, limit = s.nextWrite()
 	}
-	for deadline := d.tagDeadline(); a == nil && s.awaitsTags() && s.queued() > 0 && d.awaitTags(deadline); {
+	for deadline := d.tagDeadline(); (a == nil || a.unsure) && s.awaitsTags() && s.queued() > 0 && d.awaitTags(deadline); {
 		a, limit = s.nextWrite()
 	}
 	return a, limit
@@ -129,8 +129,10 @@ func (d *driver) readStream(x *exchange, s *socket) {
 // readTagged takes bytes of one write at most, so that each Read has one Write.
 func (d *driver) readTagged(x *exchange, s *socket) {
 	st, r := &d.stage, &x.record
-	// The bytes must be seen to be there before their tag is looked for.
-	if !s.readable() || d.heldStream(s) {
+	// The bytes must be counted before their tag is looked for. That tag may yet be corrected, and
+	// bytes that come later would then be another write's.
+	seen := uintptr(s.queued())
+	if seen == 0 && !s.readable() || d.heldStream(s) {
 		r.Result = -kernel.EAGAIN
 		return
 	}
@@ -147,18 +149,26 @@ func (d *driver) readTagged(x *exchange, s *socket) {
 		head = head[:max(n, 0)]
 	}
 	// An edge-triggered loop of the service's own may take a short read to mean that the socket is empty.
-	if room := x.shape.Room; s.polled {
+	switch room := x.shape.Room; {
+	case s.polled:
 		st.SetPayload(&x.shape, st.Payload[:room])
-	} else {
+	case seen == 0:
 		st.SetPayload(&x.shape, st.Payload[:min(room, limit)])
+	default:
+		st.SetPayload(&x.shape, st.Payload[:min(room, limit, seen)])
 	}
 	if d.took(x, st, st.Run()); r.Result <= 0 {
 		return
 	}
+	if uintptr(r.Result) > seen {
+		d.receiveTags()
+		a, limit = s.nextWrite()
+		begins = a != nil && a.Offset == s.received
+	}
 	if begins && head == nil {
 		head = x.payload.bytes()
 	}
-	if a == nil || uintptr(r.Result) > limit || d.mayBeUncorrected(a, head) {
+	if a == nil || uintptr(r.Result) > limit || d.mayBeUncorrected(s, a, head) {
 		a, begins = nil, false
 		d.followWrites(s, s.received+uint64(r.Result))
 	}
@@ -233,7 +243,7 @@ func (d *driver) writeStream(x *exchange, s *socket) {
 	}
 	room := s.room()
 	control := x.call.Op == kernel.SysSendmsg && d.stage.Msg.ControlLen > 0
-	sure := s.connected && !s.hungUp && !control
+	sure := s.connected && !s.hungUp && !control && !s.misjudged
 	if size > 0 && (s.tagged || d.mayBeGreeted(s)) {
 		// A write that may not fit is made shorter, so that few need a correction. Package net goes on with the rest.
 		const leastCut = 16 << 10
@@ -293,6 +303,7 @@ func (d *driver) writeTagged(x *exchange, s *socket, size uintptr, sure bool) {
 	result := st.Run()
 	d.settle(x, result)
 	if !sure || result != int64(size) {
+		s.misjudged = s.misjudged || sure
 		t.Size = uint64(max(result, 0))
 		t.Sum = sumOf(s.sent, b[:t.Size])
 		d.tellWrite(s, &t, 0)
