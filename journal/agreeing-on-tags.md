@@ -52,5 +52,5 @@ On one machine a tag is lost when the reader's queue overflows. The reader then 
   the writer's clock orders such a read after its write. A rerun takes those bytes to be the next in the stream. It cannot place them if no tag came between the last checkpoint and the change:
   it may then stop with an error, or, if the two ends' checkpoints are far apart, repeat them.
 - A listener with `SO_REUSEPORT` is not listed, since its port may be shared with anything. Address translation makes the two ends name a connection differently. Both count as outside.
-- A process that is killed announces nothing, so only the clocks order what its peers then see.
-- Someone who can capture tags, and connect from the same address and port to the server's *next* life, can replay them. They apply only to writes that begin with the same 512 bytes.
+- A process that is killed announces nothing, so only an estimate of its clock orders what its peers then see.
+- Someone who can capture tags, and connect from the same address and port to the server's *next* life, can replay those of the 5 s before it began. They apply only to writes that begin with the same 512 bytes.

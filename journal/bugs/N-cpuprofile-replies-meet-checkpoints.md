@@ -4,6 +4,7 @@ State: fixed
 
 **How it showed.** On a busy machine: "client kept every payload, though its peer was recorded".
 **Cause.** The client reads three replies, a second apart, and an epoch is half a second. So all three fall at one point of their epochs, and if a checkpoint is being written there, all are rightly kept. In 40 runs each of 0.1 and of the new code, every reply had its tag, and only those in an epoch's first 65 ms were kept.
-**Fix.** The client pauses for 150 ms between profiles, so its replies fall at different points. The test's checks are unchanged.
+**Fix.** The client also makes small requests all through the run, and the test now demands that every read of this program has its tag.
 **Test.** `TestExact/cpuprofile` in `test/conformance`
 **Cost.** None.
+**Checked.** The test itself was wrong: it demanded an unkept payload of three replies, each of which the rule on keeping payloads allows to be kept. The first change, a pause of 150 ms, was not as strict: profiles no longer followed each other at once, a busy machine made only two, and both could still meet checkpoints. It is undone; the profiles are as they were, and load and a check are added.

@@ -7,3 +7,4 @@ State: open
 **Tried.** A short form for loopback, where messages are in order and the source port cannot be forged. Next: send only the low bits of the offset, number and time between machines, and let the MAC cover the rest, which would take about 16.
 **Test.** `TestKnownIssueTagsBetweenMachinesAreLarge` in `test/fleet`; `TestTagsOverLoopbackAreShort` in `test/conformance`
 **Cost.** None.
+**Checked.** No small change brings loopback fleets under 16: a lasting connection is there already, and the excess is the greetings of new connections and the long tags of datagrams, which need a new format.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** No TCP port speaks tags. The driver stops reading its UDP socket after 64 forged messages or 1,024 replayed ones, and goes back to the service. A flood of that port can still make a process lose tags.
 **Test.** `TestAFloodOfFalseTagsHoldsNobodyUp` and `TestSocketsAnswerAsInStockGo/listeners` in `test/conformance`
 **Cost.** See [K7](K7-exit-drops-written-bytes.md), which has the costs of sending tags out of band.
+**Checked.** A stopped server had its channel filled with 24 MB of junk. It went on serving, but its reads were misordered: see [N-overflowed-tags-invert-order](N-overflowed-tags-invert-order.md).

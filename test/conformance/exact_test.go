@@ -182,6 +182,10 @@ func TestExact(t *testing.T) {
 			if p.pair && !regenerates(t, w, process) {
 				t.Errorf("%s kept every payload, though its peer was recorded", process.Name)
 			}
+			// Its small replies could hide that the profiles were kept for want of tags.
+			if p.name == "cpuprofile" && strings.Trim(reads(t, w, process.Name), "T") != "" {
+				t.Errorf("%s has reads with no tag: %s", process.Name, reads(t, w, process.Name))
+			}
 		}
 	})
 }

@@ -25,18 +25,9 @@ func TestKnownIssueAKilledProcessAnnouncesNoHangUp(t *testing.T) {
 	r.ordersTheTwoLines()
 }
 
-// These messages are what a client sent an hour ago, from the same port, to an earlier life of the server.
-func TestKnownIssueTagsCanBeReplayedToARestartedServer(t *testing.T) {
-	r, server := lineServer(t)
-	h := r.dialByHand(server, 0, 1)
-	old := h.tagOf(1, 0, "hello\n")
-	old.Time = time.Now().Add(-time.Hour).UnixMicro()
-	h.tell(tag.Write, 0, old)
-	h.send("hello\n")
-	h.await("hello")
-	if got := r.serverReads(); got[0].Flags&abi.Tagged != 0 {
-		t.Errorf("the read names a write that was made before the server started: %+v", got[0])
-	}
+// These messages are what a client sent, from the same port, a second before the server restarted.
+func TestKnownIssueTagsCanBeReplayedAcrossAQuickRestart(t *testing.T) {
+	replayToARestartedServer(t, time.Second)
 }
 
 // The kernel cut short a write that had room. The network lost the correction, and the next write's tag.

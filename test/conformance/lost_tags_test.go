@@ -100,7 +100,8 @@ func (h *handClient) tell(kind tag.Kind, flags tag.Flags, t tag.Tag) {
 
 // tagOf is the tag of a write at an offset.
 func (h *handClient) tagOf(seq, offset uint64, text string) tag.Tag {
-	return tag.Tag{Offset: offset, Size: uint64(len(text)), Seq: seq, Sum: tag.Hash(h.r.secret(), tag.ForPayload, offset, []byte(text)) & (1<<28 - 1)}
+	sum := tag.Hash(h.r.secret(), tag.ForPayload, offset, []byte(text))
+	return tag.Tag{Offset: offset, Size: uint64(len(text)), Seq: seq, Time: time.Now().UnixMicro(), Sum: sum & (1<<28 - 1)}
 }
 
 func (h *handClient) send(text string) {
@@ -265,7 +266,7 @@ func TestEqualDatagramsAreNotMistakenForEachOther(t *testing.T) {
 		sendTag(t, channel, r.secret(), &tag.Message{
 			Kind: tag.Datagram, Flags: tag.Greets, Flow: tag.PortFlow(r.secret(), tag.Datagram, uint16(server)),
 			Hello: tag.Hello{Sender: tag.Sender{Process: 7, Port: 9}},
-			Tag:   tag.Tag{Size: uint64(len(beat)), Seq: seq, Sum: tag.DatagramSum(r.secret(), uint16(own), beat)},
+			Tag:   tag.Tag{Size: uint64(len(beat)), Seq: seq, Time: time.Now().UnixMicro(), Sum: tag.DatagramSum(r.secret(), uint16(own), beat)},
 		})
 	}
 	do := func(f func([]byte) (int, error), b []byte) {
@@ -288,5 +289,55 @@ func TestEqualDatagramsAreNotMistakenForEachOther(t *testing.T) {
 		if len(got) != 3 || e.Flags&abi.Tagged != 0 && e.Sent != uint64(i) {
 			t.Errorf("read %d of %d names write %d", i, len(got), e.Sent)
 		}
+	}
+}
+
+func TestOldTagsCannotBeReplayedToARestartedServer(t *testing.T) {
+	replayToARestartedServer(t, time.Hour)
+}
+
+// replayToARestartedServer sends what a client sent, from the same port, some time before the server started.
+func replayToARestartedServer(t *testing.T, age time.Duration) {
+	r, server := lineServer(t)
+	announced, err := os.Stat(r.in("work/address"))
+	must(t, err)
+	h := r.dialByHand(server, 0, 1)
+	old := h.tagOf(1, 0, "hello\n")
+	old.Time = announced.ModTime().Add(-age).UnixMicro()
+	h.tell(tag.Write, 0, old)
+	h.send("hello\n")
+	h.await("hello")
+	if got := r.serverReads(); got[0].Flags&abi.Tagged != 0 {
+		t.Errorf("the read names a write that was made before the server started: %+v", got[0])
+	}
+}
+
+// The client's clock is a second ahead, and it ends its stream as a killed process does, with no message.
+func TestAnUnannouncedEndIsStampedByThePeersClock(t *testing.T) {
+	r, server := lineServer(t)
+	h, began := r.dialByHand(server, 0, 1), time.Now()
+	ahead := h.tagOf(1, 0, "hello\n")
+	ahead.Time += time.Second.Microseconds()
+	h.tell(tag.Write, 0, ahead)
+	h.send("hello\n")
+	h.await("hello")
+	const later = 100 * time.Millisecond
+	time.Sleep(time.Since(began) + later) // the lead is known to within the time that the tag took
+	must(t, h.CloseWrite())
+	_, err := io.ReadAll(h)
+	must(t, err)
+	time.Sleep(1100 * time.Millisecond) // a window ends at the present
+	must(t, os.WriteFile(r.in("work/done"), nil, 0o600))
+	r.wait(0)
+	w, fd, ended := r.finish(), int32(-1), int64(0)
+	for e := range events(t, w, w.Processes[0]) {
+		if e.Kind == abi.Read {
+			fd = e.FD
+		} else if e.FD == fd && e.Op == syscall.SYS_READ && e.Result == 0 && ended == 0 {
+			ended = e.Time
+		}
+	}
+	if ended < ahead.Time+later.Microseconds()/2 {
+		t.Errorf("the end is stamped %d µs after the last write", ended-ahead.Time)
 	}
 }

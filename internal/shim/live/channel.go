@@ -173,6 +173,9 @@ func (d *driver) takeMessage(b []byte, source *address) waste {
 	if !tag.Authentic(b, host().Secret, m.Hello.Conn) {
 		return forged
 	}
+	if (m.Kind == tag.Write || m.Kind == tag.Datagram) && m.Tag.Time < d.born+host().ClockOffset-host().MaxAhead {
+		return stale // it was meant for an earlier life, whose flows would have refused it
+	}
 	if greets {
 		t.rememberNames(&m.Hello)
 	}

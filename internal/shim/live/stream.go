@@ -216,6 +216,8 @@ func (d *driver) followEnd(s *socket) {
 	s.awaitedEnd = true
 	if f.ended != 0 {
 		d.follow(&f.peer, &tag.Tag{Time: f.ended})
+	} else if s.peer.Process != 0 {
+		d.followLead() // the peer was killed, or its message was lost
 	}
 }
 

@@ -177,12 +177,19 @@ func profilesClient(ctx context.Context) {
 }
 
 func cpuProfileClient(ctx context.Context) {
+	// A second is a whole number of epochs, so every profile may meet a checkpoint, and be kept. These replies cannot all.
+	var others sync.WaitGroup
+	defer others.Wait()
+	others.Go(func() {
+		Repeat(ctx, func(int) {
+			profile("cmdline")
+			time.Sleep(20 * time.Millisecond)
+		})
+	})
 	Repeat(ctx, func(int) {
 		p := unzip(profile("profile?seconds=1"))
 		Assert(bytes.Contains(p, []byte("main.heavyLifting")), "the profile lacks the busiest function")
 		fmt.Println(sum(p))
-		// A second is a whole number of epochs. Without this, every reply could meet a checkpoint, and be kept.
-		time.Sleep(150 * time.Millisecond)
 	})
 }
 
