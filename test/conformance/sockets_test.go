@@ -42,6 +42,7 @@ func TestSocketsAnswerAsInStockGo(t *testing.T) {
 		"childlistener": `read "queued"`,
 		"listenerfile":  `read "hello"`,
 		"ownepoll":      `read "onetwo"`,
+		"madeblocking":  `then "second"`,
 		"options":       "user timeout 5000",
 		"listeners":     "listeners: 1",
 	} {

@@ -15,7 +15,7 @@ import (
 type repriseFile struct {
 	watcher taggedPointer // its pollDesc, if it is watched
 	carrier shim.Flags    // Carrier, or none
-	dry     bool          // a read would fail, until its next Wakeup
+	dry     uint32        // if a read would fail, until its next Wakeup: 1 + repriseBlockingEra at the time
 	used    uint8         // how it has been used since it was opened
 	locked  uint32        // if flock has locked it: 1 + repriseLockEra at the time
 	inPlace uint32        // if it is known to lack O_APPEND: 1 + repriseFlagsEra at the time
@@ -35,6 +35,9 @@ const repriseMaxFiles = 1 << 20
 var (
 	repriseFiles  *[repriseMaxFiles]repriseFile
 	repriseNoFile repriseFile
+
+	// repriseBlockingEra counts the times that a descriptor was made to block, which its duplicates then do too.
+	repriseBlockingEra uint32
 )
 
 //go:nosplit
@@ -63,7 +66,7 @@ func repriseWatch(fd uintptr, pd *pollDesc) (errno uintptr) {
 
 func repriseUnwatch(fd uintptr) (errno uintptr) {
 	f := repriseFileOf(fd)
-	f.watcher, f.dry = 0, false
+	f.watcher, f.dry = 0, 0
 	return uintptr(-repriseNote(shim.OpUnwatch, fd))
 }
 
@@ -71,7 +74,7 @@ func (f *repriseFile) wake(w shim.Wakeup, woken *gList) {
 	var mode int32
 	if w&shim.Readable != 0 {
 		mode += 'r'
-		f.dry = false
+		f.dry = 0
 	}
 	if w&shim.Writable != 0 {
 		mode += 'w'
@@ -130,7 +133,7 @@ func (r *repriseRequest) run(nr uintptr, gp *g) int64 {
 	switch nr {
 	case kernel.SysRead:
 		f.used |= repriseWasRead
-		if f.dry {
+		if f.dry == repriseBlockingEra+1 {
 			return -kernel.EAGAIN
 		}
 		r.Flags = f.carrier
@@ -158,6 +161,9 @@ func (r *repriseRequest) run(nr uintptr, gp *g) int64 {
 	case kernel.SysFcntl:
 		if a2 == kernel.FSetFlags && r.Args[2]&kernel.OAppend != 0 {
 			repriseFlagsEra++
+		}
+		if a2 == kernel.FSetFlags && r.Args[2]&kernel.ONonblock == 0 {
+			repriseBlockingEra++
 		}
 	case kernel.SysExitGroup:
 		repriseExit(int32(a1))
@@ -285,7 +291,7 @@ func (r *repriseRequest) dispatch(f *repriseFile) int64 {
 	result := r.awaitWhole()
 	switch {
 	case r.Op == kernel.SysRead && alone && f.watcher != 0 && (result == -kernel.EAGAIN || r.Flags&shim.Dry != 0):
-		f.dry = true
+		f.dry = repriseBlockingEra + 1
 	case r.Op == kernel.SysFlock:
 		f.noteLock(r.Args[1], result)
 	case result < 0:

@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"syscall"
 	"time"
@@ -26,6 +27,7 @@ func main() {
 		"credentials": credentials, "badcontrol": badControl,
 		"childstream": childStream, "childdatagram": childDatagram, "childlistener": childListener,
 		"listenerfile": listenerFile, "ownepoll": ownEpoll, "options": options, "listeners": listeners,
+		"madeblocking": madeBlocking,
 	} {
 		programs[name] = func(context.Context) { f() }
 	}
@@ -236,6 +238,19 @@ func ownEpoll() {
 	ready, err := syscall.EpollWait(epoll, make([]syscall.EpollEvent, 1), 0)
 	fmt.Println(ready, "ready", err)
 	read(server)
+}
+
+// madeBlocking empties a socket, makes it block, and reads again.
+func madeBlocking() {
+	client, server := pair("tcp")
+	write(client, "first")
+	read(server)
+	fd, b := descriptor(server), make([]byte, 100)
+	Check(syscall.SetNonblock(fd, false))
+	go func() { Must(io.WriteString(client, "second")) }()
+	n, err := syscall.Read(fd, b)
+	fmt.Printf("then %q %v\n", b[:max(n, 0)], err)
+	runtime.KeepAlive(server)
 }
 
 func options() {
