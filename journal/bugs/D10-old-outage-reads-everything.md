@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestAnOldOutageIsJudgedWithoutAllThatCameAfter` in `internal/catalog`
 
 **Cost.** None. The time that it takes still grows with the length of the outage, though not with its age.
+
+**Checked.** The case passes after the later changes to the roster. Reading the fix found nothing more.

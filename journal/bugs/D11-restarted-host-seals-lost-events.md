@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestALogThatJustStopsEndsInAHole` in `internal/seal`, `TestTheHoleOfALostFolderCoversStampsThatWereAhead` in `internal/collect`
 
 **Cost.** Sealed time: 5 s more is lost at each restart of a host, unless it had left cleanly (reasoned).
+
+**Checked.** The case passes, and so do 2,048 seeds of the simulation and a run of `TestHarshStorm`. The incomplete window that this storm once gave was not reproduced, so its cause is still unknown.

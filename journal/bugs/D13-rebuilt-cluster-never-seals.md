@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestHostsThatOnlyTheArchiveRemembersCanBeDoneWithout` in `internal/catalog`
 
 **Cost.** None.
+
+**Checked.** The case passes after the later changes to the roster. Reading the fix found nothing more.

@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestLostEventsArePlacedByTheirOwnStamps` in `internal/seal`, `TestAReportGivesItsLatestStamp` in `internal/collect`
 
 **Cost.** Format: summaries have a new letter and new fields, about 8 bytes a report before compression (reasoned). Those of 0.1 are still read; 0.1 cannot read the new ones, so upgrade recorders and clients before agents.
+
+**Checked.** The case passes, and so do 2,048 seeds of the simulation, in which agents lose their disks.

@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestEmptiedRecordersWaitForAHostThatHasYetToReturn` in `internal/agent`, `TestAnEmptiedRosterLearnsItsHostsFromTheFirstToReturn` in `internal/roster`, `TestARosterWithNoHostsIsAnnounced` in `internal/recorder`
 
 **Cost.** Protocol: a join carries the names of the cluster's hosts (reasoned: about 20 kB a minute for each of 1,000 hosts).
+
+**Checked.** The case passes. The notice of an empty roster had no test, and now has one that fails without it.

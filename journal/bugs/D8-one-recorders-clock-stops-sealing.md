@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestOneWildRecorderNeverSetsTheTime` in `internal/recorder/client`, `TestAWrongClockGivesWayOnlyToAMajority` in `internal/fleettime`
 
 **Cost.** Three calls for a reading of the time, in place of one, and one such reading for each join (reasoned).
+
+**Checked.** The case passes. In a fleet of two clusters, killing one's recorders and pausing the other's for 22 s left all time sealed.

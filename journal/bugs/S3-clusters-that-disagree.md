@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestTimeInWhichClustersDisagreedIsAHole` in `internal/seal`, `TestAPublisherNotesThatClustersDisagreed` in `internal/catalog`, `TestACutOffClusterDoesNotGuessATimeFarFromItsLastCut` in `internal/fleettime`
 
 **Cost.** Sealed time: all of the disagreement, and as long again as the lead (reasoned). See also A3.
+
+**Checked.** Pausing all of one cluster's recorders for 22 s, and restarting another's, was not mistaken for a disagreement about the time.

@@ -8,3 +8,5 @@ State: partly fixed
 **Tried.** Until the host joins, its time is still sealed without it, and for good if it never joins, restarts first, or its services end before any agent has run there. It can reach no recorder. Nor can its services tell their peers: they learn where to send tags from the recorders, and may add no bytes to a connection. What is left to try is a roster that the operator or the orchestrator fills in before a host boots.
 **Test.** `TestTimeInWhichAHostRanBeforeItJoinedIsPartial` in `internal/seal`, `TestAHostThatStartsWhileCutOffRecordsItsServices` in `internal/agent`, `TestALateAgentLearnsSinceWhenAServiceHasRun` in `test/conformance`; for what is left, `TestKnownIssueAHostThatNeverJoinedIsLeftOut` in `test/fleet`
 **Cost.** The roster and the request to join have a new field. Time that was shown as sealed can become partial, from up to a second before the service began, and then needs `--accept-absent`. An agent that lies can do that to any time before its host joined.
+
+**Checked.** Hosts that `up` added to a fleet, and hosts that returned after leaving, made no time partial. An agent that lies can still do so.

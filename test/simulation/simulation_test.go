@@ -1,12 +1,16 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
+	"crypto/x509"
+	"encoding/pem"
 	"flag"
 	"fmt"
 	"maps"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"runtime"
 	"slices"
@@ -93,6 +97,21 @@ func TestStory(t *testing.T) {
 	}
 }
 
+// What is stored decides where a flipped bit lands, so it must not depend on when a seed is run.
+func TestKeysDoNotDependOnTheDate(t *testing.T) {
+	first, second := generateKeys(t, 1), generateKeys(t, 1)
+	text, err := os.ReadFile(filepath.Join(string(first), "recorder.crt"))
+	must(t, err)
+	again, err := os.ReadFile(filepath.Join(string(second), "recorder.crt"))
+	must(t, err)
+	block, _ := pem.Decode(text)
+	certificate, err := x509.ParseCertificate(block.Bytes)
+	must(t, err)
+	if !bytes.Equal(text, again) || certificate.NotBefore.Year() > 2000 {
+		t.Errorf("the certificate is from %v, and the same twice: %v", certificate.NotBefore, bytes.Equal(text, again))
+	}
+}
+
 var countLine = regexp.MustCompile(`(?m)^count (\d+) (.*)$`)
 
 const endOfStory = "the end\n"
@@ -143,11 +162,18 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// run runs one seed, and prints its story.
-func run(t *testing.T, seed uint64) {
+// generateKeys also fixes all later randomness.
+func generateKeys(t *testing.T, seed uint64) config.Keys {
 	cryptotest.SetGlobalRandom(t, seed)
 	keys := config.Keys(t.TempDir())
-	must(t, keys.Generate())
+	// Recorders store their certificates with what they sign, so those must not bear the real date.
+	synctest.Test(t, func(t *testing.T) { must(t, keys.Generate()) })
+	return keys
+}
+
+// run runs one seed, and prints its story.
+func run(t *testing.T, seed uint64) {
+	keys := generateKeys(t, seed)
 	// The compressors make their channels when first used, and those must not belong to the bubble.
 	_, err := format.CutBinary(strings.NewReader("warm"), func([]byte) (format.Hash, error) { return format.Hash{}, nil })
 	must(t, err)
