@@ -144,9 +144,15 @@ func (t *talk) begin(now int64) {
 	}
 }
 
+// maxBurst is how much a client that makes many calls at once sends before the server's handlers get to read.
+// It is half of HTTP/2's first flow-control window. The client sent what the live window allowed, and
+// gRPC sizes that by timing, so a rerun's may be smaller until a handler asks for a large message.
+const maxBurst = 32 << 10
+
 // answer plays an exchange's answers. A server takes as long as it took. A client keeps to its
 // own schedule, unless it has had to wait.
 func (t *talk) answer(x *past.Exchange, askedAt, now int64) {
+	var burst int64
 	for i := range x.Answers {
 		in := &x.Answers[i]
 		at := now + max(in.Time-askedAt, 1)
@@ -157,7 +163,11 @@ func (t *talk) answer(x *past.Exchange, askedAt, now int64) {
 			t.hold(in.Time, at)
 		}
 		f := t.socket.replayed(in, at)
-		f.turn = i == 0 && t.with == nil
+		f.turn = t.with == nil && (i == 0 || t.script.FreeFrom != 0 && burst >= maxBurst)
+		if f.turn {
+			burst = 0
+		}
+		burst += max(in.Result, 0)
 		t.socket.receive(f)
 	}
 }

@@ -2,6 +2,7 @@ package world
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -59,5 +60,29 @@ func TestClientsThatFallBehindAreOwnedUpTo(t *testing.T) {
 		if long, unmade := served(c.replies...); long != c.long || unmade != c.unmade {
 			t.Errorf("%s: %d waited long and %d were not made, want %d and %d", c.name, long, unmade, c.long, c.unmade)
 		}
+	}
+}
+
+// Read in one go, the burst could exceed a flow-control window that only a handler's read would widen.
+func TestHandlersRunDuringALargeBurstFromAClientOfManyCalls(t *testing.T) {
+	life := &past.Life{Process: &window.Process{}, Segments: []*window.Segment{{}}}
+	o := &past.Opening{Life: life, Closed: math.MaxUint64, FreeFrom: 1, Exchanges: []*past.Exchange{{}}}
+	o.Type, life.Openings = abi.Stream, []*past.Opening{o}
+	const size = 20 << 10
+	for i := range 5 {
+		in := past.Input{Record: abi.Record{Seq: uint64(i + 2), Time: 1000, Result: size}, Payload: make([]byte, size)}
+		o.Exchanges[0].Answers = append(o.Exchanges[0].Answers, in)
+	}
+	p := New([]*past.Life{life}, []Actor{nil}, nil).processes[0]
+	p.leave(0, "")
+	s := p.sockets[0]
+	s.inbox = nil
+	s.talk.answer(o.Exchanges[0], 0, 0)
+	var turns []bool
+	for _, f := range s.inbox {
+		turns = append(turns, f.turn)
+	}
+	if want := []bool{true, false, true, false, true}; !slices.Equal(turns, want) {
+		t.Errorf("the reads that wait for the process are %v, want %v", turns, want)
 	}
 }
