@@ -5,6 +5,8 @@ package promises
 import (
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -42,5 +44,45 @@ func TestKnownIssueStepsThroughAClientAreStoredOutOfOrder(t *testing.T) {
 	}
 	if early > 0 {
 		t.Errorf("%d of %d steps are stored just before one that caused them", early, steps)
+	}
+}
+
+// N-rerun-wakes-a-late-pause in journal/bugs.
+func TestKnownIssueARerunWakesAProcessThatWasPausedInTheLastSecond(t *testing.T) {
+	const victim = "us-2a"
+	f := up(t, recorded, object{"checkpoint_every": "10m"})
+	c := f.load(recorded)
+	time.Sleep(2 * epoch)
+	f.note("pause service for good", victim)
+	freeze(f.node(victim))
+	paused := now().Truncate(time.Microsecond)
+	f.awaitWhole()
+	c.stop()
+	w, o := f.pull(span{From: paused.Add(-epoch), To: paused.Add(700 * time.Millisecond)})
+	if o.code != 0 {
+		t.Fatal(o)
+	}
+	again := window{w.span, f.newWindow()}
+	faults := f.write("faults.yaml", object{"faults": []object{{"kind": "delay", "to": victim, "by": "5ms", "for": "1m"}}})
+	if o := run("rerun", w.dir, "--faults", faults, "-o", again.dir); o.code != 0 {
+		t.Fatal(o)
+	}
+	for _, e := range f.outputsOf(again) {
+		if e.Process == victim && e.Time.After(paused.Add(margin)) {
+			t.Fatalf("%s was paused at %s, and prints at %s in the rerun", victim, show(paused), show(e.Time))
+		}
+	}
+}
+
+// N-doctor-overlooks-the-hash-key in journal/bugs.
+func TestKnownIssueDoctorPassesAnotherFleetsHashKey(t *testing.T) {
+	f := up(t, []string{"us-1a"}, nil)
+	foreign := filepath.Join(f.dir, "foreign")
+	if o := run("keys", foreign); o.code != 0 {
+		t.Fatal(o)
+	}
+	must(t, os.Rename(filepath.Join(foreign, "hash.key"), filepath.Join(f.standIn(), "keys", "hash.key")))
+	if o := f.ask("doctor", "--host", "us-1"); o.code == 0 {
+		t.Errorf("no agent would start with these keys, yet %v", o)
 	}
 }
