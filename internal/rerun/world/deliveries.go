@@ -116,3 +116,21 @@ func (p *process) delayAgain(q *Question, r *abi.Record) bool {
 	}
 	return false
 }
+
+// pushBack makes an outside client's next large write wait while a delay holds an item of its stream. Flow control
+// would have stopped the client, and a server resets a stream that overruns its window.
+func (p *process) pushBack(held *abi.Record) {
+	const large, slack = 8 << 10, 2000 // bytes; and µs, for the handler to read on
+	s, ok := p.descriptors[held.FD].(*socket)
+	follows := func(d past.Delivery) bool {
+		return d.Conn == held.Conn && d.Stream>>32 == held.Stream>>32 && d.Stream > held.Stream && !d.Reply
+	}
+	if !ok || s.talk == nil || s.talk.with != nil || !slices.ContainsFunc(p.Deliveries, follows) {
+		return
+	}
+	until := held.Time + held.Result/1000 + slack
+	if i := slices.IndexFunc(s.inbox, func(f *frame) bool { return len(f.bytes)-f.read >= large }); i >= 0 && s.inbox[i].at < until {
+		s.inbox[i].held = max(s.inbox[i].held, until)
+		p.assume("outside clients", "one was taken to stop sending on its connection while an item of its stream was held, as flow control would make it")
+	}
+}

@@ -212,6 +212,9 @@ func (p *process) leave(now int64, why string) {
 }
 
 func (p *process) happen(r *abi.Record, payload []byte, checks uint64) error {
+	if r.Kind == abi.Fault && r.Op == abi.OpDeliver && r.Result > 0 {
+		p.pushBack(r)
+	}
 	p.pass(r)
 	return p.actor.Happen(r, payload, checks)
 }
