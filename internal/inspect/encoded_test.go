@@ -120,6 +120,7 @@ func TestTextInABlockingReadIsNamed(t *testing.T) {
 func TestMetadataWithNoRequestIsFoundWhereItPassed(t *testing.T) {
 	for _, wait := range []int64{patience / 2, 2 * patience} {
 		s := newScript(t)
+		s.inMetadata = true
 		want := s.add(abi.Record{Kind: abi.Read, Flags: abi.Kept | abi.Carrier, FD: 5}, "")
 		s.part(abi.MetadataOf, 0, "id: item\n")
 		s.add(abi.Record{Kind: abi.Poll, Op: abi.OpWait, Time: s.b.Now + wait}, "")

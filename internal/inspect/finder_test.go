@@ -26,6 +26,8 @@ type script struct {
 	said  map[uint64]string
 	parts map[uint64][]scriptedPart // by the event that they follow
 	last  uint64
+
+	inMetadata bool // what is sought must be shown there, and not in the body
 }
 
 type scriptedPart struct {
@@ -72,8 +74,12 @@ func (s *script) search(t *testing.T, w *window.Window, q Search) (found []uint6
 			t.Fatal(err)
 		}
 		for _, m := range messages {
-			if found = append(found, m.ID.Seq); !strings.Contains(*m.Body+m.Metadata, q.Text) {
-				t.Errorf("%v is found for %q, and shows %q", m.ID, q.Text, *m.Body)
+			shown := *m.Body
+			if s.inMetadata {
+				shown = m.Metadata
+			}
+			if found = append(found, m.ID.Seq); !strings.Contains(shown, q.Text) {
+				t.Errorf("%v is found for %q, and shows %q", m.ID, q.Text, shown)
 			}
 		}
 	}
