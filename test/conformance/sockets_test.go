@@ -335,7 +335,7 @@ func TestARerunPassesOverLostTags(t *testing.T) {
 func TestTagsOverLoopbackAreShort(t *testing.T) {
 	r, _ := lineServer(t)
 	r.start("client", sockets.shimmed.path(t), "lines", "client")
-	r.awaitLines("client", 200)
+	r.awaitLines("client", 201) // the greeting, and then 200 echoes: 400 writes, however soon the client stops
 	if w := r.stopLines(); w.TagBytes > 16*w.TaggedWrites || w.TaggedWrites < 400 {
 		t.Errorf("%d writes took %d bytes of tags", w.TaggedWrites, w.TagBytes)
 	}
