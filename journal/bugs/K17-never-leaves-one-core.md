@@ -11,3 +11,4 @@ but never for 3 s. Those need a sign that measures how long requests wait, and a
 **Test.** `TestVerdicts` in `internal/shim/strain`, and `TestAFixedPoolOutgrowsItsCore` in `test/conformance`. `TestKnownIssueTwoCallersNeverGetTwoCores` in `internal/shim/strain` shows what is left.
 **Cost.** More holes: a process that fills its core with three callers makes one, and so does one whose traffic has queued for 30 s on a crowded host. Reasoned.
 **Checked.** The starved trigger fired for a process that kept up ([N-outgrows-without-cause](N-outgrows-without-cause.md)), which is now fixed. `TestAMomentWithoutTheCoreDoesNotCount` had lost half its horizon, and now also runs for 600 s with a short queue.
+**Checked.** `TestAMomentWithoutTheCoreDoesNotCount` had to change, since a long queue now rightly spreads after 30 s. It is as strict: with either queue it fails if each period is judged alone, and if the CPU time is ignored.

@@ -8,3 +8,4 @@ State: fixed
 **Test.** `TestExact/cpuprofile` in `test/conformance`
 **Cost.** None.
 **Checked.** The test itself was wrong: it demanded an unkept payload of three replies, each of which the rule on keeping payloads allows to be kept. The first change, a pause of 150 ms, was not as strict: profiles no longer followed each other at once, a busy machine made only two, and both could still meet checkpoints. It is undone; the profiles are as they were, and load and a check are added.
+**Checked.** The second change, by reading. Whether a tagged read is kept depends on the two epochs and never on the profiler, so the old demand could fail with no bug. Lost tags now fail the test for any read, where before they had to be lost for all. No run is sure any more to regenerate a CPU profile itself; `profiles` regenerates the other kinds.

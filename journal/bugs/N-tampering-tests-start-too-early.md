@@ -7,3 +7,4 @@ State: fixed
 **Fix.** `midRun` also drops the checkpoints from before the program's first output. What the four tests that use it demand is unchanged, and this one passes with the delay.
 **Test.** `TestDifferenceOnlyInMemoryIsCaught` in `test/conformance`
 **Cost.** None.
+**Checked.** By reading. `motto` fills both variables before it first prints, so an earlier image need not hold them, and the old test was wrong. The change only drops segments; each test still needs its divergence at the exact event or byte, and `flip` still fails if it finds nothing to change.

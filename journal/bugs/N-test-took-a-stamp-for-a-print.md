@@ -8,3 +8,4 @@ With twelve services stopped for 850 ms, thirty times, the same message came: a 
 **Fix.** The tests watch each stdout's size. A line is excused only if it was seen to be missing from the live file 500 ms before the window's end, or later. A failure now shows both ends of both texts.
 **Test.** `TestOnlyOutputThatWasSeenMissingIsExcused` in `test/fleet`
 **Cost.** None.
+**Checked.** The old check was wrong: a line can be printed any time after its stamp. The new one excuses only bytes that were seen to be absent, and falls back on the old where nothing was seen. In one run at a load average of 300, with the last 30% of each replayed stdout cut off, it failed for all twelve services, and it excused no byte that the old check demanded.
