@@ -7,4 +7,4 @@ State: fixed
 **Fix.** It is also shown as it is sent or received, and a search lists that as a part unless a message in the same direction follows within 250 ms.
 **Test.** `TestSearchesSeeAllThatWasSaid` in `internal/instrument`; `TestMetadataWithNoRequestIsFoundWhereItPassed` in `internal/inspect`
 **Cost.** One more call of the port, with no event, at each end of a gRPC call (reasoned).
-**Checked.** The helper in `finder_test.go` had been widened to accept the text in the body or the metadata, for every test. Now only the test of metadata looks there, and only there; the others demand it in the body again.
+**Checked.** `search` in `finder_test.go` had been widened to accept the text in the body or the metadata, for every test. Now only the test of metadata looks there, and only there; the others demand it in the body again.
