@@ -53,6 +53,7 @@ type Life struct {
 	readers   map[uint64][]*Opening // the other ends of its streams, by their Conn
 	answers   map[question][]abi.Record
 	durations map[abi.Op][]int64
+	immediate map[abi.Op]int // how many calls returned at once
 
 	fileChanges map[abi.FileID][]Change
 	nameChanges []Change
@@ -256,6 +257,9 @@ func (l *Life) Answer(op abi.Op, digest uint32, time int64) (abi.Record, bool) {
 
 // Duration is the median time that a blocking call took, or 0 if it was never made.
 func (l *Life) Duration(op abi.Op) int64 { return Median(l.durations[op]) }
+
+// MostlyBlocked reports whether at least half of the calls of a kind blocked.
+func (l *Life) MostlyBlocked(op abi.Op) bool { return len(l.durations[op]) >= l.immediate[op] }
 
 // Median is that of sorted values, or 0 if there are none.
 func Median(sorted []int64) int64 {

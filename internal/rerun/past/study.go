@@ -69,7 +69,7 @@ type student struct {
 
 func (l *Life) study(w *window.Window, course *course) error {
 	l.Writes, l.Asks = map[uint64]*Write{}, map[uint64]*Exchange{}
-	l.answers, l.durations = map[question][]abi.Record{}, map[abi.Op][]int64{}
+	l.answers, l.durations, l.immediate = map[question][]abi.Record{}, map[abi.Op][]int64{}, map[abi.Op]int{}
 	l.Randoms, l.fileChanges = map[uint32][]byte{}, map[abi.FileID][]Change{}
 	l.readers, l.Tempo.from = map[uint64][]*Opening{}, course.from
 	st := student{Life: l, course: course, open: map[int32]*Opening{}, closedAt: map[int32]uint64{}, pending: map[int64]abi.Record{}}
@@ -146,6 +146,9 @@ func (st *student) read(r *abi.Record) {
 			st.opening(r).Output = r.Offset
 		}
 	case abi.Read, abi.Write, abi.Syscall:
+		if r.Kind == abi.Syscall && r.Flags&abi.Collect == 0 {
+			st.immediate[r.Op]++
+		}
 		st.syscall(r)
 	}
 }

@@ -240,7 +240,7 @@ func (p *process) syscall(q *Question, r *abi.Record, d descriptor) []byte {
 	case duplicates(q) && d != nil && q.Op != unix.SYS_DUP2 && q.Op != unix.SYS_DUP3:
 		r.Result = p.add(d)
 		return nil
-	case !past.IsRead(q.Op) && !past.IsWrite(q.Op) && p.block(q, r, p.Duration(q.Op)), p.pathCall(q, r):
+	case !past.IsRead(q.Op) && !past.IsWrite(q.Op) && p.block(q, r, p.duration(q)), p.pathCall(q, r):
 		return nil
 	}
 	switch d := d.(type) {
