@@ -31,7 +31,9 @@ var repriseStreams struct {
 
 // repriseBeginStreams draws the keys, and gives the main goroutine its id.
 func repriseBeginStreams() {
-	repriseStreams.key, repriseStreams.salt = [2]uint64{rand(), rand()}, rand()
+	// Not rand: this goroutine already has a stream, so that would answer under the key of zeros.
+	repriseStreams.key, repriseStreams.salt = [2]uint64{bootstrapRand(), bootstrapRand()}, bootstrapRand()
+	bootstrapRandReseed()
 	getg().repriseStream.id = 1
 }
 
