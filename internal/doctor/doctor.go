@@ -158,6 +158,9 @@ func Fleet(ctx context.Context, cfg *config.Config, host string) (findings []Fin
 		return []Finding{{Failure, "keys", err.Error(), fix}}
 	}
 	defer fleet.Close()
+	if _, err := cfg.Keys.HashKey(); err != nil && host != "" {
+		return []Finding{{Failure, "keys", err.Error(), fix}}
+	}
 	if err := fleet.Clusters[0].CanDecrypt(); err != nil && host == "" {
 		findings = append(findings, Finding{Warning, "keys", err.Error(), "Copy it here to pull windows. A monitor does without."})
 	}

@@ -53,5 +53,5 @@ func TestKnownIssueAnUnrecordedServiceThatClosesItsDescriptorsIsLeftOut(t *testi
 		t.Error("the service is running, and is not a hole")
 	}
 	must(t, end.Close())
-	must(t, c.Wait())
+	_ = c.Wait() // Go's runtime may die for want of the descriptors that were closed
 }

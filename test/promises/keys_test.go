@@ -106,3 +106,15 @@ func (f *fleet) configWith(keys string) string {
 	must(f.T, os.WriteFile(path, regexp.MustCompile(`(?m)^keys:.*`).ReplaceAll(text, []byte("keys: "+keys)), 0o644))
 	return path
 }
+
+func TestDoctorRefusesAnotherFleetsHashKey(t *testing.T) {
+	f := up(t, []string{"us-1a"}, nil)
+	foreign := filepath.Join(f.dir, "foreign")
+	if o := run("keys", foreign); o.code != 0 {
+		t.Fatal(o)
+	}
+	must(t, os.Rename(filepath.Join(foreign, "hash.key"), filepath.Join(f.standIn(), "keys", "hash.key")))
+	if o := f.ask("doctor", "--host", "us-1"); o.code == 0 {
+		t.Errorf("no agent would start with these keys, yet %v", o)
+	}
+}

@@ -5,8 +5,6 @@ package promises
 import (
 	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -71,18 +69,5 @@ func TestKnownIssueARerunWakesAProcessThatWasPausedInTheLastSecond(t *testing.T)
 		if e.Process == victim && e.Time.After(paused.Add(margin)) {
 			t.Fatalf("%s was paused at %s, and prints at %s in the rerun", victim, show(paused), show(e.Time))
 		}
-	}
-}
-
-// N-doctor-overlooks-the-hash-key in journal/bugs.
-func TestKnownIssueDoctorPassesAnotherFleetsHashKey(t *testing.T) {
-	f := up(t, []string{"us-1a"}, nil)
-	foreign := filepath.Join(f.dir, "foreign")
-	if o := run("keys", foreign); o.code != 0 {
-		t.Fatal(o)
-	}
-	must(t, os.Rename(filepath.Join(foreign, "hash.key"), filepath.Join(f.standIn(), "keys", "hash.key")))
-	if o := f.ask("doctor", "--host", "us-1"); o.code == 0 {
-		t.Errorf("no agent would start with these keys, yet %v", o)
 	}
 }

@@ -157,3 +157,10 @@ func TestMaskingTakesLinearTime(t *testing.T) {
 		m.Stream().Output("msg=" + text + "\n")
 	}
 }
+
+func TestALogLineInsideAQuotedValueIsHidden(t *testing.T) {
+	const text = "2027/01/05 12:00:01 note=\"first\n2027/01/05 12:00:02 SECRET\"\n2027/01/05 12:00:03 next\n"
+	if got := New([]string{"note"}).Stream().Output(text); strings.Contains(got, "SECRET") || !strings.Contains(got, "next") {
+		t.Errorf("%q became %q", text, got)
+	}
+}

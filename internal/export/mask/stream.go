@@ -9,7 +9,7 @@ import (
 // A write may end anywhere, so a name in one write hides its value in the next.
 //
 // After a masked name in text that cannot be parsed, the stream hides everything until a line that begins
-// a new log record, or until a write ends with a line, no quote or bracket is open, and the next line is not indented.
+// a new log record outside a quoted value, or until a write ends with a line, no quote or bracket is open, and the next line is not indented.
 type Stream struct {
 	mask    Mask
 	partial string // the end of the unfinished line, if there is one
@@ -79,7 +79,7 @@ func (s *Stream) line(line string) (shown string) {
 		s.partial = s.partial[max(0, len(s.partial)-overlap):]
 	}
 	indented := strings.IndexByte(" \t\r\n", line[0]) >= 0 || strings.HasPrefix(line, "- ") // YAML need not indent a list
-	if s.hiding && before == "" && (s.mayEnd && !indented || recordStart.MatchString(line)) {
+	if s.hiding && before == "" && (s.mayEnd && !indented || recordStart.MatchString(line) && !s.value.inString()) {
 		s.hiding = false
 	}
 	s.mayEnd = false
@@ -155,6 +155,8 @@ type extent struct {
 	escaped  bool
 	named    bool // nothing but the name has been read, so a quote closes the name
 	dangling bool // the last thing read was the name or a separator
+	last     byte // read, apart from white space
+	quoted   int  // how much of a string that began after = or : has been read, or 0
 }
 
 func (e *extent) begin(afterName string) {
@@ -174,20 +176,30 @@ func (e *extent) read(text string) {
 			e.named = false
 			continue
 		case c == e.quote:
-			e.quote = 0
+			e.quote, e.quoted = 0, 0
+		case e.quoted > 0:
+			e.quoted++
 		case e.quote != 0:
 		case c == '"', (c == '\'' || c == '`') && e.dangling: // anywhere else it may be an apostrophe
-			e.quote = c
+			if e.quote = c; e.last == '=' || e.last == ':' {
+				e.quoted = 1
+			}
 		case c == '{', c == '[', c == '(', strings.HasPrefix(text[i:], "-----BEGIN"):
 			e.depth++
 		case c == '}', c == ']', c == ')', strings.HasPrefix(text[i:], "-----END"):
 			e.depth = max(0, e.depth-1)
 		}
 		if e.named = false; c > ' ' {
-			e.dangling = strings.IndexByte(`:=|>\`, c) >= 0
+			e.last, e.dangling = c, strings.IndexByte(`:=|>\`, c) >= 0
 		}
 	}
 }
 
 func (e *extent) open() bool     { return e.quote != 0 || e.depth > 0 }
 func (e *extent) complete() bool { return !e.open() && !e.dangling }
+
+// inString is true within a quoted value, up to a length at which its quote is taken never to close.
+func (e *extent) inString() bool {
+	const longest = 1 << 20
+	return e.quoted > 0 && e.quoted < longest
+}
