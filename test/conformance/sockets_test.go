@@ -297,6 +297,7 @@ func TestAReadWhoseTagIsLostSaysSo(t *testing.T) {
 	r.redirectTags(server, lossy.LocalAddr().(*net.UDPAddr).Port)
 	r.start("client", sockets.shimmed.path(t), "lost", "client")
 	r.until("the client to write", func() bool { return read(t, r.in("client.out")) == "cause\nsent\n" })
+	r.until("the client to end", func() bool { return r.state("client") == 'Z' }) // or it would repeat its tag when asked
 	for m := (tag.Message{}); m.Kind != tag.Open; {
 		b := make([]byte, tag.MaxMessage)
 		n, err := lossy.Read(b)
