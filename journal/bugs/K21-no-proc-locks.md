@@ -1,6 +1,6 @@
 # K21: with no readable /proc/locks, windows are sealed without a process
 
-State: partly fixed
+State: fixed
 
 **How it showed.** By reading: a missing `/proc/locks` counted as an empty one, and it was read only when an agent started.
 **Cause.** Processes whose rings were deleted were found only through that file.

@@ -1,6 +1,6 @@
-# A seed of the simulation ran differently from one second to the next
+# N: a seed of the simulation depended on the real date
 
-State: partly fixed
+State: fixed
 
 **How it showed.** One build ran 47 seeds twice, minutes apart, and 32 told different stories. Recorders stored a few bytes more or fewer, so flipped bits landed elsewhere. A seed could have failed by chance, and so could `TestStory`.
 

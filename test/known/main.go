@@ -1,8 +1,7 @@
 // Command known runs the tests of the bugs that are still open, which the README lists under "Known issues".
 //
 // Each is expected to fail, so this command exits 0 whatever they do, and reports any that passes.
-// They are the Go tests named TestKnownIssue... under the build tag knownissues, and the scripts in
-// cases, which drive bin/reprise. Run it from the top of the repository.
+// They are the tests named TestKnownIssue... under the build tag knownissues. Run it from the top of the repository.
 package main
 
 import (
@@ -24,11 +23,7 @@ import (
 // limit bounds the whole run, since some of these bugs are hangs.
 const limit = 6 * time.Minute
 
-type test struct {
-	name    string
-	command []string
-	failure string // the output holds this if the test got as far as showing its bug
-}
+type test struct{ name, folder string }
 
 func main() {
 	tests, err := list()
@@ -53,22 +48,12 @@ var goTest = regexp.MustCompile(`(?m)^func (TestKnownIssue\w*)\(`)
 
 func list() (tests []test, err error) {
 	err = filepath.WalkDir(".", func(path string, _ fs.DirEntry, err error) error {
-		if err != nil {
+		if err != nil || !strings.HasSuffix(path, "_test.go") {
 			return err
-		}
-		if isCase, _ := filepath.Match("test/known/cases/[A-Z]*.py", path); isCase {
-			tests = append(tests, test{strings.TrimSuffix(filepath.Base(path), ".py"), []string{"python3", "-B", path}, "BUG: "})
-		}
-		if !strings.HasSuffix(path, "_test.go") {
-			return nil
 		}
 		source, err := os.ReadFile(path)
 		for _, found := range goTest.FindAllSubmatch(source, -1) {
-			name, tags := string(found[1]), "knownissues"
-			if os.Geteuid() == 0 {
-				tags += ",root"
-			}
-			tests = append(tests, test{name, []string{"go", "-C", filepath.Dir(path), "test", "-count=1", "-tags", tags, "-run", "^" + name + "$", "."}, "--- FAIL: "})
+			tests = append(tests, test{string(found[1]), filepath.Dir(path)})
 		}
 		return err
 	})
@@ -76,9 +61,13 @@ func list() (tests []test, err error) {
 }
 
 func (t test) run(ctx context.Context) (outcome string) {
-	cmd := exec.CommandContext(ctx, t.command[0], t.command[1:]...)
+	tags := "knownissues"
+	if os.Geteuid() == 0 {
+		tags += ",root"
+	}
+	cmd := exec.CommandContext(ctx, "go", "-C", t.folder, "test", "-count=1", "-tags", tags, "-run", "^"+t.name+"$", ".")
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGINT) } // a script then stops its fleet
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGINT) }
 	cmd.WaitDelay = 20 * time.Second
 	out, err := cmd.CombinedOutput()
 	switch {
@@ -86,7 +75,7 @@ func (t test) run(ctx context.Context) (outcome string) {
 		return "not run: it needs root"
 	case err == nil:
 		return "IT PASSED. If the bug is fixed, make this an ordinary test, and take it out of the README."
-	case strings.Contains(string(out), t.failure):
+	case strings.Contains(string(out), "--- FAIL: "):
 		return "fails, as expected"
 	}
 	lines := strings.Split(strings.TrimSpace(string(out)), "\n")

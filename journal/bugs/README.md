@@ -1,0 +1,231 @@
+# Bugs
+
+Each page says how a bug showed, what caused it, how it was fixed or what was tried, which test shows it, and what the fix cost.
+`go test ./test/rules -rewrite-index` writes this list.
+
+## Open
+
+- [K18: recording holds up a service's start](K18-start-up-waits.md)
+- [K18: a first listen waits 1.5 s](K18-wait-before-a-first-listen.md)
+- [K21: a recorder that is restored with its memory can forget a host](K21-recorder-restored-with-its-memory.md)
+- [K25: Delve reads a window's binary outside the sandbox](K25-delve-outside-the-sandbox.md)
+- [K26: pull holds every summary of its span in memory](K26-pull-holds-every-summary.md)
+- [N: any local user can keep a host's time from being sealed](N-any-user-can-prevent-seals.md)
+- [N-main-goroutine-leaves-first-thread: a locked main goroutine's changes are not the first thread's](N-main-goroutine-leaves-first-thread.md)
+- [N-mapped-copy-is-not-a-file: the copy of a mapped file differs from a mapping in two ways](N-mapped-copy-is-not-a-file.md)
+- [N: a cause that passes through an outside peer can be stored after its effect](N-order-through-an-outside-peer.md)
+- [N: a rerun wakes a process whose pause began in the window's last second](N-rerun-wakes-a-late-pause.md)
+- [N-slow-output-file: a slow file behind stdout or stderr stops every goroutine](N-slow-output-file.md)
+- [N-tags-over-16-bytes: tags can take more than 16 bytes a message](N-tags-over-16-bytes.md)
+
+## Partly fixed
+
+- [A1: a host can never leave](A1-a-host-can-never-leave.md)
+- [A3: a cluster that restarted ahead keeps the fleet broken for hours](A3-cluster-ahead-never-recovers.md)
+- [D4: either of two hosts with one name vouches for both](D4-two-hosts-with-one-name.md)
+- [K14: each os/exec stops a large service for 20 ms](K14-exec-stalls.md)
+- [K17: a process never leaves its one core](K17-never-leaves-one-core.md)
+- [K24: one host can plant a false chunk, or forge a summary in the archive](K24-false-chunks-and-summaries.md)
+- [K3: a service that may not use the host folder is left out of sealed windows](K3-service-without-rights.md)
+- [K6: a hang-up carries no cause](K6-hang-up-carries-no-cause.md)
+- [K9: a read-only shared mapping goes stale](K9-mapped-file.md)
+- [N-bytes-of-no-message: text that net/http reads or writes outside a message is missed silently](N-bytes-of-no-message.md)
+- [N-checkpoint-exceeds-cgroup: a checkpoint's copy gets the service killed for memory](N-checkpoint-exceeds-cgroup.md)
+- [N: a service that restarts through a child leaves the record silently](N-graceful-restart.md)
+- [N: `export --mask` lets out a quoted value from a line that looks like a log record](N-mask-ends-at-a-quoted-log-line.md)
+- [N-over-65535-sockets: a process with over 65,535 sockets](N-over-65535-sockets.md)
+- [N-overflowed-tags-invert-order: after a pause, reads are stored before their writes](N-overflowed-tags-invert-order.md)
+- [N-read-passes-a-short-write: a read takes more bytes than its write had](N-read-passes-a-short-write.md)
+- [N: a service that cannot reach the host folder at all is missed if its whole life falls while the agent is down](N-unrecorded-while-the-agent-is-down.md)
+- [S2: without tags, a delivery can be stored before its send](S2-delivery-before-send-without-tags.md)
+- [S4: a new host, or a host with no agent, is silently left out](S4-host-that-never-joined.md)
+- [S8: a cut-off host whose clock ran ahead, and which restarts, ships effects before their causes](S8-spool-of-a-clock-that-was-ahead.md)
+- [Y1: a stranger can forge a tag](Y1-stranger-forges-a-tag.md)
+- [Y8: one host diverts the fleet's connections](Y8-one-host-diverts-the-fleet.md)
+
+## Fixed
+
+- [A2: a host that reboots while cut off runs its services unrecorded](A2-reboot-while-cut-off.md)
+- [A4: an agent gives up a chunk that a stopped recorder holds](A4-chunk-given-up-too-soon.md)
+- [A5: recorders keep expired data alive for each other](A5-retention-livelock.md)
+- [A6: one malformed pin stops every sweep and pin](A6-malformed-pin.md)
+- [D1: with a full host folder, the agent can never start again](D1-full-host-folder.md)
+- [D10: an old outage makes every reader load all summaries since](D10-old-outage-reads-everything.md)
+- [D11: a host that is back at once seals the time of its lost events](D11-restarted-host-seals-lost-events.md)
+- [D12: two builds of one size are stored as one](D12-two-builds-stored-as-one.md)
+- [D13: a cluster that is rebuilt beside its archive never seals](D13-rebuilt-cluster-never-seals.md)
+- [D14: the log of a service with no boot id, or another, is deleted unread](D14-strange-boot-id.md)
+- [D15: one wrong address spoils every window](D15-one-wrong-address.md)
+- [D16: a lost spool's hole is put too early when stamps are ahead](D16-lost-spool-seals-lost-events.md)
+- [D2: a client whose config lacks a cluster seals without it](D2-stale-client-config.md)
+- [D3, K19: recorders that all come back empty seal without the hosts that have yet to rejoin](D3-K19-emptied-recorders-seal-without-hosts.md)
+- [D5: a new cluster expires older pins](D5-new-cluster-expires-pins.md)
+- [D6: retention deletes a pinned window's checkpoints](D6-pin-misses-late-checkpoint.md)
+- [D7: a recorder on another cluster's disk spoils every window](D7-another-clusters-disk.md)
+- [D8: one recorder's clock jump stops sealing for a day](D8-one-recorders-clock-stops-sealing.md)
+- [D9: a wrong fleet.key, for seconds, blocks the spool for good](D9-wrong-fleet-key.md)
+- [F1: a rerun corrupts an appended file](F1-appended-file.md)
+- [F10: another host's sidecar answers](F10-another-hosts-sidecar.md)
+- [F11: random numbers go to other callers in a rerun](F11-random-numbers.md)
+- [F12: a restarted process reads the live run's files](F12-restart-reads-live-files.md)
+- [F13: a late HTTP message meets the wrong timeouts](F13-late-http-timeouts.md)
+- [F14: a rerun erases an outside server's outage](F14-outage-vanishes.md)
+- [F15: an empty field in a fault file kills a whole cluster](F15-empty-field.md)
+- [F16: a confirmed fault is not in force](F16-confirmed-not-in-force.md)
+- [F17: a rerun fails the first write after a close](F17-write-after-close.md)
+- [F2: a cured crash still restarts](F2-cured-crash-restarts.md)
+- [F3: a rerun connects to a dead process](F3-connects-to-the-dead.md)
+- [F4: a message arrives before it is published](F4-effect-before-cause.md)
+- [F5: a rerun grants a lock that is held](F5-lock-granted-twice.md)
+- [F6: a rerun kills an idle process early](F6-idle-killed-early.md)
+- [F7: a fault outlives `fault clear` and its own end](F7-fault-outlives-clear.md)
+- [F8: the second run of a duplicated HTTP handler never ends](F8-duplicate-runs-for-ever.md)
+- [F9: a delay of 100 ms becomes 1.5 s](F9-delay-multiplies.md)
+- [G1: syscall.Exec with a signal pending dies of SIGSEGV](G1-exec-with-pending-signal.md)
+- [G10: the shim takes the numbers of closed standard descriptors](G10-closed-standard-descriptors.md)
+- [G11: a checkptr build dies at start](G11-checkptr-build.md)
+- [G12: a nosplit function that makes a system call does not link](G12-nosplit.md)
+- [G13: read-only memory can be written](G13-read-only-memory.md)
+- [G2: closing with input unread gives a clean end](G2-unread-upload-seems-accepted.md)
+- [G3: a listener's options do not apply to recorded clients](G3-listener-options-are-lost.md)
+- [G4: the kernel takes a datagram's tag for payload](G4-datagram-tag-shows-through.md)
+- [G5: control messages are lost or mangled](G5-control-messages-are-mishandled.md)
+- [G6: a write that the kernel refuses seems to succeed](G6-failed-socket-write-seems-to-succeed.md)
+- [G7: signals end the process wrongly](G7-signals-end-wrongly.md)
+- [G8: a bad pointer in a system call kills the process, and its window diverges](G8-bad-pointers.md)
+- [G9: a freed arena diverges](G9-freed-arena.md)
+- [K1: behind a firewall, each connection waits 3 s](K1-firewall-cuts-services-off.md)
+- [K10: a failed write to stdout seems to succeed](K10-failed-output.md)
+- [K11: a recursion through a function value is never preempted](K11-indirect-recursion.md)
+- [K12: `export --mask` leaks values from a buffered log](K12-mask-leaks-from-buffered-logs.md)
+- [K13: a rerun silently holds the next request on a connection](K13-request-cannot-overtake.md)
+- [K15: `fault list` forgets a fault that is in force](K15-fault-list-forgets.md)
+- [K16: signal.Ignore is not inherited, a bad pointer kills, and sendfile fails](K16-small-differences.md)
+- [K2: one goroutine's setfsuid holds for all](K2-locked-thread.md)
+- [K20: a host that was behind, and restarts before it reconnects, leaves a partial window out of order](K20-restart-before-the-clock-is-confirmed.md)
+- [K21: with no readable /proc/locks, windows are sealed without a process](K21-no-proc-locks.md)
+- [K22: changing two recorders can lose a pin or a roster](K22-two-recorders-changed-at-once.md)
+- [K23: retention does not wait for the archive, and damage there is not repaired](K23-retention-and-the-archive.md)
+- [K27: a recorder panics in etcd or its index](K27-etcd-panics.md)
+- [K4: a service that started before its agent is forgotten once the host folder is deleted](K4-late-agent-then-deleted-folder.md)
+- [K5: a datagram between machines is stored before its sending](K5-datagram-stored-before-its-send.md)
+- [K7: an exit drops bytes that were said to be written](K7-exit-drops-written-bytes.md)
+- [K8: a connection that is given to a child is corrupted](K8-child-gets-a-corrupted-connection.md)
+- [L1: recorded clients hang after `listener.File()`](L1-listener-file-hangs-recorded-clients.md)
+- [L10: a graceful restart resets queued connections and corrupts datagrams](L10-restart-resets-and-corrupts.md)
+- [L11: a refused datagram seems to be sent](L11-datagrams-vanish-after-peer-restarts.md)
+- [L12: signal.Notify and signal.Ignore do not reach the kernel](L12-signal-settings.md)
+- [L13: mlockall takes 10 GB](L13-mlockall.md)
+- [L14: a checkpoint holds ports and locks that the service has closed](L14-checkpoint-holds-descriptors.md)
+- [L15: children with Pdeathsig are killed when an overload ends](L15-gathering-kills-children.md)
+- [L16: a hardened unit dies at start](L16-hardened-service-dies.md)
+- [L17: a service that executes itself again leaves the record silently](L17-reexec.md)
+- [L18: the heap grows to several times GOMEMLIMIT](L18-heap-outruns-limit.md)
+- [L19: open files lengthen a checkpoint's stop](L19-open-files.md)
+- [L2: a socket in blocking mode stops every goroutine](L2-blocking-socket.md)
+- [L3: file reads and writes are cut at 1 MB](L3-long-file-calls.md)
+- [L4: closed connections stay open](L4-closed-connections-stay-open.md)
+- [L5: a slow file stops every goroutine](L5-slow-file.md)
+- [L6: a call that gets no worker stops every goroutine](L6-blocking-calls.md)
+- [L7: O_DIRECT fails](L7-direct-io.md)
+- [L8: a service's own mappings crash it or are overwritten](L8-own-mappings.md)
+- [L9: a service with its own epoll misses requests](L9-own-epoll-misses-requests.md)
+- [N: `--host-dir /tmp` takes every other user's right to write there](N-agent-locks-others-out-of-tmp.md)
+- [N: the Kubernetes agent cannot start, and misses tainted nodes](N-agent-manifest-cannot-start.md)
+- [N-blocked-goroutines: 300,000 blocked goroutines cost 21.7 ms a round trip](N-blocked-goroutines.md)
+- [N-blocking-read-fails: a socket that was made to block gives `EAGAIN`](N-blocking-read-fails.md)
+- [N-blocking-read-has-no-sender: a blocking read of a socket is concurrent with its write, and is not searched](N-blocking-read-has-no-sender.md)
+- [N-children-leak-threads: each child that is started during a slow call leaves a thread for ever](N-children-leak-threads.md)
+- [A host that left cleanly makes a hole, or voids seals, when it returns](N-clean-return-costs-sealed-time.md)
+- [N: taking a cluster out of the config stops every reader for good](N-cluster-taken-out.md)
+- [N-compressed-body-limits: compressed bodies exhaust a search, or are missed silently](N-compressed-body-limits.md)
+- [N: an expired chunk that is copied from a peer is kept for another `keep_for`](N-copied-chunk-passes-for-new.md)
+- [N: -cover -coverpkg=all does not build](N-cover-all-does-not-build.md)
+- [N-cpuprofile-replies-meet-checkpoints: `TestExact/cpuprofile` failed by chance](N-cpuprofile-replies-meet-checkpoints.md)
+- [N-data-from-before-an-upgrade: pull writes a window of 0.1's data that no version can read](N-data-from-before-an-upgrade.md)
+- [N-deadlock-in-pull: a deadlock inside iter.Pull hangs, where stock Go dies](N-deadlock-in-pull.md)
+- [N: `doctor --host` passes with another fleet's `hash.key`](N-doctor-overlooks-the-hash-key.md)
+- [N: an `error` fault still runs a two-way stream's handler](N-error-runs-stream-handler.md)
+- [N: every recorded process draws the same random numbers](N-every-process-draws-the-same-numbers.md)
+- [A farewell is counted twice, or not at all](N-farewell-counted-twice-or-never.md)
+- [Late logs of a removed or replaced host leave its seals standing](N-late-logs-leave-seals-standing.md)
+- [N-lost-tag-test-let-it-be-repeated: `TestAReadWhoseTagIsLostSaysSo` failed by chance](N-lost-tag-test-let-it-be-repeated.md)
+- [N-mapped-copy-follows-wrongly: three calls leave a copied or shared mapping wrong](N-mapped-copy-follows-wrongly.md)
+- [N: `export --mask` misses camel case, and some values of several lines](N-mask-misses-longer-names.md)
+- [N-metadata-with-no-message: gRPC metadata is missed, or listed at a later reply](N-metadata-with-no-message.md)
+- [N: a misspelt `from` matches nothing, silently](N-misspelt-sender.md)
+- [N-one-slow-open-slows-a-rerun: one slow creation of a file makes every open in a rerun as slow](N-one-slow-open-slows-a-rerun.md)
+- [N-outgrows-without-cause: a process that keeps up makes a hole on a busy machine](N-outgrows-without-cause.md)
+- [N-package-declares-int32: a package that declares its own int32 does not build](N-package-declares-int32.md)
+- [N: one host can make a cluster's summaries unreadable](N-padded-labels.md)
+- [N: the page's test hoped for its race](N-page-test-hoped-for-its-race.md)
+- [Seed 402144: a partial window did not say that it lacked a host of a fenced cluster](N-partial-window-hides-a-new-host.md)
+- [N: a setuid or setcap service that reaches the host folder by another path is left out](N-privileged-binary-by-another-path.md)
+- [Pull and check took a window's closure from the seal](N-pull-trusted-the-seal.md)
+- [N-read-names-the-wrong-write: a read takes another write's tag](N-read-names-the-wrong-write.md)
+- [N-reply-to-a-duplicate-has-no-tag: the reply to a duplicated datagram had no tag](N-reply-to-a-duplicate-has-no-tag.md)
+- [N-rerun-overruns-flow-control: a rerun resets a gRPC stream from an outside client](N-rerun-overruns-flow-control.md)
+- [N: a rerun reads what only the live run wrote](N-rerun-reads-a-later-file.md)
+- [N: a `reset` fault drops datagrams](N-reset-drops-datagrams.md)
+- [Seed 1070219: a run-up held an effect that was stamped before its cause](N-run-up-before-the-horizon.md)
+- [N: a recorder with an old config seals time without a new cluster](N-seal-without-a-cluster.md)
+- [N: a seed of the simulation depended on the real date](N-seeds-depend-on-the-date.md)
+- [N-short-tags-can-be-guessed: a local user can guess at a distant peer's tags](N-short-tags-can-be-guessed.md)
+- [N-signals-for-one-thread: SIGPIPE from a blocking write, and a tgkill of a locked goroutine, are lost](N-signals-for-one-thread.md)
+- [N-standby-is-another-thread: signals are lost while a standby runs Go](N-standby-is-another-thread.md)
+- [N-tag-test-one-write-short: `TestTagsOverLoopbackAreShort` could fail by chance](N-tag-test-one-write-short.md)
+- [N-tampering-tests-start-too-early: TestDifferenceOnlyInMemoryIsCaught fails now and then](N-tampering-tests-start-too-early.md)
+- [N-test-took-a-stamp-for-a-print: "printed less in replay" on a busy machine](N-test-took-a-stamp-for-a-print.md)
+- [N: three more tests failed by chance](N-tests-that-failed-by-chance.md)
+- [N-thread-self-after-outgrowing: a file of /proc/thread-self cannot be read once a process returns to one core](N-thread-self-after-outgrowing.md)
+- [Seed 400811: a pull refused time that had been shown as sealed](N-unknown-sender-takes-back-a-seal.md)
+- [P1: sealed time is shown as open while the first cluster is away](P1-sealed-time-shown-as-open.md)
+- [P2: steps that an outside client ordered are listed in the wrong order, as fact](P2-order-through-a-client.md)
+- [P3: a lost SYN leaves a connection without tags](P3-lost-syn-untags-a-connection.md)
+- [Q1: everything in a streamed HTTP body is attributed to the stream's first event](Q1-streamed-body-at-its-first-event.md)
+- [Q2: gRPC metadata and compressed bodies are not searched](Q2-metadata-and-compressed-bodies.md)
+- [Q3: a range outside the window finds nothing, and exits 0](Q3-a-range-outside-the-window.md)
+- [Q4: a second `--delay` is dropped, and assumptions are not stored](Q4-second-delay-dropped.md)
+- [Q5: a rerun misses a pause that begins in the last second](Q5-pause-in-last-second.md)
+- [Q6: reprise build turns cgo off silently](Q6-cgo-turned-off.md)
+- [Q7: `export` overwrites a file without asking, and overlooks damage](Q7-export-overwrites-and-overlooks-damage.md)
+- [Q7: an interrupted rerun leaves a folder that is called damaged](Q7-interrupted-rerun.md)
+- [R1: windows diverge after mprotect(PROT_EXEC) or mremap](R1-changed-mapping.md)
+- [R10: why calls a crash, a hang-up, a lock or piped output concurrent with its effects](R10-crash-concurrent-with-its-effects.md)
+- [R11: `state --print` shows zeros for fields that it does not know](R11-state-shows-zeros-for-unknown-fields.md)
+- [R12: x/sys/unix's Gettimeofday diverges](R12-x-sys-clock.md)
+- [R13: one request written by hand links each later message to the wrong one](R13-request-by-hand-shifts-every-link.md)
+- [R14: the replaying machine's limit is blamed on the window](R14-replayers-limit-blamed-on-window.md)
+- [R15: an OTLP span hangs beneath one that does not exist](R15-otlp-parent-does-not-exist.md)
+- [R16: what is printed through /dev/stdout is not output](R16-dev-stdout-is-not-output.md)
+- [R2: an out-of-memory crash diverges](R2-out-of-memory.md)
+- [R3: a window diverges after mlock](R3-locked-memory.md)
+- [R4: nothing is searched of an HTTP stream that was opened before the window](R4-old-stream-is-not-searched.md)
+- [R5, Y10: `export --mask` leaves values in the clear beside their names](R5-Y10-mask-misses-named-values.md)
+- [R6: a recorded server's reply is said to come from outside](R6-recorded-reply-called-outside.md)
+- [R7: find misses text that lies across two reads](R7-text-across-two-reads.md)
+- [R8: export --about leaves out messages that find lists](R8-export-about-drops-what-find-finds.md)
+- [R9: a request's Host, its path beyond 200 bytes and any trailer are not searched](R9-host-and-trailers.md)
+- [S1: one agent with the wrong key makes later windows unreadable](S1-wrong-recipient.md)
+- [S3: a sealed window held sends whose deliveries were before its start](S3-clusters-that-disagree.md)
+- [S5: a deleted ring gives a hole of 1 µs](S5-deleted-ring.md)
+- [S6: any client can store a false seal](S6-client-forges-a-seal.md)
+- [S7: one host's summary can erase another host's hole](S7-one-host-erases-anothers-hole.md)
+- [S9: frames that end in their own CRC-32C all have one digest](S9-write-digests.md)
+- [T1: `races` misses a race on a new gRPC connection](T1-races-misses-new-connection.md)
+- [T2, T3: the page forgets a fresh zoom, and an overtaken step is an uncaught error](T2-T3-page-search-and-step.md)
+- [T4: `races` misses a pair that has a third request between them](T4-races-misses-a-pair-with-a-request-between.md)
+- [T5, T6: expired data outlives its retention](T5-T6-expired-items-linger.md)
+- [T7: `check` counts no tags in a short window that has them](T7-check-counts-no-tags.md)
+- [X1: a service makes the agent read and delete other files](X1-agent-follows-links.md)
+- [Y11: one request makes a masked export run for hours](Y11-one-request-hangs-a-masked-export.md)
+- [Y12: another user can drive root's debugger](Y12-other-user-drives-the-debugger.md)
+- [Y13: a summary of 6 kB takes 3 GB in every reader](Y13-summary-bomb.md)
+- [Y14: one host can keep faults from being cleared](Y14-one-host-blocks-fault-clear.md)
+- [Y2: a stranger can freeze a service](Y2-stranger-freezes-a-service.md)
+- [Y3: companion ports void a firewall's rules](Y3-companion-voids-the-firewall.md)
+- [Y4: another user reads checkpoints by making the host folder first](Y4-squatted-host-folder.md)
+- [Y5: a neighbour makes a service overwrite any file](Y5-neighbour-overwrites-a-file.md)
+- [Y6, X2: a service crashes or steers its neighbours, and reads their memory](Y6-X2-neighbours-files.md)
+- [Y7: a pull can be kept out of the audit log](Y7-pull-kept-out-of-the-audit-log.md)
+- [Y9: idle connections at the metrics port crash a recorder](Y9-idle-connections.md)
