@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestNoTwoRecordedProcessesDrawTheSameNumbers` in `internal/cli`
 
 **Cost.** None.
+
+**Checked.** About 9,400 draws from each of seven sources, from timers, finalizers, requests, children and a process on all cores, held no duplicate. By reading, two requests in a rerun of a rerun can share a stream if their event numbers coincide.

@@ -7,3 +7,5 @@ State: fixed
 **Fix.** `open`, `fcntl`, `poll`, `ppoll` and `epoll_wait` block only with the arguments that make them block live. Any other call blocks only if at least half of its kind did in the recording. With that, none of the same 356 windows fails: the least share of the live messages is 0.74, where it was 0.24 and the test wants 0.5. The test is unchanged.
 **Test.** `TestOnlyCallsThatWouldBlockLiveBlockInARerun` in `internal/rerun/world`
 **Cost.** A `connect` or `accept` on a blocking socket takes no time in a rerun if most of the process's other such calls took none. Reasoned.
+
+**Checked.** By reading, its rules match those by which the live driver lets a call block.
