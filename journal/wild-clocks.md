@@ -62,8 +62,3 @@ shipped (one seed in 100). The step back itself now marks what is distrusted.
 
 Stamps that are not times at all (a cut number and a counter) would let every reader follow every tag. That was not built: epochs, checkpoints, faults, retention and
 every time that a command takes or prints depend on stamps being times.
-
-## What remains
-
-- A cut-off host whose clock gains over 10 minutes in steps of under 10 s, whose services still reach others, and which is then off for longer than it had gained, ships a spool that is believed.
-- A cluster that is founded on empty disks while cut off, on wall clocks far ahead, stops sealing for as long as it was ahead.

@@ -70,6 +70,7 @@ type agent struct {
 	incarnation uint64 // as in a summary
 	early       int64  // as in a roster.Applicant, until a join succeeds
 	ran         int64  // likewise
+	succeeds    uint64 // as in a roster.Applicant
 
 	pageClock atomic.Pointer[pageClock]
 	opened    chan struct{} // closed once there is a pageClock
@@ -171,7 +172,7 @@ func (a *agent) openSpool() error {
 	}
 	a.sink.latest = last
 	if last.Incarnation != a.incarnation {
-		a.inherited, a.ran = last.Time, last.Time
+		a.inherited, a.ran, a.succeeds = last.Time, last.Time, last.Incarnation
 	}
 	return nil
 }

@@ -16,6 +16,7 @@ import (
 	"reprise.dev/reprise/internal/recorder/api"
 	"reprise.dev/reprise/internal/recorder/board"
 	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/roster"
 )
 
 const reportEvery = 2 * time.Second
@@ -53,7 +54,7 @@ func (a *agent) enlist(ctx context.Context) (joined int64, ok bool) {
 	var since int64
 	if !retry(func() error {
 		r, err := a.cluster.Roster(ctx, 0)
-		if _, known := r.Latest(a.Host); err == nil && !known {
+		if err == nil && !slices.ContainsFunc(r.Members, a.joinedAs) {
 			return hostdir.MarkUnused(a.HostDir)
 		}
 		return err
@@ -61,7 +62,7 @@ func (a *agent) enlist(ctx context.Context) (joined int64, ok bool) {
 		a.noteEarly()
 		r, err := a.join(ctx)
 		for _, member := range slices.Backward(r.Members) {
-			if member.Host == a.Host {
+			if a.joinedAs(member) {
 				joined, since = member.Since, max(since, member.Since)
 			}
 		}
@@ -75,6 +76,9 @@ func (a *agent) enlist(ctx context.Context) (joined int64, ok bool) {
 	}
 	return joined, true
 }
+
+// joinedAs reports whether a membership is one that an agent of this host asked for.
+func (a *agent) joinedAs(m roster.Member) bool { return m.Host == a.Host && !m.Declared }
 
 // fenced lists the fenced hosts of every cluster.
 func (a *agent) fenced() (hosts []string) {

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -24,14 +25,28 @@ const rejoinEvery = time.Minute
 func (a *agent) join(ctx context.Context) (roster.Roster, error) {
 	r, err := a.cluster.Apply(ctx, roster.Applicant{
 		Host: a.Host, Incarnation: a.incarnation, Asked: a.clock.Now(), Peers: a.readPeers(), Early: a.early, Idle: a.idle(), Ran: a.ran,
+		Succeeds: a.succeeds, Claimed: a.addresses(),
 	})
 	if err == nil && !slices.Contains(r.Present(), roster.Key(a.Host, a.incarnation)) {
 		err = errors.New("another agent has just joined under this host's name")
 	}
 	if err == nil {
 		a.early, a.ran = 0, 0
+		a.dropEarlyNote()
 	}
 	return r, err
+}
+
+// addresses lists the first few of the machine's addresses, unless the fleet has only one machine.
+func (a *agent) addresses() (list []string) {
+	if timeToSpread(a.Config) == 0 || a.Config.Network != nil {
+		return nil
+	}
+	machine, _ := machineAddresses() // spreadListeners reports a failure, and the next join tries again
+	for _, ip := range machine[:min(len(machine), roster.MostAddresses)] {
+		list = append(list, ip.String())
+	}
+	return list
 }
 
 // idle reports whether the host's last summary is a farewell, and no service has come to its folder since.
@@ -47,6 +62,9 @@ func (a *agent) noteEarly() {
 	a.troubles.note("looking for services that began before the host joined", err)
 	if since != 0 {
 		a.early = since + a.clock.Offset()
+	}
+	if noted := a.readEarlyNote(since != 0); noted != 0 {
+		a.early = min(cmp.Or(a.early, noted), noted)
 	}
 }
 
@@ -140,15 +158,20 @@ func (a *agent) writePeers(present []string) error {
 	for _, key := range present {
 		text.WriteString(hostOf(key) + "\n")
 	}
-	f, err := a.FS.Create(a.peersFile()+".new", vfs.WriteCategoryUnspecified)
+	return a.writeFile(a.peersFile(), text.String())
+}
+
+// writeFile replaces a file of the data folder as a whole.
+func (a *agent) writeFile(path, text string) error {
+	f, err := a.FS.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = f.Write([]byte(text.String()))
+	_, err = f.Write([]byte(text))
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	return a.FS.Rename(a.peersFile()+".new", a.peersFile())
+	return a.FS.Rename(path+".new", path)
 }
 
 func (a *agent) readPeers() []string {

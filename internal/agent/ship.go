@@ -161,6 +161,7 @@ func (a *agent) sendSummaries(ctx context.Context, batch []*spool.Entry) (int, e
 			lost = lostChunk
 		} else if s != nil && s.Time > distrusted {
 			s.Lost, lost = cmp.Or(s.Lost, lost), ""
+			s.Inherited = s.Incarnation != a.incarnation
 			items = append(items, summaryItem(without(s, missing)))
 		}
 	}

@@ -2,6 +2,8 @@ package agent
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/binary"
 	"sync"
 
 	"reprise.dev/reprise/internal/agent/spool"
@@ -19,6 +21,9 @@ type sink struct {
 	mu     sync.Mutex
 	latest *format.Summary
 	seen   tally
+
+	run, serial uint64 // the last summary's Agent and Serial, whether or not it was committed
+	promised    int64  // and its Time
 }
 
 // Put names a chunk by its encrypted bytes, which are the same on every host with the fleet's keys.
@@ -36,6 +41,7 @@ func (s *sink) Put(ctx context.Context, chunk []byte) (format.Hash, error) {
 }
 
 func (s *sink) Commit(ctx context.Context, summary *format.Summary) error {
+	s.number(summary)
 	if err := s.add(ctx, spool.Summaries, summaryItem(summary)); err != nil {
 		return err
 	}
@@ -44,6 +50,20 @@ func (s *sink) Commit(ctx context.Context, summary *format.Summary) error {
 	s.latest = summary
 	s.seen.add(summary)
 	return nil
+}
+
+// number gives a summary its Agent and Serial. Recorders take a later number with an earlier time for a
+// clone's, so a flush that is repeated after a failure may begin a new run.
+func (s *sink) number(summary *format.Summary) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.run == 0 || summary.Time < s.promised {
+		var random [8]byte
+		_, _ = rand.Read(random[:]) // it never fails
+		s.run = binary.LittleEndian.Uint64(random[:]) | 1
+	}
+	s.serial++
+	s.promised, summary.Agent, summary.Serial = summary.Time, s.run, s.serial
 }
 
 func summaryItem(s *format.Summary) client.Item {

@@ -20,6 +20,7 @@ const leaveAfter = 15 * time.Second
 // noteIncarnation is told of each summary that reaches a quorum.
 func (p *publisher) noteIncarnation(s *format.Summary) {
 	key := roster.Key(s.Host, s.Incarnation)
+	p.noteClone(s)
 	if p.heard[key] = time.Now(); s.Time < p.promised[key] {
 		return
 	}
@@ -31,9 +32,11 @@ func (p *publisher) noteIncarnation(s *format.Summary) {
 }
 
 // noteChains puts in the manifest how far each incarnation has come, where a host has had several.
+// One that has an address may come to have a twin while it is silent, and so is noted from the start.
 func (p *publisher) noteChains() {
 	for _, in := range p.manifest.Roster.Incarnations {
-		if key := roster.Key(in.Host, in.ID); p.promised[key] != 0 && len(p.manifest.Roster.IncarnationsOf(in.Host)) > 1 {
+		key := roster.Key(in.Host, in.ID)
+		if p.promised[key] != 0 && (len(p.manifest.Roster.IncarnationsOf(in.Host)) > 1 || len(p.manifest.Roster.AddressesOf(in)) > 0) {
 			p.manifest.Chains[key] = max(p.manifest.Chains[key], p.promised[key])
 		}
 	}
@@ -48,7 +51,7 @@ func (p *publisher) unended(host string) []roster.Incarnation {
 // one already.
 func (p *publisher) leaving(host string) bool {
 	own := p.unended(host)
-	if len(own) != 1 {
+	if len(own) != 1 || p.manifest.Roster.IsDeclared(host) {
 		return false
 	}
 	farewell := p.farewells[roster.Key(host, own[0].ID)]
@@ -69,7 +72,7 @@ func (p *publisher) expired(key string, promise, now int64) bool {
 // removeHosts removes the hosts that said farewell, and those that have been silent for remove_after.
 func (p *publisher) removeHosts(ctx context.Context, now int64) error {
 	before := p.manifest.Roster
-	decided := before
+	decided := p.markClones(before)
 	for i, m := range before.Members {
 		latest := i+1 == len(before.Members) || before.Members[i+1].Host != m.Host
 		if !latest || p.manifest.Removal(m).After != 0 {
@@ -79,7 +82,7 @@ func (p *publisher) removeHosts(ctx context.Context, now int64) error {
 		case p.leaving(m.Host) && p.silentFor(leaveAfter, m.Host, last, now):
 			p.log.Info("a host has left", "host", m.Host)
 			decided = decided.Remove(m.Host, last, true)
-		case m.Until != 0 && p.expired(m.Host, last, now):
+		case m.Until != 0 && p.expired(m.Host, last, now) && !before.IsDeclared(m.Host):
 			p.log.Warn("removing a silent host", "host", m.Host, "last_heard", time.UnixMicro(last).UTC())
 			decided = decided.Remove(m.Host, now, false)
 		case m.Until == 0:
@@ -95,16 +98,16 @@ func (p *publisher) removeHosts(ctx context.Context, now int64) error {
 
 // endTwin fences or ends one of the incarnations that run under a host's name, if it has fallen silent.
 func (p *publisher) endTwin(r roster.Roster, host string, now int64) roster.Roster {
-	twins := p.unended(host)
+	twins, declared := p.unended(host), r.IsDeclared(host)
 	if len(twins) < 2 {
 		return r
 	}
 	for _, in := range twins {
 		key := roster.Key(host, in.ID)
 		switch last := max(in.Since, p.manifest.Chains[key]); {
-		case p.farewells[key] >= max(last, in.Back) && p.silentFor(leaveAfter, key, last, now):
+		case !declared && p.farewells[key] >= max(last, in.Back) && p.silentFor(leaveAfter, key, last, now):
 			in.Until = last
-		case in.Fenced != 0 && p.expired(key, last, now):
+		case !declared && in.Fenced != 0 && p.expired(key, last, now):
 			in.Until = now
 		case in.Fenced == 0 && p.overdue(last, now, p.heard[key]):
 			in.Fenced = last
@@ -120,8 +123,11 @@ func (p *publisher) endTwin(r roster.Roster, host string, now int64) roster.Rost
 type Host struct {
 	Name    string `json:"name"`
 	Cluster string `json:"cluster"`
-	State   string `json:"state"` // active, fenced, left or removed; or unreachable, with its cluster
-	Heard   int64  `json:"-"`     // how far it has accounted for itself
+	State   string `json:"state"` // expected, active, fenced, left or removed; or unreachable, with its cluster
+	// Declared says that it stays on the roster until an operator removes it.
+	Declared  bool     `json:"declared"`
+	Addresses []string `json:"addresses"` // traffic from these is the host's
+	Heard     int64    `json:"-"`         // how far it has accounted for itself
 }
 
 // Hosts lists every host that is on a roster, or has been.
@@ -139,11 +145,14 @@ func (c *Catalog) Hosts(ctx context.Context) ([]Host, error) {
 		}
 		for _, member := range m.Roster.Members {
 			h := Host{Name: member.Host, Cluster: m.Cluster, State: "active", Heard: m.Heard(member)}
+			h.Declared, h.Addresses = m.Roster.IsDeclared(h.Name), m.Roster.Held(h.Name)
 			switch removal := m.Removal(member); {
 			case removal.Left:
 				h.State = "left"
 			case removal.After != 0:
 				h.State = "removed"
+			case member.Declared:
+				h.State = "expected"
 			case member.Until != 0:
 				h.State = "fenced"
 			case unreachable:
@@ -158,8 +167,50 @@ func (c *Catalog) Hosts(ctx context.Context) ([]Host, error) {
 	return hosts, nil
 }
 
-// RemoveHost drops a dead host from its roster, and returns once a manifest says so.
-func (c *Catalog) RemoveHost(ctx context.Context, name string) error {
+// AddHost declares a host, and returns once a manifest says so. Cluster may be empty if the fleet has
+// only one, or the host is known.
+func (c *Catalog) AddHost(ctx context.Context, name, cluster string, addresses []string) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	hosts, err := c.Hosts(ctx)
+	if err != nil {
+		return err
+	}
+	for _, h := range hosts {
+		if h.Name == name && cluster == "" {
+			cluster = h.Cluster
+		}
+	}
+	if cluster == "" && len(c.fleet.Clusters) == 1 {
+		cluster = c.fleet.Clusters[0].Name
+	}
+	i := slices.IndexFunc(c.fleet.Clusters, func(known *client.Cluster) bool { return known.Name == cluster })
+	if i < 0 {
+		return fmt.Errorf("give the cluster of host %s with --cluster, as the config names it", name)
+	}
+	changed, err := c.fleet.Clusters[i].Declare(ctx, name, addresses...)
+	if err != nil {
+		return err
+	}
+	return awaitManifest(ctx, c.fleet.Clusters[i], changed)
+}
+
+// awaitManifest returns once a cluster has published a manifest that holds all of a roster.
+func awaitManifest(ctx context.Context, cluster *client.Cluster, r roster.Roster) error {
+	for {
+		m, err := latestManifest(ctx, cluster)
+		if err == nil && m.Roster.Merge(r).Height() == m.Roster.Height() {
+			return nil
+		}
+		if !client.Sleep(ctx, poll) {
+			return errors.Join(errors.New("the change is stored, but no manifest shows it yet"), err)
+		}
+	}
+}
+
+// RemoveHost drops a dead host from its roster, and returns once a manifest says so. With release, traffic
+// from its addresses no longer counts as the host's.
+func (c *Catalog) RemoveHost(ctx context.Context, name string, release bool) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	// A host that has only just died is refused until it has been silent for long enough.
@@ -173,16 +224,25 @@ func (c *Catalog) RemoveHost(ctx context.Context, name string) error {
 		if len(hosts) == 0 {
 			return fmt.Errorf("no roster has a host %q; `reprise hosts` lists them", name)
 		}
-		i := slices.IndexFunc(hosts, func(h Host) bool { return h.State != "left" && h.State != "removed" })
+		i := slices.IndexFunc(hosts, func(h Host) bool {
+			return h.State != "left" && h.State != "removed" || release && len(h.Addresses) > 0
+		})
 		if i < 0 {
 			return nil
 		}
-		if cluster := hosts[i].Cluster; !asked[cluster] {
-			_, err := c.fleet.Cluster(cluster).Remove(ctx, name)
+		if cluster := c.fleet.Cluster(hosts[i].Cluster); !asked[cluster.Name] {
+			remove := cluster.Remove
+			if release {
+				remove = cluster.Release
+			}
+			changed, err := remove(ctx, name)
 			if err != nil && (!errors.Is(err, client.ErrRefused) || time.Now().After(patience)) {
 				return err
 			}
-			asked[cluster] = err == nil
+			if latest, known := changed.Latest(name); known && latest.Until == 0 { // only silent machines of its name were removed
+				return awaitManifest(ctx, cluster, changed)
+			}
+			asked[cluster.Name] = err == nil
 		}
 	}
 }

@@ -41,6 +41,7 @@ type publisher struct {
 	// farewells has the Time of each incarnation's latest summary, by roster.Key, if it was a farewell.
 	farewells map[string]int64
 	promised  map[string]int64 // and that Time in any case
+	clones    clones
 }
 
 // Publish takes a recorder's turns at publishing its cluster's manifests, until ctx ends. Place is

@@ -69,6 +69,8 @@ func (r SpanReport) Reasons(most int) []string {
 	}
 	add(len(r.Holes), func(i int) string { return r.Holes[i].String() })
 	add(len(r.WaitingFor), func(i int) string { return "waiting for " + r.WaitingFor[i].String() })
-	add(len(r.Absent), func(i int) string { return "host " + r.Absent[i] + " was fenced or had not joined, and is absent" })
+	add(len(r.Absent), func(i int) string {
+		return "host " + r.Absent[i] + " is absent: it was fenced, had not joined, or had traffic while off the roster"
+	})
 	return lines
 }

@@ -3,9 +3,11 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/seal"
 )
@@ -85,6 +87,18 @@ type Status struct {
 	// Unsealed is all that stands in the way after that, but for the usual few seconds' lag.
 	Unsealed seal.Span
 	Clusters []ClusterStatus
+
+	view *view
+}
+
+// Lately is how far back OutsidePeers looks.
+const Lately = 30 * time.Second
+
+// OutsidePeers lists the outside peers that the hosts reported just before a status.
+func (c *Catalog) OutsidePeers(ctx context.Context, s *Status) ([]string, error) {
+	from := s.Now - Lately.Microseconds()
+	summaries, err := c.summaries(ctx, s.view, from, s.Now)
+	return format.OutsidePeers(summaries, from, math.MaxInt64), err
 }
 
 // A ClusterStatus is how one cluster is doing.
@@ -110,7 +124,7 @@ func (c *Catalog) Status(ctx context.Context) (*Status, error) {
 		return nil, err
 	}
 
-	status := &Status{Now: v.now}
+	status := &Status{Now: v.now, view: v}
 	var spans []seal.Span
 	for back := 30 * time.Second; back < time.Hour; back *= 4 {
 		from := v.now - back.Microseconds()

@@ -31,6 +31,8 @@ type Report struct {
 	To      time.Time `json:"to"`
 	Derived string    `json:"derived,omitempty"`
 	Absent  []string  `json:"absent,omitempty"`
+	Hosts   []string  `json:"hosts,omitempty"`
+	Outside []string  `json:"outside_peers,omitempty"`
 
 	// Part is set if only those epochs are there, and were checked.
 	Part window.Share `json:"part,omitzero"`
@@ -91,7 +93,7 @@ func Window(ctx context.Context, w *window.Window, progress func(done, events ui
 		return nil, err
 	}
 	report := &Report{
-		From: window.Time(w.From), To: window.Time(w.To), Derived: w.Derived, Absent: w.Absent,
+		From: window.Time(w.From), To: window.Time(w.To), Derived: w.Derived, Absent: w.Absent, Hosts: w.Hosts, Outside: w.Outside,
 		Processes: len(c.scans), Epochs: len(w.Share(w.Held)), Counts: counts,
 		TagBytes: w.TagBytes, TaggedWrites: w.TaggedWrites, Sizes: sizes,
 	}

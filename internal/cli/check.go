@@ -50,6 +50,10 @@ func (a *app) printCheck(r *check.Report) {
 	if len(r.Absent) > 0 {
 		line("partial", "without %s", strings.Join(r.Absent, ", "))
 	}
+	if len(r.Hosts) > 0 { // a window of 0.2 does not say
+		line("hosts", "%s", showSome(r.Hosts))
+		line("outside", "%s", showSome(r.Outside))
+	}
 	line("processes", "%d", r.Processes)
 	line("epochs", "%d", r.Epochs)
 	line("events", "%d", r.Events)

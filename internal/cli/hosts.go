@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -15,18 +16,60 @@ func hostsCommand(a *app) *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  a.withCatalog(a.printHosts),
 	}
-	cmd.AddCommand(&cobra.Command{
-		Use:   "remove HOST",
-		Short: "Drop a dead host, so that time from now on is sealed without it",
-		Args:  cobra.ExactArgs(1),
+	cmd.AddCommand(hostsAddCommand(a), hostsRemoveCommand(a))
+	return cmd
+}
+
+func hostsAddCommand(a *app) *cobra.Command {
+	var cluster string
+	var addresses []string
+	cmd := &cobra.Command{
+		Use:   "add HOST",
+		Short: "Declare a host, so that no time is sealed without it until it is removed",
+		Long: `Declare a host, so that no time is sealed without it until it is removed.
+
+Run this before a new machine can start a service. Time is partial until its agent joins. A declared
+host neither leaves when its agent stops nor is removed after remove_after: only "reprise hosts remove" drops it.`,
+		Args: cobra.ExactArgs(1),
 		RunE: a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
-			if err := c.RemoveHost(cmd.Context(), cmd.Flags().Arg(0)); err != nil {
+			if err := c.AddHost(cmd.Context(), cmd.Flags().Arg(0), cluster, addresses); err != nil {
 				return err
 			}
 			return a.printHosts(cmd, c)
 		}),
-	})
+	}
+	cmd.Flags().StringVar(&cluster, "cluster", "", "the `name` of its cluster, if the host is new and the fleet has several")
+	cmd.Flags().StringSliceVar(&addresses, "address", nil, "an IP `address` or CIDR range that its services use, besides the one that its agent calls from; repeat for each")
 	return cmd
+}
+
+func hostsRemoveCommand(a *app) *cobra.Command {
+	var release bool
+	cmd := &cobra.Command{
+		Use:   "remove HOST",
+		Short: "Drop a dead host, so that time from now on is sealed without it",
+		Args:  cobra.ExactArgs(1),
+		RunE: a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
+			if err := c.RemoveHost(cmd.Context(), cmd.Flags().Arg(0), release); err != nil {
+				return err
+			}
+			return a.printHosts(cmd, c)
+		}),
+	}
+	cmd.Flags().BoolVar(&release, "release-addresses", false, "its addresses now belong to other machines, so traffic from them makes no time partial")
+	return cmd
+}
+
+// showSome lists the first few of some names.
+func showSome(names []string) string {
+	const few = 12
+	switch {
+	case len(names) == 0:
+		return "none"
+	case len(names) > few:
+		return fmt.Sprintf("%s and %d more, which --json lists", strings.Join(names[:few], ", "), len(names)-few)
+	}
+	return strings.Join(names, ", ")
 }
 
 func (a *app) printHosts(cmd *cobra.Command, c *catalog.Catalog) error {

@@ -26,10 +26,15 @@ func statusCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if a.json {
-				return a.printJSON(reportStatus(status))
+			outside, err := c.OutsidePeers(cmd.Context(), status)
+			if err != nil { // the rest is most needed when something is wrong
+				fmt.Fprintln(a.stderr, "reprise: the list of outside peers is incomplete:", err)
 			}
-			return a.printStatus(status)
+			report := reportStatus(status, outside)
+			if a.json {
+				return a.printJSON(report)
+			}
+			return a.printStatus(status, report)
 		}),
 	}
 }
@@ -40,6 +45,8 @@ type statusReport struct {
 	WaitingFor    []seal.Wait          `json:"waiting_for"`
 	Holes         []catalog.HoleReport `json:"holes"`
 	Absent        []string             `json:"absent"`
+	Hosts         []string             `json:"hosts"` // those that a seal now awaits
+	Outside       []string             `json:"outside_peers"`
 	Clusters      []clusterReport      `json:"clusters"`
 }
 
@@ -72,9 +79,10 @@ type hostReport struct {
 	Problem        string    `json:"problem,omitempty"`
 }
 
-func reportStatus(s *catalog.Status) statusReport {
+func reportStatus(s *catalog.Status, outside []string) statusReport {
 	unsealed := catalog.Report(s.Unsealed)
 	r := statusReport{Now: window.Time(s.Now), WaitingFor: unsealed.WaitingFor, Holes: unsealed.Holes, Absent: unsealed.Absent}
+	r.Hosts, r.Outside = []string{}, append([]string{}, outside...)
 	if s.SealedThrough != 0 {
 		r.SealedThrough = window.Time(s.SealedThrough)
 	}
@@ -94,6 +102,7 @@ func reportStatus(s *catalog.Status) statusReport {
 		}
 		for _, m := range c.Manifest.Roster.Members {
 			if latest, _ := c.Manifest.Roster.Latest(m.Host); latest == m && c.Manifest.Removal(m).After == 0 {
+				r.Hosts = append(r.Hosts, m.Host)
 				cluster.Hosts = append(cluster.Hosts, hostReport{
 					Name: m.Host, StoredThrough: window.Time(c.Manifest.Heard(m)), Fenced: m.Until != 0,
 					UnshippedBytes: agents[m.Host].GetUnshippedBytes(), Problem: agents[m.Host].GetProblem(),
@@ -144,7 +153,7 @@ func reportRecorder(h client.Health) recorderReport {
 	return r
 }
 
-func (a *app) printStatus(s *catalog.Status) error {
+func (a *app) printStatus(s *catalog.Status, report statusReport) error {
 	if s.SealedThrough == 0 {
 		fmt.Fprintln(a.stdout, "Nothing is known to be sealed yet.")
 	} else {
@@ -154,6 +163,8 @@ func (a *app) printStatus(s *catalog.Status) error {
 		fmt.Fprintln(a.stdout, " ", reason)
 	}
 
+	fmt.Fprintf(a.stdout, "Hosts covered: %s. Outside peers in the last %v: %s.\n", showSome(report.Hosts), catalog.Lately, showSome(report.Outside))
+
 	table := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nCLUSTER\tRECORDERS\tSTORED\tHOSTS\tSLOWEST HOST\tARCHIVE")
 	var problems []string
@@ -162,7 +173,7 @@ func (a *app) printStatus(s *catalog.Status) error {
 			problems = append(problems, whose+": "+what)
 		}
 	}
-	for _, c := range reportStatus(s).Clusters {
+	for _, c := range report.Clusters {
 		up, stored, lag, slowest := 0, int64(0), int64(0), "-"
 		for _, r := range c.Recorders {
 			if r.State == "up" {

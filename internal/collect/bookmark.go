@@ -3,6 +3,7 @@ package collect
 import (
 	"cmp"
 	"encoding/json"
+	"net/netip"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/hostdir"
@@ -47,6 +48,9 @@ type mark struct {
 	Far    abi.FarWrite // likewise
 	Astray int64        // if not 0, its host's clock was set back, and its records are passed over from this time
 	Passed uint64       // the first event after those that were
+
+	// Remotes has the addresses of its untagged sockets, for a collector that has not seen them opened.
+	Remotes []netip.Prefix `json:",omitempty"`
 
 	TagBytes, TaggedWrites uint64 // the ring's counts, as far as they were reported
 }

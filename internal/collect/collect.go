@@ -64,6 +64,7 @@ type Collector struct {
 	saved  bookmark   // as of the last commit
 	rings  map[format.ProcessID]*hostdir.Ring
 	buffer *[hostdir.ReadBuffer]byte
+	remote map[format.ProcessID]*sockets // as of the last commit
 
 	leaving, left bool // a farewell is wanted, and has been committed
 }
@@ -76,6 +77,7 @@ func New(dir *hostdir.Dir, sink Sink, config Config) (*Collector, error) {
 		dir: dir, sink: sink, config: config, maxLog: maxLog,
 		images: newImager(dir, sink),
 		rings:  map[format.ProcessID]*hostdir.Ring{},
+		remote: map[format.ProcessID]*sockets{},
 		buffer: new([hostdir.ReadBuffer]byte),
 	}
 	if err := c.resume(); err != nil {
@@ -227,6 +229,7 @@ func (c *Collector) free() error {
 		if m.done() && !ring.Alive() {
 			errs = append(errs, ring.Remove())
 			delete(c.rings, id)
+			delete(c.remote, id)
 			continue
 		}
 		ring.Release(m.At)

@@ -31,6 +31,8 @@ type flush struct {
 
 	log  format.LogWriter
 	runs map[format.ProcessID][]format.Run
+
+	traffic traffic
 }
 
 // A view is a ring as it was once its floor had been raised.
@@ -128,6 +130,7 @@ func (f *flush) add(m *mark, r *abi.Record) (err error) {
 		return err
 	}
 	f.log.Append(id, r)
+	f.noteTraffic(m, r)
 	m.Mono, m.Wall, m.Gap = r.Mono, r.Wall, nil
 	if r.Kind == abi.Checkpoint {
 		m.Pending = append(slices.Clip(m.Pending), r.Seq)
@@ -209,6 +212,7 @@ func (f *flush) commit(ctx context.Context, s *format.Summary) error {
 			s.Reports = append(s.Reports, f.report(id))
 		}
 	}
+	s.Peers = f.listPeers()
 	f.coverUnknownStamps(s)
 	s.Unconfirmed, s.Unfollowed = f.doubted != 0, f.unfollowed
 	orphan := f.disown(s)
@@ -218,6 +222,7 @@ func (f *flush) commit(ctx context.Context, s *format.Summary) error {
 	}
 	f.left = s.Farewell
 	clear(f.runs)
+	f.commitTraffic()
 	b := bookmark{
 		Promised: s.Time, Flushed: true, Orphan: orphan, Sighting: f.sighting, LostThrough: f.saved.LostThrough,
 		Clock: f.now, SetBack: f.setBack, Doubted: f.doubted, Unfollowed: f.unfollowed, Marks: maps.Clone(f.marks),

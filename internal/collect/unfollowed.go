@@ -1,19 +1,15 @@
 package collect
 
 import (
+	"cmp"
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-const (
-	// mostUnfollowed bounds the list in a summary. One busy sender is enough to mark the time.
-	mostUnfollowed = 32
-	// longestUnfollowed bounds how far beyond its reader's hole a write is reported, in µs. A tag may be
-	// forged, and can then cost this much sealed time. A clock that is further out is caught by its own host.
-	longestUnfollowed = 600_000_000
-)
+// mostUnfollowed bounds the list in a summary. One busy sender is enough to mark the time.
+const mostUnfollowed = 32
 
 // noteUnfollowed notes the far write in a process's ring, if it is new. It must come before m.Wary is updated.
 func (f *flush) noteUnfollowed(m *mark, v view) {
@@ -22,7 +18,7 @@ func (f *flush) noteUnfollowed(m *mark, v view) {
 	}
 	m.Far = v.Far
 	next := format.Unfollowed{Sender: format.ProcessID(v.Far.Process), Seq: v.Far.Seq, From: max(v.Wary, f.saved.Promised+1), Stamp: v.Far.Time}
-	if next.Stamp < next.From || next.Stamp-next.From > longestUnfollowed {
+	if next.Stamp < next.From {
 		return
 	}
 	sameHole := m.Wary >= v.Wary-f.dir.MaxAhead()*abi.LongestWait
@@ -32,8 +28,11 @@ func (f *flush) noteUnfollowed(m *mark, v view) {
 			return
 		}
 	}
-	if len(f.unfollowed) < mostUnfollowed {
-		f.unfollowed = append(f.unfollowed, next)
+	// The furthest is dropped, or a few forged tags could fill the list for years.
+	if f.unfollowed = append(f.unfollowed, next); len(f.unfollowed) > mostUnfollowed {
+		furthest := slices.MaxFunc(f.unfollowed, func(a, b format.Unfollowed) int { return cmp.Compare(a.Stamp, b.Stamp) })
+		i := slices.Index(f.unfollowed, furthest)
+		f.unfollowed = slices.Delete(f.unfollowed, i, i+1)
 	}
 }
 

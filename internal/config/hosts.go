@@ -23,6 +23,9 @@ const (
 // Agent returns the common name of a host's agent.
 func Agent(host string) string { return string(RoleAgent) + ":" + host }
 
+// CheckHost fails unless a host may have a name.
+func CheckHost(name string) error { return checkHolder(name) }
+
 // HostFile is the path of the file that holds a host's certificate and key.
 func (k Keys) HostFile(host string) string { return k.path(filepath.Join(hostsDir, host+".pem")) }
 

@@ -60,3 +60,14 @@ func TestANodeThatStartsDoesNotJoinTheFirstWrongClocksThatItHears(t *testing.T) 
 		t.Errorf("with all heard, it began %d µs out", got-epoch)
 	}
 }
+
+func TestACutOffClusterOnEmptyDisksDoesNotBelieveItsWallClocks(t *testing.T) {
+	v := view{peers: 8, votes: true, wall: epoch + day, heard: slices.Repeat([]sample{{Wall: epoch + day}}, 2)}
+	if got := v.begin(0, 2*foundAfter); got != 0 {
+		t.Errorf("it began %d µs ahead, so nothing is sealed for that long", got-epoch)
+	}
+	v.heard = append(v.heard, hearing(6, epoch)...)
+	if got := v.begin(0, 2*foundAfter); got != epoch {
+		t.Errorf("once the link was back, it began %d µs out", got-epoch)
+	}
+}

@@ -139,7 +139,8 @@ func (v view) wallFavours(one, other int64) bool {
 // that is it; but a node goes on from the offset that it saved, if that is near, or if nobody says
 // otherwise. Failing both, recorders found a time on the wall clocks of all of them, or in the end
 // of those that they can hear, if that is enough to show up a wild one: three, or two that agree.
-// That time is never before their last cut, nor long after it unless they are a majority.
+// That time is never before their last cut, nor long after it unless they are a majority. With no
+// last cut, they must be a majority.
 func (v view) begin(saved int64, waited time.Duration) int64 {
 	fleets := v.fleets()
 	switch {
@@ -157,8 +158,9 @@ func (v view) begin(saved int64, waited time.Duration) int64 {
 	enough := len(walls) >= 3 || len(walls) == 2 && distance(walls[0], walls[1]) < MaxAhead.Microseconds()
 	if v.votes && (waited > foundAfter && enough || len(v.heard) == v.peers) {
 		switch founded := median(walls); {
-		case v.least == 0:
+		case v.least == 0 && v.hearsMajority():
 			return founded
+		case v.least == 0: // on empty disks, a minority has nothing to check its wall clocks against
 		case v.hearsMajority() || founded-v.least <= longestGuess:
 			return max(founded, v.least)
 		}

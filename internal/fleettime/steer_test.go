@@ -115,10 +115,12 @@ func TestRecordersStayTogether(t *testing.T) {
 
 func TestAWildClockThatStartsFirstFoundsNothing(t *testing.T) {
 	const right, wild = epoch, epoch - 3600e6
-	for heard, want := range []int64{0, 0, right} {
-		v := view{peers: 8, votes: true, wall: wild, heard: slices.Repeat([]sample{{Wall: right}}, heard)}
-		if got := v.begin(0, time.Hour); got != want {
-			t.Errorf("with %d others heard, it began at %d", heard, got)
+	for lastCut, wants := range map[int64][]int64{right - 1e6: {0, 0, right}, 0: {0, 0, 0, 0, right}} {
+		for heard, want := range wants {
+			v := view{peers: 8, votes: true, wall: wild, least: lastCut, heard: slices.Repeat([]sample{{Wall: right}}, heard)}
+			if got := v.begin(0, time.Hour); got != want {
+				t.Errorf("with a last cut at %d and %d others heard, it began at %d", lastCut, heard, got)
+			}
 		}
 	}
 }

@@ -14,3 +14,14 @@ func TestSummariesOfTheFirstReleaseAreStillRead(t *testing.T) {
 		t.Errorf("got %+v and %v", s, err)
 	}
 }
+
+func TestSummariesOfTheSecondReleaseAreStillRead(t *testing.T) {
+	var c, tail coder
+	want := &Summary{Host: "a", Incarnation: 7, Farewell: true}
+	c.summary(want)
+	tail.tail(want)
+	s, err := ParseSummary(compress([]byte{Version, summaryLetter}, c.b[:len(c.b)-len(tail.b)]))
+	if err != nil || s.Incarnation != 7 || !s.Farewell {
+		t.Errorf("got %+v and %v", s, err)
+	}
+}

@@ -39,6 +39,15 @@ type Summary struct {
 	Farewell bool
 	// Unfollowed is repeated in each summary, until a promise has passed its Stamp.
 	Unfollowed []Unfollowed
+	// Inherited says that the machine restarted between making the summary and shipping it, so no
+	// recorder can confirm the clock that stamped it.
+	Inherited bool
+
+	// Agent is random for each run of an agent, and Serial counts that run's summaries. Two summaries
+	// with the same pair and different times come from copies of one running machine. Both are 0 before 0.3.
+	Agent, Serial uint64
+
+	Peers []Peer // where the processes' new connections and untagged traffic led
 
 	Log     Hash     // the chunk that holds every run here; zero if there are none
 	Reports []Report // in order of process id
@@ -223,6 +232,21 @@ func (c *coder) summary(s *Summary) {
 			c.ints(&u.From, &u.Stamp)
 		})
 	}
+	if !c.old && (!c.reading || len(c.b) > 0) { // a summary of 0.2 ends before this
+		c.tail(s)
+	}
+}
+
+func (c *coder) tail(s *Summary) {
+	c.bool(&s.Inherited)
+	c.uints(&s.Agent, &s.Serial)
+	list(c, &s.Peers, func(p *Peer) {
+		c.strings(&p.Address)
+		c.uints(&p.Port)
+		c.ints(&p.From, &p.To)
+		c.bool(&p.Answered)
+		c.bool(&p.Outside)
+	})
 }
 
 func (c *coder) code(code *Code, cause string) {

@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/netip"
 	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
 
+	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/fleettime"
 	"reprise.dev/reprise/internal/recorder/api"
 	"reprise.dev/reprise/internal/recorder/board"
@@ -39,10 +41,14 @@ func (r *recorder) Roster(ctx context.Context, request *api.RosterRequest) (*api
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
-	if agent, ok := r.agents.Load(request.GetRemove()); ok && now-agent.(*api.AgentHealth).Time < client.DeadAfter.Microseconds() {
-		return nil, connect.Errorf(connect.CodeInvalidArgument, "the agent of host %s is running; stop its services and then the agent, and the host leaves by itself", request.GetRemove())
+	addresses, err := checkDeclaration(request)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
-	if request.GetJoin() != "" || request.GetRemove() != "" { // these store the present, and this recorder's clock may be wrong
+	agent, reported := r.agents.Load(request.GetRemove())
+	running := reported && now-agent.(*api.AgentHealth).Time < client.DeadAfter.Microseconds()
+	var refusal error                                                                       // set by apply
+	if request.GetJoin() != "" || request.GetRemove() != "" || request.GetDeclare() != "" { // these store the present, and this recorder's clock may be wrong
 		reach, cancel := context.WithTimeout(ctx, rosterTimeout)
 		defer cancel()
 		if now, err = r.cluster.AgreedNow(reach); err != nil {
@@ -54,12 +60,15 @@ func (r *recorder) Roster(ctx context.Context, request *api.RosterRequest) (*api
 		case *api.RosterRequest_Join:
 			return ro.Admit(roster.Applicant{
 				Host: change.Join, Incarnation: request.Incarnation, Asked: cmp.Or(request.Asked, math.MaxInt64), Peers: request.Peers,
-				Early: request.Early, Idle: request.Idle, Ran: request.Ran,
+				Early: request.Early, Idle: request.Idle, Ran: request.Ran, Succeeds: request.Succeeds, Address: addressOf(ctx), Claimed: request.Addresses,
 			}, now)
 		case *api.RosterRequest_Remove:
-			return ro.Remove(change.Remove, max(now, ro.Through), false)
+			ro, refusal = remove(ro, change.Remove, now, running, request.Release)
+			return ro
+		case *api.RosterRequest_Declare:
+			return ro.Declare(change.Declare, addresses, now)
 		case *api.RosterRequest_Amend:
-			return ro.Merge(amendment)
+			return ro.Amend(amendment)
 		case *api.RosterRequest_Fence_:
 			return ro.Fence(change.Fence.GetHost(), change.Fence.GetAfter())
 		}
@@ -75,9 +84,43 @@ func (r *recorder) Roster(ctx context.Context, request *api.RosterRequest) (*api
 			if mine.err != nil {
 				return nil, unavailable(mine.err)
 			}
+			if refusal != nil {
+				return nil, refusal
+			}
 			return &api.RosterResponse{Roster: mine.outcome}, nil
 		}
 	}
+}
+
+// checkDeclaration returns the addresses of a host that is to be declared.
+func checkDeclaration(request *api.RosterRequest) (addresses []netip.Prefix, err error) {
+	if request.GetDeclare() == "" {
+		return nil, nil
+	}
+	for _, text := range request.Addresses {
+		prefix, err := roster.ParseAddress(text)
+		if err != nil {
+			return nil, err
+		}
+		addresses = append(addresses, prefix)
+	}
+	return addresses, config.CheckHost(request.GetDeclare())
+}
+
+// remove carries out an operator's removal. While an agent runs under the host's name, only the silent
+// machines of that name can be removed.
+func remove(ro roster.Roster, host string, now int64, running, release bool) (roster.Roster, error) {
+	changed := ro.Dismiss(host, now)
+	if running {
+		changed = ro.EndFenced(host, now)
+	}
+	if release {
+		changed = changed.Release(host, now)
+	}
+	if running && changed.Height() == ro.Height() {
+		return ro, connect.Errorf(connect.CodeInvalidArgument, "the agent of host %s is running; stop its services and then the agent, and the host leaves by itself unless it was declared", host)
+	}
+	return changed, nil
 }
 
 // A rosterChange is one caller's change, waiting to be made.

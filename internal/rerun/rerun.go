@@ -243,6 +243,7 @@ func simulate(ctx context.Context, w *window.Window, actors []*actor, change Cha
 // they were, and then the actors'.
 func derive(w *window.Window, actors []*actor, until int64) (_ *window.Manifest, err error) {
 	m := &window.Manifest{From: min(w.From, until), To: until, Absent: w.Absent, Holes: w.Holes, TagBytes: w.TagBytes, TaggedWrites: w.TaggedWrites}
+	m.Hosts, m.Outside = w.Hosts, w.Outside
 	played := map[*window.Process][]*actor{}
 	for _, a := range actors {
 		played[a.life.Process] = append(played[a.life.Process], a)

@@ -10,8 +10,8 @@ import (
 // has two if a machine is cloned, or is replaced while it still runs, and each must then account
 // for its own time.
 //
-// A new incarnation is presumed to replace the others of its host. One that is still running sees
-// that, and joins again, which undoes the replacement.
+// A new incarnation is presumed to replace those of its host whose data folder or address it has. One
+// that is still running sees that, and joins again, which undoes the replacement.
 type Incarnation struct {
 	Host  string `json:"host"`
 	ID    uint64 `json:"id,string"`
@@ -26,6 +26,8 @@ type Incarnation struct {
 	// them may have been sealed without it.
 	Missed int64 `json:"missed,omitempty"`
 	Back   int64 `json:"back,omitempty"`
+	// Cloned, if not 0, says that two machines have run as this incarnation since this time.
+	Cloned int64 `json:"cloned,omitempty"`
 }
 
 // Key names an incarnation of a host.
@@ -40,6 +42,9 @@ type Applicant struct {
 	Early       int64    // if not 0, its services have been running since this time
 	Idle        bool     // no service has begun on it since its farewell
 	Ran         int64    // if not 0, it was running at this time
+	Succeeds    uint64   // the incarnation that last used its data folder
+	Address     string   // the IP address that the request came from, if that is known
+	Claimed     []string // the addresses that it says its machine has
 }
 
 // Admit joins an agent's host and its incarnation.
@@ -48,10 +53,10 @@ func (r Roster) Admit(a Applicant, now int64) Roster {
 	if slices.ContainsFunc(own, func(in Incarnation) bool { return in.ID != a.Incarnation && in.Since >= a.Asked }) {
 		return r // the request was delayed, and its sender may have been replaced since
 	}
-	latest, known := r.Latest(a.Host)
+	_, known := r.Latest(a.Host)
 	i := slices.IndexFunc(own, func(in Incarnation) bool { return in.ID == a.Incarnation })
 	news := Roster{Removals: r.voidedAt(a.Host, a.Ran)}
-	for _, removal := range r.RemovalsOf(latest) {
+	for _, removal := range r.removalsSinceJoin(a.Host) {
 		if removal.Left && i >= 0 && a.Asked <= removal.After {
 			return r // the request was delayed, and its sender has said farewell since
 		}
@@ -63,7 +68,7 @@ func (r Roster) Admit(a Applicant, now int64) Roster {
 	case i < 0:
 		news.Incarnations = []Incarnation{{Host: a.Host, ID: a.Incarnation, Since: since}}
 		for _, in := range own {
-			if in.Until == 0 {
+			if in.Until == 0 && r.replaces(a, in) {
 				in.Until = since
 				news.Incarnations = append(news.Incarnations, in)
 			}
@@ -82,12 +87,35 @@ func (r Roster) Admit(a Applicant, now int64) Roster {
 			news.Members = append(news.Members, Member{Host: peer, Since: max(now, r.Through) + 1})
 		}
 	}
-	r = r.Merge(news).Join(a.Host, now)
+	r = r.Merge(news).Join(a.Host, now).addAddresses(a, now)
 	if joined, _ := r.Latest(a.Host); a.Early > 0 && a.Early <= joined.Since && joined.Early == 0 {
 		joined.Early = a.Early
 		r = r.Merge(Roster{Members: []Member{joined}})
 	}
 	return r
+}
+
+// replaces reports whether a new incarnation is taken to be the successor of an older one. One with
+// another data folder and another address is another machine, and the older one may still be running.
+func (r Roster) replaces(a Applicant, older Incarnation) bool {
+	prefix, err := ParseAddress(a.Address)
+	if err != nil || a.Succeeds == older.ID || slices.ContainsFunc(r.removalsSinceJoin(a.Host), func(r Removal) bool { return !r.Void }) {
+		return true
+	}
+	own := r.AddressesOf(older)
+	return len(own) == 0 || slices.ContainsFunc(own, func(known Address) bool { return known.Prefix == prefix })
+}
+
+// EndFenced ends the incarnations of a host that fell silent while another ran on.
+func (r Roster) EndFenced(host string, now int64) Roster {
+	var ended []Incarnation
+	for _, in := range r.IncarnationsOf(host) {
+		if in.Fenced != 0 && in.Until == 0 {
+			in.Until = max(now, r.Through)
+			ended = append(ended, in)
+		}
+	}
+	return r.Merge(Roster{Incarnations: ended})
 }
 
 func (r Roster) knows(host string) bool {
@@ -135,7 +163,7 @@ func (r Roster) Present() (keys []string) {
 
 // changes rises with each change to the incarnation.
 func (in Incarnation) changes() int64 {
-	return 1 + 3*in.Returns + min(max(in.Fenced, 0), 1) + min(max(in.Until, 0), 1)
+	return 1 + 3*in.Returns + min(max(in.Fenced, 0), 1) + min(max(in.Until, 0), 1) + min(max(in.Cloned, 0), 1)
 }
 
 func mergeIncarnations(a, b []Incarnation) (merged []Incarnation) {
@@ -152,6 +180,7 @@ func mergeIncarnations(a, b []Incarnation) (merged []Incarnation) {
 		last := &merged[n-1]
 		last.Since, last.Back = min(last.Since, next.Since), max(last.Back, next.Back)
 		last.Missed = min(cmp.Or(last.Missed, next.Missed), cmp.Or(next.Missed, last.Missed))
+		last.Cloned = min(cmp.Or(last.Cloned, next.Cloned), cmp.Or(next.Cloned, last.Cloned))
 		if last.Returns == next.Returns {
 			last.Fenced, last.Until = max(last.Fenced, next.Fenced), max(last.Until, next.Until)
 		}

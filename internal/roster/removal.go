@@ -44,6 +44,19 @@ func (r Roster) RemovalsOf(m Member) []Removal {
 	return r.Removals[first:end:end]
 }
 
+// removalsSinceJoin returns the removals of a host since its agent last joined.
+func (r Roster) removalsSinceJoin(host string) (removals []Removal) {
+	for _, m := range slices.Backward(r.Members) {
+		if m.Host != host {
+			continue
+		}
+		if removals = append(removals, r.RemovalsOf(m)...); !m.Declared {
+			break
+		}
+	}
+	return removals
+}
+
 // voidedAt returns, made void, the removals that had a host off the roster at a time when it was running.
 func (r Roster) voidedAt(host string, ran int64) (void []Removal) {
 	for _, m := range slices.Backward(r.Members) {

@@ -22,6 +22,8 @@ type Roster struct {
 
 	Incarnations []Incarnation `json:"incarnations,omitempty"` // by host, then id
 	Removals     []Removal     `json:"removals,omitempty"`     // by host, then time
+	Declarations []Declaration `json:"declarations,omitempty"` // by host, then time
+	Addresses    []Address     `json:"addresses,omitempty"`    // by host, then time
 }
 
 // A Member is one stretch of time for which a host must account: after Since, through Until.
@@ -32,6 +34,8 @@ type Member struct {
 	// Early, if not 0, says that the host's services had been running since this time when it joined.
 	// Any of that time that was sealed lacks them.
 	Early int64 `json:"early,omitempty"`
+	// Declared says that an operator added the host, and not its agent. Until is then Since.
+	Declared bool `json:"declared,omitempty"`
 }
 
 // Latest returns a host's latest membership.
@@ -97,6 +101,7 @@ func (r Roster) Merge(other Roster) Roster {
 	return Roster{
 		Through: max(r.Through, other.Through), Members: members,
 		Incarnations: mergeIncarnations(r.Incarnations, other.Incarnations), Removals: mergeRemovals(r.Removals, other.Removals),
+		Declarations: mergeDeclarations(r.Declarations, other.Declarations), Addresses: mergeAddresses(r.Addresses, other.Addresses),
 	}
 }
 
@@ -116,6 +121,12 @@ func (r Roster) Height() int64 {
 	}
 	for _, removal := range r.Removals {
 		height += removal.changes()
+	}
+	for _, d := range r.Declarations {
+		height += 1 + min(d.Until, 1)
+	}
+	for _, a := range r.Addresses {
+		height += 1 + min(a.Until, 1)
 	}
 	return height
 }

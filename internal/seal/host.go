@@ -16,6 +16,7 @@ type host struct {
 	summaries     []*format.Summary // in order of time
 	removals      []roster.Removal  // by membership; the zero value where none stands
 	incarnations  []roster.Incarnation
+	addresses     []roster.Address
 	chains        map[string]int64 // as in a Manifest
 }
 
@@ -49,6 +50,11 @@ func (v *Verdict) gatherHosts(e Evidence) {
 			stored[key] = m.Stored[member.Host]
 			v.Began = min(v.Began, member.Since+1)
 		}
+		for _, a := range m.Roster.Addresses {
+			if h := v.hosts[m.Cluster+"/"+a.Host]; h != nil {
+				h.addresses = append(h.addresses, a)
+			}
+		}
 	}
 	for _, s := range e.Summaries {
 		key := s.Cluster + "/" + s.Host
@@ -62,6 +68,7 @@ func (v *Verdict) gatherHosts(e Evidence) {
 		})
 		v.tile(h)
 		v.tileIncarnations(h)
+		v.blockClones(h)
 	}
 }
 

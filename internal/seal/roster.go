@@ -46,7 +46,8 @@ func (m Manifest) returned(removal roster.Removal) int64 {
 }
 
 // Disproved is the time that may have been found sealed on a premise that m shows to be false: a
-// host was running before it joined or after it was removed or replaced, or two clusters disagreed about the time.
+// host was running before it joined or after it was removed or replaced, a running machine was cloned,
+// or two clusters disagreed about the time.
 func (m Manifest) Disproved() Stretches {
 	doubted := slices.Clone(m.Splits)
 	for _, member := range m.Roster.Members {
@@ -63,6 +64,10 @@ func (m Manifest) Disproved() Stretches {
 	for _, in := range m.Roster.Incarnations {
 		if in.Back != 0 {
 			doubted = append(doubted, Stretch{From: in.Missed + 1, To: in.Back})
+		}
+		if in.Cloned != 0 {
+			latest, _ := m.Roster.Latest(in.Host)
+			doubted = append(doubted, Stretch{From: in.Cloned, To: cloneEnd(in, m.Removal(latest))})
 		}
 	}
 	return Stretches{}.With(doubted...)
@@ -146,6 +151,26 @@ func (v *Verdict) tileIncarnations(h *host) {
 			v.blockUnpromised(h, from, never, h.awaited(""))
 		}
 	}
+}
+
+// blockClones blocks the time in which two machines ran as one incarnation. Their processes have the
+// same ids and event numbers, so neither's logs can be told from the other's.
+func (v *Verdict) blockClones(h *host) {
+	for _, in := range h.incarnations {
+		if in.Cloned == 0 {
+			continue
+		}
+		until := cloneEnd(in, h.removals[len(h.removals)-1])
+		v.block(in.Cloned, until, obstacle{state: Broken, hole: Hole{
+			Process: format.Process{Host: h.name, Cluster: h.cluster},
+			Hole:    format.Hole{From: in.Cloned, To: until, Cause: "its machine was cloned or rolled back as it ran; restart every copy of the machine, each under a --host of its own"},
+		}})
+	}
+}
+
+// cloneEnd is when a cloned incarnation was replaced, or its host's last membership was removed.
+func cloneEnd(in roster.Incarnation, last roster.Removal) int64 {
+	return min(cmp.Or(in.Until, never), cmp.Or(last.After, never))
 }
 
 // hasTwin reports whether another incarnation of the host ran at the same time as this one.

@@ -5,6 +5,7 @@
 //
 //   - every cluster has closed its roster through that instant;
 //   - every host on a roster has promised that its summaries hold all its events up to then;
+//   - no process was answered from the address of a machine that is no longer awaited;
 //   - no process was in a hole, and no log lacks an event;
 //   - every segment with events around then can be replayed, and so can all that it needs;
 //   - none of those ran while a wrong clock could stamp an effect before its cause.
@@ -124,6 +125,7 @@ func Judge(e Evidence) *Verdict {
 	v.gatherHosts(e)
 	v.gatherLogs()
 	v.blockUnfollowed()
+	v.blockUnawaitedPeers()
 	v.spoil()
 	return v
 }

@@ -24,6 +24,11 @@ type Manifest struct {
 	Absent  []string `json:"absent,omitempty"`  // for a partial window: the hosts that it lacks
 	Holes   []Hole   `json:"holes,omitempty"`   // those of the run-up too
 
+	// Hosts are those whose processes the window holds, if they ran any. Outside lists the other addresses
+	// with which those exchanged bytes between From and To. Windows of 0.2 have neither.
+	Hosts   []string `json:"hosts,omitempty"`
+	Outside []string `json:"outside_peers,omitempty"`
+
 	// For a rerun: the answers that were guessed, and the questions that had none. They include those of the window that it was made from.
 	Assumed    []Doubt `json:"assumed,omitempty"`
 	Unanswered []Doubt `json:"unanswered,omitempty"`

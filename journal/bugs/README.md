@@ -21,7 +21,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 ## Partly fixed
 
 - [A1: a host can never leave](A1-a-host-can-never-leave.md)
-- [A3: a cluster that restarted ahead keeps the fleet broken for hours](A3-cluster-ahead-never-recovers.md)
 - [D4: either of two hosts with one name vouches for both](D4-two-hosts-with-one-name.md)
 - [K14: each os/exec stops a large service for 20 ms](K14-exec-stalls.md)
 - [K17: a process never leaves its one core](K17-never-leaves-one-core.md)
@@ -39,13 +38,13 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a service that cannot reach the host folder at all is missed if its whole life falls while the agent is down](N-unrecorded-while-the-agent-is-down.md)
 - [S2: without tags, a delivery can be stored before its send](S2-delivery-before-send-without-tags.md)
 - [S4: a new host, or a host with no agent, is silently left out](S4-host-that-never-joined.md)
-- [S8: a cut-off host whose clock ran ahead, and which restarts, ships effects before their causes](S8-spool-of-a-clock-that-was-ahead.md)
 - [Y1: a stranger can forge a tag](Y1-stranger-forges-a-tag.md)
 - [Y8: one host diverts the fleet's connections](Y8-one-host-diverts-the-fleet.md)
 
 ## Fixed
 
 - [A2: a host that reboots while cut off runs its services unrecorded](A2-reboot-while-cut-off.md)
+- [A3: a cluster that restarted ahead keeps the fleet broken for hours](A3-cluster-ahead-never-recovers.md)
 - [A4: an agent gives up a chunk that a stopped recorder holds](A4-chunk-given-up-too-soon.md)
 - [A5: recorders keep expired data alive for each other](A5-retention-livelock.md)
 - [A6: one malformed pin stops every sweep and pin](A6-malformed-pin.md)
@@ -211,6 +210,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [S5: a deleted ring gives a hole of 1 µs](S5-deleted-ring.md)
 - [S6: any client can store a false seal](S6-client-forges-a-seal.md)
 - [S7: one host's summary can erase another host's hole](S7-one-host-erases-anothers-hole.md)
+- [S8: a cut-off host whose clock ran ahead, and which restarts, ships effects before their causes](S8-spool-of-a-clock-that-was-ahead.md)
 - [S9: frames that end in their own CRC-32C all have one digest](S9-write-digests.md)
 - [T1: `races` misses a race on a new gRPC connection](T1-races-misses-new-connection.md)
 - [T2, T3: the page forgets a fresh zoom, and an overtaken step is an uncaught error](T2-T3-page-search-and-step.md)

@@ -1001,14 +1001,18 @@ type RosterRequest struct {
 	//	*RosterRequest_Fence_
 	//	*RosterRequest_Remove
 	//	*RosterRequest_Amend
+	//	*RosterRequest_Declare
 	Change isRosterRequest_Change `protobuf_oneof:"change"`
 	// These go with join.
 	Incarnation   uint64   `protobuf:"fixed64,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Asked         int64    `protobuf:"varint,7,opt,name=asked,proto3" json:"asked,omitempty"` // when the request was made
-	Peers         []string `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty"`  // the hosts that the agent last saw on the roster
-	Early         int64    `protobuf:"varint,9,opt,name=early,proto3" json:"early,omitempty"` // if not 0, the host's services have been running since this time
-	Idle          bool     `protobuf:"varint,10,opt,name=idle,proto3" json:"idle,omitempty"`  // no service has begun on the host since its farewell
-	Ran           int64    `protobuf:"varint,11,opt,name=ran,proto3" json:"ran,omitempty"`    // if not 0, the host was running at this time
+	Asked         int64    `protobuf:"varint,7,opt,name=asked,proto3" json:"asked,omitempty"`         // when the request was made
+	Peers         []string `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty"`          // the hosts that the agent last saw on the roster
+	Early         int64    `protobuf:"varint,9,opt,name=early,proto3" json:"early,omitempty"`         // if not 0, the host's services have been running since this time
+	Idle          bool     `protobuf:"varint,10,opt,name=idle,proto3" json:"idle,omitempty"`          // no service has begun on the host since its farewell
+	Ran           int64    `protobuf:"varint,11,opt,name=ran,proto3" json:"ran,omitempty"`            // if not 0, the host was running at this time
+	Succeeds      uint64   `protobuf:"fixed64,13,opt,name=succeeds,proto3" json:"succeeds,omitempty"` // the incarnation that last used the agent's data folder
+	Addresses     []string `protobuf:"bytes,14,rep,name=addresses,proto3" json:"addresses,omitempty"` // with declare, IP addresses or CIDR ranges; with join, those of the machine
+	Release       bool     `protobuf:"varint,15,opt,name=release,proto3" json:"release,omitempty"`    // with remove: the host's addresses now belong to other machines
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1095,6 +1099,15 @@ func (x *RosterRequest) GetAmend() []byte {
 	return nil
 }
 
+func (x *RosterRequest) GetDeclare() string {
+	if x != nil {
+		if x, ok := x.Change.(*RosterRequest_Declare); ok {
+			return x.Declare
+		}
+	}
+	return ""
+}
+
 func (x *RosterRequest) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
@@ -1137,6 +1150,27 @@ func (x *RosterRequest) GetRan() int64 {
 	return 0
 }
 
+func (x *RosterRequest) GetSucceeds() uint64 {
+	if x != nil {
+		return x.Succeeds
+	}
+	return 0
+}
+
+func (x *RosterRequest) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *RosterRequest) GetRelease() bool {
+	if x != nil {
+		return x.Release
+	}
+	return false
+}
+
 type isRosterRequest_Change interface {
 	isRosterRequest_Change()
 }
@@ -1161,6 +1195,10 @@ type RosterRequest_Amend struct {
 	Amend []byte `protobuf:"bytes,5,opt,name=amend,proto3,oneof"` // a roster to merge in, which only a recorder may send
 }
 
+type RosterRequest_Declare struct {
+	Declare string `protobuf:"bytes,12,opt,name=declare,proto3,oneof"` // a host's name
+}
+
 func (*RosterRequest_Join) isRosterRequest_Change() {}
 
 func (*RosterRequest_CloseThrough) isRosterRequest_Change() {}
@@ -1170,6 +1208,8 @@ func (*RosterRequest_Fence_) isRosterRequest_Change() {}
 func (*RosterRequest_Remove) isRosterRequest_Change() {}
 
 func (*RosterRequest_Amend) isRosterRequest_Change() {}
+
+func (*RosterRequest_Declare) isRosterRequest_Change() {}
 
 type RosterResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2195,20 +2235,24 @@ const file_recorder_proto_rawDesc = "" +
 	"\x06labels\x18\x02 \x03(\v2\x1a.reprise.recorder.v1.LabelR\x06labels\x12/\n" +
 	"\x04next\x18\x03 \x01(\v2\x1b.reprise.recorder.v1.CursorR\x04next\x12\x12\n" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12\x12\n" +
-	"\x04lost\x18\x05 \x01(\bR\x04lost\"\x87\x03\n" +
+	"\x04lost\x18\x05 \x01(\bR\x04lost\"\xf7\x03\n" +
 	"\rRosterRequest\x12\x14\n" +
 	"\x04join\x18\x01 \x01(\tH\x00R\x04join\x12%\n" +
 	"\rclose_through\x18\x02 \x01(\x03H\x00R\fcloseThrough\x12@\n" +
 	"\x05fence\x18\x03 \x01(\v2(.reprise.recorder.v1.RosterRequest.FenceH\x00R\x05fence\x12\x18\n" +
 	"\x06remove\x18\x04 \x01(\tH\x00R\x06remove\x12\x16\n" +
-	"\x05amend\x18\x05 \x01(\fH\x00R\x05amend\x12 \n" +
+	"\x05amend\x18\x05 \x01(\fH\x00R\x05amend\x12\x1a\n" +
+	"\adeclare\x18\f \x01(\tH\x00R\adeclare\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05asked\x18\a \x01(\x03R\x05asked\x12\x14\n" +
 	"\x05peers\x18\b \x03(\tR\x05peers\x12\x14\n" +
 	"\x05early\x18\t \x01(\x03R\x05early\x12\x12\n" +
 	"\x04idle\x18\n" +
 	" \x01(\bR\x04idle\x12\x10\n" +
-	"\x03ran\x18\v \x01(\x03R\x03ran\x1a1\n" +
+	"\x03ran\x18\v \x01(\x03R\x03ran\x12\x1a\n" +
+	"\bsucceeds\x18\r \x01(\x06R\bsucceeds\x12\x1c\n" +
+	"\taddresses\x18\x0e \x03(\tR\taddresses\x12\x18\n" +
+	"\arelease\x18\x0f \x01(\bR\arelease\x1a1\n" +
 	"\x05Fence\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05afterB\b\n" +
@@ -2409,6 +2453,7 @@ func file_recorder_proto_init() {
 		(*RosterRequest_Fence_)(nil),
 		(*RosterRequest_Remove)(nil),
 		(*RosterRequest_Amend)(nil),
+		(*RosterRequest_Declare)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

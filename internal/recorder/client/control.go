@@ -26,7 +26,7 @@ func (c *Cluster) Join(ctx context.Context, host string) (roster.Roster, error) 
 func (c *Cluster) Apply(ctx context.Context, a roster.Applicant) (roster.Roster, error) {
 	return c.changeRoster(ctx, &api.RosterRequest{
 		Change: &api.RosterRequest_Join{Join: a.Host}, Incarnation: a.Incarnation, Asked: a.Asked, Peers: a.Peers,
-		Early: a.Early, Idle: a.Idle, Ran: a.Ran,
+		Early: a.Early, Idle: a.Idle, Ran: a.Ran, Succeeds: a.Succeeds, Addresses: a.Claimed,
 	})
 }
 
@@ -36,6 +36,16 @@ const DeadAfter = 5 * time.Second
 // Remove decides that time from now on is sealed without a host. It is refused while its agent runs.
 func (c *Cluster) Remove(ctx context.Context, host string) (roster.Roster, error) {
 	return c.changeRoster(ctx, &api.RosterRequest{Change: &api.RosterRequest_Remove{Remove: host}})
+}
+
+// Release is Remove for a host whose addresses now belong to other machines.
+func (c *Cluster) Release(ctx context.Context, host string) (roster.Roster, error) {
+	return c.changeRoster(ctx, &api.RosterRequest{Change: &api.RosterRequest_Remove{Remove: host}, Release: true})
+}
+
+// Declare decides that no time is sealed without a host, from now until an operator removes it.
+func (c *Cluster) Declare(ctx context.Context, host string, addresses ...string) (roster.Roster, error) {
+	return c.changeRoster(ctx, &api.RosterRequest{Change: &api.RosterRequest_Declare{Declare: host}, Addresses: addresses})
 }
 
 // Amend merges a recorder's decisions into the roster.
