@@ -25,6 +25,8 @@ emptied; TCP and TLS. Host folders are real files in `/dev/shm`.
 the node's messages. A kill keeps unsynced bytes as if they were synced. No agent dies between moving its bookmark and freeing a ring.
 Only one recorder of a cluster has its disk harmed. Runs are too short for retention, and have no archive.
 Seeds from 1,000,000 on are longer, and [put one host's clock far out](wild-clocks.md).
+Seeds from 2,000,000 on change the fleet, beside their storm or by themselves: a host leaves, leaves and returns, is destroyed and then removed, or restarts while cut off;
+a node is given another fleet's key; or a whole cluster restarts cut off, with its clocks from 5 s to an hour out. Every run has six seeds of each.
 
 ## One seed, one run
 

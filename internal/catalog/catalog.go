@@ -146,7 +146,7 @@ func (v *view) noteSplits(nows []int64) {
 	for i, now := range nows {
 		for _, other := range v.manifests {
 			if now != 0 && other.Cluster != v.manifests[i].Cluster {
-				v.manifests[i].NoteSplit(other.Cluster, other.Roster.Through, now+reachTimeout.Microseconds())
+				v.manifests[i].NoteSplit(other.Cluster, other.Roster.Through, now+reachTimeout.Microseconds(), other.Leaps...)
 			}
 		}
 	}

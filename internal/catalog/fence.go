@@ -49,8 +49,9 @@ func (p *publisher) sightOthers(now, latest int64) {
 	p.lastNow, p.lastRead = latest, time.Now()
 	for _, w := range p.others {
 		name := w.cluster.Name
-		seen := p.manifest.Others[name].Merge(w.latest())
-		p.manifest.NoteSplit(name, seen.Through, latest)
+		sighted, leaps := w.latest()
+		seen := p.manifest.Others[name].Merge(sighted)
+		p.manifest.NoteSplit(name, seen.Through, latest, leaps...)
 		p.manifest.NoteSplit(name, now, expected) // this cluster was the one behind, and has just caught up
 		if !seen.IsFenced() && p.overdue(seen.Through, now, time.Time{}) {
 			p.log.Warn("fencing a silent cluster", "cluster", name)
@@ -84,6 +85,7 @@ type watch struct {
 	cluster *client.Cluster
 	mu      sync.Mutex
 	seen    seal.Sighting
+	leaps   seal.Stretches
 }
 
 func (w *watch) run(ctx context.Context, every time.Duration) {
@@ -92,14 +94,14 @@ func (w *watch) run(ctx context.Context, every time.Duration) {
 		m, _ := latestManifest(reach, w.cluster) // a failure is the silence that is watched for
 		cancel()
 		w.mu.Lock()
-		w.seen = w.seen.Merge(m.Sighting())
+		w.seen, w.leaps = w.seen.Merge(m.Sighting()), w.leaps.With(m.Leaps...)
 		w.mu.Unlock()
 		client.Sleep(ctx, every)
 	}
 }
 
-func (w *watch) latest() seal.Sighting {
+func (w *watch) latest() (seal.Sighting, seal.Stretches) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.seen
+	return w.seen, w.leaps
 }

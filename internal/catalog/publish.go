@@ -135,7 +135,9 @@ func (p *publisher) publish(ctx context.Context, offset *time.Duration) error {
 	if err != nil {
 		return err
 	}
-	p.manifest = p.manifest.Merge(others).Merge(seal.Manifest{Roster: closed})
+	p.manifest = p.manifest.Merge(others)
+	p.manifest.NoteCut(closed.Through)
+	p.manifest = p.manifest.Merge(seal.Manifest{Roster: closed})
 	if time.Since(p.turned) > p.round()+p.settings.FenceAfter/2 {
 		p.steady = time.Now()
 	}

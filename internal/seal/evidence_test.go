@@ -162,6 +162,18 @@ func TestARemovedHostIsNotAwaitedUnlessItRunsOn(t *testing.T) {
 	}
 }
 
+func TestARemovedHostWhoseLastSummaryIsALossLeavesNothingOpen(t *testing.T) {
+	f := newFleet("a", "b")
+	f.say("a", 1, 100)
+	f.say("a", 200, 200).Lost = "the host restarted"
+	f.say("b", 1, 900)
+	f.want(t, 101, 200, seal.Open)
+	f.Roster = f.Roster.Fence("a", 200).Remove("a", 300, false)
+	f.want(t, 2, 100, seal.Sealed)
+	f.want(t, 101, 200, seal.Broken)
+	f.want(t, 301, 900, seal.Sealed)
+}
+
 func TestTimeInWhichClustersDisagreedIsAHole(t *testing.T) {
 	f := newFleet("a")
 	f.say("a", 1, 900)
@@ -172,6 +184,31 @@ func TestTimeInWhichClustersDisagreedIsAHole(t *testing.T) {
 	f.want(t, 2, 499, seal.Sealed)
 	f.want(t, 500, 900, seal.Broken)
 	f.want(t, 120*second, 120*second, seal.Broken)
+}
+
+func TestClustersThatDisagreeTakeBackNothingFromBeforeTheLeap(t *testing.T) {
+	const seen, lastRight, now = 10 * second, 60 * second, 70 * second
+	for name, c := range map[string]struct {
+		cuts []int64 // of the other cluster, since it was last seen
+		from int64
+	}{
+		"it leapt":                   {[]int64{20 * second, 35 * second, 50 * second, lastRight, 180 * second}, lastRight + 1},
+		"it leapt twice":             {[]int64{20 * second, 50 * second, lastRight, 180 * second}, seen + 1},
+		"it ran fast":                {[]int64{25 * second, 40 * second, 55 * second, 70 * second, 85 * second, 100 * second}, seen + 1},
+		"it ran fast, and was ahead": {[]int64{25 * second, 40 * second, 55 * second, 70 * second, 85 * second, 105 * second}, seen + 1},
+	} {
+		var theirs, ours seal.Manifest
+		theirs.Roster.Through = seen
+		ours.Others = map[string]seal.Sighting{"eu": theirs.Sighting()}
+		for _, cut := range c.cuts {
+			theirs.NoteCut(cut)
+			theirs.Roster.Through = cut
+		}
+		ours.NoteSplit("eu", theirs.Roster.Through, now, seal.Manifest{}.Merge(theirs).Leaps...)
+		if got := ours.Disproved(); len(got) != 1 || got[0].From != c.from {
+			t.Errorf("%s: %v is doubted, and it should begin at %d", name, got, c.from)
+		}
+	}
 }
 
 func TestTheCausesOfAnUnfollowedWriteAreInNoWindow(t *testing.T) {

@@ -58,8 +58,15 @@ func (v *Verdict) gatherHosts(e Evidence) {
 	}
 	for _, s := range e.Summaries {
 		key := s.Cluster + "/" + s.Host
-		if v.hosts[key] != nil && Vouches(stored[key], s) && sensible(s) {
-			v.hosts[key].summaries = append(v.hosts[key].summaries, s)
+		switch h := v.hosts[key]; {
+		case h == nil || !sensible(s):
+		case Vouches(stored[key], s):
+			h.summaries = append(h.summaries, s)
+		case s.Time == stored[key] && s.Lost != "" && h.removedBy(never):
+			// No later promise will vouch for it. It may be on one disk only, so just its loss counts.
+			loss := *s
+			loss.Reports = nil
+			h.summaries = append(h.summaries, &loss)
 		}
 	}
 	for _, h := range inOrder(v.hosts) {

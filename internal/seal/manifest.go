@@ -26,6 +26,8 @@ type Manifest struct {
 	Chains map[string]int64 `json:"chains,omitempty"`
 	// Splits is the time in which another cluster was seen to be far ahead of this one.
 	Splits Stretches `json:"splits,omitempty"`
+	// Leaps is the time that this cluster's cuts passed over in long steps, as after an outage or a wrong restart.
+	Leaps Stretches `json:"leaps,omitempty"`
 	// Others holds what this cluster last saw of each other one. It matters if one falls silent, or forgets.
 	Others map[string]Sighting `json:"others,omitempty"`
 }
@@ -115,7 +117,7 @@ func (m Manifest) Merge(other Manifest) Manifest {
 		}
 	}
 	m.Roster, m.Stored, m.Others = m.Roster.Merge(other.Roster), stored, others
-	m.Chains, m.Splits = chains, m.Splits.With(other.Splits...)
+	m.Chains, m.Splits, m.Leaps = chains, m.Splits.With(other.Splits...), m.Leaps.With(other.Leaps...)
 	return m
 }
 

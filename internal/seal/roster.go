@@ -194,15 +194,26 @@ func (h *host) before(s *format.Summary) *format.Summary {
 // process that reads such a stamp waits for it, in a hole of its own.
 const splitLead = 15_000_000
 
+// NoteCut adds to Leaps if the cluster's next cut is far beyond its last.
+func (m *Manifest) NoteCut(next int64) {
+	if last := m.Roster.Through; last != 0 && next-last > splitLead {
+		m.Leaps = m.Leaps.With(Stretch{From: last + 1, To: next})
+	}
+}
+
 // NoteSplit adds to Splits if another cluster's cut is far beyond this cluster's present. It must be
-// called before that cut is merged into Others.
-func (m *Manifest) NoteSplit(cluster string, cut, now int64) {
+// called before that cut is merged into Others. Leaps are that cluster's.
+func (m *Manifest) NoteSplit(cluster string, cut, now int64, leaps ...Stretch) {
 	if cut-now <= splitLead {
 		return
 	}
 	from := now
 	if last := m.Others[cluster].Through; last != 0 && now-last > splitLead {
 		from = last + 1 // their processes may have talked since, though their recorders could not
+		// If one leap explains the lead, the cuts before it were right, and a reader may have sealed by them.
+		if i := slices.IndexFunc(leaps, func(l Stretch) bool { return l.To > last }); i >= 0 && cut-now <= leaps[i].To-leaps[i].From {
+			from = min(max(from, leaps[i].From), now)
+		}
 	}
 	m.Splits = m.Splits.With(Stretch{From: from, To: cut + splitLead/3})
 }

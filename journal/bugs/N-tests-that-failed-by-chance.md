@@ -10,4 +10,7 @@ State: fixed
 
 **Test.** The tests named above
 
+**After.** At 0f9ad99 both passed 60 runs of 60, beside a full run of CI. So did `TestThePageLeadsFromAShipmentToItsCause` (before: 6 failures in 176) and `TestWhatIsOverdueGoesWhateverElseItsPackHolds` (before: 5 in 205).
+Two tests of a payload cache also failed by chance, in work that never landed. Neither they nor that cache are in the project.
+
 **Cost.** None.

@@ -10,4 +10,6 @@ State: fixed
 
 **Test.** `TestTagsAreCountedInAWindowThatEndsBeforeACheckpointInTheirSummary` in `internal/window`
 
+**After.** At 0f9ad99 the test that showed it passed 60 runs of 60, beside a full run of CI.
+
 **Cost.** The count is an estimate at a window's edges.

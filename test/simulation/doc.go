@@ -11,5 +11,6 @@
 //	go test ./test/simulation -seeds 50000 -first 10000    a soak
 //	go test ./test/simulation -run Story -seed 17 -v       one seed, and its story
 //	go test ./test/simulation -run Astray                  longer seeds, in which a host's clock is far out
+//	go test ./test/simulation -run Changes                 seeds in which hosts leave, or keys or a cluster's clocks are wrong
 //	go test ./test/simulation -run Planted -tags planted   proof that it can fail
 package simulation

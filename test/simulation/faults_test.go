@@ -99,7 +99,7 @@ var harshFaults = []fault{
 // together would hide each other: a fleet that is always down never gets far enough to be wrong.
 func (w *world) rage() {
 	dice, kinds := w.dice("storm"), mildFaults
-	if w.astray != nil && dice.chance(0.5) {
+	if w.quiet || w.astray != nil && dice.chance(0.5) {
 		return
 	}
 	if w.harsh {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,8 @@ type node struct {
 	skew  time.Duration // of its wall clock
 	drift int64         // of its monotonic clock, in parts per million
 
+	keys        config.Keys // if not the fleet's
+	retired     bool        // its program is not started again
 	boot        int
 	disk        *vfs.MemFS
 	life        *life // the latest
@@ -96,7 +99,8 @@ func (w *world) newRecorder(name string, c *cluster) *node {
 // A host is a node with an agent, and processes.
 type host struct {
 	*node
-	opened int // one more than the last boot in which an agent made the host folder
+	opened  int  // one more than the last boot in which an agent made the host folder
+	drained bool // no service is started
 }
 
 func (w *world) newHost(name string, c *cluster) *host {
@@ -133,7 +137,9 @@ func (n *node) supervise() {
 		var l *life
 		var wait time.Duration
 		w.locked(func() {
-			if wait = time.Until(n.downUntil); wait <= 0 {
+			if wait = time.Until(n.downUntil); n.retired {
+				wait = time.Second
+			} else if wait <= 0 {
 				l = n.newLife()
 			}
 		})
@@ -169,7 +175,7 @@ func (n *node) newLife() *life {
 
 func (l *life) config() *config.Config {
 	c := l.world.config
-	c.Network = l
+	c.Network, c.Keys = l, cmp.Or(l.keys, c.Keys)
 	return &c
 }
 

@@ -58,7 +58,7 @@ func (h *host) keepRunning(name string) {
 		p := &process{name: name, host: h, dice: w.dice("process", name, strconv.Itoa(lives)), images: map[uint64][]byte{}, truths: map[uint64]truth{}, epoch: noEpoch}
 		p.ctx, p.stop = context.WithCancel(w.ctx)
 		w.locked(func() {
-			if h.opened == h.boot+1 {
+			if h.opened == h.boot+1 && !h.drained {
 				p.Process = hostdirtest.BornAs(w.t, h.folder(h.boot), name, format.ProcessID(p.dice.Uint64()|1), h.clock(h.boot))
 				p.Header.Pid = 1 // the real one differs from run to run
 				w.processes[p.ID], w.living = p, append(w.living, p)

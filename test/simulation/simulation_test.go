@@ -30,11 +30,12 @@ import (
 )
 
 var (
-	seeds  = flag.Int("seeds", 256, "how many seeds TestSeeds runs")
-	first  = flag.Int("first", 1, "the first of them")
-	astray = flag.Int("astray", 32, "how many seeds TestAHostGoesAstray runs")
-	jobs   = flag.Int("jobs", runtime.NumCPU(), "how many seeds run at once")
-	seed   = flag.Int("seed", 0, "the seed whose story TestStory tells")
+	seeds    = flag.Int("seeds", 256, "how many seeds TestSeeds runs")
+	first    = flag.Int("first", 1, "the first of them")
+	astray   = flag.Int("astray", 32, "how many seeds TestAHostGoesAstray runs")
+	changing = flag.Int("changing", 36, "how many seeds TestTheFleetChanges runs")
+	jobs     = flag.Int("jobs", runtime.NumCPU(), "how many seeds run at once")
+	seed     = flag.Int("seed", 0, "the seed whose story TestStory tells")
 )
 
 // These seeds once showed a bug, and are in every run. A seed's run changes with
@@ -185,6 +186,9 @@ func run(t *testing.T, seed uint64) {
 		w := newWorld(ctx, t, seed, keys)
 		w.start()
 		w.tasks.Go(w.rage)
+		if w.change != nil {
+			w.tasks.Go(w.makeChange)
+		}
 		err := w.operate()
 		w.locked(func() {
 			fmt.Print(strings.ReplaceAll(w.story.String(), w.folder, ""), endOfStory)

@@ -36,6 +36,8 @@ type world struct {
 	storm time.Duration
 
 	astray *straying // nil in most worlds
+	change *change   // likewise
+	quiet  bool      // no fault strikes beside the change
 
 	clusters []*cluster
 	hosts    []*host
@@ -47,6 +49,7 @@ type world struct {
 
 	// mu guards all that changes in the world and its parts. Nobody sleeps while holding it.
 	mu           sync.Mutex
+	lossy        bool                   // a harmless change was made in a way that may leave a hole
 	astrayCutOff bool                   // the host that is astray can reach no recorder
 	cuts         map[[2]*node]time.Time // until when nothing passes from one node to another
 	loss         float64                // the share of messages that are lost, until lossEnds
@@ -83,7 +86,11 @@ func newWorld(ctx context.Context, t *testing.T, seed uint64, keys config.Keys) 
 	// A small spool fills, and finishes a pack every few items.
 	w.config.SpoolSize = pick(dice, 16<<10, config.GiB)
 
-	for _, name := range []string{"us", "eu"}[:pick(dice, 1, 1, 1, 2)] {
+	clusters := pick(dice, 1, 1, 1, 2)
+	if w.change = changeOf(seed); w.change != nil {
+		clusters = max(clusters, w.change.clusters)
+	}
+	for _, name := range []string{"us", "eu", "ap"}[:clusters] {
 		c, listed := &cluster{name: name}, config.Cluster{Name: name}
 		for i := range 3 {
 			r := w.newRecorder(fmt.Sprint(name, "-r", i+1), c)
@@ -93,7 +100,7 @@ func newWorld(ctx context.Context, t *testing.T, seed uint64, keys config.Keys) 
 		c.unlucky = pick(dice, c.recorders...)
 		w.clusters, w.config.Clusters = append(w.clusters, c), append(w.config.Clusters, listed)
 	}
-	for i := range pick(dice, 2, 3) {
+	for i := range max(clusters, pick(dice, 2, 3)) {
 		c := w.clusters[i%len(w.clusters)]
 		h := w.newHost(fmt.Sprint(c.name, "-h", i+1), c)
 		if i > 0 && dice.chance(0.4) { // it joins a fleet that is already sealing
@@ -104,7 +111,9 @@ func newWorld(ctx context.Context, t *testing.T, seed uint64, keys config.Keys) 
 	if wild := w.dice("wild clock"); wild.chance(0.2) {
 		pick(wild, anyHost, anyRecorder)(w, wild).skew = pick(wild, -time.Hour, time.Hour)
 	}
-	if seed >= firstAstray {
+	if w.change != nil {
+		w.planChange()
+	} else if seed >= firstAstray {
 		w.goAstray()
 	}
 	w.operator = w.newNode("operator", w.clusters[0], config.RoleClient)
@@ -128,6 +137,11 @@ func (w *world) start() {
 
 // calm is when the last fault has healed.
 func (w *world) calm() time.Time { return w.began.Add(w.storm) }
+
+// whole reports whether nothing is destroyed in this world, so that all of its time must be sealed.
+func (w *world) whole() bool {
+	return !w.harsh && w.astray == nil && (w.change == nil || w.change.harmless && w.quiet && !w.lossy)
+}
 
 func (w *world) stormy() bool { return time.Now().Before(w.calm()) }
 
