@@ -163,6 +163,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a setuid or setcap service that reaches the host folder by another path is left out](N-privileged-binary-by-another-path.md)
 - [Pull and check took a window's closure from the seal](N-pull-trusted-the-seal.md)
 - [N-read-names-the-wrong-write: a read takes another write's tag](N-read-names-the-wrong-write.md)
+- [N: a replay ignores a memory limit of cgroup v1](N-replay-ignores-cgroup-v1.md)
 - [N-reply-to-a-duplicate-has-no-tag: the reply to a duplicated datagram had no tag](N-reply-to-a-duplicate-has-no-tag.md)
 - [N-rerun-overruns-flow-control: a rerun resets a gRPC stream from an outside client](N-rerun-overruns-flow-control.md)
 - [N: a rerun reads what only the live run wrote](N-rerun-reads-a-later-file.md)

@@ -2,9 +2,11 @@ package sandbox
 
 import (
 	"fmt"
+	"io/fs"
 	"math"
 	"os"
-	"path/filepath"
+	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -93,28 +95,59 @@ func held(pid int) (bytes uint64, parent int, err error) {
 }
 
 // FreeMemory is what the machine can spare, within the limits of our control groups.
-func FreeMemory() uint64 {
+func FreeMemory() uint64 { return freeMemory(os.DirFS("/")) }
+
+// A hierarchy names the memory controller's files in one version of control groups.
+type hierarchy struct {
+	controller, root, limit string
+	held                    []string // the lines of memory.stat that count what the kernel cannot drop
+}
+
+var hierarchies = []hierarchy{
+	{"", "sys/fs/cgroup", "memory.max", []string{"anon", "shmem"}},
+	{"memory", "sys/fs/cgroup/memory", "memory.limit_in_bytes", []string{"total_rss", "total_shmem"}},
+}
+
+func freeMemory(root fs.FS) uint64 {
 	free := uint64(math.MaxInt64)
-	if kib, ok := readNumber("/proc/meminfo", "MemAvailable:"); ok {
+	if kib, ok := readNumber(root, "proc/meminfo", "MemAvailable:"); ok {
 		free = kib << 10
 	}
-	groups, _ := os.ReadFile("/proc/self/cgroup") // without it, there is no known limit
-	_, group, _ := strings.Cut(string(groups), "0::")
-	for group = filepath.Join("/", strings.TrimSpace(group)); ; group = filepath.Dir(group) {
-		if limit, ok := readNumber(filepath.Join("/sys/fs/cgroup", group, "memory.max"), ""); ok {
-			used, _ := readNumber(filepath.Join("/sys/fs/cgroup", group, "memory.stat"), "anon ")
-			free = min(free, limit-min(used, limit))
+	groups, _ := fs.ReadFile(root, "proc/self/cgroup") // without it, there is no known limit
+	for line := range strings.Lines(string(groups)) {
+		_, rest, _ := strings.Cut(strings.TrimSpace(line), ":")
+		controllers, group, _ := strings.Cut(rest, ":")
+		for _, h := range hierarchies {
+			if slices.Contains(strings.Split(controllers, ","), h.controller) {
+				free = min(free, h.spare(root, group))
+			}
+		}
+	}
+	return free
+}
+
+// spare is the least that a group and those above it have left. In a container only the top one may exist.
+func (h hierarchy) spare(root fs.FS, group string) uint64 {
+	spare := uint64(math.MaxInt64)
+	for group = path.Join("/", group); ; group = path.Dir(group) {
+		if left, ok := readNumber(root, path.Join(h.root, group, h.limit), ""); ok {
+			for _, name := range h.held {
+				used, _ := readNumber(root, path.Join(h.root, group, "memory.stat"), "\n"+name+" ")
+				left -= min(used, left)
+			}
+			spare = min(spare, left)
 		}
 		if group == "/" {
-			return free
+			return spare
 		}
 	}
 }
 
-// readNumber returns the number that follows the first label in a file.
-func readNumber(path, label string) (uint64, bool) {
-	text, _ := os.ReadFile(path)
-	return numberAfter(text, label)
+// readNumber returns the number that follows the first label in a file. A label may begin with a
+// newline to match only at the start of a line.
+func readNumber(root fs.FS, name, label string) (uint64, bool) {
+	text, _ := fs.ReadFile(root, name)
+	return numberAfter(append([]byte("\n"), text...), label)
 }
 
 func numberAfter(text []byte, label string) (uint64, bool) {
