@@ -57,14 +57,15 @@ func (t *testimony) written(i int) span {
 type truth struct {
 	of    map[string]*testimony
 	read  map[string]int
-	final bool // no more is read, so any goroutine may ask
+	drawn map[uint64]fact.ID // each random number, and the fact that had it
+	final bool               // no more is read, so any goroutine may ask
 }
 
 func (f *fleet) readTruth() map[string]*testimony {
 	if f.truth.final {
 		return f.truth.of
 	} else if f.truth.of == nil {
-		f.truth = truth{of: map[string]*testimony{}, read: map[string]int{}}
+		f.truth = truth{of: map[string]*testimony{}, read: map[string]int{}, drawn: map[uint64]fact.ID{}}
 	}
 	for name, path := range f.outputs {
 		if f.truth.of[name] == nil {
@@ -72,9 +73,26 @@ func (f *fleet) readTruth() map[string]*testimony {
 		}
 		text, err := os.ReadFile(path)
 		must(f.T, err)
+		known := len(f.truth.of[name].facts)
 		f.truth.read[name] += f.truth.of[name].add(f, text[f.truth.read[name]:])
+		f.checkDraws(f.truth.of[name].facts[known:])
 	}
 	return f.truth.of
+}
+
+// checkDraws wants no random number twice, whether in one life, two lives or two witnesses.
+// Among a million numbers of 64 bits, chance gives a pair in one run of 30 million.
+func (f *fleet) checkDraws(facts []fact.Fact) {
+	for _, said := range facts {
+		for i, number := range said.Draws {
+			if earlier, seen := f.truth.drawn[number]; seen {
+				f.Errorf("SAME NUMBERS: %v has %d from %s, and so had %v", said.ID, number, []string{"math/rand", "crypto/rand"}[i], earlier)
+				return
+			}
+			f.truth.drawn[number] = said.ID
+		}
+	}
+	f.count("draws", 2*len(facts))
 }
 
 // An extent says, for each witness, which of its live lines are the first and last of a replay.

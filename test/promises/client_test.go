@@ -70,9 +70,7 @@ func (f *fleet) load(witnesses []string, protocols ...string) *client {
 		for n, due := 0, now(); sleep(due.Sub(now()), stopped); n++ {
 			request := fact.Message{ID: fmt.Sprint("request-", n, "."), Padding: strings.Repeat(fmt.Sprint(dice.Uint32()), 1<<dice.IntN(11))}
 			for range 2 + dice.IntN(3) {
-				hop := fact.Hop{Witness: f.address(pick(dice, witnesses)), Via: pick(dice, protocols)}
-				hop.Outside = hop.Via == "udp" && f.topology == nil // datagrams between machines have no tags
-				request.Route = append(request.Route, hop)
+				request.Route = append(request.Route, fact.Hop{Witness: f.address(pick(dice, witnesses)), Via: pick(dice, protocols)})
 			}
 			made := call{id: request.ID, padding: request.Padding, due: due}
 			made.datagrams = slices.ContainsFunc(request.Route[1:], func(h fact.Hop) bool { return h.Via == "udp" })

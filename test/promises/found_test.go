@@ -137,7 +137,6 @@ func TestTagFromTheFuture(t *testing.T) {
 // A service whose host folder was deleted under it once ran on, unknown to the next agent, and
 // windows were sealed without it.
 func TestHostFolderIsDeleted(t *testing.T) {
-	onlyIfLong(t, "Reprise's own tests cover it")
 	const victim = "us-2a"
 	f := up(t, recorded, nil)
 	c, w := f.load(allBut(victim)), f.watch() // so that nobody else needs its events

@@ -42,9 +42,8 @@ func TestStormWithOtherSettings(t *testing.T) {
 
 // A witness is given more work than one core can do. It must go on answering rightly, the time that
 // it spends on all cores must be refused for that reason, and afterwards it must be recorded again.
-// Only one that is short of its core, by the kernel's count, may stay on it.
 func TestOutgrowingACore(t *testing.T) {
-	onlyIfLong(t, "it needs idle cores")
+	onlyIfLong(t, "it keeps several cores busy")
 	const victim = "us-2a"
 	f := up(t, recorded, nil, victim)
 	c, w := f.load(recorded), f.watch()
@@ -61,7 +60,7 @@ func TestOutgrowingACore(t *testing.T) {
 			for range 32 {
 				clients.Go(func() {
 					for sleep(50*time.Millisecond, stopped) {
-						request := fact.Message{ID: fmt.Sprint("toil-", sent.Add(1)), Rounds: 30_000, Route: []fact.Hop{{Witness: f.address(victim)}}}
+						request := fact.Message{ID: fmt.Sprint("toil-", sent.Add(1)), Rounds: 10_000, Route: []fact.Hop{{Witness: f.address(victim)}}}
 						if _, err := post(web, request); err != nil {
 							t.Errorf("HARM: %v", err)
 							return
@@ -74,22 +73,14 @@ func TestOutgrowingACore(t *testing.T) {
 		outgrew := func(s span) bool {
 			return s.To.After(began) && slices.ContainsFunc(s.Holes, func(h hole) bool { return h.Process == victim && strings.Contains(h.Cause, "outgrew") })
 		}
-		var most float64
-		measure := background(func(stopped <-chan struct{}) { most = largestShare(pid, 4*time.Second, stopped) })
-		grew := within(time.Minute, func() bool { return slices.ContainsFunc(f.spans(), outgrew) })
-		if measure(); grew {
+		if within(time.Minute, func() bool { return slices.ContainsFunc(f.spans(), outgrew) }) {
 			f.count("outgrown", 1)
-		} else if most >= 0.85 {
-			t.Errorf("NO FAULT: %s stays on one core, of which it had %.0f%%: %v", victim, 100*most, f.spans())
 		} else {
-			t.Logf("%s stayed on one core, of which it never had more than %.0f%%", victim, 100*most)
+			t.Errorf("NO FAULT: %s stays on one core: %v", victim, f.spans())
 		}
 		time.Sleep(epoch)
 		stop()
 		spans = f.awaitSealing()
-	}
-	if f.counted("outgrown") == 0 {
-		t.Errorf("NO FAULT: %s never had a core to itself", victim)
 	}
 	f.count("answers checked", int(sent.Load()))
 	if n := f.node(victim); n.Pid != pid {
@@ -97,22 +88,6 @@ func TestOutgrowingACore(t *testing.T) {
 		t.Errorf("HARM: %s died: %.1500s", victim, complaints)
 	}
 	f.auditAll(spans, w, c)
-}
-
-// largestShare watches a process's first thread, and returns the most of a core that it had over any stretch.
-func largestShare(pid int, stretch time.Duration, stopped <-chan struct{}) (most float64) {
-	const steps = 8
-	var ran, at []time.Duration
-	for began := time.Now(); sleep(stretch/steps, stopped); {
-		var sofar time.Duration
-		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/schedstat", pid)) // its death is reported elsewhere
-		_, _ = fmt.Sscan(string(stat), &sofar)
-		ran, at = append(ran, sofar), append(at, time.Since(began))
-		if i := len(ran) - 1; i >= steps {
-			most = max(most, float64(ran[i]-ran[i-steps])/float64(at[i]-at[i-steps]))
-		}
-	}
-	return most
 }
 
 // A pinned window outlives all around it, and what has expired is refused.
@@ -130,12 +105,10 @@ func TestPinOutlastsRetention(t *testing.T) {
 		said, _ := os.ReadFile(n.Stderr)
 		return strings.Count(string(said), "deleted")
 	}
-	// A pin holds the quarter of an hour around it. What follows that must fill some packs, for them to be deleted.
-	time.Sleep(15*time.Minute + 3*epoch)
-	c.rate.Store(10 * usualRate)
-	time.Sleep(3 * time.Minute)
-	c.rate.Store(usualRate)
-	if !within(20*time.Minute, func() bool {
+	// A pin holds a run-up on either side. What follows must go within the documented bound, though no pack is full.
+	const runUp, sweep = 15*time.Minute + 2*epoch, time.Minute
+	time.Sleep(runUp)
+	if !within((time.Minute+runUp)*17/16+sweep+3*epoch, func() bool {
 		return len(f.nodes(func(n node) bool { return n.Kind == "recorder" && deletions(n) == 0 })) == 0
 	}) {
 		t.Errorf("GROWTH: some recorder deletes nothing: %v", f.ask("status"))

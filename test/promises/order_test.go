@@ -133,9 +133,7 @@ func (f *fleet) checkWhy(w window, events []event, live map[string]*testimony) {
 		func(a, b event) bool { return b.said.Clock.Knows(a.said.ID) },
 		func(a, b event) bool { return !b.said.Clock.Knows(a.said.ID) },
 		viaClient,
-	}
-	if *long > 0 {
-		sorts = append(sorts, direct)
+		direct,
 	}
 	dice := f.dice(w.dir[len(f.dir):])
 	for asked, tries := 0, 0; asked < questions*len(sorts) && tries < 100*len(events); tries++ {

@@ -61,6 +61,12 @@ var planted = []struct {
 	{"an absent host accepted unasked", "catalog/pull.go",
 		"seal.Partial && accepted:", "seal.Partial && (accepted || true):",
 		"TestLostHost", "PASSED OFF"},
+	{"one key for every process's math/rand", "shim/guest/runtime/reprise_rand.go",
+		"[2]uint64{bootstrapRand(), bootstrapRand()}", "[2]uint64{rand(), rand()}",
+		"TestSealedTimeInWhichNothingRan", "SAME NUMBERS"},
+	{"one stream of crypto/rand for every process", "shim/guest/runtime/reprise_syscall.go",
+		"r.Args[3] = uintptr(gp.repriseServing)", "if a2 == 8 {\n*(*uint64)(unsafe.Pointer(a1)) = gp.repriseStream.derive()\nreturn 8\n}",
+		"TestSealedTimeInWhichNothingRan", "SAME NUMBERS"},
 }
 
 // Some bugs do harm only if a second defence is taken away too.

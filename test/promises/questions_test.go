@@ -78,18 +78,9 @@ func (f *fleet) checkSearches(w window, c *client, _ replay) {
 	defer os.RemoveAll(dir)
 	defer os.RemoveAll(dir + ".quick")
 	around := slices.MinFunc([]time.Time{made.due.Add(time.Second), w.To}, time.Time.Compare)
-	ways := [][]string{{"history", "-o", dir}}
-	if *long > 0 {
-		ways = append(ways, []string{"history", "-o", dir + ".quick", "--quick"}, []string{"history", w.dir})
-	}
-	for _, where := range ways {
+	for _, where := range [][]string{{"history", "-o", dir}, {"history", "-o", dir + ".quick", "--quick"}, {"history", w.dir}} {
 		o = f.ask(append(where, made.id, "--around", around.Format(time.RFC3339Nano))...)
-		// It pulls whole epochs, and may be refused one that has a hole somewhere else in it.
-		if near := (span{From: around.Add(-2 * epoch), To: around.Add(2 * epoch)}); o.code == refused && f.hasGap(near) && f.hasGap(one[span](f.T, o)) {
-			f.count("histories refused", 1)
-		} else {
-			f.checkFindings(made, one[struct{ Events []finding }](f.T, o).Events, o)
-		}
+		f.checkFindings(made, one[struct{ Events []finding }](f.T, o).Events, o)
 	}
 }
 

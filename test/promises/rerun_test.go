@@ -1,9 +1,13 @@
 package promises
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
+	"maps"
+	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -47,9 +51,8 @@ func (f *fleet) checkReruns(w window, c *client, truth replay) {
 		} else if delay > 0 && r.said != nil {
 			f.checkTheDeadStayDead(w, r, truth)
 			f.checkDelivery(made, found[first], delay, again)
-			if f.checkLateness(made, found[first:], delay, r); *long > 0 {
-				f.checkDiff(w, again, truth, r)
-			}
+			f.checkLateness(made, found[first:], delay, r)
+			f.checkDiff(w, again, truth, r)
 		}
 		os.RemoveAll(again.dir)
 		os.RemoveAll(again.dir + ".logs")
@@ -170,6 +173,78 @@ func (f *fleet) rerunFrom(s span, c *client, flags ...string) {
 			f.Errorf("LOST: %v", o)
 		} else {
 			f.audit(w, c, f.checkReruns)
+		}
+	}
+}
+
+// A request and the reply to its onward call are both delayed, at one witness. By that witness's own
+// clock both must be late, and the rerun must store all that it says it assumed or lacked.
+func TestTwoDelaysAreBothMade(t *testing.T) {
+	onlyIfLong(t, "its reruns are slow")
+	const first, delay = "us-1a", 400 * time.Millisecond
+	f := up(t, []string{first, "eu-1a", stock[0]}, nil)
+	f.awaitWhole()
+	onward := map[string]fact.Hop{}
+	for _, turn := range []string{"first", "second"} { // the first opens a connection, and the second finds it open
+		onward[turn+"-outside."] = fact.Hop{Witness: f.address(stock[0]), Via: "http"}
+		for _, via := range []string{"http", "grpc", "tcp", "udp"} {
+			onward[turn+"-"+via+"."] = fact.Hop{Witness: f.address("eu-1a"), Via: via}
+		}
+	}
+	from := now().Add(-margin).Truncate(time.Microsecond)
+	for _, id := range slices.Sorted(maps.Keys(onward)) {
+		_, err := post(http.DefaultClient, fact.Message{ID: id, Route: []fact.Hop{{Witness: f.address(first)}, onward[id]}})
+		must(t, err)
+		time.Sleep(3 * delay)
+	}
+	w, o := f.pull(span{From: from, To: now().Add(2 * epoch).Truncate(time.Microsecond)}, "--wait", healing.String())
+	if o.code != 0 {
+		t.Fatal(o)
+	}
+	type lists struct{ Assumed, Unanswered []any }
+	for id, hop := range onward {
+		again := window{w.span, f.newWindow()}
+		command := []string{"rerun", w.dir, "-o", again.dir, "--for", "2s"}
+		for _, e := range list[finding](t, run("find", w.dir, id)) {
+			if e.Kind == "deliver" && e.Process == first {
+				command = append(command, "--delay", fmt.Sprint(e.ID, "=", delay))
+			}
+		}
+		o := run(command...)
+		if f.count("reruns", 1); o.code != 0 || len(command) != 10 {
+			t.Errorf("FALSE RERUN: %v", o)
+			continue
+		}
+		told := one[lists](t, o)
+		manifest, err := os.ReadFile(filepath.Join(again.dir, "manifest.json"))
+		must(t, err)
+		for _, item := range slices.Concat(told.Assumed, told.Unanswered) {
+			if why, _ := json.Marshal(item.(object)["why"]); !bytes.Contains(manifest, why) {
+				t.Errorf("FALSE RERUN: its manifest lacks %v", item)
+			}
+		}
+		at := func(lines *testimony, did string) time.Duration {
+			i := slices.IndexFunc(lines.facts, func(said fact.Fact) bool { return said.Did == did && strings.HasPrefix(said.Message, id) })
+			if i < 0 {
+				return 0
+			}
+			return time.Duration(lines.facts[i].At) * time.Microsecond
+		}
+		live, rerun := f.readTruth()[first], f.replayTwice(again).said[first]
+		if rerun == nil {
+			continue
+		}
+		if late := at(rerun, "got") - at(live, "got"); late < delay/2 {
+			t.Errorf("FALSE RERUN: the request %s is late by %v: %v", id, late, o)
+		}
+		// The outside witness is asked with a later vector clock than it was live.
+		outside := hop.Witness == f.address(stock[0])
+		if outside && !strings.Contains(fmt.Sprint(told), hop.Address()) {
+			t.Errorf("FALSE RERUN: %s is asked something new, and is in neither list: %v", hop.Address(), o)
+		}
+		unanswered := outside && at(rerun, "heard") == 0 && len(told.Unanswered) > 0
+		if took := at(rerun, "heard") - at(rerun, "sent"); took < delay/2 && !unanswered {
+			t.Errorf("FALSE RERUN: the reply to %s comes after %v: %v", id, took, o)
 		}
 	}
 }

@@ -168,6 +168,9 @@ func (f *fleet) auditAll(spans []span, w *watch, c *client) {
 	if f.topology != nil {
 		freeze(f.nodes(func(n node) bool { return n.Kind == "service" })...) // or their checkpoints would fill the disk
 	}
+	if *long > 0 {
+		f.checkCrashes()
+	}
 	for _, once := range w.sealed {
 		if once.To.After(spans[len(spans)-1].To) {
 			once.To = spans[len(spans)-1].To

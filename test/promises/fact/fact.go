@@ -48,6 +48,8 @@ type Fact struct {
 	Clock   Clock  `json:"clock"`
 	// State is a hash of all that this life has heard, and of the dice that it has thrown.
 	State uint32 `json:"state"`
+	// Draws are fresh numbers from math/rand/v2 and crypto/rand, so no two facts may share one.
+	Draws [2]uint64 `json:"draws"`
 }
 
 // A Message is a request, or the answer to one.
@@ -78,8 +80,6 @@ func Toil(id string, rounds int) uint64 {
 type Hop struct {
 	Witness netip.AddrPort
 	Via     string
-	// Outside marks a hop that is documented to count as outside the recording. It carries no clock.
-	Outside bool
 }
 
 // Address is where the witness listens for that protocol: each has a port, from the witness's own on.

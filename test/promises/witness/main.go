@@ -4,6 +4,8 @@
 package main
 
 import (
+	cryptorand "crypto/rand"
+	"encoding/binary"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -72,12 +74,18 @@ func (w *witness) note(did string, m *fact.Message) fact.Fact {
 	w.state = w.heap.stir(w.state)
 	ballast[w.state%1024] = w.state
 
-	f := fact.Fact{ID: w.last, At: fact.Now(), Did: did, Message: m.ID, Clock: maps.Clone(w.clock), State: w.state}
+	f := fact.Fact{ID: w.last, At: fact.Now(), Did: did, Message: m.ID, Clock: maps.Clone(w.clock), State: w.state, Draws: draw()}
 	if err := json.NewEncoder(os.Stdout).Encode(f); err != nil {
 		log.Fatal(err)
 	}
 	spoke++
 	return f
+}
+
+func draw() [2]uint64 {
+	var secret [8]byte
+	cryptorand.Read(secret[:])
+	return [2]uint64{rand.Uint64(), binary.LittleEndian.Uint64(secret[:])}
 }
 
 func (w *witness) handle(request *fact.Message) *fact.Message {
@@ -86,16 +94,11 @@ func (w *witness) handle(request *fact.Message) *fact.Message {
 	if len(request.Route) > 0 {
 		hop := request.Route[0]
 		onward := &fact.Message{ID: request.ID + ">", Route: request.Route[1:], Padding: request.Padding}
-		if sent := w.note("sent", onward); !hop.Outside {
-			onward.Clock = sent.Clock
-		}
+		onward.Clock = w.note("sent", onward).Clock
 		if err := callers[hop.Via](hop.Address(), onward, answer); err != nil {
 			answer = &fact.Message{ID: onward.ID, Failed: err.Error()}
 			w.note("failed", answer)
 		} else {
-			if hop.Outside {
-				answer.Clock = nil
-			}
 			w.note("heard", answer)
 		}
 	}
