@@ -42,7 +42,8 @@ func (c *Catalog) spans(ctx context.Context, v *view, from, to int64) ([]seal.Sp
 	}
 	for rest := v.sealed.With(v.expired...).Around(from, to); len(rest) > 0; {
 		// One reading of the evidence serves all the stretches that fall within a page.
-		from, end := rest[0].From, rest[0].From+page.Microseconds()
+		from := rest[0].From
+		end := c.pageEnd(ctx, v, from, to)
 		var near seal.Stretches
 		for len(rest) > 0 && rest[0].From <= end {
 			near = append(near, seal.Stretch{From: rest[0].From, To: min(rest[0].To, end)})
@@ -61,6 +62,27 @@ func (c *Catalog) spans(ctx context.Context, v *view, from, to int64) ([]seal.Sp
 	spans = seal.Join(spans)
 	c.storeSeals(ctx, v, spans...)
 	return spans, nil
+}
+
+// pageEnd returns the end of the page that begins at an instant. Time in which no host wrote a summary
+// takes no memory, so such a page is doubled until it would hold one.
+func (c *Catalog) pageEnd(ctx context.Context, v *view, from, to int64) int64 {
+	end := from + page.Microseconds()
+	for end < to && c.isEmpty(ctx, v, from+1, 2*end-from) {
+		end = 2*end - from
+	}
+	return end
+}
+
+// isEmpty reports whether no cluster that can be read has a summary from one time through another.
+func (c *Catalog) isEmpty(ctx context.Context, v *view, from, to int64) bool {
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	occupied := make([]bool, len(c.fleet.Clusters))
+	c.eachCluster(func(i int, cluster *client.Cluster) {
+		occupied[i] = v.copies[i].Needed || v.failures[i] == nil && len(v.manifests[i].Stored) > 0 && lastSummary(ctx, cluster, to) >= from
+	})
+	return !slices.Contains(occupied, true)
 }
 
 // Settle returns once every host has accounted for all that has happened so far, and a manifest

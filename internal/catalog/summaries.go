@@ -74,9 +74,16 @@ func (c *Catalog) list(ctx context.Context, cluster *client.Cluster, from, to in
 	lists := make([][]found, (to-from)/length+1)
 	group, listing := errgroup.WithContext(ctx)
 	group.SetLimit(slicesAtOnce)
-	for i := range lists {
+	// The latest slice goes first. One that is empty asks where the last summary before it is, so
+	// that an outage is passed over in a few calls, however long it was.
+	var latest atomic.Int64 // no slice that is yet to start has a summary after this
+	latest.Store(to)
+	for i := range slices.Backward(lists) {
 		first := from + int64(i)*length
 		last, turn := min(first+length-1, to), i
+		if first > latest.Load() {
+			continue
+		}
 		if c.listed.From <= first && last <= c.listed.To {
 			turn = -1
 		}
@@ -84,6 +91,9 @@ func (c *Catalog) list(ctx context.Context, cluster *client.Cluster, from, to in
 			entries, err := cluster.Skim(listing, client.TopicSummaries, first, last, turn, func(id client.ID) bool { return c.parsed[id] != nil })
 			if done.Add(1); err == nil {
 				lists[i], err = c.parse(cluster, entries)
+			}
+			if err == nil && len(entries) == 0 && i >= slicesAtOnce {
+				latest.Store(min(latest.Load(), lastSummary(listing, cluster, last))) // of two that race, either is true
 			}
 			return err
 		})
@@ -93,6 +103,15 @@ func (c *Catalog) list(ctx context.Context, cluster *client.Cluster, from, to in
 		return nil, context.Cause(ctx)
 	}
 	return slices.Concat(lists...), nil
+}
+
+// lastSummary returns the time of a cluster's last summary at or before an instant, or that instant if it cannot tell.
+func lastSummary(ctx context.Context, cluster *client.Cluster, atOrBefore int64) int64 {
+	listing, err := cluster.Last(ctx, client.TopicSummaries, atOrBefore, 1)
+	if err != nil || !listing.Complete || len(listing.Entries) == 0 {
+		return atOrBefore
+	}
+	return listing.Entries[0].Time
 }
 
 // watchSilence gives up on a cluster that has fallen silent, sooner than calls do by themselves. They

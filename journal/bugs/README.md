@@ -181,6 +181,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: three more tests failed by chance](N-tests-that-failed-by-chance.md)
 - [N-thread-self-after-outgrowing: a file of /proc/thread-self cannot be read once a process returns to one core](N-thread-self-after-outgrowing.md)
 - [Seed 400811: a pull refused time that had been shown as sealed](N-unknown-sender-takes-back-a-seal.md)
+- [N: after the whole fleet was down for hours, `windows` takes minutes](N-windows-hangs-after-a-long-outage.md)
 - [P1: sealed time is shown as open while the first cluster is away](P1-sealed-time-shown-as-open.md)
 - [P2: steps that an outside client ordered are listed in the wrong order, as fact](P2-order-through-a-client.md)
 - [P3: a lost SYN leaves a connection without tags](P3-lost-syn-untags-a-connection.md)
