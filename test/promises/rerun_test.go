@@ -204,7 +204,7 @@ func TestTwoDelaysAreBothMade(t *testing.T) {
 	type lists struct{ Assumed, Unanswered []any }
 	for id, hop := range onward {
 		again := window{w.span, f.newWindow()}
-		command := []string{"rerun", w.dir, "-o", again.dir, "--for", "2s"}
+		command := []string{"rerun", w.dir, "-o", again.dir, "--for", "3s"}
 		for _, e := range list[finding](t, run("find", w.dir, id)) {
 			if e.Kind == "deliver" && e.Process == first {
 				command = append(command, "--delay", fmt.Sprint(e.ID, "=", delay))

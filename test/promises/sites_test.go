@@ -5,6 +5,7 @@ package promises
 import (
 	"flag"
 	"fmt"
+	"net/http"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -15,6 +16,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"reprise.dev/promises/fact"
 )
 
 // In these scenarios each cluster is a site with a network namespace and a stand-in of its own.
@@ -161,6 +164,17 @@ func onSites(t *testing.T, scenario func(*sites)) {
 		started()
 	}
 	s.findOutputs()
+	for _, name := range recorded { // up does not wait for a service to listen
+		for _, via := range []string{"http", "grpc", "tcp", "udp"} {
+			route := []fact.Hop{{Witness: s.address(name)}, {Witness: s.address(name), Via: via}}
+			if !within(time.Minute, func() bool {
+				_, err := post(http.DefaultClient, fact.Message{ID: "ready", Route: route})
+				return err == nil
+			}) {
+				t.Fatalf("%s does not answer over %s", name, via)
+			}
+		}
+	}
 	scenario(s)
 }
 
