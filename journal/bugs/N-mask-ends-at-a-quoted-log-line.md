@@ -1,10 +1,9 @@
-# N: `export --mask` lets out a quoted value from a line that looks like a log record
+# N: `export --mask` lets out a value from a line that looks like a log record
 
-State: partly fixed
+State: fixed
 
-**How it showed.** A program printed `note="first`, and the value went on in a line that began with a date and a time. An export with `--mask note` had that line in the clear. This is what remains of [K12](K12-mask-leaks-from-buffered-logs.md).
-**Cause.** `mask.Stream` stops hiding at the start of a log record, even while a quote is open, so that one stray quote does not hide all later output.
-**Fix.** A quote that opens just after `=` or `:` hides everything until it closes, up to 1 MiB.
-**Test.** `TestALogLineInsideAQuotedValueIsHidden` in `internal/export/mask`; for what is left, `TestKnownIssueALogLineInsideABracketedValueGetsOut` there
-**Cost.** A quote there that never closes hides up to 1 MiB of later output.
-**Checked.** An export now hides three quoted forms. Such a line still gets out of a value in brackets, such as a printed struct, and of a quote that follows the name with no `=` or `:`. `--no-bodies` leaves out all output.
+**How it showed.** A program printed `note="first`, `note=[first` or `{ID:1 Note:first`, and the value went on in a line that began with a date and a time. An export with `--mask note` had that line in the clear.
+**Cause.** `mask.Stream` stopped hiding at the start of a log record, even while a quote or a bracket was open, and did not look at those that opened before the name. The fuzz test had no value with a log line in it.
+**Fix.** Hiding goes on while any quote or bracket of the record is open, with no limit of length. A write of whole lines may be one record, so it is hidden to its end unless the value was quoted. The fuzz test has seven such forms. A bare value whose next line is written separately, or through a buffer, and looks like a record cannot be told from a record by any reader.
+**Test.** `TestALogLineInsideAQuotedValueIsHidden`, `TestALogLineInsideABracketedValueIsHidden`, `TestALogLineInTheSameWriteAsABareValueIsHidden`, `TestAStrayQuoteOrBracketInAnEarlierRecordHidesNothing` and `FuzzASecretInAnyEncodingCutAnywhere` in `internal/export/mask`
+**Cost.** Reasoned: a quote or bracket that never closes, in a line that holds a masked name and cannot be parsed, hides that output until 256 writes after the next checkpoint. Such a line also hides the other lines of its write.

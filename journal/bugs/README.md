@@ -31,7 +31,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-bytes-of-no-message: text that net/http reads or writes outside a message is missed silently](N-bytes-of-no-message.md)
 - [N-checkpoint-exceeds-cgroup: a checkpoint's copy gets the service killed for memory](N-checkpoint-exceeds-cgroup.md)
 - [N: a service that restarts through a child leaves the record silently](N-graceful-restart.md)
-- [N: `export --mask` lets out a quoted value from a line that looks like a log record](N-mask-ends-at-a-quoted-log-line.md)
 - [N-over-65535-sockets: a process with over 65,535 sockets](N-over-65535-sockets.md)
 - [N-overflowed-tags-invert-order: after a pause, reads are stored before their writes](N-overflowed-tags-invert-order.md)
 - [N-read-passes-a-short-write: a read takes more bytes than its write had](N-read-passes-a-short-write.md)
@@ -151,6 +150,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [Late logs of a removed or replaced host leave its seals standing](N-late-logs-leave-seals-standing.md)
 - [N-lost-tag-test-let-it-be-repeated: `TestAReadWhoseTagIsLostSaysSo` failed by chance](N-lost-tag-test-let-it-be-repeated.md)
 - [N-mapped-copy-follows-wrongly: three calls leave a copied or shared mapping wrong](N-mapped-copy-follows-wrongly.md)
+- [N: `export --mask` lets out a value from a line that looks like a log record](N-mask-ends-at-a-quoted-log-line.md)
 - [N: `export --mask` misses camel case, and some values of several lines](N-mask-misses-longer-names.md)
 - [N-metadata-with-no-message: gRPC metadata is missed, or listed at a later reply](N-metadata-with-no-message.md)
 - [N: a misspelt `from` matches nothing, silently](N-misspelt-sender.md)

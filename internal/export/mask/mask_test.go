@@ -65,6 +65,8 @@ var forms = []string{
 	"{\n \"NAME\": [\n\"VALUE\",\n\"VALUE\"\n]\n}", "NAME:\n  a: VALUE\n  b: VALUE", "NAME:\nVALUE",
 	"NAME=a\n  VALUE", "NAME=-----BEGIN KEY-----\nVALUE\nVALUE\n-----END KEY-----", "NAME=\"a\nVALUE\"",
 	`level=INFO msg=paid NAME="VALUE" a=1`, "level=INFO NAME=VALUE",
+	"NAME=[a\nLOG VALUE]", "{NAME:{Text:a\nLOG VALUE}}", "{User:ada NAME:a\nLOG VALUE\nLOG VALUE}", "NAME \"a\nLOG VALUE\"",
+	"got \"NAME is a\nLOG VALUE\"", "NAME=-----BEGIN KEY-----\nLOG VALUE\n-----END KEY-----", "f(NAME, `a)\nLOG VALUE`)",
 }
 
 // An encoding wraps a text. Each leaves the secret's bytes in a form that leaks can recognize.
@@ -80,7 +82,8 @@ func leaks(text string) bool { return strings.Contains(text, "Ж") || strings.Co
 
 func plant(random *rand.Rand) string {
 	name := []string{"card_number", "CardNumber", "CARD-NUMBER", "user.cardNumber"}[random.IntN(4)]
-	text := strings.NewReplacer("NAME", name, "VALUE", secret).Replace(forms[random.IntN(len(forms))])
+	log := []string{"2027/01/05 10:00:01", "level=INFO", "I0105 10:00:01"}[random.IntN(3)]
+	text := strings.NewReplacer("NAME", name, "LOG", log, "VALUE", secret).Replace(forms[random.IntN(len(forms))])
 	for range random.IntN(4) {
 		text = encodings[random.IntN(len(encodings))](text)
 	}

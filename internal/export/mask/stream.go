@@ -8,8 +8,10 @@ import (
 // A Stream masks the consecutive writes to one output, or the pieces of one direction of a connection.
 // A write may end anywhere, so a name in one write hides its value in the next.
 //
-// After a masked name in text that cannot be parsed, the stream hides everything until a line that begins
-// a new log record outside a quoted value, or until a write ends with a line, no quote or bracket is open, and the next line is not indented.
+// After a masked name in text that cannot be parsed, the stream hides everything while a quote or a bracket
+// is open, those around the name included. After that, it stops at a line that begins a new log record, or
+// once a write has ended with a line and the next is not indented. A write of whole lines may be one
+// record, so hiding stops inside one only after a quoted value.
 type Stream struct {
 	mask    Mask
 	partial string // the end of the unfinished line, if there is one
@@ -42,8 +44,11 @@ func (s *Stream) Output(text string) string {
 			withheld.Reset()
 		}
 	}
+	wholeLines, continues := s.partial == "" && strings.HasSuffix(text, "\n"), false
 	for line := range strings.Lines(text) {
-		if shown := s.line(line); shown == "" {
+		shown := s.line(line, continues)
+		continues = wholeLines
+		if shown == "" {
 			withheld.WriteString(line)
 		} else {
 			flush()
@@ -52,6 +57,9 @@ func (s *Stream) Output(text string) string {
 	}
 	flush()
 	s.mayEnd = s.partial == "" && s.value.complete()
+	if s.partial == "" && !s.hiding {
+		s.value = extent{}
+	}
 	return out.String()
 }
 
@@ -70,8 +78,9 @@ func (s *Stream) Body(piece string) string {
 	return Withheld(piece)
 }
 
-// line returns what may be shown of a line, or of as much of one as a write holds.
-func (s *Stream) line(line string) (shown string) {
+// line returns what may be shown of a line, or of as much of one as a write holds. If continues is
+// true, the line may belong to the same record as the one before it, whatever it looks like.
+func (s *Stream) line(line string, continues bool) (shown string) {
 	before := s.partial
 	text, ended := strings.CutSuffix(line, "\n")
 	if s.partial = ""; !ended {
@@ -79,42 +88,39 @@ func (s *Stream) line(line string) (shown string) {
 		s.partial = s.partial[max(0, len(s.partial)-overlap):]
 	}
 	indented := strings.IndexByte(" \t\r\n", line[0]) >= 0 || strings.HasPrefix(line, "- ") // YAML need not indent a list
-	if s.hiding && before == "" && (s.mayEnd && !indented || recordStart.MatchString(line) && !s.value.inString()) {
-		s.hiding = false
+	if before == "" {
+		newRecord := recordStart.MatchString(line) && (!continues || s.value.delimited)
+		if newRecord && !s.value.open() || s.hiding && s.mayEnd && !indented {
+			s.hiding, s.value = false, extent{}
+		}
 	}
 	s.mayEnd = false
-	if s.hiding {
-		s.value.read(line)
-		s.track(before, line)
-		return ""
-	}
 
 	safe, found := s.mask.find(before + text)
-	if !found {
-		return line
-	}
-	if before == "" && ended {
+	if found && !s.hiding && before == "" && ended {
 		if masked, ok := s.mask.record(text); ok {
 			return masked + "\n"
 		}
 	}
-	s.hiding, s.value = true, extent{}
-	s.value.begin((before + line)[safe:])
+	// A name in hidden text counts too, since its value may outlast the one before it.
+	if name := safe - len(before); found && (name > 0 || before == "" || !s.hiding) {
+		s.value.read(line[:max(0, name)])
+		s.value.begin()
+		s.value.read(line[max(0, name):])
+	} else {
+		s.value.read(line)
+	}
+	if s.hiding {
+		return ""
+	}
+	if !found {
+		return line
+	}
+	s.hiding = true
 	if safe <= len(before) {
 		return ""
 	}
 	return s.mask.Text(before + text)[len(before):] + " (the rest of the line is withheld)" + line[len(text):]
-}
-
-// track notes a masked name in text that is being hidden, since its value may outlast the one before it.
-func (s *Stream) track(before, line string) {
-	if s.value.open() {
-		return
-	}
-	if safe, found := s.mask.find(before + line); found {
-		s.value = extent{}
-		s.value.begin((before + line)[safe:])
-	}
 }
 
 var pairShape = regexp.MustCompile(`^([^\s="]+)=("(?:[^"\\]|\\.)*"|[^\s="]*)(?: |$)`)
@@ -146,60 +152,4 @@ func (m Mask) record(line string) (masked string, ok bool) {
 		pairs, line = append(pairs, name+"="+value), line[len(pair[0]):]
 	}
 	return strings.Join(pairs, " "), true
-}
-
-// An extent follows the text after a masked name, to tell whether its value may go on.
-type extent struct {
-	depth    int  // of brackets, and of PEM blocks
-	quote    byte // the one that is open, or 0
-	escaped  bool
-	named    bool // nothing but the name has been read, so a quote closes the name
-	dangling bool // the last thing read was the name or a separator
-	last     byte // read, apart from white space
-	quoted   int  // how much of a string that began after = or : has been read, or 0
-}
-
-func (e *extent) begin(afterName string) {
-	e.named, e.dangling = true, true
-	e.read(afterName)
-}
-
-func (e *extent) read(text string) {
-	for i := range len(text) {
-		c := text[i]
-		switch {
-		case e.escaped:
-			e.escaped = false
-		case c == '\\':
-			e.escaped = true
-		case (c == '"' || c == '\'') && e.named:
-			e.named = false
-			continue
-		case c == e.quote:
-			e.quote, e.quoted = 0, 0
-		case e.quoted > 0:
-			e.quoted++
-		case e.quote != 0:
-		case c == '"', (c == '\'' || c == '`') && e.dangling: // anywhere else it may be an apostrophe
-			if e.quote = c; e.last == '=' || e.last == ':' {
-				e.quoted = 1
-			}
-		case c == '{', c == '[', c == '(', strings.HasPrefix(text[i:], "-----BEGIN"):
-			e.depth++
-		case c == '}', c == ']', c == ')', strings.HasPrefix(text[i:], "-----END"):
-			e.depth = max(0, e.depth-1)
-		}
-		if e.named = false; c > ' ' {
-			e.last, e.dangling = c, strings.IndexByte(`:=|>\`, c) >= 0
-		}
-	}
-}
-
-func (e *extent) open() bool     { return e.quote != 0 || e.depth > 0 }
-func (e *extent) complete() bool { return !e.open() && !e.dangling }
-
-// inString is true within a quoted value, up to a length at which its quote is taken never to close.
-func (e *extent) inString() bool {
-	const longest = 1 << 20
-	return e.quoted > 0 && e.quoted < longest
 }

@@ -17,3 +17,41 @@ func TestAValueOfSeveralLinesIsHiddenWhenEachIsWrittenAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestALogLineInsideABracketedValueIsHidden(t *testing.T) {
+	for _, c := range []struct{ start, end string }{
+		{"note=[first", "]"}, {"{Note:{Text:first", "}}"}, {`note "first`, `"`}, {"{ID:1 Note:first", "}"},
+		{`got "the note is first`, `"`}, {`a 5" pipe, note="first`, `" and a 6" one`}, {"note=['a]", "']"},
+		{"note=[" + strings.Repeat("long ", 1<<18), "]"},
+	} {
+		lines := []string{"2027/01/05 12:00:01 " + c.start + "\n", "2027/01/05 12:00:02 SECRET" + c.end + "\n"}
+		for _, writes := range [][]string{lines, {lines[0] + lines[1]}} {
+			stream, got := New([]string{"note"}).Stream(), ""
+			for _, write := range append(writes, "2027/01/05 12:00:03 next\n") {
+				got += stream.Output(write)
+			}
+			if strings.Contains(got, "SECRET") || !strings.Contains(got, "next") {
+				t.Errorf("%.80q became %.200q", writes, got)
+			}
+		}
+	}
+}
+
+func TestALogLineInTheSameWriteAsABareValueIsHidden(t *testing.T) {
+	for _, start := range []string{"note=first", "{Note:a}", `note="a" note=b`} {
+		stream := New([]string{"note"}).Stream()
+		got := stream.Output("2027/01/05 12:00:01 "+start+"\n2027/01/05 12:00:02 SECRET\n") + stream.Output("2027/01/05 12:00:03 next\n")
+		if strings.Contains(got, "SECRET") || !strings.Contains(got, "next") {
+			t.Errorf("%q became %q", start, got)
+		}
+	}
+}
+
+func TestAStrayQuoteOrBracketInAnEarlierRecordHidesNothing(t *testing.T) {
+	for _, stream := range []*Stream{New([]string{"note"}).Stream(), New([]string{"note"}).Resume()} {
+		got := stream.Output("a 5\" pipe :(\n2027/01/05 12:00:01 \"(\" note=SEC") + stream.Output("RET\n2027/01/05 12:00:02 next")
+		if strings.Contains(got, "RET") || !strings.Contains(got, "next") {
+			t.Errorf("got %q", got)
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package mask
+
+import "strings"
+
+// An extent follows the quotes and brackets of a record, to tell whether the value of a masked name may go on.
+type extent struct {
+	begun bool // a masked name has been read
+
+	depth       int  // of brackets, and of PEM blocks, whether they opened before the name or after it
+	enclosed    bool // by a string that began before the name
+	depthAround int  // depth where that string began
+	quote       byte // the one that opened after the name and is still open, or 0
+	undecided   bool // the last byte was a quote, which either ends the enclosing string or begins another
+
+	escaped   bool
+	named     bool // nothing has been read since the name, so a quote closes the name
+	awaited   bool // nothing but separators have been read since the name
+	dangling  bool // the last thing read was the name or a separator
+	quoted    bool // the open quote is the first byte of the value
+	delimited bool // such a quote has closed, and nothing has followed it
+
+	last byte     // read, apart from white space
+	tail [10]byte // the latest bytes, since a write may end inside a marker
+}
+
+// begin notes that a masked name ends here.
+func (e *extent) begin() {
+	if e.quote == 0 {
+		e.begun, e.named, e.awaited, e.dangling = true, true, true, true
+	}
+}
+
+func (e *extent) read(text string) {
+	for i := range len(text) {
+		e.readByte(text[i])
+	}
+}
+
+func (e *extent) readByte(c byte) {
+	copy(e.tail[:], e.tail[1:])
+	e.tail[len(e.tail)-1] = c
+	if e.undecided && strings.IndexByte(" \t\r\n,}])", c) >= 0 {
+		e.enclosed = false
+	} else if e.undecided {
+		e.quote = '"'
+	}
+	named := e.named
+	e.undecided, e.named, e.delimited = false, false, e.delimited && c <= ' '
+
+	switch {
+	case e.escaped:
+		e.escaped = false
+	case c == '\\':
+		e.escaped = true
+	case (c == '"' || c == '\'') && named:
+		e.enclosed = e.enclosed && c != '"'
+		return
+	case e.quote != 0:
+		if c == e.quote {
+			e.quote, e.delimited, e.quoted = 0, e.quoted, false
+		}
+	case c == '"':
+		e.readQuote()
+	case (c == '\'' || c == '`') && e.begun && (e.dangling || strings.IndexByte("{[(,", e.last) >= 0): // anywhere else it may be an apostrophe
+		e.quote, e.quoted = c, e.awaited
+	case c == '[' && (e.endsWith("\x1b[") || e.endsWith(`\x1b[`) || e.endsWith(`\u001b[`)): // a terminal's colour
+	case c == '{', c == '[', c == '(', e.endsWith("-----BEGIN"):
+		e.depth++
+	case c == '}', c == ']', c == ')', e.endsWith("-----END"):
+		e.depth = max(0, e.depth-1)
+	}
+	if c > ' ' {
+		e.last, e.dangling = c, strings.IndexByte(`:=|>\`, c) >= 0
+		e.awaited = e.awaited && e.dangling
+	}
+}
+
+// readQuote takes a double quote that is not escaped. The quote that seems to enclose the name may be
+// a stray one, so it is not closed by one that stands where a value would begin.
+func (e *extent) readQuote() {
+	switch {
+	case !e.begun && e.enclosed:
+		e.enclosed, e.depth = false, e.depthAround
+	case !e.begun:
+		e.enclosed, e.depthAround = true, e.depth
+	case !e.enclosed || e.awaited:
+		e.quote, e.quoted = '"', e.awaited
+	case e.last == '=' || e.last == ':':
+		e.undecided = true
+	default:
+		e.enclosed = false
+	}
+}
+
+func (e *extent) endsWith(marker string) bool {
+	return string(e.tail[len(e.tail)-len(marker):]) == marker
+}
+
+func (e *extent) open() bool     { return e.begun && (e.quote != 0 || e.enclosed || e.depth > 0) }
+func (e *extent) complete() bool { return !e.open() && !e.dangling }
