@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"reflect"
+	"slices"
 	"time"
 
 	"reprise.dev/reprise/internal/config"
@@ -14,7 +15,7 @@ import (
 // reloadPoll is how often a node reads its config again.
 const reloadPoll = time.Second
 
-// followConfig runs body, and starts it again whenever the config's recorders change. A node may be
+// followConfig runs body, and starts it again whenever the config's recorders or revoked certificates change. A node may be
 // stopped at any instant anyway, so this needs no second way for it to learn of its peers. Delay
 // says how long this node leaves a change for others to take up first.
 func (a *app) followConfig(ctx context.Context, log *slog.Logger, delay func(*config.Config) time.Duration, body func(context.Context, *config.Config) error) error {
@@ -31,7 +32,7 @@ func (a *app) followConfig(ctx context.Context, log *slog.Logger, delay func(*co
 		if cfg = <-changed; cfg == nil {
 			break
 		}
-		log.Info("the config's recorders have changed; starting again with them")
+		log.Info("the config's recorders or revoked certificates have changed; starting again with them")
 	}
 	return err
 }
@@ -59,7 +60,7 @@ func (a *app) awaitChange(ctx context.Context, log *slog.Logger, old *config.Con
 			complaint = err.Error()
 			log.Error("carrying on with the config as it was", "error", err)
 		}
-		if err != nil || reflect.DeepEqual(cfg.Clusters, old.Clusters) {
+		if err != nil || reflect.DeepEqual(cfg.Clusters, old.Clusters) && slices.Equal(cfg.Revoked, old.Revoked) {
 			if unchanged = time.Now(); err == nil {
 				settled = text
 			}

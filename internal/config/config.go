@@ -27,6 +27,8 @@ type Config struct {
 	Faults bool `yaml:"faults"` // whether live faults may be injected
 	Keys   Keys `yaml:"keys"`   // in the file, relative to the file
 
+	Revoked Revoked `yaml:"revoked,omitempty"` // certificates that are no longer accepted
+
 	// Tags name a cluster by its place in this list, so new ones go at the end.
 	Clusters []Cluster `yaml:"clusters"`
 
@@ -45,6 +47,7 @@ type Recording struct {
 	SpoolSize       Size          `yaml:"spool_size"`        // for each agent
 	KeepFor         time.Duration `yaml:"keep_for"`          // how long a window is kept, unless it is pinned
 	KeepSize        Size          `yaml:"keep_size"`         // for each recorder: beyond this, the oldest go sooner; 0 for no limit
+	PinLimit        time.Duration `yaml:"pin_limit"`         // how much time all pins together may keep; 0 for no limit
 	Archive         string        `yaml:"archive,omitempty"` // the URL of an S3 bucket that everything is copied to
 	CompanionPorts  PortRange     `yaml:"companion_ports,flow"`
 }
@@ -84,6 +87,7 @@ func DefaultRecording() Recording {
 		RingSize:        64 * MiB,
 		SpoolSize:       4 * GiB,
 		KeepFor:         72 * time.Hour,
+		PinLimit:        72 * time.Hour,
 		CompanionPorts:  PortRange{61000, 65535}, // above Linux's ephemeral ports
 	}
 }
@@ -180,6 +184,7 @@ func (r Recording) Check(p yamlfile.Place) {
 		{"checkpoint_every", r.CheckpointEvery, 100 * time.Millisecond},
 		{"cut_every", r.CutEvery, 50 * time.Millisecond},
 		{"keep_for", r.KeepFor, time.Minute},
+		{"pin_limit", r.PinLimit, 0},
 		{"fence_after", r.FenceAfter, time.Second},
 		{"remove_after", r.RemoveAfter, 0},
 		{"outgrow_after", r.OutgrowAfter, 0},
@@ -204,6 +209,7 @@ func (r Recording) Check(p yamlfile.Place) {
 
 func (c *Config) check(p yamlfile.Place) {
 	c.Check(p)
+	c.Revoked.check(p.At("revoked"))
 	if n := len(c.Clusters); n == 0 || n > abi.MaxClusters {
 		p.At("clusters").Errorf("a fleet needs from 1 to %d clusters", abi.MaxClusters)
 	}

@@ -103,7 +103,7 @@ func (r *recorder) logHere(ctx context.Context, deed audit.Deed) error {
 	if err != nil {
 		return err
 	}
-	here := r.disk.PutVital(item)
+	here := r.disk.PutOrOverflow(item)
 	ctx, cancel := context.WithTimeout(ctx, auditPatience)
 	defer cancel()
 	if err := r.cluster.PutWrapped(ctx, item); err != nil && here != nil {

@@ -38,7 +38,14 @@ func (r *recorder) Put(ctx context.Context, request *api.PutRequest) (*api.PutRe
 		}
 	}
 	put := r.disk.Put
-	if len(request.Items) == 1 && retention.Owns(request.Items[0].Label.Topic) {
+	if callerOf(ctx).Role == config.RoleClient { // it can store only pins
+		r.pinning.Lock()
+		defer r.pinning.Unlock()
+		var err error
+		if put, err = r.admitPin(request.Items); err != nil {
+			return nil, err
+		}
+	} else if len(request.Items) == 1 && retention.Owns(request.Items[0].Label.Topic) {
 		put = r.disk.PutVital
 	}
 	if err := put(request.Items...); err != nil {
@@ -123,6 +130,9 @@ func (r *recorder) List(_ context.Context, request *api.ListRequest) (*api.ListR
 	answer, err := r.disk.List(request)
 	if err != nil {
 		return nil, unavailable(err)
+	}
+	if request.Topic == client.TopicAudit {
+		r.disk.ListOverflow(request, answer)
 	}
 	answer.Disk, answer.Current = r.disk.ID(), current && damaged == r.disk.Damaged()
 	return answer, nil

@@ -80,7 +80,8 @@ type recorder struct {
 	kv      func() (clientv3.KV, error)
 	changes chan *rosterChange
 
-	seals sealQueue
+	seals   sealQueue
+	pinning sync.Mutex // held from the check of a pin until it is stored
 
 	pulls    pulls
 	caughtUp atomic.Int32 // with how many peers, since it started
@@ -257,6 +258,11 @@ func (r *recorder) serve(ctx context.Context) error {
 		caller := config.CallerOf(request.TLS)
 		countConn(request.Context(), caller)
 		path := request.URL.Path
+		if err := r.Config.Revoked.Check(request.TLS); err != nil {
+			w.Header().Set("Connection", "close")
+			_ = refusals.Write(w, request, connect.NewError(connect.CodePermissionDenied, err.Error()))
+			return
+		}
 		if caller.Role == config.RoleRecorder && r.member != nil && !strings.HasPrefix(path, "/"+api.RecorderName) {
 			r.member.ServeHTTP(w, request) // its streams have no limit of time
 			return

@@ -147,7 +147,10 @@ func add(ctx context.Context, c *client.Cluster, first int64, old Pin, from, to 
 		return nil
 	}
 	p := Pin{Name: name, From: from, To: to, Turn: old.Turn}
-	if err := p.become(ctx, c, Asked); err != nil {
+	if err := p.become(ctx, c, Asked); errors.Is(err, client.ErrRefused) {
+		_ = p.become(ctx, c, Removed) // in case some recorder took it; the others refuse this too
+		return err
+	} else if err != nil {
 		return err
 	}
 	// If some recorders are not sure of their disks, none is deleting anything; but one may have,

@@ -7,4 +7,4 @@ State: fixed
 **Fix.** Recorders take only a well-formed pin whose turn leaves room for a higher one. Readers pass over one that is already stored. A client may no longer call `Has`, with which it could delay deletion.
 **Test.** `TestAMalformedPinStopsNoOther` in `catalog`, `TestWhatWouldMisleadReadersIsRefused` in `recorder`
 **Cost.** None.
-**Checked.** By reading, and 30 runs of its tests. A client can still pin all time, or store any number of pins: that is its right, `pin list` shows them, and any client can remove them.
+**Checked.** By reading, and 30 runs of its tests. A client could still pin all time, which is [now refused](N-client-pins-all-time.md).

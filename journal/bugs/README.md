@@ -24,7 +24,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [D4: either of two hosts with one name vouches for both](D4-two-hosts-with-one-name.md)
 - [K14: each os/exec stops a large service for 20 ms](K14-exec-stalls.md)
 - [K17: a process never leaves its one core](K17-never-leaves-one-core.md)
-- [K24: one host can plant a false chunk, or forge a summary in the archive](K24-false-chunks-and-summaries.md)
 - [K3: a service that may not use the host folder is left out of sealed windows](K3-service-without-rights.md)
 - [K6: a hang-up carries no cause](K6-hang-up-carries-no-cause.md)
 - [K9: a read-only shared mapping goes stale](K9-mapped-file.md)
@@ -104,6 +103,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [K21: with no readable /proc/locks, windows are sealed without a process](K21-no-proc-locks.md)
 - [K22: changing two recorders can lose a pin or a roster](K22-two-recorders-changed-at-once.md)
 - [K23: retention does not wait for the archive, and damage there is not repaired](K23-retention-and-the-archive.md)
+- [K24: one host can plant a false chunk, or forge a summary in the archive](K24-false-chunks-and-summaries.md)
 - [K27: a recorder panics in etcd or its index](K27-etcd-panics.md)
 - [K4: a service that started before its agent is forgotten once the host folder is deleted](K4-late-agent-then-deleted-folder.md)
 - [K5: a datagram between machines is stored before its sending](K5-datagram-stored-before-its-send.md)
@@ -135,6 +135,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-blocking-read-has-no-sender: a blocking read of a socket is concurrent with its write, and is not searched](N-blocking-read-has-no-sender.md)
 - [N-children-leak-threads: each child that is started during a slow call leaves a thread for ever](N-children-leak-threads.md)
 - [A host that left cleanly makes a hole, or voids seals, when it returns](N-clean-return-costs-sealed-time.md)
+- [N: a client can pin all time, and so stop retention](N-client-pins-all-time.md)
 - [N: taking a cluster out of the config stops every reader for good](N-cluster-taken-out.md)
 - [N-compressed-body-limits: compressed bodies exhaust a search, or are missed silently](N-compressed-body-limits.md)
 - [N: an expired chunk that is copied from a peer is kept for another `keep_for`](N-copied-chunk-passes-for-new.md)
@@ -145,6 +146,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: `doctor --host` passes with another fleet's `hash.key`](N-doctor-overlooks-the-hash-key.md)
 - [N: an `error` fault still runs a two-way stream's handler](N-error-runs-stream-handler.md)
 - [N: every recorded process draws the same random numbers](N-every-process-draws-the-same-numbers.md)
+- [N: a recorder panics when a sync fails](N-failed-sync-panics.md)
 - [A farewell is counted twice, or not at all](N-farewell-counted-twice-or-never.md)
 - [N: a host that dies just after reporting a loss leaves time open for ever](N-last-loss-stays-open.md)
 - [Late logs of a removed or replaced host leave its seals standing](N-late-logs-leave-seals-standing.md)
@@ -161,6 +163,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: the page's test hoped for its race](N-page-test-hoped-for-its-race.md)
 - [Seed 402144: a partial window did not say that it lacked a host of a fenced cluster](N-partial-window-hides-a-new-host.md)
 - [N: a setuid or setcap service that reaches the host folder by another path is left out](N-privileged-binary-by-another-path.md)
+- [N: `pull` is refused when every recorder's disk is full](N-pull-refused-on-full-disks.md)
 - [Pull and check took a window's closure from the seal](N-pull-trusted-the-seal.md)
 - [N-read-names-the-wrong-write: a read takes another write's tag](N-read-names-the-wrong-write.md)
 - [N: a replay ignores a memory limit of cgroup v1](N-replay-ignores-cgroup-v1.md)

@@ -107,6 +107,7 @@ func dialAs(cfg *config.Config, role config.Role, tlsConfig *tls.Config, from st
 	if err != nil {
 		return nil, err
 	}
+	tlsConfig.VerifyConnection = func(c tls.ConnectionState) error { return cfg.Revoked.Check(&c) }
 	f := &Fleet{transport: newTransport(tlsConfig)}
 	caller := &http.Client{Transport: cmp.Or[http.RoundTripper](cfg.Network, f.transport)}
 	dial := func(cluster string, listed []config.Recorder) (recorders []*Recorder) {

@@ -3,6 +3,7 @@
 //	identity    random; made when the folder is empty, so an emptied disk is a new disk
 //	owner       the fleet and the cluster whose data this is
 //	recorders   the cluster's, when this one last caught up with them
+//	overflow    audit entries that came while the disk was full
 //	packs/      the items, which are the only truth
 //	index/      a Pebble database that finds them, and that can be built again from the packs
 //
@@ -66,10 +67,13 @@ type Disk struct {
 	bytes   atomic.Int64
 	damaged atomic.Int64
 
-	closing atomic.Bool
-	failing sync.Once
-	failed  chan struct{}
-	failure error
+	overflow overflow
+
+	untrusted atomic.Bool // the index must be built again
+	closing   atomic.Bool
+	failing   sync.Once
+	failed    chan struct{}
+	failure   error
 }
 
 // A put is one caller's items, waiting for a commit.
@@ -99,6 +103,9 @@ func Open(fsys vfs.FS, path string, log *slog.Logger) (_ *Disk, err error) {
 	if err != nil {
 		return nil, errors.Join(err, d.lock.Close())
 	}
+	if err := d.openOverflow(); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
 	return d, nil
 }
 
@@ -124,15 +131,12 @@ func identify(fsys vfs.FS, folder string) (string, error) {
 // Close must come after every other call has returned.
 func (d *Disk) Close() error {
 	d.closing.Store(true)
-	err := d.packs.Finish()
+	err := errors.Join(d.packs.Finish(), d.overflow.close())
 	if d.Err() == nil && d.HasWorkingRoom() { // or else the next start scans the packs
-		err = errors.Join(err, d.index.Flush())
+		err = errors.Join(err, d.flushIndex())
 	}
 	err = errors.Join(err, d.index.Close())
-	if pebble.IsCorruptionError(d.Err()) {
-		err = errors.Join(err, d.fs.RemoveAll(d.indexPath()), pack.SyncFolder(d.fs, d.path)) // or a crash brings it back
-	}
-	return errors.Join(err, d.lock.Close())
+	return errors.Join(err, d.discardUntrustedIndex(), d.lock.Close())
 }
 
 // ID is the disk's identity.
@@ -162,13 +166,20 @@ func (d *Disk) Err() error {
 
 // check takes the disk out of service if err means that it cannot be trusted, and returns err.
 func (d *Disk) check(err error) error {
-	if errors.Is(err, pack.ErrSync) || pebble.IsCorruptionError(err) {
-		d.failing.Do(func() {
-			d.failure = err
-			close(d.failed)
-		})
+	if pebble.IsCorruptionError(err) {
+		d.untrusted.Store(true)
+		d.fail(err)
+	} else if errors.Is(err, pack.ErrSync) {
+		d.fail(err)
 	}
 	return err
+}
+
+func (d *Disk) fail(err error) {
+	d.failing.Do(func() {
+		d.failure = err
+		close(d.failed)
+	})
 }
 
 // Put returns once the items, which the caller has checked, are synced. Callers that come while
@@ -184,6 +195,15 @@ func (d *Disk) Put(items ...*api.Item) error {
 // delete, and what it must catch up on first. They may take half of the reserve.
 func (d *Disk) PutVital(items ...*api.Item) error {
 	if err := d.hasRoom(reserve / 2); err != nil {
+		return err
+	}
+	return d.put(&put{items: items})
+}
+
+// PutUrgent is Put for what clients may store on a full disk: pins, and the audit log. They may take a
+// quarter of the reserve, and so leave room for PutVital.
+func (d *Disk) PutUrgent(items ...*api.Item) error {
+	if err := d.hasRoom(reserve / 4 * 3); err != nil {
 		return err
 	}
 	return d.put(&put{items: items})

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"log/slog"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -102,14 +101,14 @@ func (d *Disk) indexPath() string { return d.fs.PathJoin(d.path, "index") }
 // with an index that is thrown away, so the peers' feeds are then checked from their beginning.
 func (d *Disk) openIndex() error {
 	err := d.tryIndex()
-	if err == nil || errors.Is(err, pack.ErrSync) {
-		return err
+	if err == nil || errors.Is(err, pack.ErrSync) || d.Err() != nil {
+		return errors.Join(err, d.discardUntrustedIndex())
 	}
 	d.log.Warn("building the index again", "reason", err.Error()) // a Pebble error itself prints a stack
 	if err := d.fs.RemoveAll(d.indexPath()); err != nil {
 		return err
 	}
-	return d.tryIndex()
+	return errors.Join(d.tryIndex(), d.discardUntrustedIndex())
 }
 
 func (d *Disk) tryIndex() (err error) {
@@ -118,9 +117,10 @@ func (d *Disk) tryIndex() (err error) {
 	}
 	var opened atomic.Bool
 	options := &pebble.Options{
-		FS: vfs.OnDiskFull(d.fs, d.awaitRoom), DisableWAL: true, Logger: pebbleLog{d.log}, CacheSize: 16 << 20,
+		FS: indexFS{vfs.OnDiskFull(d.fs, d.awaitRoom), d}, DisableWAL: true, Logger: pebbleLog{d}, CacheSize: 16 << 20,
 		FormatMajorVersion: pebble.FormatNewest,
 		EventListener: &pebble.EventListener{
+			BackgroundError: d.backgroundError,
 			// Readers are told of damage by their errors. This is for what compactions find.
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				if opened.Load() {
@@ -197,7 +197,7 @@ func (d *Disk) catchUpIndex() error {
 			return err
 		}
 	}
-	return d.index.Flush()
+	return d.flushIndex()
 }
 
 func (d *Disk) enterPack(number uint64, offset int64) error {
@@ -216,10 +216,3 @@ func (d *Disk) enterPack(number uint64, offset int64) error {
 	}
 	return errors.Join(b.Set(extentKey(number), binary.BigEndian.AppendUint64(nil, uint64(size)), nil), b.Commit(pebble.NoSync))
 }
-
-// pebbleLog passes on what Pebble has to say.
-type pebbleLog struct{ log *slog.Logger }
-
-func (l pebbleLog) Infof(format string, args ...any)  { l.log.Debug(fmt.Sprintf(format, args...)) }
-func (l pebbleLog) Errorf(format string, args ...any) { l.log.Error(fmt.Sprintf(format, args...)) }
-func (l pebbleLog) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

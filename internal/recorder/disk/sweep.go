@@ -197,7 +197,7 @@ func (d *Disk) Drop(number uint64, doomed []*api.Label) error {
 	if err := d.unindex(number, labels); err != nil {
 		return err
 	}
-	if err := d.check(d.index.Flush()); err != nil { // or a restart would find the pack missing, and rebuild
+	if err := d.check(d.flushIndex()); err != nil { // or a restart would find the pack missing, and rebuild
 		return err
 	}
 	d.bytes.Add(-size)

@@ -3,6 +3,7 @@ package etcd
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -11,16 +12,20 @@ import (
 	"go.uber.org/zap/zapcore"
 )
 
-// stopTimeout is how long a server that has met a full disk is given to stop. It may never, since
+// stopTimeout is how long a server that has met a full or failing disk is given to stop. It may never, since
 // the goroutine that was ended may have held a lock.
 const stopTimeout = 3 * time.Second
 
-// A fatalHook is called for etcd's fatal messages and panics. If the cause is a full disk, it ends
+// diskErrors are those of a disk that is full, or failing.
+var diskErrors = []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS, syscall.EUCLEAN}
+
+// A fatalHook is called for etcd's fatal messages and panics. If the cause is the disk, it ends
 // only the goroutine that wrote, which acknowledges nothing more. The member is then stopped, and
 // the recorder goes on serving what it holds.
 type fatalHook struct {
-	once sync.Once
-	full chan struct{} // closed once that has happened
+	once  sync.Once
+	full  chan struct{} // closed once that has happened
+	cause string        // set before that
 }
 
 func newFatalHook() *fatalHook { return &fatalHook{full: make(chan struct{})} }
@@ -33,10 +38,13 @@ func (h *fatalHook) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field)
 		}
 	}
 	// etcd does not always wrap the error, so its text is all there is to go by.
-	if !strings.Contains(text, syscall.ENOSPC.Error()) && !strings.Contains(text, syscall.EDQUOT.Error()) {
+	if !slices.ContainsFunc(diskErrors, func(e syscall.Errno) bool { return strings.Contains(text, e.Error()) }) {
 		panic(text)
 	}
-	h.once.Do(func() { close(h.full) })
+	h.once.Do(func() {
+		h.cause = text
+		close(h.full)
+	})
 	runtime.Goexit()
 }
 

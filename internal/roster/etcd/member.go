@@ -137,7 +137,7 @@ func (m *Member) Run(ctx context.Context) {
 	for since := time.Now(); ctx.Err() == nil; {
 		if s := m.server.Load(); s != nil && s.hook.fired() {
 			m.stop() // its files may still be locked, so they are never used again
-			m.Log.Warn("etcd has stopped because the disk is full, and will start again when there is room", "error", m.wipe())
+			m.Log.Warn("etcd has stopped because the disk is full or failing, and will start again when it can", "cause", s.hook.cause, "error", m.wipe())
 		}
 		if s := m.server.Load(); s != nil && s.led() && !m.established.Load() && s.inQuorum(ctx) == nil {
 			m.established.Store(config.WriteFile(m.marker(), nil) == nil)
@@ -292,7 +292,7 @@ func (m *Member) start(clusterState, token string, urls []string) error {
 		e, err = embed.StartEtcd(c)
 	})
 	if !returned {
-		return errors.New("starting etcd: the disk is full")
+		return fmt.Errorf("starting etcd: %s", hook.cause)
 	}
 	if err != nil {
 		return fmt.Errorf("starting etcd: %w", err)

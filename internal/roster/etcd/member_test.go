@@ -62,7 +62,12 @@ func TestAMemberNeverStartsAnEmptyLogUnderAnOldID(t *testing.T) {
 	}
 }
 
-func TestAFullDiskStopsTheMemberAndNotTheRecorder(t *testing.T) {
+func TestAFullDiskStopsTheMemberAndNotTheRecorder(t *testing.T) { outlast(t, syscall.ENOSPC) }
+
+func TestAFailedSyncStopsTheMemberAndNotTheRecorder(t *testing.T) { outlast(t, syscall.EIO) }
+
+// outlast has etcd's log fail to be written, and waits for the member to serve again.
+func outlast(t *testing.T, failure syscall.Errno) {
 	m := newMember(t, 1)
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
@@ -79,7 +84,7 @@ func TestAFullDiskStopsTheMemberAndNotTheRecorder(t *testing.T) {
 		return s
 	}
 	first := awaitOtherThan(nil)
-	go first.GetLogger().Fatal("failed to save Raft hard state and entries", zap.Error(&fs.PathError{Op: "write", Path: "wal", Err: syscall.ENOSPC}))
+	go first.GetLogger().Fatal("failed to save Raft hard state and entries", zap.Error(&fs.PathError{Op: "write", Path: "wal", Err: failure}))
 	awaitOtherThan(first)
 }
 

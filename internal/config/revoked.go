@@ -1,0 +1,63 @@
+package config
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"math/big"
+	"slices"
+	"strings"
+
+	"reprise.dev/reprise/internal/yamlfile"
+)
+
+// Revoked lists certificates that are no longer accepted. An entry is a common name, such as
+// "agent:web-17", or "serial:" and a serial number in hexadecimal.
+//
+// A fingerprint would not do. Whoever holds a certificate can change its ECDSA signature to another
+// that is valid, and so change the fingerprint; the name and the serial number are under the signature.
+type Revoked []string
+
+const serialPrefix = "serial:"
+
+// Check fails if the peer of a connection has a revoked certificate, or one that a revoked certificate issued.
+func (r Revoked) Check(c *tls.ConnectionState) error {
+	if c == nil { // a simulation
+		return nil
+	}
+	for _, chain := range c.VerifiedChains {
+		for _, cert := range chain {
+			if i := slices.IndexFunc(r, func(entry string) bool { return names(entry, cert) }); i >= 0 {
+				return fmt.Errorf("the certificate of %q is revoked, by the entry %q in the config; see docs/config.md", chain[0].Subject.CommonName, r[i])
+			}
+		}
+	}
+	return nil
+}
+
+func names(entry string, cert *x509.Certificate) bool {
+	if serial, ok := parseSerial(entry); ok {
+		return cert.SerialNumber != nil && serial.Cmp(cert.SerialNumber) == 0
+	}
+	return entry == cert.Subject.CommonName
+}
+
+func parseSerial(entry string) (*big.Int, bool) {
+	digits, ok := strings.CutPrefix(entry, serialPrefix)
+	if !ok {
+		return nil, false
+	}
+	return new(big.Int).SetString(strings.ReplaceAll(digits, ":", ""), 16)
+}
+
+// check notes the entries that could match no certificate, since those would silently revoke nothing.
+func (r Revoked) check(p yamlfile.Place) {
+	for i, entry := range r {
+		role, holder, _ := strings.Cut(entry, ":")
+		_, isSerial := parseSerial(entry)
+		isName := slices.Contains(sharedRoles, Role(role)) || Role(role) == RoleAgent && holder != "" || entry == issuerName
+		if !isSerial && !isName {
+			p.At(i).Errorf("%q is neither a certificate's name, such as agent:HOST or client:NAME, nor serial:HEX", entry)
+		}
+	}
+}
