@@ -1,6 +1,6 @@
 // Package core looks inside a replayed process: its goroutines, their stacks, and the value of a
-// Go expression. It copies the process to a core file and has Delve read that, so nothing that
-// is asked here can change a replay.
+// Go expression. It copies the process to a core file and has Delve read that in a sandbox, so
+// nothing that is asked here can change a replay.
 package core
 
 import (
@@ -9,21 +9,15 @@ import (
 	"errors"
 	"fmt"
 	"go/constant"
-	"os"
 	"slices"
 	"strings"
 
 	"github.com/go-delve/delve/pkg/proc"
-	delve "github.com/go-delve/delve/pkg/proc/core"
 	"github.com/go-delve/delve/service/api"
-	"golang.org/x/sys/unix"
 )
 
-// A Core is a process, frozen.
-type Core struct {
-	file   *os.File
-	target *proc.Target
-}
+// A reader is Delve on a core file. It exists only in the sandbox, and Core describes its methods.
+type reader struct{ target *proc.Target }
 
 // ErrStripped is returned for a binary that has no debugging information.
 var ErrStripped = errors.New("the binary has no debugging information; to see goroutines and variables, build it without -ldflags=-s or -w")
@@ -36,39 +30,6 @@ func Stripped(executable string) bool {
 	}
 	defer f.Close()
 	return f.Section(".debug_info") == nil
-}
-
-// Open freezes p, whose executable is at a path.
-func Open(p Process, executable string) (c *Core, err error) {
-	if Stripped(executable) {
-		return nil, ErrStripped
-	}
-	fd, err := unix.MemfdCreate("core", unix.MFD_CLOEXEC)
-	if err != nil {
-		return nil, err
-	}
-	file := os.NewFile(uintptr(fd), "core")
-	defer func() {
-		if err != nil {
-			_ = file.Close()
-		}
-	}()
-	defer survive(&err)
-	if err := write(file, p); err != nil {
-		return nil, err
-	}
-	group, err := delve.OpenCore(fmt.Sprintf("/proc/self/fd/%d", fd), executable, nil)
-	if err != nil {
-		return nil, fmt.Errorf("reading the binary's debugging information: %w", err)
-	}
-	return &Core{file: file, target: group.Selected}, nil
-}
-
-// Close frees the copy.
-func (c *Core) Close() {
-	_ = c.target.BinInfo().Close()
-	_ = c.file.Truncate(0) // Delve never closes the file, and that would keep its pages
-	_ = c.file.Close()
 }
 
 // survive turns a panic into an error. Delve trusts the memory that it reads, and we do not.
@@ -95,20 +56,19 @@ type Frame struct {
 
 const maxDepth = 100
 
-// Goroutines lists the goroutines: the running one, and then the rest from the newest.
-func (c *Core) Goroutines() (list []Goroutine, err error) {
+func (r *reader) Goroutines() (list []Goroutine, err error) {
 	defer survive(&err)
-	all, err := c.goroutines()
+	all, err := r.goroutines()
 	if err != nil {
 		return nil, err
 	}
-	reasons := c.waitReasons()
+	reasons := r.waitReasons()
 	for _, g := range all {
-		frames, err := proc.GoroutineStacktrace(c.target, g, maxDepth, 0)
+		frames, err := proc.GoroutineStacktrace(r.target, g, maxDepth, 0)
 		if err != nil {
 			return nil, fmt.Errorf("goroutine %d: %w", g.ID, err)
 		}
-		entry := Goroutine{ID: g.ID, State: "runnable", Runtime: g.System(c.target), Stack: []Frame{}}
+		entry := Goroutine{ID: g.ID, State: "runnable", Runtime: g.System(r.target), Stack: []Frame{}}
 		switch {
 		case g.Thread != nil:
 			entry.State = "running"
@@ -127,8 +87,8 @@ func (c *Core) Goroutines() (list []Goroutine, err error) {
 	return list, nil
 }
 
-func (c *Core) goroutines() ([]*proc.G, error) {
-	all, _, err := proc.GoroutinesInfo(c.target, 0, 0)
+func (r *reader) goroutines() ([]*proc.G, error) {
+	all, _, err := proc.GoroutinesInfo(r.target, 0, 0)
 	all = slices.DeleteFunc(slices.Clone(all), func(g *proc.G) bool { return g.Unreadable != nil })
 	rank := func(g *proc.G) int64 {
 		if g.Thread != nil {
@@ -141,8 +101,8 @@ func (c *Core) goroutines() ([]*proc.G, error) {
 }
 
 // waitReasons is the runtime's own table of why goroutines wait, which changes with each release.
-func (c *Core) waitReasons() []proc.Variable {
-	scope, err := proc.ThreadScope(c.target, c.target.CurrentThread())
+func (r *reader) waitReasons() []proc.Variable {
+	scope, err := proc.ThreadScope(r.target, r.target.CurrentThread())
 	if err != nil {
 		return nil
 	}
@@ -166,17 +126,14 @@ type Value struct {
 	Bystander bool `json:"bystander,omitempty"`
 }
 
-// Evaluate returns the value of a Go expression. Names are sought in the innermost frame that has
-// them all, outside the runtime, trying goroutines in the order of Goroutines; or only in one
-// goroutine, if that is not 0. So a package's variable, such as main.orders, always works.
-func (c *Core) Evaluate(expression string, goroutine int64) (v Value, err error) {
+func (r *reader) Evaluate(expression string, goroutine int64) (v Value, err error) {
 	defer survive(&err)
-	all, err := c.goroutines()
+	all, err := r.goroutines()
 	if err != nil {
 		return v, err
 	}
 	// What holds in the runtime's frame at the port, with no local variables, holds anywhere.
-	scope, err := proc.ThreadScope(c.target, c.target.CurrentThread())
+	scope, err := proc.ThreadScope(r.target, r.target.CurrentThread())
 	if err != nil {
 		return v, err
 	}
@@ -190,12 +147,12 @@ func (c *Core) Evaluate(expression string, goroutine int64) (v Value, err error)
 		}
 	}
 	for _, g := range all {
-		frames, _ := proc.GoroutineStacktrace(c.target, g, maxDepth, 0) // the next may be readable
+		frames, _ := proc.GoroutineStacktrace(r.target, g, maxDepth, 0) // the next may be readable
 		for i, f := range frames {
 			if f.Call.Fn == nil || isPlumbing(f.Call.Fn.Name) {
 				continue
 			}
-			v, local := evaluate(proc.FrameToScope(c.target, c.target.Memory(), g, 0, frames[i:]...), expression)
+			v, local := evaluate(proc.FrameToScope(r.target, r.target.Memory(), g, 0, frames[i:]...), expression)
 			if local == nil {
 				v.Goroutine, v.Function, v.Bystander = g.ID, f.Call.Fn.Name, g.Thread == nil
 				return v, nil

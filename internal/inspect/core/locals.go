@@ -20,15 +20,13 @@ type Variable struct {
 
 var glance = proc.LoadConfig{FollowPointers: true, MaxVariableRecurse: 2, MaxStringLen: 200, MaxArrayValues: 16, MaxStructFields: 32}
 
-// Locals returns the arguments and variables of a frame, which is a place in a goroutine's Stack.
-// Those that the compiler no longer needed there are left out.
-func (c *Core) Locals(goroutine int64, frame int) (variables []Variable, err error) {
+func (r *reader) Locals(goroutine int64, frame int) (variables []Variable, err error) {
 	defer survive(&err)
-	g, err := proc.FindGoroutine(c.target, goroutine)
+	g, err := proc.FindGoroutine(r.target, goroutine)
 	if err != nil {
 		return nil, err
 	}
-	frames, err := proc.GoroutineStacktrace(c.target, g, maxDepth, 0)
+	frames, err := proc.GoroutineStacktrace(r.target, g, maxDepth, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -36,7 +34,7 @@ func (c *Core) Locals(goroutine int64, frame int) (variables []Variable, err err
 	if frame < 0 || frame >= len(frames) {
 		return nil, fmt.Errorf("goroutine %d has no frame %d at this event", goroutine, frame)
 	}
-	scope := proc.FrameToScope(c.target, c.target.Memory(), g, 0, frames[frame:]...)
+	scope := proc.FrameToScope(r.target, r.target.Memory(), g, 0, frames[frame:]...)
 	arguments, err := scope.FunctionArguments(glance)
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@
 package debug
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,9 +17,7 @@ import (
 	"github.com/go-delve/delve/pkg/terminal"
 	"github.com/go-delve/delve/service"
 	"github.com/go-delve/delve/service/api"
-	"github.com/go-delve/delve/service/debugger"
 	"github.com/go-delve/delve/service/rpc2"
-	"github.com/go-delve/delve/service/rpccommon"
 )
 
 // A Target is a replayed process that waits at the port for an answer.
@@ -32,8 +31,7 @@ type Target struct {
 // Terminal runs Delve's own command line until the user leaves. If the process got as far as
 // the end of its replay, the error is Follow's.
 func Terminal(ctx context.Context, t Target) error {
-	listener, conn := service.ListenerPipe()
-	s, err := attach(ctx, t, &service.Config{Listener: listener}, conn)
+	s, err := attach(ctx, t)
 	if err != nil {
 		return err
 	}
@@ -66,25 +64,36 @@ func Serve(ctx context.Context, t Target, address string, ready func(net.Addr)) 
 		_ = listener.Close()
 		return fmt.Errorf("%s is not a loopback address, and a debugger has no password; forward the port instead", address)
 	}
-	conn, err := net.Dial("tcp", listener.Addr().String())
-	if err != nil {
-		return errors.Join(err, listener.Close())
-	}
-	ended := make(chan struct{})
-	s, err := attach(ctx, t, &service.Config{Listener: ownUserListener{listener}, AcceptMulti: true, DisconnectChan: ended}, conn)
+	defer listener.Close()
+	s, err := attach(ctx, t)
 	if err != nil {
 		return err
 	}
+	var relays sync.WaitGroup
+	relays.Go(func() {
+		for {
+			client, err := ownUserListener{listener}.Accept()
+			if err != nil {
+				return
+			}
+			relays.Go(func() { s.server.relay(client) })
+		}
+	})
 	ready(listener.Addr())
+	ended := make(chan error, 1)
+	go func() { ended <- s.server.hear() }()
 	select {
 	case <-ctx.Done():
-	case <-ended:
+	case err = <-ended:
 	}
-	return s.end()
+	err = cmp.Or(err, s.end())
+	_ = listener.Close()
+	relays.Wait() // so that the last answers are passed on
+	return err
 }
 
 type session struct {
-	server *rpccommon.ServerImpl
+	server *server
 	client *rpc2.RPCClient
 	stop   func() // ends the feeding
 	fed    func() error
@@ -92,14 +101,16 @@ type session struct {
 
 // attach starts Delve's server. A process at the port is on the driver's stack, where there is
 // nothing to see, so it is given its answer and stopped at the first instruction of Go code.
-func attach(ctx context.Context, t Target, c *service.Config, conn net.Conn) (*session, error) {
-	c.APIVersion, c.Debugger = 2, debugger.Config{AttachPid: t.Pid, Backend: "native"}
-	s := &session{server: rpccommon.NewServer(c)}
-	if err := s.server.Run(); err != nil {
-		_, _ = conn.Close(), c.Listener.Close()
+func attach(ctx context.Context, t Target) (*session, error) {
+	server, err := startServer(t.Pid)
+	if err != nil {
 		return nil, err
 	}
-	s.client = rpc2.NewClientFromConn(conn)
+	conn, err := server.dial()
+	if err != nil {
+		return nil, server.Failure()
+	}
+	s := &session{server: server, client: rpc2.NewClientFromConn(conn)}
 	ctx, s.stop = context.WithCancel(ctx)
 	done := make(chan error)
 	s.fed = sync.OnceValue(func() error { return <-done })
@@ -132,7 +143,6 @@ func (s *session) runTo(address uint64) error {
 
 func (s *session) end() error {
 	s.stop()
-	err := s.fed()
-	_ = s.server.Stop() // the process may be gone already
-	return err
+	s.server.Close() // first, since a process cannot be waited for while it is traced
+	return s.fed()
 }

@@ -130,7 +130,7 @@ func (p *Puppet) restore(ctx context.Context, pages *format.ImageReader) (abi.Re
 // Pid is the process's id on this machine.
 func (p *Puppet) Pid() int { return p.pid }
 
-// Abandon ends the tape, on which the process exits. It is for a debugger to wait for it.
+// Abandon ends the tape, on which the process exits. A debugger may still be tracing it, so it is not waited for.
 func (p *Puppet) Abandon() {
 	if p.ended == nil {
 		p.ended = errors.New("the process was left to a debugger")

@@ -115,6 +115,9 @@ func prepare(s Spec, program int, pins *runtime.Pinner) []call {
 			calls = append(calls, call{unix.SYS_RT_SIGACTION, signal, zeros, 0, 8})
 		}
 	}
+	if hasYama() { // which lets only ancestors trace a process, and a Worker is its sibling
+		calls = append(calls, call{unix.SYS_PRCTL, unix.PR_SET_PTRACER, uintptr(os.Getpid())})
+	}
 	return append(calls,
 		call{unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL)},
 		call{unix.SYS_SETPGID}, // an interrupt at the terminal is for us alone
@@ -136,6 +139,9 @@ func prepare(s Spec, program int, pins *runtime.Pinner) []call {
 		},
 	)
 }
+
+// hasYama finds out by naming no tracer for this process, which is the default.
+var hasYama = sync.OnceValue(func() bool { return unix.Prctl(unix.PR_SET_PTRACER, 0, 0, 0, 0) == nil })
 
 func pinned[T any](pins *runtime.Pinner, p *T) uintptr {
 	pins.Pin(p)
