@@ -48,6 +48,8 @@ type leaving struct {
 
 func (leaving) AttachedToExistingProcess() bool { return false }
 
+func (leaving) IsMulticlient() bool { return false }
+
 func (l leaving) Detach(bool) error {
 	l.stop()
 	return l.Client.Detach(true)
