@@ -34,7 +34,7 @@ Whoever asks judges ([cut.md](cut.md)), so the lag that an engineer sees is the 
 - The judge checks segments on all cores: a minute of 2,400 processes went from 0.62 s to 0.18 s (`BenchmarkJudge`, on a busy machine of 32 cores).
 
 At 2,400 processes `status` then took about 3 s, no more than it had at 342. A pull of one part still judges the whole span, so that all parts agree on what the
-window is. For 20 minutes that is 11 GB of memory, and takes the pull from 31 s, in a window of four minutes, to 61. It grows with the span, and an hour would not fit in 32 GB.
+window is. For 20 minutes that is 11 GB of memory, and takes the pull from 31 s, in a window of four minutes, to 61. It grew with the span, and an hour would not have fitted in 32 GB. Summaries are [now read a page at a time](bugs/K26-pull-holds-every-summary.md).
 
 A cluster that fell silent in mid-listing was waited for for 20 s. Calls have to be patient, since they may be large; so a small call now runs beside them, and
 the cluster is given up on when that and they have all been silent for 4 s.

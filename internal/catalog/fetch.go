@@ -32,16 +32,16 @@ const (
 
 // A fetcher gets chunks from the clusters whose summaries name them, or from their archives.
 type fetcher struct {
-	summaries []*format.Summary
-	clusters  []*client.Cluster // the nearest is first, for the binaries that all of them hold
-	sources   [][]source        // by cluster
-	request   Request
+	named    map[string][]format.Hash // by cluster
+	clusters []*client.Cluster        // the nearest is first, for the binaries that all of them hold
+	sources  [][]source               // by cluster
+	request  Request
 
 	chunks, of, bytes atomic.Int64
 }
 
-func (c *Catalog) newFetcher(v *view, r Request, summaries []*format.Summary) *fetcher {
-	f := &fetcher{summaries: summaries, clusters: c.fleet.Clusters, request: r}
+func (c *Catalog) newFetcher(v *view, r Request, named map[string][]format.Hash) *fetcher {
+	f := &fetcher{named: named, clusters: c.fleet.Clusters, request: r}
 	for i := range f.clusters {
 		f.sources = append(f.sources, c.sources(v, i))
 	}
@@ -55,14 +55,9 @@ func (f *fetcher) homes(names []format.Hash) map[format.Hash][]int {
 		homes[name] = nil
 	}
 	for i, cluster := range f.clusters {
-		for _, s := range f.summaries {
-			if s.Cluster != cluster.Name {
-				continue
-			}
-			for _, name := range s.Chunks() {
-				if known, wanted := homes[name]; wanted && !slices.Contains(known, i) {
-					homes[name] = append(known, i)
-				}
+		for _, name := range f.named[cluster.Name] {
+			if known, wanted := homes[name]; wanted && !slices.Contains(known, i) {
+				homes[name] = append(known, i)
 			}
 		}
 	}

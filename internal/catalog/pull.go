@@ -70,12 +70,11 @@ func (c *Catalog) Pull(ctx context.Context, r Request) (*window.Manifest, int64,
 
 // plan waits for a span to be sealed, and returns its manifest and the source of its chunks.
 func (c *Catalog) plan(ctx context.Context, r Request) (*window.Manifest, window.Source, error) {
-	v, verdict, span, err := c.await(ctx, r)
+	v, s, err := c.await(ctx, r)
 	if err != nil {
 		return nil, nil, err
 	}
-	summaries, closure := verdict.Summaries(), verdict.Closure(span.From, span.To)
-	m := window.Plan(summaries, window.Span{From: span.From, To: span.To, Sealed: true, Absent: verdict.Lacks(span), Holds: closure.Holds})
+	m := s.digest.Plan(window.Span{From: s.From, To: s.To, Sealed: true, Absent: s.lacks, Holds: s.closure.Holds})
 	// Planning walks the logs in its own way, and so is a second opinion.
 	if err := cmp.Or(m.Whole(), m.Ended()); err != nil {
 		return nil, nil, err
@@ -84,7 +83,7 @@ func (c *Catalog) plan(ctx context.Context, r Request) (*window.Manifest, window
 		return nil, nil, errIdle
 	}
 	m.Held = r.Part
-	return m, c.newFetcher(v, r, summaries).fetch, nil
+	return m, c.newFetcher(v, r, s.chunks).fetch, nil
 }
 
 // mayReplace refuses to put m in the place of a window that it does not cover, unless that one
@@ -103,43 +102,65 @@ func (c *Catalog) mayReplace(ctx context.Context, dir string, m *window.Manifest
 }
 
 // await returns once the span is sealed, or lacks only the hosts that are accepted as absent.
-func (c *Catalog) await(ctx context.Context, r Request) (*view, *seal.Verdict, seal.Span, error) {
+func (c *Catalog) await(ctx context.Context, r Request) (*view, *survey, error) {
 	deadline := time.Now().Add(r.Wait)
 	var from, to int64
+	var awaited *seal.Span // the first page that was found wanting
 	for {
 		v, err := c.look(ctx)
 		if err != nil {
 			if client.Pause(ctx); ctx.Err() == nil && time.Now().Before(deadline) {
 				continue
 			}
-			return nil, nil, seal.Span{}, err
+			return nil, nil, err
 		}
 		if to == 0 {
 			from, to = r.Span(v.now)
 		}
 		if err := v.checkKept(from, to); err != nil {
-			return nil, nil, seal.Span{}, err
+			return nil, nil, err
 		}
-		verdict, err := c.judge(ctx, v, max(from, min(v.began, to)), to)
-		if err != nil {
-			return nil, nil, seal.Span{}, err
+		mayWait := func(s seal.Span) bool {
+			return s.State != seal.Broken && time.Until(deadline).Microseconds() > max(0, to-v.now)
 		}
-		span := verdict.Span(max(from, min(v.began, to)), to)
-		accepted := !slices.ContainsFunc(span.Absent, func(host string) bool { return !slices.Contains(r.AcceptAbsent, host) })
+		// The other pages of a long span are not read again until that one has changed.
+		if awaited != nil {
+			verdict, err := c.judge(ctx, v, awaited.From, awaited.To)
+			if err != nil {
+				return nil, nil, err
+			}
+			if page := verdict.Span(awaited.From, awaited.To); !r.accepts(page) && mayWait(page) {
+				if r.Waiting(page); !client.Sleep(ctx, poll) {
+					return nil, nil, ctx.Err()
+				}
+				continue
+			}
+		}
+		s, err := c.survey(ctx, v, r, max(from, min(v.began, to)), to)
 		switch {
-		case span.State == seal.Sealed && to < v.began:
-			return nil, nil, span, fmt.Errorf("nothing was recorded then: the recording begins at %s", window.Time(v.began).Format(time.RFC3339Nano))
-		case span.State <= seal.Partial && accepted:
-			c.storeSeals(ctx, v, span)
-			return v, verdict, span, nil
-		case span.State == seal.Broken || time.Until(deadline).Microseconds() <= max(0, to-v.now):
-			return nil, nil, span, c.refuse(ctx, v, span)
+		case err != nil:
+			return nil, nil, err
+		case s.State == seal.Sealed && to < v.began:
+			return nil, nil, fmt.Errorf("nothing was recorded then: the recording begins at %s", window.Time(v.began).Format(time.RFC3339Nano))
+		case r.accepts(s.Span):
+			c.storeSeals(ctx, v, s.Span)
+			return v, s, nil
+		case !mayWait(s.Span):
+			return nil, nil, c.refuse(ctx, v, s.Span)
 		}
-		r.Waiting(span)
+		if awaited = s.wanting; awaited.From == s.From && awaited.To == s.To {
+			awaited = nil
+		}
+		r.Waiting(s.Span)
 		if !client.Sleep(ctx, poll) {
-			return nil, nil, span, ctx.Err()
+			return nil, nil, ctx.Err()
 		}
 	}
+}
+
+// accepts reports whether a span is sealed, or lacks only the hosts that are accepted as absent.
+func (r Request) accepts(s seal.Span) bool {
+	return s.State <= seal.Partial && !slices.ContainsFunc(s.Absent, func(host string) bool { return !slices.Contains(r.AcceptAbsent, host) })
 }
 
 func (c *Catalog) refuse(ctx context.Context, v *view, span seal.Span) error {

@@ -60,10 +60,15 @@ func Join(spans []Span) []Span {
 			joined = append(joined, s)
 			continue
 		}
-		last := &joined[n-1]
-		last.To = s.To
-		last.Holes, last.Waits, last.Absent = slices.Concat(last.Holes, s.Holes), slices.Concat(last.Waits, s.Waits), slices.Concat(last.Absent, s.Absent)
-		last.tidy()
+		joined[n-1] = joined[n-1].Then(s)
 	}
 	return joined
+}
+
+// Then returns s and the span that follows it as one, whose state is the worse of the two.
+func (s Span) Then(next Span) Span {
+	s.To, s.State = next.To, max(s.State, next.State)
+	s.Holes, s.Waits, s.Absent = slices.Concat(s.Holes, next.Holes), slices.Concat(s.Waits, next.Waits), slices.Concat(s.Absent, next.Absent)
+	s.tidy()
+	return s
 }

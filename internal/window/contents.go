@@ -46,15 +46,6 @@ func (p *Part) Add(r *abi.Record) {
 	p.Heard[i].Highest = max(p.Heard[i].Highest, r.Sent)
 }
 
-// partOf is the part that a summary tells of.
-func partOf(chunk format.Hash, run *format.Run) Part {
-	p := Part{Chunk: chunk, Last: run.Last, To: run.To, Tally: run.Tally, Heard: make([]Heard, len(run.Heard))}
-	for i, h := range run.Heard {
-		p.Heard[i] = Heard{Sender: h.Sender, Highest: h.Highest}
-	}
-	return p
-}
-
 // Begins returns the number of the first event in part i of a segment's Logs.
 func (c Contents) Begins(s *Segment, i int) uint64 {
 	if i == 0 {

@@ -16,14 +16,7 @@ type continuation struct {
 // A process whose image was never finished knows that it is in no epoch. All its payloads are
 // kept, both ways, and it ties nothing. But if the image went missing later, the process has by
 // then traded messages with the new epoch that only a replay of both can regenerate.
-func (m *Manifest) join(continued []continuation, all []*history) {
-	of := map[format.ProcessID][]continuation{}
-	for _, c := range continued {
-		of[c.process] = append(of[c.process], c)
-	}
-	if len(of) == 0 {
-		return
-	}
+func (m *Manifest) join(continued []continuation, needed map[participant]uint64) {
 	joined := map[int64]int64{} // an epoch, to an earlier one that it is part of
 	first := func(epoch int64) int64 {
 		for {
@@ -34,21 +27,10 @@ func (m *Manifest) join(continued []continuation, all []*history) {
 			epoch = earlier
 		}
 	}
-	tie := func(process format.ProcessID, seq uint64, epoch int64) {
-		for _, c := range of[process] {
-			if a, b := first(c.from), first(c.to); c.to == epoch && seq >= c.checkpoint && a != b {
-				joined[max(a, b)] = min(a, b)
-			}
-		}
-	}
-	for _, h := range all {
-		for _, run := range h.runs {
-			for _, heard := range run.Heard {
-				if heard.LastNeeded != 0 && run.From <= m.To {
-					tie(h.ID, run.Last, run.Epoch)
-					tie(heard.Sender, heard.LastNeeded, run.Epoch)
-				}
-			}
+	for _, c := range continued {
+		last, took := needed[participant{c.process, c.to}]
+		if a, b := first(c.from), first(c.to); took && last >= c.checkpoint && a != b {
+			joined[max(a, b)] = min(a, b)
 		}
 	}
 	for _, p := range m.Processes {

@@ -1,13 +1,9 @@
 # K26: pull holds every summary of its span in memory
 
-State: open
+State: fixed
 
 **How it showed.** 11 GB for 20 minutes of the full fleet (`journal/scale.md`).
-
-**Cause.** `seal.Judge`, `window.Plan` and the fetcher each take all of a span's summaries at once.
-
-**Tried.** Only the growth with the age of an outage is fixed (D10). Next: judge and plan ten minutes at a time, as `windows` does, and join the manifests. Until then, pull a long span as several windows.
-
-**Test.** `TestKnownIssuePullHoldsEverySummaryOfItsSpan` in `internal/catalog`
-
-**Cost.** None.
+**Cause.** `seal.Judge`, `window.Plan` and the fetcher each took all of a span's summaries at once.
+**Fix.** A pull judges five minutes at a time, joins the pages' states and closures, and keeps of each page only a `window.Digest`: what goes into the window's tables. While it waits, it reads again only the page that it waits for.
+**Test.** `TestPullHoldsOnePageOfSummaries` and `TestAWindowThatIsPlannedByPagesIsTheSame` in `internal/catalog`
+**Cost.** The window's own tables are still in memory, and grow with the span. Measured on 60,000 made-up runs with 10 to 40 peers each, the digest and the manifest take 36 to 40% of what the summaries do. So an hour of the full fleet should take about 15 GB (reasoned; not run at that size). The two epochs before each page are judged twice, and a refusal may list a long hole once for each page.

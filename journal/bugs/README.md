@@ -8,8 +8,8 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [K18: recording holds up a service's start](K18-start-up-waits.md)
 - [K18: a first listen waits 1.5 s](K18-wait-before-a-first-listen.md)
 - [K21: a recorder that is restored with its memory can forget a host](K21-recorder-restored-with-its-memory.md)
-- [K26: pull holds every summary of its span in memory](K26-pull-holds-every-summary.md)
 - [N: any local user can keep a host's time from being sealed](N-any-user-can-prevent-seals.md)
+- [N: an agent that lies can make earlier time partial](N-false-claim-to-have-run-early.md)
 - [N-main-goroutine-leaves-first-thread: a locked main goroutine's changes are not the first thread's](N-main-goroutine-leaves-first-thread.md)
 - [N-mapped-copy-is-not-a-file: the copy of a mapped file differs from a mapping in two ways](N-mapped-copy-is-not-a-file.md)
 - [N: a cause that passes through an outside peer can be stored after its effect](N-order-through-an-outside-peer.md)
@@ -104,6 +104,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [K23: retention does not wait for the archive, and damage there is not repaired](K23-retention-and-the-archive.md)
 - [K24: one host can plant a false chunk, or forge a summary in the archive](K24-false-chunks-and-summaries.md)
 - [K25: Delve reads a window's binary outside the sandbox](K25-delve-outside-the-sandbox.md)
+- [K26: pull holds every summary of its span in memory](K26-pull-holds-every-summary.md)
 - [K27: a recorder panics in etcd or its index](K27-etcd-panics.md)
 - [K4: a service that started before its agent is forgotten once the host folder is deleted](K4-late-agent-then-deleted-folder.md)
 - [K5: a datagram between machines is stored before its sending](K5-datagram-stored-before-its-send.md)

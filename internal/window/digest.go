@@ -1,0 +1,122 @@
+package window
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"reprise.dev/reprise/internal/format"
+)
+
+// A Digest is what planning needs of a span's summaries, which is little more than the window's tables.
+// It keeps no pointer into a summary's reports, so summaries can be added a few at a time and then freed.
+type Digest struct {
+	from, to  int64
+	processes map[format.ProcessID]*history
+	hosts     map[string]bool // those that account for some of the span
+	outside   map[string]bool
+	// needed has the last event by which a process wrote or read bytes that an epoch's replay must regenerate.
+	needed map[participant]uint64
+}
+
+// A participant is a process in an epoch.
+type participant struct {
+	process format.ProcessID
+	epoch   int64
+}
+
+// A history is all that the summaries say of one process.
+type history struct {
+	format.Process
+	runs   []storedRun // in order of First
+	images map[uint64]format.Image
+	latest format.Report // the Next, Exited and Gap of the one that knows of the most events
+	heard  int64         // the Time of its summary
+	lost   string        // why its host lost summaries, if it said so
+
+	// quiet has, for each event that a report awaited, a time through which it had not happened.
+	quiet map[uint64]int64
+}
+
+type storedRun struct {
+	format.Run // without its Heard
+	heard      []Heard
+	chunk      format.Hash
+	// A report counts tags for all of its runs together, so each run gets a share, by its events.
+	tagBytes, taggedWrites uint64
+}
+
+// NewDigest returns an empty digest for the window from one time through another.
+func NewDigest(from, to int64) *Digest {
+	return &Digest{
+		from: from, to: to, processes: map[format.ProcessID]*history{},
+		hosts: map[string]bool{}, outside: map[string]bool{}, needed: map[participant]uint64{},
+	}
+}
+
+// Add takes in some summaries. They may overlap, repeat earlier ones, and come in any order.
+func (d *Digest) Add(summaries []*format.Summary) {
+	for _, peer := range format.OutsidePeers(summaries, d.from, d.to) {
+		d.outside[peer] = true
+	}
+	for _, s := range summaries {
+		if s.Since < d.to && s.Time >= d.from {
+			d.hosts[s.Host] = true
+		}
+		for i := range s.Reports {
+			d.addReport(s, &s.Reports[i])
+		}
+	}
+}
+
+func (d *Digest) addReport(s *format.Summary, r *format.Report) {
+	h, known := d.processes[r.ID]
+	if !known {
+		h = &history{Process: r.Process, images: map[uint64]format.Image{}, quiet: map[uint64]int64{}}
+		d.processes[r.ID] = h
+	}
+	if !known || cmp.Or(cmp.Compare(r.Next, h.latest.Next), cmp.Compare(s.Time, h.heard)) > 0 {
+		h.latest, h.heard = format.Report{Next: r.Next, Exited: r.Exited, Gap: r.Gap}, s.Time
+	}
+	h.lost = max(h.lost, s.Lost)
+	if r.Gap == nil {
+		h.quiet[r.Next] = max(h.quiet[r.Next], s.Time)
+	} else {
+		h.quiet[r.Next] = max(h.quiet[r.Next], r.Gap.From-1)
+	}
+	events := func(run format.Run) uint64 { return run.Last - run.First + 1 }
+	var total, done uint64
+	for _, run := range r.Runs {
+		total += events(run)
+	}
+	for _, run := range r.Runs {
+		share := func(n uint64) uint64 { return n*(done+events(run))/max(total, 1) - n*done/max(total, 1) }
+		stored := storedRun{Run: run, heard: make([]Heard, len(run.Heard)), chunk: s.Log, tagBytes: share(r.TagBytes), taggedWrites: share(r.TaggedWrites)}
+		for i, heard := range run.Heard {
+			stored.heard[i] = Heard{Sender: heard.Sender, Highest: heard.Highest}
+			if heard.LastNeeded != 0 && run.From <= d.to {
+				reader, writer := participant{r.ID, run.Epoch}, participant{heard.Sender, run.Epoch}
+				d.needed[reader] = max(d.needed[reader], run.Last)
+				d.needed[writer] = max(d.needed[writer], heard.LastNeeded)
+			}
+		}
+		stored.Heard = nil
+		h.runs, done = append(h.runs, stored), done+events(run)
+	}
+	for _, image := range r.Images {
+		if known, ok := h.images[image.Seq]; !ok || known.Lost != "" {
+			h.images[image.Seq] = image
+		}
+	}
+}
+
+// histories returns those of all processes, in order.
+func (d *Digest) histories() []*history {
+	all := slices.SortedFunc(maps.Values(d.processes), func(a, b *history) int { return cmp.Compare(a.ID, b.ID) })
+	for _, h := range all {
+		slices.SortFunc(h.runs, func(a, b storedRun) int {
+			return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(b.Last, a.Last), slices.Compare(a.chunk[:], b.chunk[:]))
+		})
+	}
+	return all
+}
