@@ -2,6 +2,7 @@ package config
 
 import (
 	"crypto/sha256"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
@@ -50,6 +51,24 @@ func (k Keys) checkFingerprint(name, text string) error {
 		return nil
 	}
 	return fmt.Errorf("%s is not this fleet's: its fingerprint is %s, and %s lists %s; copy both from the same folder of keys", k.path(name), found, authorityFile, listed)
+}
+
+// issuedBy reports whether one of some authorities, in PEM, signed a certificate of a node's chain.
+// It looks at no date, since the node's clock may be wrong.
+func issuedBy(cert tls.Certificate, authorities []byte) bool {
+	for block, rest := pem.Decode(authorities); block != nil; block, rest = pem.Decode(rest) {
+		authority, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			continue
+		}
+		for _, der := range cert.Certificate {
+			link, err := x509.ParseCertificate(der)
+			if err == nil && (link.Equal(authority) || link.CheckSignatureFrom(authority) == nil) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // Fleet names the fleet, by the fingerprint of its key.
