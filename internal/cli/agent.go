@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"os"
@@ -13,6 +14,7 @@ import (
 
 	"reprise.dev/reprise/internal/agent"
 	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/recorder/client"
 )
 
 func agentCommand(a *app) *cobra.Command {
@@ -33,7 +35,7 @@ either may be stopped or killed without the other. On SIGTERM the agent ships wh
 				atOnce := func(*config.Config) time.Duration { return 0 }
 				return a.followConfig(cmd.Context(), log, atOnce, func(ctx context.Context, cfg *config.Config) error {
 					o.Config = cfg
-					return agent.Run(ctx, o)
+					return runAgent(ctx, o)
 				})
 			})
 		},
@@ -47,6 +49,29 @@ either may be stopped or killed without the other. On SIGTERM the agent ships wh
 		cobra.CheckErr(cmd.MarkFlagRequired(flag))
 	}
 	return cmd
+}
+
+// runAgent runs an agent, unless its recorders show at once that its keys are wrong. They are asked
+// beside it, since a host that is cut off must start without delay.
+func runAgent(ctx context.Context, o agent.Options) error {
+	fleet, err := client.DialAgent(o.Config, o.Host, o.Cluster)
+	if err != nil || fleet.Cluster(o.Cluster) == nil {
+		return agent.Run(ctx, o) // which says what is wrong
+	}
+	defer fleet.Close()
+	ctx, stop := context.WithCancel(ctx)
+	refusal := make(chan error, 1)
+	go func() {
+		soon, cancel := context.WithTimeout(ctx, time.Minute)
+		defer cancel()
+		err := fleet.Cluster(o.Cluster).CheckKeys(soon)
+		if refusal <- err; err != nil {
+			stop()
+		}
+	}()
+	err = agent.Run(ctx, o)
+	stop()
+	return cmp.Or(<-refusal, err)
 }
 
 // beModest suits the runtime to a guest on the services' host, unless the operator has chosen.

@@ -149,6 +149,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: every recorded process draws the same random numbers](N-every-process-draws-the-same-numbers.md)
 - [N: a recorder panics when a sync fails](N-failed-sync-panics.md)
 - [A farewell is counted twice, or not at all](N-farewell-counted-twice-or-never.md)
+- [N: a node with another fleet's certificate starts, and waits for ever](N-foreign-certificate-starts.md)
 - [N: a host that dies just after reporting a loss leaves time open for ever](N-last-loss-stays-open.md)
 - [Late logs of a removed or replaced host leave its seals standing](N-late-logs-leave-seals-standing.md)
 - [N-lost-tag-test-let-it-be-repeated: `TestAReadWhoseTagIsLostSaysSo` failed by chance](N-lost-tag-test-let-it-be-repeated.md)
