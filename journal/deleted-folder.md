@@ -28,10 +28,10 @@ That lock was on the ring, and the page gave its range, so a service that could 
 
 Now the lock is on an eventfd. All eventfds of a machine share one inode, so any process can take it and the agent can find it with `F_OFD_GETLK`, in microseconds, with no rights on files and no `/proc`.
 A process that is not recorded derives the range from the folder's path and from its inode, so fleets that share a machine do not see each other's. The agent looks at every flush, and for unrecorded processes every 100 ms;
-one that could leave no ring waits for that look before it runs. An agent does not start on a kernel where such locks do not work. `internal/shim/abi/claim.go` has the layout.
+one that could leave neither a ring nor a note waits for that look before it runs. An agent does not start on a kernel where such locks do not work. `internal/shim/abi/claim.go` has the layout.
 
 A host that joins late reads from the claims when each unrecorded process began ([S4](bugs/S4-host-that-never-joined.md)).
 
 ## What is not caught
 
-A claim ends with its process. One with no ring also marks a file that anyone may write; it is missed only if it cannot reach that file either, and its whole life falls while the agent is down. So is one whose ring alone is deleted, by its own user or root, if it ends before the agent has seen either.
+A claim ends with its process. One with no ring also [leaves a note](bugs/N-unrecorded-while-the-agent-is-down.md); it is missed only if it cannot do that either, and its whole life falls while the agent is down. So is one whose ring alone is deleted, by its own user or root, if it ends before the agent has seen either.

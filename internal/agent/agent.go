@@ -44,6 +44,7 @@ type Options struct {
 	Host, Cluster string
 	Dir           string // for the spool
 	HostDir       string
+	ServiceUsers  []uint32 // as in a hostdir.Config
 	Log           *slog.Logger
 	Metrics       *metrics.Page
 	// Ready, if not nil, is called once the host's services can be recorded.
@@ -275,7 +276,7 @@ func (a *agent) openHostDir(provisional bool) (*hostdir.Dir, error) {
 		Name: a.Host, Secret: secret, Cluster: uint64(place), Clusters: clusters, ClockOffset: a.clock.Offset(),
 		Epoch: a.Config.CheckpointEvery, Stagger: a.Config.Stagger(), MaxAhead: fleettime.MaxAhead,
 		RingSize: uint64(a.Config.RingSize), Spread: timeToSpread(a.Config), OutgrowAfter: a.Config.OutgrowAfter,
-		Monotonic: a.Monotonic, Successors: true, Provisional: provisional,
+		Monotonic: a.Monotonic, Successors: true, ServiceUsers: a.ServiceUsers, Provisional: provisional,
 		FirstPort: uint64(a.Config.CompanionPorts.First), LastPort: uint64(a.Config.CompanionPorts.Last),
 	})
 }

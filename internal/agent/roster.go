@@ -58,7 +58,7 @@ func (a *agent) idle() bool {
 // noteEarly has the next join say since when the host's services have run, if they began without a
 // recorder. The fleet's time must be known.
 func (a *agent) noteEarly() {
-	since, err := hostdir.RunningSince(a.HostDir)
+	since, err := hostdir.RunningSince(a.HostDir, a.ServiceUsers...)
 	a.troubles.note("looking for services that began before the host joined", err)
 	if since != 0 {
 		a.early = since + a.clock.Offset()

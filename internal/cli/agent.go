@@ -3,32 +3,46 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
+	"os/user"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"reprise.dev/reprise/internal/agent"
 	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/hostdir"
 	"reprise.dev/reprise/internal/recorder/client"
 )
 
 func agentCommand(a *app) *cobra.Command {
 	var n node
 	var o agent.Options
+	var users []string
 	cmd := &cobra.Command{
 		Use:   "agent --host NAME --cluster NAME --data-dir FOLDER --host-dir FOLDER",
 		Short: "Carry what one host's services record to its cluster's recorders",
 		Long: `Carry what one host's services record to its cluster's recorders.
 
 Start services once the agent is ready, with REPRISE_HOST set to the host folder. From then on
-either may be stopped or killed without the other. On SIGTERM the agent ships what it has.`,
+either may be stopped or killed without the other. On SIGTERM the agent ships what it has.
+
+A process that is given the host folder and cannot be recorded makes the host's time a hole, whoever
+runs it. On a host with users who are not trusted, name those who are in --service-users. List every
+user that a service runs as, root included: the others' unrecorded processes are left out of sealed time.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			ids, err := serviceUsers(users)
+			if err != nil {
+				return fmt.Errorf("--service-users: %w", err)
+			}
+			o.ServiceUsers = ids
 			beModest(cmd.Context())
 			return n.run(a, "host", o.Host, func(log *slog.Logger, ready func()) error {
 				o.Dir, o.WallSkew, o.Log, o.Ready, o.Metrics = n.dir, n.wallSkew, log, ready, n.page
@@ -44,6 +58,7 @@ either may be stopped or killed without the other. On SIGTERM the agent ships wh
 	cmd.Flags().StringVar(&o.Host, "host", "", "the host's `name`, unique in the fleet")
 	cmd.Flags().StringVar(&o.Cluster, "cluster", "", "the `name` of its cluster in the config")
 	cmd.Flags().StringVar(&o.HostDir, "host-dir", "", "the `folder` that it shares with its services, best on tmpfs")
+	cmd.Flags().StringSliceVar(&users, "service-users", nil, "the only `users`, by name or id, whose unrecorded processes make a hole (default all)")
 	cmd.Flags().StringVar(&o.Links, "links", "", "`file` of simulated links between clusters (for the stand-in)")
 	for _, flag := range []string{"host", "cluster", "host-dir"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(flag))
@@ -72,6 +87,23 @@ func runAgent(ctx context.Context, o agent.Options) error {
 	err = agent.Run(ctx, o)
 	stop()
 	return cmp.Or(<-refusal, err)
+}
+
+func serviceUsers(names []string) (ids []uint32, err error) {
+	if len(names) == 0 {
+		return nil, nil
+	}
+	for _, name := range names {
+		if u, err := user.Lookup(name); err == nil {
+			name = u.Uid
+		}
+		id, err := strconv.ParseUint(name, 10, 32)
+		if err != nil {
+			return nil, fmt.Errorf("there is no user named %q; give its id", name)
+		}
+		ids = append(ids, uint32(id))
+	}
+	return ids, hostdir.SeesEveryProcess()
 }
 
 // beModest suits the runtime to a guest on the services' host, unless the operator has chosen.

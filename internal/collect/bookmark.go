@@ -131,7 +131,7 @@ func (c *Collector) resume() error {
 		return err
 	}
 	sighting := c.dir.Sighting()
-	c.saved.Orphan, c.saved.Sighting = cmp.Or(orphanCause(sighting, c.saved.Sighting), c.saved.Orphan), sighting
+	c.saved.Orphan, c.saved.Sighting = cmp.Or(c.orphanCause(sighting, c.saved.Sighting), c.saved.Orphan), sighting
 	if err := c.save(c.saved); err != nil {
 		return err
 	}

@@ -45,16 +45,23 @@ func (f *flush) readTime() error {
 		return err
 	}
 	f.sighting = f.dir.Sighting()
-	f.orphan = orphanCause(f.sighting, f.saved.Sighting)
+	f.orphan = f.orphanCause(f.sighting, f.saved.Sighting)
 	return nil
 }
 
 // orphanCause returns the cause of the hole that an orphan makes, or "" if none has been seen since before.
-func orphanCause(latest, before hostdir.Sighting) string {
+func (c *Collector) orphanCause(latest, before hostdir.Sighting) string {
 	if latest == before {
 		return ""
 	}
-	return fmt.Sprintf("the process with pid %d could not use the host folder, had its ring deleted, or took over from a recorded parent, and must be restarted", latest.Pid())
+	who := "a process"
+	if latest.Pid() != 0 {
+		who = fmt.Sprint("the process with pid ", latest.Pid())
+	}
+	if user, ok := c.dir.SightedUser(); ok {
+		who += fmt.Sprint(" of user ", user)
+	}
+	return who + " could not use the host folder, had its ring deleted, or took over from a recorded parent, and must be restarted"
 }
 
 // disown takes back the promise of s if an orphan may have lived during it. It returns the next

@@ -13,8 +13,9 @@ import (
 
 // RunningSince returns since when services that were given the folder at path have run with no
 // recorder's knowledge, on CLOCK_MONOTONIC in µs, or 0 if there is no sign of any. The folder need not be open.
-func RunningSince(path string) (int64, error) {
-	unrecorded, claimErr := unrecordedSince(path)
+// The users, if any, are those of Config.ServiceUsers.
+func RunningSince(path string, users ...uint32) (int64, error) {
+	unrecorded, claimErr := unrecordedSince(path, users)
 	admitted, pageErr := admittedSince(path)
 	return earlier(unrecorded, admitted), errors.Join(claimErr, ignoreMissing(pageErr))
 }
@@ -23,12 +24,12 @@ func RunningSince(path string) (int64, error) {
 func earlier(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // unrecordedSince returns when the oldest of the living processes that are not recorded began.
-func unrecordedSince(path string) (since int64, err error) {
+func unrecordedSince(path string, users []uint32) (since int64, err error) {
 	keys, _, err := unrecordedKeys(path)
 	if err != nil {
 		return 0, err
 	}
-	var c claims
+	c := claims{users: users}
 	if c.file, err = eventFile(); err != nil {
 		return 0, err
 	}
@@ -44,7 +45,7 @@ func unrecordedSince(path string) (since int64, err error) {
 		if err != nil {
 			return 0, err
 		}
-		if lock != nil && lock.Start == abi.StartLock(tag) && lock.Len > 0 {
+		if lock != nil && lock.Start == abi.StartLock(tag) && lock.Len > 0 && c.believed(tag) {
 			since = earlier(since, max(1, (lock.Len-1)*time.Second.Microseconds()))
 		}
 	}

@@ -18,7 +18,7 @@ import (
 
 // Services that run as other users share the host folder through its group. They may read the
 // folder itself and its page, and may add files to the folders inside it. The sticky bit keeps them
-// from removing or replacing each other's. Other users may reach abi.UnrecordedFile, and nothing else.
+// from removing or replacing each other's. Other users may reach abi.UnrecordedFile and abi.TouchedFile, and nothing else.
 const (
 	topMode    = 0o751 | os.ModeSetgid
 	sharedMode = 0o730 | os.ModeSetgid | os.ModeSticky
@@ -84,7 +84,7 @@ func checkOwner(path string, info fs.FileInfo) error {
 // checkContents fails if another user put something in the host folder while it could be written.
 func (d *Dir) checkContents() error {
 	for _, name := range []string{
-		hostFile, lockFile, bookmarkFile, spareFile, unusedFile, incarnationFile, bellFile, abi.UnrecordedFile,
+		hostFile, lockFile, bookmarkFile, spareFile, unusedFile, incarnationFile, bellFile, abi.UnrecordedFile, abi.TouchedFile,
 		processesFolder, binariesFolder, listenersFolder, countsFolder,
 	} {
 		info, err := os.Lstat(d.file(name))
@@ -143,12 +143,22 @@ const aclRead, aclWrite = 4, 2
 // defaultACL lets a new file be read and written by its owner and by the agent's user, whatever the
 // umask, and gives its group some other rights.
 func defaultACL(group uint16) []byte {
-	const version, noID, both = 2, math.MaxUint32, aclRead | aclWrite
+	return aclOf([]uint32{uint32(os.Geteuid())}, aclRead|aclWrite, group)
+}
+
+// aclOf gives some users some rights, and the group no more than those. The owner may read and write.
+func aclOf(users []uint32, rights, group uint16) []byte {
+	const version, noID = 2, math.MaxUint32
 	const tagOwner, tagUser, tagGroup, tagMask, tagOthers = 0x01, 0x02, 0x04, 0x10, 0x20
-	entries := []struct {
+	type entry struct {
 		Tag, Rights uint16
 		ID          uint32
-	}{{tagOwner, both, noID}, {tagUser, both, uint32(os.Geteuid())}, {tagGroup, group, noID}, {tagMask, both, noID}, {tagOthers, 0, noID}}
+	}
+	entries := []entry{{tagOwner, aclRead | aclWrite, noID}}
+	for _, user := range slices.Compact(slices.Sorted(slices.Values(users))) {
+		entries = append(entries, entry{tagUser, rights, user})
+	}
+	entries = append(entries, entry{tagGroup, group, noID}, entry{tagMask, rights, noID}, entry{tagOthers, 0, noID})
 	acl, _ := binary.Append(binary.LittleEndian.AppendUint32(nil, version), binary.LittleEndian, entries) // they are of a fixed size
 	return acl
 }

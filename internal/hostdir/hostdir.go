@@ -55,8 +55,11 @@ type Config struct {
 	RingSize                 uint64
 	FirstPort, LastPort      uint64
 
-	// Successors makes an orphan of a child that runs its parent's program, once its parent has ended.
+	// Successors makes an orphan of a recorded process's descendant that was built for recording, once its ancestor has ended.
 	Successors bool
+
+	// ServiceUsers, if not nil, are the only users whose processes can be orphans. See SeesEveryProcess.
+	ServiceUsers []uint32
 
 	// Provisional says that the host is not yet on the roster, or does not know the time; see Dir.Provisional.
 	Provisional bool
@@ -220,9 +223,10 @@ func (d *Dir) Close() (err error) {
 		err = unix.Munmap(d.page)
 	}
 	if d.lock != nil {
+		_ = unix.Flock(int(d.lock.Fd()), unix.LOCK_UN) // a fork may hold the file for a moment yet
 		err = errors.Join(err, d.lock.Close())
 	}
-	for _, f := range []*os.File{d.claims.file, d.claims.note} {
+	for _, f := range []*os.File{d.claims.file, d.claims.note, d.claims.touched} {
 		if f != nil {
 			err = errors.Join(err, f.Close())
 		}
@@ -231,7 +235,7 @@ func (d *Dir) Close() (err error) {
 		err = errors.Join(err, f.Close())
 	}
 	d.page, d.host, d.lock, d.folders = nil, nil, nil, nil
-	d.claims.file, d.claims.note = nil, nil
+	d.claims.file, d.claims.note, d.claims.touched = nil, nil, nil
 	return err
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -53,10 +54,18 @@ type claims struct {
 	keys [ThisHost + 1][]abi.ClaimKey
 
 	successors abi.ClaimKey // or 0
+	users      []uint32     // as in Config.ServiceUsers
 	note       *os.File     // abi.UnrecordedFile
+	touched    *os.File     // abi.TouchedFile
 
-	mu     sync.Mutex
-	checks int64 // the length of the agent's own locks
+	mu        sync.Mutex
+	checks    int64 // the length of the agent's own locks
+	checkedAt time.Time
+	owed      bool // a note was in a file that has been replaced
+
+	// The orphan that was last looked for in /proc, so that a lasting one is looked for just once.
+	namedTag int64
+	named    claimant
 }
 
 // openClaims fails if locks on eventfds do not work as they do in Linux, as under some sandboxes.
@@ -76,10 +85,11 @@ func (d *Dir) openClaims(c Config) error {
 	if c.Successors {
 		d.claims.successors = abi.ClaimKey(HostID(fmt.Sprint(c.Secret, " ", c.Name, " ", resolved)))
 	}
-	if d.claims.note, err = os.OpenFile(d.file(abi.UnrecordedFile), os.O_WRONLY|os.O_CREATE|unix.O_NOFOLLOW, 0o600); err != nil {
+	d.claims.users = c.ServiceUsers
+	if d.claims.note, err = d.openNote(abi.UnrecordedFile, aclWrite, 0); err != nil {
 		return err
 	}
-	if err := d.claims.note.Chmod(0o622); err != nil {
+	if d.claims.touched, err = d.openNote(abi.TouchedFile, aclRead, abi.PageSize); err != nil {
 		return err
 	}
 	if d.claims.file, err = eventFile(); err != nil {
@@ -143,7 +153,8 @@ func (c *claims) checked() error {
 		held := unix.Flock_t{Type: unix.F_RDLCK, Start: key.Watch(), Len: c.checks}
 		rest := unix.Flock_t{Type: unix.F_UNLCK, Start: key.Watch() + c.checks, Len: abi.ClaimTags - c.checks} // once the length wraps around
 		fd := c.file.Fd()
-		if err := errors.Join(unix.FcntlFlock(fd, unix.F_OFD_SETLK, &held), unix.FcntlFlock(fd, unix.F_OFD_SETLK, &rest)); err != nil {
+		err := errors.Join(unix.FcntlFlock(fd, unix.F_OFD_SETLK, &held), unix.FcntlFlock(fd, unix.F_OFD_SETLK, &rest))
+		if err != nil && !errors.Is(err, unix.EAGAIN) { // a stranger's write lock must not stop the agent
 			return err
 		}
 	}
@@ -163,7 +174,7 @@ func (c *claims) tags(found []int64, key abi.ClaimKey, first, end int64) ([]int6
 	if lock == nil {
 		return found, err
 	}
-	if lock.Len != 1 {
+	if lock.Len != 1 || lock.Type != unix.F_RDLCK {
 		return append(found, foreignLock), nil
 	}
 	tag := lock.Start - key.Start()
@@ -178,7 +189,7 @@ func (c *claims) held(id format.ProcessID) bool {
 	return slices.ContainsFunc(slices.Concat(c.keys[Unrecorded], c.keys[ThisFolder]), func(key abi.ClaimKey) bool {
 		lock, err := findLock(c.file, key.Start()+abi.ClaimTag(uint64(id)), 1)
 		return err != nil || lock != nil && lock.Len == 1
-	})
+	}) && c.believed(abi.ClaimTag(uint64(id)))
 }
 
 // CheckClaims looks for an orphan. If there is one, Sighting changes.
@@ -186,6 +197,10 @@ func (d *Dir) CheckClaims(scope Scope) error {
 	c := &d.claims
 	c.mu.Lock() // which also keeps a ring from being removed between the two steps below
 	defer c.mu.Unlock()
+	began := time.Now()
+	if err := d.readNotes(); err != nil {
+		return err
+	}
 	orphans, err := d.ringless(scope)
 	if err != nil {
 		return err
@@ -195,23 +210,39 @@ func (d *Dir) CheckClaims(scope Scope) error {
 		return err
 	}
 	if orphans = append(orphans, successors...); len(orphans) > 0 {
-		var pid int64
-		if lock, _ := findLock(c.file, abi.PidLock(slices.Max(orphans)), 1); lock != nil { // the pid is only for the message
-			pid = lock.Len
-		}
-		d.sight(pid)
-	}
-	note, err := c.note.Stat()
-	if err != nil {
-		return err
-	}
-	if note.Size() > 0 {
-		d.sight(note.Size())
-		if err := c.note.Truncate(0); err != nil {
+		if err := d.sightOrphan(scope, slices.Max(orphans)); err != nil {
 			return err
 		}
 	}
+	c.checkedAt = began
 	return c.checked()
+}
+
+// sightOrphan makes a sighting of a claim that has no ring, unless only strangers have such claims.
+func (d *Dir) sightOrphan(scope Scope, tag int64) error {
+	c := &d.claims
+	if c.users != nil || tag != c.namedTag {
+		found, err := d.labelledOrphans(scope)
+		if c.users != nil && (err != nil || len(found) == 0) {
+			return err
+		}
+		c.namedTag, c.named = tag, claimant{}
+		for _, p := range found {
+			if p.Tag() == tag || c.users != nil && c.named.pid == 0 {
+				c.named = p
+			}
+		}
+	}
+	if c.named.pid != 0 {
+		d.sight(int64(c.named.pid), int64(c.named.user))
+		return nil
+	}
+	var pid int64
+	if lock, _ := findLock(c.file, abi.PidLock(tag), 1); lock != nil { // the pid is only for the message
+		pid = lock.Len
+	}
+	d.sight(pid, unknownUser)
+	return nil
 }
 
 // ringless returns the tags of the processes that have a claim and no ring.
@@ -224,27 +255,36 @@ func (d *Dir) ringless(scope Scope) (tags []int64, err error) {
 	if len(tags) == 0 {
 		return nil, nil
 	}
-	rings, _, err := d.List() // afterwards, since a ring has its name before its process has a claim
+	hasRing, err := d.ringTags()
+	return slices.DeleteFunc(tags, func(tag int64) bool { return hasRing[tag] }), err
+}
+
+// ringTags comes after a look for claims, since a ring has its name before its process has a claim.
+func (d *Dir) ringTags() (map[int64]bool, error) {
+	rings, _, err := d.List()
 	hasRing := map[int64]bool{}
 	for _, id := range rings {
 		hasRing[abi.ClaimTag(uint64(id))] = true
 	}
-	return slices.DeleteFunc(tags, func(tag int64) bool { return hasRing[tag] }), err
+	return hasRing, err
 }
 
-// takenOver returns the tags of the processes that have ended, and left a child running their program.
+// takenOver returns the tags of the processes that have ended, and left a descendant that was built for recording.
 func (c *claims) takenOver() ([]int64, error) {
 	if c.successors == 0 {
 		return nil, nil
 	}
 	tags, err := c.tags(nil, c.successors, 0, abi.ClaimTags)
 	return slices.DeleteFunc(tags, func(tag int64) bool {
-		parent, _ := findLock(c.file, c.keys[ThisHost][0].Start()+tag, 1) // in doubt it has ended
-		return tag != foreignLock && parent != nil
+		parent, _ := findLock(c.file, c.keys[ThisHost][0].Start()+tag, 1)               // in doubt it has ended
+		return tag != foreignLock && parent != nil && parent.Len == 1 && c.users == nil // a stranger can fake a parent's claim
 	}), err
 }
 
-func (d *Dir) sight(pid int64) {
+const unknownUser = -1
+
+func (d *Dir) sight(pid, user int64) {
+	atomic.StoreUint64(&d.host.SightedUser, uint64(user+1))
 	atomic.StoreUint64(&d.host.Sighting, uint64(d.Sighting()>>32+1)<<32|uint64(uint32(pid)))
 }
 
@@ -255,5 +295,11 @@ type Sighting uint64
 // Sighting returns the latest, or 0.
 func (d *Dir) Sighting() Sighting { return Sighting(atomic.LoadUint64(&d.host.Sighting)) }
 
-// Pid is that of the orphan, in its own namespace, or 0 if it is not known.
+// SightedUser returns the user id of the latest Sighting's orphan, if that is known.
+func (d *Dir) SightedUser() (user uint32, known bool) {
+	stored := atomic.LoadUint64(&d.host.SightedUser)
+	return uint32(stored - 1), stored != 0
+}
+
+// Pid is that of the orphan, or 0 if it is not known. Unless /proc showed the orphan, it is in its own namespace.
 func (s Sighting) Pid() int { return int(uint32(s)) }

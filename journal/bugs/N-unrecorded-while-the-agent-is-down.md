@@ -3,8 +3,8 @@
 State: partly fixed
 
 **How it showed.** By reading, as what is left of [K3](K3-service-without-rights.md).
-**Cause.** It can write nothing, and its claim ends with it.
-**Fix.** Claims cover every life that overlaps a running agent. For the rest, the service marks a file in the folder that anyone may write. That leaves one whose mount of the folder is read-only, or that may not search the path to it. Calling all of an agent's absence a hole would lose every restart's events. A System V semaphore would outlast the process, but it belongs to one IPC namespace and common seccomp filters kill for it.
-**Test.** `TestAServiceThatLeavesNoRingWhileTheAgentIsDownIsAHole` in `test/conformance`; for what is left, `TestKnownIssueAnUnrecordedProcessComesAndGoesWhileTheAgentIsDown` in `internal/collect`
-**Cost.** None.
-**Checked.** A setuid or setcap binary now marks the file too ([N-privileged-binary-by-another-path](N-privileged-binary-by-another-path.md)). For the rest, a child that holds the claim until an agent has seen it was considered and not built: it would end with the service's cgroup or pod, and so miss the usual case.
+**Cause.** It can write nothing in the folder, and its claim ends with it.
+**Fix.** Claims cover every life that overlaps a running agent. For the rest, the service leaves a note in the first of three ways that works. It resizes a file in the folder that anyone may write. On a read-only mount it reads a sparse file there through a mapping, which makes tmpfs allocate a page. If it may not search the path, it makes a file in `/dev/shm` that is named for the path and its user.
+**Tried.** What is left is a process that can do none of these: it cannot see the folder (or sees it read-only, and not on tmpfs), and has a `/dev/shm` of its own or none. So is a [successor](N-graceful-restart.md), which is not told the folder's path. Such a process changes nothing that outlasts it and that the agent can see, so the agent finds the same state whether or not it ran. The only answers that are always right are to call each of the agent's absences a hole, which loses every restart's events, and to keep the service from running until an agent is there. A System V semaphore belongs to one IPC namespace, and a watching child ends with the service's cgroup, so both fail in the same containers.
+**Test.** `TestAServiceThatLeavesNoRingWhileTheAgentIsDownIsAHole` and `TestAServiceThatCannotReachTheFolderWhileTheAgentIsDownIsAHole` in `test/conformance`; for what is left, `TestKnownIssueAnUnrecordedProcessComesAndGoesWhileTheAgentIsDown` in `internal/collect`
+**Cost.** Reasoned: a file with no contents stays in `/dev/shm` for each such user, until the machine restarts. The host folder has a new file, `touched`, and its page two more words; a folder of 0.2 is taken over as it is.

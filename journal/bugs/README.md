@@ -8,7 +8,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [K18: recording holds up a service's start](K18-start-up-waits.md)
 - [K18: a first listen waits 1.5 s](K18-wait-before-a-first-listen.md)
 - [K21: a recorder that is restored with its memory can forget a host](K21-recorder-restored-with-its-memory.md)
-- [N: any local user can keep a host's time from being sealed](N-any-user-can-prevent-seals.md)
 - [N: an agent that lies can make earlier time partial](N-false-claim-to-have-run-early.md)
 - [N-main-goroutine-leaves-first-thread: a locked main goroutine's changes are not the first thread's](N-main-goroutine-leaves-first-thread.md)
 - [N-mapped-copy-is-not-a-file: the copy of a mapped file differs from a mapping in two ways](N-mapped-copy-is-not-a-file.md)
@@ -23,12 +22,11 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [D4: either of two hosts with one name vouches for both](D4-two-hosts-with-one-name.md)
 - [K14: each os/exec stops a large service for 20 ms](K14-exec-stalls.md)
 - [K17: a process never leaves its one core](K17-never-leaves-one-core.md)
-- [K3: a service that may not use the host folder is left out of sealed windows](K3-service-without-rights.md)
 - [K6: a hang-up carries no cause](K6-hang-up-carries-no-cause.md)
 - [K9: a read-only shared mapping goes stale](K9-mapped-file.md)
+- [N: any local user can keep a host's time from being sealed](N-any-user-can-prevent-seals.md)
 - [N-bytes-of-no-message: text that net/http reads or writes outside a message is missed silently](N-bytes-of-no-message.md)
 - [N-checkpoint-exceeds-cgroup: a checkpoint's copy gets the service killed for memory](N-checkpoint-exceeds-cgroup.md)
-- [N: a service that restarts through a child leaves the record silently](N-graceful-restart.md)
 - [N-over-65535-sockets: a process with over 65,535 sockets](N-over-65535-sockets.md)
 - [N-overflowed-tags-invert-order: after a pause, reads are stored before their writes](N-overflowed-tags-invert-order.md)
 - [N-read-passes-a-short-write: a read takes more bytes than its write had](N-read-passes-a-short-write.md)
@@ -106,6 +104,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [K25: Delve reads a window's binary outside the sandbox](K25-delve-outside-the-sandbox.md)
 - [K26: pull holds every summary of its span in memory](K26-pull-holds-every-summary.md)
 - [K27: a recorder panics in etcd or its index](K27-etcd-panics.md)
+- [K3: a service that may not use the host folder is left out of sealed windows](K3-service-without-rights.md)
 - [K4: a service that started before its agent is forgotten once the host folder is deleted](K4-late-agent-then-deleted-folder.md)
 - [K5: a datagram between machines is stored before its sending](K5-datagram-stored-before-its-send.md)
 - [K7: an exit drops bytes that were said to be written](K7-exit-drops-written-bytes.md)
@@ -149,7 +148,9 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: every recorded process draws the same random numbers](N-every-process-draws-the-same-numbers.md)
 - [N: a recorder panics when a sync fails](N-failed-sync-panics.md)
 - [A farewell is counted twice, or not at all](N-farewell-counted-twice-or-never.md)
+- [N: a recorded binary crashes at start under a low limit on open files](N-few-descriptors.md)
 - [N: a node with another fleet's certificate starts, and waits for ever](N-foreign-certificate-starts.md)
+- [N: a service that restarts through a child leaves the record silently](N-graceful-restart.md)
 - [N: a host that dies just after reporting a loss leaves time open for ever](N-last-loss-stays-open.md)
 - [Late logs of a removed or replaced host leave its seals standing](N-late-logs-leave-seals-standing.md)
 - [N-lost-tag-test-let-it-be-repeated: `TestAReadWhoseTagIsLostSaysSo` failed by chance](N-lost-tag-test-let-it-be-repeated.md)

@@ -75,6 +75,9 @@ func TestAHardenedServiceRuns(t *testing.T) {
 		"small files":         {limit: "ulimit -f 20000", hole: "LimitFSIZE"},
 		"large files":         {limit: "ulimit -f 2000000"},
 		"little memory":       {limit: "ulimit -v 4000000", hole: "LimitAS"},
+		"few descriptors":     {limit: "ulimit -n 8", hole: "LimitNOFILE"},
+		"enough descriptors":  {limit: "ulimit -n 64"},
+		"no files, and a log": {limit: "exec 2>log; ulimit -f 0", hole: "its ring"},
 		"no change of policy": {forbidden: unix.SYS_SCHED_SETSCHEDULER},
 		"no fallocate":        {forbidden: unix.SYS_FALLOCATE, hole: "seccomp"},
 	} {
@@ -146,11 +149,11 @@ func openHost(t *testing.T, path string) *hostdir.Dir {
 
 func TestAChildThatTakesOverFromItsParentIsAHole(t *testing.T) {
 	t.Parallel()
-	handOver(t, patience)
+	handOver(t)
 }
 
-// handOver has a service leave a child in its place, and requires that to be a hole within some time.
-func handOver(t *testing.T, within time.Duration, env ...string) {
+// handOver has a service leave a child in its place, and requires that to be a hole.
+func handOver(t *testing.T, env ...string) {
 	d := openHost(t, filepath.Join(t.TempDir(), "host"))
 	childsInput, endChild, err := os.Pipe()
 	must(t, err)
@@ -173,7 +176,7 @@ func handOver(t *testing.T, within time.Duration, env ...string) {
 	must(t, parent.Wait())
 	await := func(want bool) {
 		for start := time.Now(); sighted(t, d) != want; time.Sleep(time.Millisecond) {
-			if time.Since(start) > within {
+			if time.Since(start) > patience {
 				t.Fatalf("whether the child is a hole never became %v", want)
 			}
 		}

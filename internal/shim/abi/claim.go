@@ -15,16 +15,36 @@ package abi
 //
 // A recorded process claims the keys in Host.Claims once its ring has its name. A process that
 // cannot be recorded may be unable to read those, so it claims the PathKey and the InodeKey of its
-// host folder. If it could leave no ring either, it waits until the agent has checked for claims, and
-// for an agent that is down it sets the size of UnrecordedFile to its pid.
+// host folder. If it could leave no ring either, it leaves a note that outlasts it, in the first of
+// these ways that works:
 //
-// A child that runs a recorded process's own program is not recorded. It claims Host.Successors
-// with its parent's tag, so that the agent can tell when it has taken over from its parent.
+//	it sets the size of UnrecordedFile to its pid
+//	it reads TouchedFile through a mapping, which on tmpfs allocates a page even if the mount is read-only
+//	it waits until a running agent has checked for claims, which needs no note
+//	it sets the size of NotesFolder/NotePrefixKEY.UID to its pid, where KEY is its PathKey in hex
+//
+// A descendant of a recorded process is not recorded, unless it is given a host folder. If it was built for
+// recording, it claims Host.Successors with its ancestor's tag, so that the agent can tell when it has
+// taken over. It learns both from its Ancestry.
 
-// UnrecordedFile is in the host folder. Anyone may write to it, and the agent keeps it empty.
-const UnrecordedFile = "unrecorded"
+// These are in the host folder, for every user who may run services. The agent keeps the first empty,
+// and the second one page long and sparse. Where only some users may, both have the sticky bit.
+const (
+	UnrecordedFile = "unrecorded"
+	TouchedFile    = "touched"
+)
 
-// EnvParent tells such a child the key and its parent's id, as 16 hex digits each.
+// Where a process that cannot reach its host folder leaves a note.
+const (
+	NotesFolder = "/dev/shm"
+	NotePrefix  = "reprise-unrecorded-"
+)
+
+// CheckPatience is how long such a process waits for a running agent's check, in µs.
+const CheckPatience = 1_000_000
+
+// EnvParent tells a child the key and its parent's id, as 16 hex digits each. It is for a child that may
+// have been built by 0.2, and for a parent that could store no Ancestry.
 const EnvParent = "REPRISE_PARENT"
 
 // A ClaimKey names the claims of one host's processes.

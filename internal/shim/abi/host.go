@@ -12,7 +12,7 @@ package abi
 //
 //	host                     a Host, written by the agent and mapped by every service
 //	bell                     a named pipe that nobody empties; the agent writes to it when the Plan changes
-//	unrecorded               see UnrecordedFile
+//	unrecorded, touched      see UnrecordedFile
 //	processes/ID.ring        a Ring, then the ring's bytes; ID is 16 hex digits
 //	processes/ID.SEQ.part    the image of checkpoint SEQ (decimal) being written
 //	processes/ID.SEQ.image   the same once complete; the agent removes it
@@ -124,6 +124,11 @@ type Host struct {
 	// When ClockOffset takes a far step back, SetBack rises, to Floor at least; and when it takes one
 	// forward, Leapt is the time that it comes to. Each is written before its step.
 	SetBack, Leapt int64
+
+	// SightedUser is 1 more than the user id of the process in Sighting, or 0 if that is not known.
+	SightedUser uint64
+	// Notes is the agent's hash of this folder's files in NotesFolder, as it last saw them.
+	Notes uint64
 }
 
 // NetworkFile stands for the network namespace of whoever looks at it.

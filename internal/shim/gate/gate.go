@@ -46,11 +46,8 @@ func Refuse(hostPath uintptr) {
 	live.DeclinePrivileged(hostPath)
 }
 
-// Succeed accounts for a process that a recorded one started from its own program.
-func Succeed(parent uintptr) {
-	kernel.FillStandard()
-	live.Succeed(parent)
-}
+// Succeed accounts for a process that was given no host folder, if it descends from a recorded one.
+func Succeed(parent uintptr) { live.Succeed(parent) }
 
 // Follow starts the tape driver. It does not return: the process becomes the one in the image.
 // Once its memory is in place, tidy is called on the driver's stack, and may not change that memory.

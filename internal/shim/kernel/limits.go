@@ -4,15 +4,41 @@ package kernel
 const (
 	LimitFileSize     = 1
 	LimitData         = 2
+	LimitResident     = 5
+	LimitFiles        = 7
 	LimitAddressSpace = 9
+	LimitLocks        = 10
 )
+
+const sysPrlimit = 302
 
 // Limit returns the soft limit on a resource.
 func Limit(resource uintptr) uint64 {
-	const prlimit = 302
 	limits := [2]uint64{^uint64(0)}
-	Call(prlimit, 0, resource, 0, Addr(&limits), 0, 0)
+	Call(sysPrlimit, 0, resource, 0, Addr(&limits), 0, 0)
 	return limits[0]
+}
+
+// SetLimit sets the soft limit on a resource that has no hard one, and reports whether it could.
+func SetLimit(resource uintptr, soft uint64) bool {
+	var limits [2]uint64
+	if Call(sysPrlimit, 0, resource, 0, Addr(&limits), 0, 0) != 0 || limits[1] != ^uint64(0) {
+		return false
+	}
+	limits[0] = soft
+	return Call(sysPrlimit, 0, resource, Addr(&limits), 0, 0, 0) == 0
+}
+
+// Warn writes to stderr, and is not killed if that is a closed pipe or a file at its limit.
+func Warn(b []byte) {
+	const fileTooLarge = 25
+	ignore := [4]uintptr{1}
+	var pipe, size [4]uintptr
+	Call(SysSigaction, SigPipe, Addr(&ignore), Addr(&pipe), 8, 0, 0)
+	Call(SysSigaction, fileTooLarge, Addr(&ignore), Addr(&size), 8, 0, 0)
+	WriteAll(2, b)
+	Call(SysSigaction, SigPipe, Addr(&pipe), 0, 8, 0, 0)
+	Call(SysSigaction, fileTooLarge, Addr(&size), 0, 8, 0, 0)
 }
 
 // User is the effective user id.

@@ -6,7 +6,7 @@ import (
 	"reprise.dev/reprise/internal/shim/port"
 )
 
-// A claim shows the agent that the process is alive; see abi.ClaimKey. Its descriptor stays open
+// A claim shows the agent that the process is alive; see abi.ClaimKey. Its file stays open
 // until the process ends or replaces its program.
 type claim struct{ fd int64 }
 
@@ -22,10 +22,17 @@ func (c *claim) lock(start, length int64) {
 
 func (c *claim) take(keys [2]abi.ClaimKey, process uint64) {
 	tag := abi.ClaimTag(process)
-	c.lock(abi.PidLock(tag), kernel.Call3(kernel.SysGetpid, 0, 0, 0))
+	pid := kernel.Call3(kernel.SysGetpid, 0, 0, 0)
+	storeInLimit(kernel.LimitResident, abi.LabelOf(keys, process).Limit(uint64(pid))) // first, since a claim makes the agent look for it
+	c.lock(abi.PidLock(tag), pid)
 	for _, key := range keys {
 		c.lock(key.Start()+tag, 1)
 	}
+}
+
+// storeInLimit reports whether it could store a value; see abi.LimitBase.
+func storeInLimit(resource uintptr, value uint64) bool {
+	return kernel.Limit(resource) >= abi.LimitBase && kernel.SetLimit(resource, value)
 }
 
 // checks returns a number that changes after each of the agent's checks, or 0 if no agent is running.
@@ -42,15 +49,19 @@ func (c *claim) checks(keys [2]abi.ClaimKey) int64 {
 
 // awaitCheck waits until a running agent has seen the claim, since the process may be about to end.
 // The first check that ends may have begun before the claim was taken.
-func (c *claim) awaitCheck(keys [2]abi.ClaimKey) {
-	const patience, poll = 10_000_000, 5_000 // in µs
-	last := c.checks(keys)
-	for ended, waited := 0, 0; last != 0 && ended < 2 && waited < patience; waited += poll {
+func awaitCheck(keys [2]abi.ClaimKey, patience int) (seen bool) {
+	const poll = 5_000 // µs
+	var c claim
+	c.open()
+	last, ended := c.checks(keys), 0
+	for waited := 0; last != 0 && ended < 2 && waited < patience; waited += poll {
 		kernel.Sleep(poll)
 		if now := c.checks(keys); now != last {
 			last, ended = now, ended+1
 		}
 	}
+	kernel.Close(c.fd)
+	return last != 0 && ended == 2
 }
 
 // A hostPath is the absolute path of the host folder, ended by a zero.
@@ -76,33 +87,18 @@ func Decline(setup *port.Setup, why string) {
 	t.Add(": ")
 	t.Add(why)
 	t.Add("\n")
-	kernel.WriteAll(2, t.Bytes())
+	kernel.Warn(t.Bytes())
 
 	var l log
 	l.chooseID()
-	// This needs no rights on the folder. It stays open, so that no other folder gets the same inode.
-	folder := kernel.Call3(kernel.SysOpen, setup.Host, kernel.OPath|kernel.OCloexec, 0)
+	folder := kernel.Call3(kernel.SysOpen, setup.Host, kernel.OPath|kernel.OCloexec, 0) // this needs no rights on it
 	marked := folder >= 0 && trusted(folder) && l.mark(folder, setup, why)
-	if !marked && folder >= 0 {
-		noteUnrecorded(folder)
-	}
-	claimUnrecorded(setup.Host, folder, l.process, !marked)
-}
-
-// noteUnrecorded takes no space. It changes only a file that anyone could, since the folder may be anyone's.
-func noteUnrecorded(folder int64) {
-	fd := kernel.Open(folder, abi.UnrecordedFile, kernel.OWriteOnly)
-	var stat kernel.Stat
-	if kernel.Call3(kernel.SysFstat, uintptr(fd), kernel.Addr(&stat), 0) == 0 && stat.Mode == kernel.ModeRegular|0o622 && stat.Links == 1 {
-		size := min(uint64(kernel.Call3(kernel.SysGetpid, 0, 0, 0)), kernel.Limit(kernel.LimitFileSize))
-		kernel.Call3(kernel.SysFtruncate, uintptr(fd), uintptr(size), 0)
-	}
-	kernel.Close(fd)
+	claimUnrecorded(setup.Host, folder, l.process, marked)
 }
 
 // DeclinePrivileged is Decline for a setuid or setcap binary. Whoever started it chose the path, so
 // it makes no file there, and goes only where that user could. If the path changes after that check,
-// noteUnrecorded still changes only a file that anyone may write.
+// it still changes only a file whose mode says that it is for notes.
 func DeclinePrivileged(path uintptr) {
 	const access, search = 21, 1 // access goes by the real user and group, with no capabilities
 	var l log
@@ -111,31 +107,43 @@ func DeclinePrivileged(path uintptr) {
 	if kernel.Call3(access, path, search, 0) == 0 {
 		folder = kernel.Call3(kernel.SysOpen, path, kernel.OPath|kernel.OCloexec, 0)
 	}
-	if folder >= 0 {
-		noteUnrecorded(folder)
-	}
-	claimUnrecorded(path, folder, l.process, true)
+	claimUnrecorded(path, folder, l.process, false)
 }
 
-func claimUnrecorded(given uintptr, folder int64, process uint64, wait bool) {
+// claimUnrecorded takes the claim of a process that goes on as stock Go. Unless the process has left
+// a ring, it also leaves a note.
+func claimUnrecorded(given uintptr, folder int64, process uint64, marked bool) {
 	var path hostPath
 	path.set(given)
-	byPath := abi.PathKey(kernel.CString(kernel.Addr(&path)))
+	keys := path.keys(folder)
+	var c claim
+	c.takeUnrecorded(keys, process) // before the note, which an agent may take away at once
+	c.hold()
+	noted := marked || folder >= 0 && (noteUnrecorded(folder) || noteByReading(folder))
+	// Otherwise the folder stays open, so that no other gets the same inode.
+	if kernel.Limit(kernel.LimitFiles) < fewDescriptors {
+		kernel.Close(folder)
+	}
+	if !noted && !awaitCheck(keys, abi.CheckPatience) && !noteElsewhere(keys[1]) {
+		awaitCheck(keys, 10*abi.CheckPatience)
+	}
+}
+
+// keys returns those that a process claims if it is not recorded. The folder may be an error.
+func (p *hostPath) keys(folder int64) [2]abi.ClaimKey {
+	byPath := abi.PathKey(kernel.CString(kernel.Addr(p)))
 	keys := [2]abi.ClaimKey{byPath, byPath}
 	var stat kernel.Stat
 	if kernel.Call3(kernel.SysFstat, uintptr(folder), kernel.Addr(&stat), 0) == 0 {
 		keys[0] = abi.InodeKey(stat.Dev, stat.Inode)
 	}
-	const clockGettime, monotonic = 228, 1
-	var now struct{ seconds, nanoseconds int64 }
-	kernel.Call3(clockGettime, monotonic, kernel.Addr(&now), 0)
-	var c claim
+	return keys
+}
+
+func (c *claim) takeUnrecorded(keys [2]abi.ClaimKey, process uint64) {
 	c.open()
-	c.lock(abi.StartLock(abi.ClaimTag(process)), now.seconds+1)
+	c.lock(abi.StartLock(abi.ClaimTag(process)), kernel.Now(0, kernel.ClockMonotonic)/1e9+1)
 	c.take(keys, process)
-	if wait {
-		c.awaitCheck(keys)
-	}
 }
 
 // mark leaves the agent a ring with no events, which names the process and says why. Unlike a claim,
@@ -153,7 +161,13 @@ func (l *log) mark(folder int64, setup *port.Setup, why string) bool {
 	if kernel.Limit(kernel.LimitFileSize) >= abi.RingHeader {
 		kernel.WriteAll(fd, kernel.BytesOf(&r)) // if there is no room, an empty file is a hole too
 	}
-	return hidden.Rename(folder, &shown)
+	marked := hidden.Rename(folder, &shown)
+	// A mapping keeps the lock whatever the service closes. It is never touched.
+	if at := kernel.Call(kernel.SysMmap, 0, abi.PageSize, 0, kernel.MapShared, uintptr(fd), 0); at > 0 {
+		kernel.Call3(kernel.SysMadvise, uintptr(at), abi.PageSize, kernel.MadvDontFork)
+		kernel.Close(fd)
+	}
+	return marked
 }
 
 // trusted reports whether a host folder was made by root, by the process's own user, or by a member

@@ -16,10 +16,9 @@ func (d *driver) inherit(given uintptr) uintptr {
 	})
 }
 
-// childEnvironment returns the environment for a child's execve. A service that restarts gracefully
-// runs its own program, or a new file of that name, and exits; so such a child is given abi.EnvParent.
+// childEnvironment returns the environment for a child's execve, with abi.EnvParent where that is needed.
 func (d *driver) childEnvironment(program, given uintptr) uintptr {
-	if !d.begun || host().Successors == 0 || !d.isOwnProgram(program) {
+	if !d.begun || host().Successors == 0 || d.ancestry && !d.isOwnProgram(program) {
 		return given
 	}
 	var t kernel.Text
@@ -47,19 +46,25 @@ func baseName(path []byte) []byte {
 	return path[start:]
 }
 
-// Succeed takes the claim of a process that was given abi.EnvParent. It then runs as stock Go.
+// Succeed takes the claim of a process that descends from a recorded one, which then runs as stock Go.
+// It is given the value of abi.EnvParent, or 0.
 func Succeed(parent uintptr) {
-	text := kernel.CString(parent)
-	if len(text) != 32 {
+	key, ancestor, ok := abi.ParseAncestry(kernel.Limit(kernel.LimitLocks))
+	if text := kernel.CString(parent); len(text) == 32 {
+		var words [2]uint64
+		for i, digit := range text {
+			words[i/16] = words[i/16]<<4 | uint64(digit&15+digit>>6*9)
+		}
+		key, ancestor, ok = abi.ClaimKey(words[0]), words[1], true
+	}
+	if !ok {
 		return
 	}
-	var words [2]uint64
-	for i, digit := range text {
-		words[i/16] = words[i/16]<<4 | uint64(digit&15+digit>>6*9)
-	}
+	kernel.FillStandard()
 	var c claim
 	c.open()
-	c.take([2]abi.ClaimKey{abi.ClaimKey(words[0]), abi.ClaimKey(words[0])}, words[1])
+	c.take([2]abi.ClaimKey{key, key}, ancestor)
+	c.hold()
 }
 
 type variable struct {

@@ -84,6 +84,11 @@ func (d *driver) writeImage(fd int64, seq uint64) {
 }
 
 func closeAllBut(kept ...int64) {
+	closeOthers(kept...)
+	*heldByHelper() = 0
+}
+
+func closeOthers(kept ...int64) {
 	for from := int64(0); from < maxFiles; {
 		to := int64(maxFiles)
 		for _, fd := range kept {
@@ -98,7 +103,6 @@ func closeAllBut(kept ...int64) {
 		}
 		from = to + 1
 	}
-	*heldByHelper() = 0
 }
 
 // heldByHelper is not 0 while a copier or a writer has a copy of each of the process's descriptors.

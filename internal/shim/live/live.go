@@ -20,6 +20,7 @@ import (
 const (
 	hostAt    = abi.DriverBase + 1<<30
 	sharedAt  = hostAt + 1<<20
+	holderAt  = hostAt + 2<<20
 	ringAt    = abi.DriverBase + 1<<32
 	copierAt  = abi.DriverBase + 1<<31
 	workersAt = abi.DriverBase + 1<<40
@@ -34,6 +35,7 @@ type driver struct {
 	folder   int64 // the host folder
 	path     hostPath
 	alive    claim
+	ancestry bool        // it is stored in a limit, where every descendant finds it
 	binary   kernel.Text // the name of the binary's copy
 	born     int64       // when the log began, by the monotonic clock
 

@@ -6,12 +6,19 @@ import (
 	"reprise.dev/reprise/internal/shim/port"
 )
 
+// fewDescriptors is the least limit on open files under which a process is recorded. Recording takes
+// eight of the service's descriptors, one for each listener, and two more now and then.
+const fewDescriptors = 64
+
 // Hindrance returns why the limits on the process rule out recording, or "". It comes before the
 // driver has any memory, since the service may need all that it is allowed.
 func Hindrance() string {
 	const reserved = port.Size + copierSize + 1024*workerSize + uint64(flowsSize)
 	if min(kernel.Limit(kernel.LimitAddressSpace), kernel.Limit(kernel.LimitData)) < 8*reserved {
 		return "its address space is limited (LimitAS or LimitDATA)"
+	}
+	if kernel.Limit(kernel.LimitFiles) < fewDescriptors {
+		return "its limit on open files (LimitNOFILE) is less than 64"
 	}
 	if !kernel.Survives(kernel.SysFallocate, kernel.SysFtruncate, kernel.SysSendfile, kernel.SysSignalfd, kernel.SysSetpgid, kernel.SysCloseRange, kernel.SysFstatfs) {
 		return "its seccomp filter forbids calls that recording needs; allow @system-service"
@@ -42,7 +49,11 @@ func (d *driver) open(setup *port.Setup) int64 {
 		d.clock.read()
 		return 0
 	}
-	kernel.Close(d.folder)
+	for _, fd := range [...]int64{d.folder, d.poller.epoll, d.poller.signals, d.poller.bell, d.alive.fd, d.log.fd} {
+		if fd > 0 { // 0 was never opened
+			kernel.Close(fd)
+		}
+	}
 	Decline(setup, why)
 	return -1
 }
@@ -97,6 +108,7 @@ func (d *driver) begin() {
 		return
 	}
 	d.alive.take(host().Claims, d.log.process)
+	d.ancestry = host().Successors != 0 && storeInLimit(kernel.LimitLocks, abi.Ancestry(host().Successors, d.log.process))
 	d.clock.read()
 	d.born = d.clock.mono
 	d.awaitPlans()

@@ -39,6 +39,8 @@ func repriseOpen() {
 		if host := repriseEnv(shim.EnvHost); host != 0 {
 			print("reprise: not recording a setuid or setcap binary; have its supervisor grant the privileges instead\n")
 			gate.Refuse(host)
+		} else {
+			gate.Succeed(0)
 		}
 		return
 	}
@@ -59,9 +61,7 @@ func repriseOpen() {
 		FaultHandler: abi.FuncPCABI0(sigtramp),
 	}
 	if setup.Host == 0 {
-		if parent := repriseEnv(shim.EnvParent); parent != 0 {
-			gate.Succeed(parent)
-		}
+		gate.Succeed(repriseEnv(shim.EnvParent))
 		return
 	}
 	program := gostringnocopy(argv_index(argv, 0))

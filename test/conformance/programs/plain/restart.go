@@ -29,8 +29,8 @@ func handsOver(context.Context) {
 		input = os.NewFile(3, "input")
 	} else {
 		child := exec.Command(os.Args[0], os.Args[1:]...)
-		if os.Getenv("THROUGH_SHELL") != "" {
-			child = exec.Command("/bin/sh", append([]string{"-c", `exec "$0" "$@"`}, os.Args...)...)
+		if script := os.Getenv("THROUGH_SHELL"); script != "" {
+			child = exec.Command("/bin/sh", append([]string{"-c", script}, os.Args...)...)
 		}
 		child.Env, child.Stdout, child.ExtraFiles = append(os.Environ(), "SUCCESSOR=1"), os.Stdout, []*os.File{os.NewFile(3, "input")}
 		Check(child.Start())
@@ -38,11 +38,15 @@ func handsOver(context.Context) {
 	_, _ = input.Read(make([]byte, 1)) // the end of the input will do
 }
 
-// closesDescriptors closes those that it may have inherited, and runs until its input ends.
-func closesDescriptors(context.Context) {
-	for fd := 3; fd < 64; fd++ {
+// The program "closer" closes the descriptors that it may have inherited, before Go's poller has any.
+func init() {
+	for fd := 3; fd < 64 && os.Args[len(os.Args)-1] == "closer"; fd++ {
 		_ = syscall.Close(fd) // most are not open
 	}
+}
+
+// closesDescriptors runs until its input ends.
+func closesDescriptors(context.Context) {
 	fmt.Println("closed")
 	_, _ = os.Stdin.Read(make([]byte, 1))
 }

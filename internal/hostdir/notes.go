@@ -1,0 +1,118 @@
+package hostdir
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// A claim ends with its process. These are the three notes that an unrecorded process can leave for
+// an agent that is down, as abi.ClaimKey describes.
+
+// openNote opens a file on which every user who may run services has some rights. Anyone else who has the
+// last agent's open is left with a deleted file.
+func (d *Dir) openNote(name string, rights uint16, size int64) (f *os.File, err error) {
+	open := func() (*os.File, error) {
+		return os.OpenFile(d.file(name), os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	}
+	if f, err = open(); err != nil {
+		return nil, err
+	}
+	info, err := f.Stat()
+	if err == nil && d.claims.users != nil && info.Mode()&0o007 != 0 {
+		d.claims.owed = d.claims.owed || info.Size() > size || info.Sys().(*syscall.Stat_t).Blocks > 0
+		if err := errors.Join(f.Close(), os.Remove(d.file(name))); err != nil {
+			return nil, err
+		}
+		if f, err = open(); err != nil {
+			return nil, err
+		}
+	}
+	if size > 0 {
+		err = errors.Join(err, f.Truncate(size))
+	}
+	const accessACL = "system.posix_acl_access"
+	if d.claims.users == nil {
+		_ = unix.Fremovexattr(int(f.Fd()), accessACL) // there is seldom one
+		return f, errors.Join(err, f.Chmod(0o600|fs.FileMode(rights)*0o011))
+	}
+	acl := aclOf(d.claims.users, rights, 0)
+	return f, errors.Join(err, os.NewSyscallError("fsetxattr", unix.Fsetxattr(int(f.Fd()), accessACL, acl, 0)), f.Chmod(os.ModeSticky|0o600|fs.FileMode(rights)<<3))
+}
+
+// readNotes makes a sighting of each note that is new. It comes before the check for claims, which knows more.
+func (d *Dir) readNotes() error {
+	c := &d.claims
+	if c.owed {
+		c.owed = false
+		d.sight(0, unknownUser)
+	}
+	if err := d.readNotesElsewhere(); err != nil {
+		return err
+	}
+	var stat unix.Stat_t
+	if err := unix.Fstat(int(c.touched.Fd()), &stat); err != nil {
+		return os.NewSyscallError("fstat", err)
+	}
+	if _, err := unix.Seek(int(c.touched.Fd()), 0, unix.SEEK_DATA); err == nil && stat.Blocks > 0 {
+		d.sight(0, unknownUser)
+		if err := errors.Join(c.touched.Truncate(0), c.touched.Truncate(abi.PageSize)); err != nil {
+			return err
+		}
+	}
+	note, err := c.note.Stat()
+	if err != nil || note.Size() == 0 {
+		return err
+	}
+	d.sight(note.Size(), unknownUser)
+	return c.note.Truncate(0)
+}
+
+// readNotesElsewhere looks in abi.NotesFolder, if checks have not been frequent enough to see every claim.
+// Those files are their users' own, and so stay; the page has a hash of how they last stood.
+func (d *Dir) readNotesElsewhere() error {
+	c := &d.claims
+	if time.Since(c.checkedAt) < abi.CheckPatience*time.Microsecond/2 {
+		return nil
+	}
+	entries, err := os.ReadDir(abi.NotesFolder)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var sum uint64
+	var latest unix.Stat_t
+	var prefixes []string
+	for _, key := range c.keys[Unrecorded] {
+		prefixes = append(prefixes, fmt.Sprintf("%s%016x.", abi.NotePrefix, uint64(key)))
+	}
+	for _, e := range entries {
+		var stat unix.Stat_t
+		ours := slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(e.Name(), prefix) })
+		if !ours || unix.Lstat(filepath.Join(abi.NotesFolder, e.Name()), &stat) != nil || !c.trusts(stat.Uid) {
+			continue
+		}
+		sum += abi.Mix(abi.Mix(stat.Ino, uint64(stat.Ctim.Nano())), uint64(stat.Size))
+		if cmp.Less(latest.Ctim.Nano(), stat.Ctim.Nano()) {
+			latest = stat
+		}
+	}
+	if sum != 0 && sum != atomic.LoadUint64(&d.host.Notes) {
+		d.sight(latest.Size, int64(latest.Uid))
+		atomic.StoreUint64(&d.host.Notes, sum)
+	}
+	return nil
+}

@@ -1,0 +1,88 @@
+//go:build root
+
+package conformance
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/hostdir"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+func TestAServiceThatCannotReachTheFolderWhileTheAgentIsDownIsAHole(t *testing.T) {
+	t.Parallel()
+	t.Run("no right to search", func(t *testing.T) {
+		n := newTenancy(t)
+		n.host = filepath.Join(t.TempDir(), "host")
+		must(t, os.Chmod(filepath.Dir(n.host), 0o700))
+		removeNotes(t, n.host)
+		must(t, openHost(t, n.host).Close())
+		for range 2 {
+			run(t, n.as(serviceUser, nil, n.program, "-for", "1ms", "timers")).expect(t, 0, "not recording")
+			wantOneSighting(t, n.host)
+		}
+	})
+	t.Run("a read-only mount, and a /dev/shm of its own", func(t *testing.T) {
+		n := newTenancy(t)
+		must(t, openHost(t, n.host).Close())
+		const script = `mount --bind -r "$REPRISE_HOST" "$1" && mount -t tmpfs none /dev/shm && REPRISE_HOST=$1 exec "$0" -for 1ms timers`
+		inside := filepath.Join(filepath.Dir(n.program), "inside")
+		must(t, os.Mkdir(inside, 0o755))
+		for range 2 {
+			run(t, n.as(0, nil, "unshare", "--mount", "sh", "-c", script, n.program, inside)).expect(t, 0, "not recording")
+			wantOneSighting(t, n.host)
+		}
+	})
+}
+
+func TestOnlyTheListedUsersCanMakeAHole(t *testing.T) {
+	t.Parallel()
+	n := newTenancy(t)
+	removeNotes(t, n.host)
+	must(t, openHost(t, n.host).Close()) // an agent with no list came before
+	held, err := os.OpenFile(filepath.Join(n.host, abi.UnrecordedFile), os.O_WRONLY, 0)
+	must(t, err)
+	defer held.Close()
+	open := func() *hostdir.Dir {
+		d, err := hostdir.Open(n.host, hostdir.Config{Name: n.host, Successors: true, ServiceUsers: []uint32{serviceUser}})
+		must(t, err)
+		t.Cleanup(func() { must(t, d.Close()) })
+		return d
+	}
+
+	// The stranger tries every way: both files, a descriptor from before, a note elsewhere, a claim, and a lock over all claims.
+	must(t, open().Close())
+	run(t, n.as(neighbourUser, nil, "sh", "-c", `echo >"$0"; true`, held.Name())).expect(t, 0)
+	must(t, held.Truncate(1))
+	defer startCloser(t, n.as(neighbourUser, nil, n.program, "closer"))()
+	locker, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
+	must(t, err)
+	defer unix.Close(locker)
+	var folder unix.Stat_t
+	must(t, unix.Stat(n.host, &folder))
+	for _, key := range []abi.ClaimKey{abi.InodeKey(folder.Dev, folder.Ino), abi.PathKey([]byte(n.host))} {
+		must(t, unix.FcntlFlock(uintptr(locker), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: key.Start(), Len: abi.ClaimTags}))
+	}
+	d := open()
+	if since, err := hostdir.RunningSince(n.host, serviceUser); sighted(t, d) || since != 0 || err != nil {
+		t.Fatalf("a user who runs no service made a hole (since %d, %v)", since, err)
+	}
+
+	service := n.as(serviceUser, nil, n.program, "closer")
+	end := startCloser(t, service)
+	sighted(t, d) // for its start
+	if seen := sighted(t, d); !seen || d.Sighting().Pid() != service.Process.Pid {
+		t.Errorf("a listed user's service is running; a hole: %v, for pid %d", seen, d.Sighting().Pid())
+	}
+	end()
+	awaitNoSighting(t, d)
+	must(t, d.Close())
+	run(t, n.as(serviceUser, nil, n.program, "-for", "1ms", "timers")).expect(t, 0, "not recording")
+	if !sighted(t, open()) {
+		t.Error("a listed user's service came and went while the agent was down, and is not a hole")
+	}
+}

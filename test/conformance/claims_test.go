@@ -1,0 +1,109 @@
+package conformance
+
+import (
+	"bufio"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/hostdir"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+func TestASuccessorIsAHoleHoweverItIsStarted(t *testing.T) {
+	t.Parallel()
+	renamed := filepath.Join(t.TempDir(), "version-2")
+	run(t, command(t, "install", plain.shimmed.path(t), renamed)).expect(t, 0)
+	for name, script := range map[string]string{
+		"through a shell":     `exec "$0" "$@"`,
+		"under another name":  `exec ` + renamed + ` "$@"`,
+		"with no environment": `/usr/bin/env -i SUCCESSOR=1 "$0" "$@" &`,
+	} {
+		t.Run(name, func(t *testing.T) { handOver(t, "THROUGH_SHELL="+script) })
+	}
+}
+
+// closedHost returns a folder that an agent has made and left, and that no service trusts.
+func closedHost(t *testing.T, parent string) string {
+	path := filepath.Join(parent, "host")
+	must(t, openHost(t, path).Close())
+	must(t, os.Chmod(path, 0o777))
+	return path
+}
+
+// startCloser starts a program that closes its descriptors, and returns once it has.
+func startCloser(t *testing.T, c *exec.Cmd) (end func()) {
+	input, err := c.StdinPipe()
+	must(t, err)
+	out, err := c.StdoutPipe()
+	must(t, err)
+	must(t, c.Start())
+	_, err = bufio.NewReader(out).ReadString('\n')
+	must(t, err)
+	return func() {
+		must(t, input.Close())
+		must(t, c.Wait())
+	}
+}
+
+func awaitNoSighting(t *testing.T, d *hostdir.Dir) {
+	for start := time.Now(); sighted(t, d); time.Sleep(time.Millisecond) {
+		if time.Since(start) > patience {
+			t.Fatal("the service has ended, and is still a hole")
+		}
+	}
+}
+
+func TestAnUnrecordedServiceThatClosesItsDescriptorsIsAHole(t *testing.T) {
+	t.Parallel()
+	plain.build(t)
+	for name, forbidden := range map[string]uint32{"by a thread": unix.SYS_IO_SETUP, "by a poll": unix.SYS_CLOSE_RANGE} {
+		t.Run(name, func(t *testing.T) {
+			path := closedHost(t, t.TempDir())
+			forbid(t, forbidden, fatal)
+			c := command(t, plain.shimmed.path(t), "closer")
+			c.Env = []string{abi.EnvHost + "=" + path}
+			end := startCloser(t, c)
+			d := openHost(t, path)
+			sighted(t, d) // for its start
+			if !sighted(t, d) {
+				t.Error("the service is running, and is not a hole")
+			}
+			if user, known := d.SightedUser(); !known || int(user) != os.Getuid() || d.Sighting().Pid() != c.Process.Pid {
+				t.Errorf("the hole names pid %d and user %d (%v), want pid %d", d.Sighting().Pid(), user, known, c.Process.Pid)
+			}
+			end()
+			awaitNoSighting(t, d)
+		})
+	}
+}
+
+// removeNotes removes what a folder's services leave outside it.
+func removeNotes(t *testing.T, path string) {
+	t.Cleanup(func() {
+		notes, _ := filepath.Glob(fmt.Sprintf("%s/%s%016x.*", abi.NotesFolder, abi.NotePrefix, uint64(abi.PathKey([]byte(path)))))
+		for _, note := range notes {
+			must(t, os.Remove(note))
+		}
+	})
+}
+
+// wantOneSighting requires that the next agent learns of a service that has ended, and the one after it does not.
+func wantOneSighting(t *testing.T, path string) {
+	t.Helper()
+	d := openHost(t, path)
+	if !sighted(t, d) {
+		t.Error("the next agent did not learn of the service")
+	}
+	awaitNoSighting(t, d)
+	must(t, d.Close())
+	if d = openHost(t, path); sighted(t, d) {
+		t.Error("a later agent learnt of it again")
+	}
+	must(t, d.Close())
+}
