@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -58,6 +59,16 @@ Bodies hold whatever the services sent. See docs/export.md for what --mask can a
 			defer os.Remove(draft.Name())
 			o.Progress, o.Unsearched = a.replayProgress(), new(inspect.Unsearched)
 			events, err := export.Write(cmd.Context(), draft, in, o)
+			if errors.As(err, &o.Overrun) {
+				fmt.Fprintf(a.stderr, "Exporting again, since %v. The later output of %d of the processes' descriptors is withheld.\n", err, len(o.Overrun))
+				o.Progress, o.Unsearched = a.replayProgress(), new(inspect.Unsearched)
+				if _, err = draft.Seek(0, io.SeekStart); err == nil {
+					err = draft.Truncate(0)
+				}
+				if err == nil {
+					events, err = export.Write(cmd.Context(), draft, in, o)
+				}
+			}
 			if err = errors.Join(err, draft.Close()); err == nil {
 				err = os.Rename(draft.Name(), file)
 			}

@@ -22,6 +22,7 @@ type Options struct {
 	About    string   // if set, only what holds this text, or is in the trace with this id
 	Mask     []string // the names of fields to hide
 	NoBodies bool
+	Overrun  Overrun // the error of an earlier attempt, if it was one
 }
 
 // A line is one event on its way out.
@@ -57,6 +58,7 @@ func Write(ctx context.Context, w io.Writer, in *inspect.Inspector, o Options) (
 	out := bufio.NewWriterSize(w, 1<<20)
 	e := formats[o.Format](out, source{window: in.Hash.String(), caveat: caveat(in), about: o.About})
 	hide := newMasker(mask.New(o.Mask), e.add)
+	hide.overrun = o.Overrun
 	o.EarlierOutput = len(o.Mask) > 0
 	holds := func(*inspect.Event) bool { return true }
 	if o.About != "" {

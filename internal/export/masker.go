@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"reprise.dev/reprise/internal/export/mask"
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/inspect"
 	"reprise.dev/reprise/internal/window"
 )
@@ -15,12 +16,33 @@ import (
 //
 // A value may follow its name in a later write, so each output is masked as a stream. Segments are
 // replayed in no order, though, and the state in which one begins is known only when the one before it
-// has ended. So the first writes of each segment are held until the end.
+// has ended. So the first writes of each segment are held until the end. If a value proves to go on
+// beyond those, the export fails with an Overrun.
 type masker struct {
 	mask    mask.Mask
 	next    func(line) error
 	outputs map[descriptor]*output
 	sockets map[descriptor]*mask.Stream
+	overrun Overrun // of an earlier attempt
+}
+
+// An Overrun is the error of an export in which a masked value went on for so long after a checkpoint
+// that some of it may have been written. Export again with it in Options, and those outputs are
+// withheld from that checkpoint on. It has that checkpoint's event number for each.
+type Overrun map[processOutput]uint64
+
+func (Overrun) Error() string { return "a masked value goes on for too long after a checkpoint" }
+
+type processOutput struct {
+	process format.ProcessID
+	fd      int32
+}
+
+func (d descriptor) output() processOutput { return processOutput{d.segment.Process.ID, d.fd} }
+
+func (m *masker) withholds(d descriptor) bool {
+	first, found := m.overrun[d.output()]
+	return found && d.segment.First >= first
 }
 
 // A descriptor is one direction of one of a segment's descriptors.
@@ -31,8 +53,9 @@ type descriptor struct {
 }
 
 type output struct {
-	held   []line
-	stream *mask.Stream // it began at an unknown place, and masks the writes after those that are held
+	held      []line
+	stream    *mask.Stream // it began at an unknown place, and masks the writes after those that are held
+	afterHeld *mask.Stream // its state after the held writes, or nil if there were no more
 }
 
 // heldWrites bounds the memory of one segment's output.
@@ -60,11 +83,16 @@ func (m *masker) add(l line) error {
 	key := descriptor{l.Segment, l.Record.FD, l.Kind}
 	switch {
 	case l.body == "":
+	case l.Kind == inspect.Output && m.withholds(key):
+		l.body = mask.Withheld(l.body) + "\n"
 	case l.Kind == inspect.Output:
 		o := m.outputs[key]
 		if o == nil {
 			o = &output{stream: m.mask.Resume()}
 			m.outputs[key] = o
+		}
+		if len(o.held) == heldWrites && o.afterHeld == nil {
+			o.afterHeld = new(*o.stream)
 		}
 		masked := o.stream.Output(l.body)
 		if len(o.held) < heldWrites {
@@ -107,6 +135,7 @@ func (m *masker) finish() error {
 		return cmp.Or(cmp.Compare(a.segment.Process.ID, b.segment.Process.ID), cmp.Compare(a.fd, b.fd), cmp.Compare(a.segment.First, b.segment.First))
 	})
 	var stream *mask.Stream
+	overrun := Overrun{}
 	for i, key := range keys {
 		if key.segment.First == 0 {
 			stream = m.mask.Stream()
@@ -120,9 +149,16 @@ func (m *masker) finish() error {
 				return err
 			}
 		}
-		if len(o.held) == heldWrites {
-			stream = o.stream
+		if o.afterHeld == nil {
+			continue
 		}
+		if _, found := overrun[key.output()]; !found && stream.Outlasts(o.afterHeld) {
+			overrun[key.output()] = key.segment.First
+		}
+		stream = o.stream
+	}
+	if len(overrun) > 0 {
+		return overrun
 	}
 	return nil
 }

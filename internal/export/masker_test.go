@@ -1,6 +1,7 @@
 package export
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -35,5 +36,40 @@ func TestALineThatACheckpointCutsIsMasked(t *testing.T) {
 	must(0, m.finish())
 	if text := got.String(); strings.Contains(text, "SECRET") || !strings.Contains(text, "hello") || !strings.Contains(text, "plain words") {
 		t.Errorf("got %q; want the secret gone, and the other lines there", text)
+	}
+}
+
+func TestAValueThatGoesOnLongAfterACheckpointIsWithheld(t *testing.T) {
+	p := new(window.Process)
+	first, second := &window.Segment{Process: p}, &window.Segment{Process: p, First: 10}
+	export := func(opening string, earlier Overrun) (string, error) {
+		var got strings.Builder
+		m := newMasker(mask.New([]string{"card_number"}), func(l line) error {
+			got.WriteString(l.body)
+			return nil
+		})
+		m.overrun = earlier
+		write := func(segment *window.Segment, text string) {
+			l := line{Line: new(inspect.Line), body: text}
+			l.Kind, l.Segment = inspect.Output, segment
+			must(0, m.add(l))
+		}
+		for range 2 * heldWrites {
+			write(second, "SECRET\n")
+		}
+		write(first, "hello\n"+opening)
+		err := m.finish()
+		return got.String(), err
+	}
+	if _, err := export("card_number=[]\n", nil); err != nil {
+		t.Errorf("after a value that ended: %v", err)
+	}
+	_, err := export("card_number=[\n", nil)
+	overrun, ok := errors.AsType[Overrun](err)
+	if !ok {
+		t.Fatalf("the first attempt gave %v", err)
+	}
+	if got, err := export("card_number=[\n", overrun); err != nil || strings.Contains(got, "SECRET") || !strings.Contains(got, "hello") {
+		t.Errorf("the second gave %v and %.200q", err, got)
 	}
 }

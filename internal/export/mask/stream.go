@@ -26,6 +26,12 @@ func (m Mask) Stream() *Stream { return &Stream{mask: m} }
 // Resume begins at an unknown place in a stream, which may be inside a masked value.
 func (m Mask) Resume() *Stream { return &Stream{mask: m, hiding: len(m) > 0} }
 
+// Outlasts reports whether s is inside a masked value of which another stream, that has been given the
+// same latest writes, does not know the start.
+func (s *Stream) Outlasts(other *Stream) bool {
+	return s.hiding && s.value.open() && (!other.hiding || s.value != other.value)
+}
+
 // overlap is how much of an unfinished line is searched again with the next write: enough for a name whose every byte is escaped.
 const overlap = 512
 
