@@ -108,10 +108,8 @@ func attach(ctx context.Context, t Target) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn, err := server.dial()
-	if err != nil {
-		return nil, server.Failure()
-	}
+	conn, relayed := net.Pipe()
+	go server.relay(relayed)
 	s := &session{server: server, client: rpc2.NewClientFromConn(conn)}
 	ctx, s.stop = context.WithCancel(ctx)
 	done := make(chan error)

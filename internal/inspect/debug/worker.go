@@ -1,6 +1,7 @@
 package debug
 
 import (
+	"bufio"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -78,10 +79,35 @@ func (s *server) relay(client net.Conn) {
 	}
 	defer conn.Close()
 	go func() {
-		_, _ = io.Copy(conn, client) // either end may leave at any time
+		_ = s.forward(conn, client) // either end may leave at any time
 		_ = conn.CloseWrite()
 	}()
 	_, _ = io.Copy(client, conn)
+}
+
+// forward passes on a client's requests, and lets the server create the file that one for a core dump names.
+func (s *server) forward(conn io.Writer, client io.Reader) error {
+	requests := bufio.NewReader(client)
+	if first, err := requests.Peek(1); err != nil || first[0] == 'C' { // DAP's Content-Length; it has no dumps
+		_, err = io.Copy(conn, requests)
+		return err
+	}
+	for decoder := json.NewDecoder(requests); ; {
+		var text json.RawMessage
+		if err := decoder.Decode(&text); err != nil {
+			return err
+		}
+		var request struct {
+			Method string
+			Params [1]struct{ Destination string }
+		}
+		if json.Unmarshal(text, &request) == nil && request.Method == "RPCServer.DumpStart" {
+			s.AllowCreate(request.Params[0].Destination)
+		}
+		if _, err := conn.Write(text); err != nil {
+			return err
+		}
+	}
 }
 
 // serve is the worker's side. It runs until it is killed.

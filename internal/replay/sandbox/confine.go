@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -111,7 +112,7 @@ type (
 )
 
 // answer makes the calls that a worker's filter passes on, until the worker has ended.
-func (a Access) answer(calls *os.File, worker int) {
+func (w *Worker) answer(calls *os.File) {
 	defer calls.Close()
 	for fd := calls.Fd(); ; {
 		ready := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}
@@ -128,9 +129,9 @@ func (a Access) answer(calls *os.File, worker int) {
 		}
 		reply := response{id: call.id}
 		if call.number == unix.SYS_KILL {
-			_ = unix.Kill(a.Traces, unix.SIGKILL) // it may have ended
+			_ = unix.Kill(w.access.Traces, unix.SIGKILL) // it may have ended
 		} else {
-			opened, errno := a.open(fd, worker, &call)
+			opened, errno := w.open(fd, &call)
 			reply.value, reply.errno = int64(opened), -int32(errno)
 		}
 		_, _ = ioctl(fd, unix.SECCOMP_IOCTL_NOTIF_SEND, &reply) // it fails only if the call was interrupted
@@ -138,17 +139,24 @@ func (a Access) answer(calls *os.File, worker int) {
 }
 
 // open gives a worker the file that its call of openat names, if it may have it.
-func (a Access) open(calls uintptr, worker int, call *notification) (uintptr, unix.Errno) {
-	asked := make([]byte, 256)
-	n, _ := unix.ProcessVMReadv(worker, []unix.Iovec{{Base: &asked[0], Len: uint64(len(asked))}}, []unix.RemoteIovec{{Base: uintptr(call.arguments[1]), Len: len(asked)}}, 0)
+func (w *Worker) open(calls uintptr, call *notification) (uintptr, unix.Errno) {
+	asked := make([]byte, unix.PathMax)
+	n, _ := unix.ProcessVMReadv(w.Pid(), []unix.Iovec{{Base: &asked[0], Len: uint64(len(asked))}}, []unix.RemoteIovec{{Base: uintptr(call.arguments[1]), Len: len(asked)}}, 0)
 	asked, _, _ = bytes.Cut(asked[:max(n, 0)], []byte{0})
-	path, listed := a.Files[string(asked)]
-	if !listed || call.arguments[2]&unix.O_ACCMODE != unix.O_RDONLY {
+	path, allowed := w.access.Files[string(asked)]
+	flags := os.O_RDONLY
+	if call.arguments[2]&unix.O_ACCMODE != unix.O_RDONLY {
+		path, flags = string(asked), os.O_WRONLY|os.O_CREATE|os.O_TRUNC
+		_, allowed = w.creatable.LoadAndDelete(path)
+	}
+	if !allowed {
 		return 0, unix.EACCES
 	}
-	f, err := os.Open(path)
+	f, err := os.OpenFile(path, flags, 0o600)
 	if err != nil {
-		return 0, unix.ENOENT
+		errno := unix.EINVAL
+		errors.As(err, &errno)
+		return 0, errno
 	}
 	defer f.Close()
 	return ioctl(calls, unix.SECCOMP_IOCTL_NOTIF_ADDFD, &addition{id: call.id, source: uint32(f.Fd()), opened: unix.O_CLOEXEC})

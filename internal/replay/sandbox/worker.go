@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -21,10 +22,12 @@ import (
 type Worker struct {
 	Channel *net.UnixConn
 
-	process *os.Process
-	exited  chan struct{}
-	status  error // how it exited
-	stderr  firstBytes
+	access    Access
+	creatable sync.Map // the paths that AllowCreate has named, and that are not yet created
+	process   *os.Process
+	exited    chan struct{}
+	status    error // how it exited
+	stderr    firstBytes
 }
 
 // An Access says what a Worker may reach.
@@ -47,7 +50,7 @@ func StartWorker(name string, access Access) (*Worker, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Worker{Channel: channel, exited: make(chan struct{})}
+	w := &Worker{Channel: channel, access: access, exited: make(chan struct{})}
 	cmd := &exec.Cmd{
 		Path: "/proc/self/exe", Args: []string{"reprise-" + name}, Dir: "/", Stderr: &w.stderr, ExtraFiles: []*os.File{theirs},
 		Env: []string{envWorker + "=" + name, fmt.Sprint(envTraces, "=", access.Traces)},
@@ -69,12 +72,22 @@ func StartWorker(name string, access Access) (*Worker, error) {
 	if err != nil {
 		return nil, w.Failure()
 	}
-	go access.answer(calls, cmd.Process.Pid)
+	go w.answer(calls)
 	return w, nil
 }
 
 // Pid is the worker's id on this machine.
 func (w *Worker) Pid() int { return w.process.Pid }
+
+// AllowCreate lets the worker create or replace one file, once, under this process's limit on a file's size.
+// The path must come from the user.
+func (w *Worker) AllowCreate(path string) {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_FSIZE, &limit) == nil {
+		_ = unix.Prlimit(w.Pid(), unix.RLIMIT_FSIZE, &limit, nil) // it may have exited
+	}
+	w.creatable.Store(path, true)
+}
 
 // Close kills the worker and waits for it. It may be called more than once.
 func (w *Worker) Close() {

@@ -37,6 +37,8 @@ func init() {
 		try("read another", failure(os.ReadFile(filepath.Join(v.Dir, "file"))))
 		try("use an inherited descriptor", failure(unix.Pread(v.Inherited, make([]byte, 1), 0)))
 		try("make a file", os.WriteFile(filepath.Join(v.Dir, "new"), nil, 0o600))
+		try("make the allowed one", os.WriteFile(filepath.Join(v.Dir, "dump"), []byte("dump"), 0o600))
+		try("make it again", os.WriteFile(filepath.Join(v.Dir, "dump"), nil, 0o600))
 		try("remove one", os.Remove(filepath.Join(v.Dir, "file")))
 		try("make a socket", failure(unix.Socket(unix.AF_INET, unix.SOCK_DGRAM, 0)))
 		try("start a program", exec.Command("/bin/true").Run())
@@ -59,12 +61,13 @@ func TestAWorkerReachesOnlyWhatItIsGiven(t *testing.T) {
 
 	w := must.Get(StartWorker("hostile", Access{Files: map[string]string{"/given": file}}))
 	defer w.Close()
+	w.AllowCreate(filepath.Join(dir, "dump"))
 	must.Do(t, json.NewEncoder(w.Channel).Encode(victim{os.Getpid(), inherited, dir}))
 	var worked []string
 	if json.NewDecoder(w.Channel).Decode(&worked) != nil {
 		t.Fatal(w.Failure())
 	}
-	if got := strings.Join(worked, ", "); got != "read the given file" {
+	if got := strings.Join(worked, ", "); got != "read the given file, make the allowed one" {
 		t.Errorf("it could %s", got)
 	}
 }
