@@ -47,7 +47,7 @@ uses a tenth of its core needs about 3 s for what piled up in 30 s. That is arit
 It gathers when, for three times as long, it has used under 85% of a core or its input has been under half of what it outgrew at. The second
 test is for a process whose background work never ends.
 
-Without the third sign, a queue of eight must last ten times as long. The signs miss a closed loop of two callers, and a fixed pool whose jobs take far over 30 ms each. Both stay recorded, and slow.
+Without the third sign, a queue of eight must last ten times as long. These signs miss handlers that compute and overlap below a full core, so replies that are late for that reason are a sign by themselves ([K17](bugs/K17-never-leaves-one-core.md)).
 
 ## On a busy machine
 

@@ -277,6 +277,7 @@ func (a *agent) openHostDir(provisional bool) (*hostdir.Dir, error) {
 		Epoch: a.Config.CheckpointEvery, Stagger: a.Config.Stagger(), MaxAhead: fleettime.MaxAhead,
 		RingSize: uint64(a.Config.RingSize), Spread: timeToSpread(a.Config), OutgrowAfter: a.Config.OutgrowAfter,
 		Monotonic: a.Monotonic, Successors: true, ServiceUsers: a.ServiceUsers, Provisional: provisional,
+		Allocates: a.Monotonic == nil, // a simulation has no services, and cannot wait on a real socket
 		FirstPort: uint64(a.Config.CompanionPorts.First), LastPort: uint64(a.Config.CompanionPorts.Last),
 	})
 }

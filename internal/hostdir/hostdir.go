@@ -64,6 +64,9 @@ type Config struct {
 	// Provisional says that the host is not yet on the roster, or does not know the time; see Dir.Provisional.
 	Provisional bool
 
+	// Allocates has the folder grant each abi.Allocation while it is open.
+	Allocates bool
+
 	// ClockOffset is that of a new folder. By default it gives the wall clock.
 	ClockOffset int64
 
@@ -100,6 +103,8 @@ type Dir struct {
 	folders map[string]folder
 	opened  map[string]fs.FileInfo // the page and the folders, for intact
 	claims  claims
+
+	allocator *allocator // or nil
 
 	monotonic func() int64
 
@@ -152,6 +157,11 @@ func (d *Dir) open(c Config) (err error) {
 	}
 	if err := errors.Join(d.hangBell(), d.openClaims(c)); err != nil {
 		return err
+	}
+	if c.Allocates {
+		if d.allocator, err = startAllocator(d.path); err != nil {
+			return fmt.Errorf("making the socket %s: %w", abi.AllocatorFile, err)
+		}
 	}
 	// A power cut can leave the page short, or all zeros. No service has it mapped then.
 	old, err := os.ReadFile(d.file(hostFile))
@@ -221,6 +231,10 @@ func configure(h *abi.Host, c Config) {
 func (d *Dir) Close() (err error) {
 	if d.page != nil {
 		err = unix.Munmap(d.page)
+	}
+	if d.allocator != nil {
+		err = errors.Join(err, d.allocator.close())
+		d.allocator = nil
 	}
 	if d.lock != nil {
 		_ = unix.Flock(int(d.lock.Fd()), unix.LOCK_UN) // a fork may hold the file for a moment yet

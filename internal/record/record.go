@@ -91,7 +91,7 @@ func Run(cmd *exec.Cmd, o Options) (result Result, err error) {
 		return result, err
 	}
 	dir, err := hostdir.Open(o.HostDir, hostdir.Config{
-		Name: local, Secret: rand.Uint64(), Epoch: o.CheckpointEvery, OutgrowAfter: o.OutgrowAfter, RingSize: o.RingSize,
+		Name: local, Secret: rand.Uint64(), Epoch: o.CheckpointEvery, OutgrowAfter: o.OutgrowAfter, RingSize: o.RingSize, Allocates: true,
 	})
 	if err != nil {
 		return result, err

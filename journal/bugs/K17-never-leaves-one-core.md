@@ -2,13 +2,16 @@
 
 State: partly fixed
 
-**How it showed.** Traffic queued without limit for a process that had called `LockOSThread` or `mmap`, had under eight callers or a fixed pool of workers, or got under 85% of a core.
-**Cause.** The first two kept the process on one thread for good. The others each lacked one of the three signs that `shim/strain` wanted.
+**How it showed.** Traffic queued without limit for a process that had called `LockOSThread` or `mmap`, had under eight callers or a fixed pool of workers, or got under 85% of a core. Handlers of 5 and 25 ms that used 0.45 of a core had a p99 of 163 ms, against 10.
+**Cause.** The first two kept the process on one thread for good. The others each lacked one of the three signs that `shim/strain` wanted, none of which measured how long a request waits.
 **Fix.** Three callers are enough. A goroutine that wakes another or writes to a socket is not taken for background work. A queue of eight that lasts ten times `outgrow_after`, and never empties, is enough without the full core.
 `mmap` and `LockOSThread` no longer keep the process on one thread, since their own fixes.
-**Tried.** Nothing for what is left: two callers, who each wait for the other's handler; a pool whose jobs take far over 30 ms; and computing handlers below a full core, where requests queue now and then
-but never for 3 s. Those need a sign that measures how long requests wait, and a hole for each such wait would cost most of the sealed time.
-**Test.** `TestVerdicts` in `internal/shim/strain`, and `TestAFixedPoolOutgrowsItsCore` in `test/conformance`. `TestKnownIssueTwoCallersNeverGetTwoCores` in `internal/shim/strain` shows what is left.
-**Cost.** More holes: a process that fills its core with three callers makes one, and so does one whose traffic has queued for 30 s on a crowded host. Reasoned.
+The runtime also counts replies that waited for over 2 ms behind goroutines that compute (`guest/runtime/reprise_late.go`). It counts slices of computing, not the clock, so a crowded host, a collection or a backlog of short requests adds nothing.
+If one reply in a hundred is late in most quarters of a second, for `outgrow_after`, the process takes all cores. It returns once its load has halved. That covers two callers, pools with long jobs, and computing handlers below a full core.
+**Tried.** What is left is over 2 ms all the same: the seconds before the process leaves its core; late replies that come less than about twice a second; and short handlers that fill most of a core, but under 85%.
+Leaving at the first late reply would make a hole of every burst, for the whole fleet. No order of service helps, since of two handlers that overlap on one core, one must wait.
+**Test.** `TestVerdicts` and `TestLateReplies` in `internal/shim/strain`; `TestAFixedPoolOutgrowsItsCore`, `TestTwoCallersWhoseHandlersComputeGetTwoCores` and `TestBackgroundWorkThatWaitsForItselfStaysRecorded` in `test/conformance`.
+`TestKnownIssueRareLateRepliesNeverGetMoreCores` in `internal/shim/strain` shows what is left.
+**Cost.** More holes. A service whose computing handlers often overlap is now in a hole for as long as that load lasts, unless `outgrow_after` is `0s`. So is one that fills its core with three callers, or whose traffic has queued for 30 s on a crowded host.
 **Checked.** The starved trigger fired for a process that kept up ([N-outgrows-without-cause](N-outgrows-without-cause.md)), which is now fixed. `TestAMomentWithoutTheCoreDoesNotCount` had lost half its horizon, and now also runs for 600 s with a short queue.
 **Checked.** `TestAMomentWithoutTheCoreDoesNotCount` had to change, since a long queue now rightly spreads after 30 s. It is as strict: with either queue it fails if each period is judged alone, and if the CPU time is ignored.

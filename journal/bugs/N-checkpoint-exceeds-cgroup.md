@@ -1,13 +1,20 @@
 # N-checkpoint-exceeds-cgroup: a checkpoint's copy gets the service killed for memory
 
-State: partly fixed
+State: fixed
 
-**How it showed.** A 200 MB heap in a pod with a limit of 600Mi used 420 MB in stock Go. Recorded, it was killed four times in a minute.
-**Cause.** An image is a file on tmpfs as large as the process, and is charged to the cgroup of its writer.
-**Fix.** Before each checkpoint but the first, the driver reads the limit and usage of its cgroups (`shim/live/cgroup.go`), counting page cache as free. Unless twice the process's size is spare, and room for it to be as large as it has ever been beside its image, the checkpoint is put off,
-and `reprise status` says why. A copy is given up if the process meanwhile grows by half of the room that is left.
-**Tried.** What is left: a process that for the first time nearly triples between the end of a copy and the agent's storing it can still be killed. The ring, the first image and the copy of the binary are charged too, and can exceed 15% of a small service.
-A service with a tight limit gets no checkpoints. All three would be cured by having the agent allocate these files' pages, so that they are charged to it. The test shows the process made-up cgroup files; no real limit was tried.
-**Test.** `TestNoImageIsWrittenBeyondTheCgroupsLimit` in `test/conformance`; `TestKnownIssueAnImageStaysChargedToItsService` there shows what is left
-**Cost.** A service whose limit is under three times its size takes no checkpoints, so its inputs are kept and its run-up grows. Two to four small reads for each level of cgroup at each checkpoint. Reasoned.
-**Checked.** By reading only, against the files of both versions of cgroups. Still no real limit was tried.
+**How it showed.** A 200 MB heap in a pod with a limit of 600Mi used 420 MB in stock Go. Recorded, it was killed four times in a minute. 0.2 put checkpoints off unless the limit was three times the process's size, and could still be killed by its ring or its binary's copy.
+**Cause.** Images, the ring and the binary's copy are files on tmpfs, and each page is charged to the cgroup that allocates it.
+**Fix.** A process allocates at most a fortieth of its limit for each of the three. For the rest it passes the file to the agent over a socket in the host folder, and the agent allocates the pages (`shim/live/cgroup.go`, `hostdir/allocator.go`).
+A copier or a writer waits for that; the thread that runs Go does not, and has its ring allocated 4 MB ahead. A fork can double the process by copy-on-write, so near the limit only the copier is used. The agent refuses what would bring it within 64 MB of a limit of its own.
+**Test.** `TestAProcessNearItsMemoryLimitTakesCheckpoints` and `TestAProcessAllocatesOnlyASmallShareOfItsMemoryLimit` in `test/conformance`, with made-up cgroup files; `TestAllocations` in `internal/hostdir`.
+The second replaces `TestKnownIssueAnImageStaysChargedToItsService`, which wanted an image removed as the limit came near. No image of such a size is now charged to the service at all.
+**Cost.** Reasoned. While its agent is away, a process with a limit under 40 times its ring (2.5 GB by default) has a hole after 4 MB and a fortieth of its limit, and takes no checkpoint that it would need the agent for.
+If it starts then, and its binary or its first image is over that share, it is in a hole until the agent is back. So upgrade agents first: that of 0.2 allocates nothing. Such a process waits for the agent at start-up, for at most 0.1 s and then up to 2 s if the agent is frozen.
+Without `userfaultfd` a checkpoint is a fork, so that service still takes none under three times its size. The agent's cgroup pays for the host folder, and a service's limit no longer bounds how much of that folder it can fill.
+**Checked.** In a real cgroup (version 1), with a limit of 1.15 times the stock build's peak, an HTTP server that churns its heap ran for 15 s with a checkpoint due every 2 s. One run each, on a busy machine. None was killed, and each replayed exactly. Version 2 was not tried.
+
+| Stock peak, MB | Limit | Recorded peak | Checkpoints verified |
+|---|---|---|---|
+| 413 | 475 | 401 | 3 |
+| 50 | 57 | 45 | 8 |
+| 11.8 | 13.5 | 10.3 | 8 |

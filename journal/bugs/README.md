@@ -20,13 +20,11 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 
 - [A1: a host can never leave](A1-a-host-can-never-leave.md)
 - [D4: either of two hosts with one name vouches for both](D4-two-hosts-with-one-name.md)
-- [K14: each os/exec stops a large service for 20 ms](K14-exec-stalls.md)
 - [K17: a process never leaves its one core](K17-never-leaves-one-core.md)
 - [K6: a hang-up carries no cause](K6-hang-up-carries-no-cause.md)
 - [K9: a read-only shared mapping goes stale](K9-mapped-file.md)
 - [N: any local user can keep a host's time from being sealed](N-any-user-can-prevent-seals.md)
 - [N-bytes-of-no-message: text that net/http reads or writes outside a message is missed silently](N-bytes-of-no-message.md)
-- [N-checkpoint-exceeds-cgroup: a checkpoint's copy gets the service killed for memory](N-checkpoint-exceeds-cgroup.md)
 - [N-over-65535-sockets: a process with over 65,535 sockets](N-over-65535-sockets.md)
 - [N-overflowed-tags-invert-order: after a pause, reads are stored before their writes](N-overflowed-tags-invert-order.md)
 - [N-read-passes-a-short-write: a read takes more bytes than its write had](N-read-passes-a-short-write.md)
@@ -93,6 +91,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [K11: a recursion through a function value is never preempted](K11-indirect-recursion.md)
 - [K12: `export --mask` leaks values from a buffered log](K12-mask-leaks-from-buffered-logs.md)
 - [K13: a rerun silently holds the next request on a connection](K13-request-cannot-overtake.md)
+- [K14: each os/exec stops a large service for 20 ms](K14-exec-stalls.md)
 - [K15: `fault list` forgets a fault that is in force](K15-fault-list-forgets.md)
 - [K16: signal.Ignore is not inherited, a bad pointer kills, and sendfile fails](K16-small-differences.md)
 - [K2: one goroutine's setfsuid holds for all](K2-locked-thread.md)
@@ -133,6 +132,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-blocked-goroutines: 300,000 blocked goroutines cost 21.7 ms a round trip](N-blocked-goroutines.md)
 - [N-blocking-read-fails: a socket that was made to block gives `EAGAIN`](N-blocking-read-fails.md)
 - [N-blocking-read-has-no-sender: a blocking read of a socket is concurrent with its write, and is not searched](N-blocking-read-has-no-sender.md)
+- [N-checkpoint-exceeds-cgroup: a checkpoint's copy gets the service killed for memory](N-checkpoint-exceeds-cgroup.md)
 - [N-children-leak-threads: each child that is started during a slow call leaves a thread for ever](N-children-leak-threads.md)
 - [A host that left cleanly makes a hole, or voids seals, when it returns](N-clean-return-costs-sealed-time.md)
 - [N: a client can pin all time, and so stop retention](N-client-pins-all-time.md)

@@ -31,6 +31,10 @@ const cgroupLimit = 8 << 30
 // namespace of its own. It also returns a function that sets their usage, and how much of that is page cache.
 func startInCgroup(t *testing.T, usage int64) (*recording, func(usage, cache int64)) {
 	plain.build(t)
+	return startWithLimit(t, plain.shimmed, "maps", cgroupLimit, usage)
+}
+
+func startWithLimit(t *testing.T, program binary, name string, limit, usage int64) (*recording, func(usage, cache int64)) {
 	r := record(t, pace{length: time.Hour, epoch: usual.epoch / 2})
 	must(t, os.MkdirAll(r.in("cgroup/memory"), 0o700))
 	write := func(text string, names ...string) {
@@ -43,16 +47,16 @@ func startInCgroup(t *testing.T, usage int64) (*recording, func(usage, cache int
 		write(fmt.Sprintln(usage), "memory.current", "memory/memory.usage_in_bytes")
 		write(fmt.Sprintf("anon 1\ninactive_file %d\ntotal_inactive_file %[1]d\n", cache), "memory.stat", "memory/memory.stat")
 	}
-	write(fmt.Sprintln(cgroupLimit), "memory.max", "memory/memory.limit_in_bytes")
+	write(fmt.Sprintln(limit), "memory.max", "memory/memory.limit_in_bytes")
 	set(usage, 0)
 	const script = `#!/bin/sh
 exec unshare --mount sh -c 'mount --bind ../cgroup /sys/fs/cgroup && exec "$@"' sh "$PROGRAM" "$@"`
 	must(t, os.WriteFile(r.in("limited.txt"), []byte(script), 0o600))
 	// A file that we wrote may still be open in another test's fork, and could not then be run.
 	run(t, command(t, "install", r.in("limited.txt"), r.in("limited"))).expect(t, 0)
-	r.env = append(r.env, "PROGRAM="+plain.shimmed.path(t))
-	r.start("maps", r.in("limited"), "maps")
-	r.awaitLines("maps", 1)
+	r.env = append(r.env, "PROGRAM="+program.path(t))
+	r.start(name, r.in("limited"), name)
+	r.awaitLines(name, 1)
 	return r, set
 }
 

@@ -56,24 +56,3 @@ func holdWrites(t *testing.T, path string) (release func()) {
 	must(t, err)
 	return func() { must(t, unix.Close(int(faults))) }
 }
-
-// N-checkpoint-exceeds-cgroup. Only the agent frees an image, however near its limit the process comes.
-func TestKnownIssueAnImageStaysChargedToItsService(t *testing.T) {
-	r, write := startInCgroup(t, 0)
-	must(t, r.recorder.Process.Signal(unix.SIGSTOP))
-	defer func() { must(t, r.recorder.Process.Signal(unix.SIGCONT)) }()
-	soon(func() bool { return len(r.files("*.image")) > 0 })
-	write(cgroupLimit-1<<20, 0)
-	if !soon(func() bool { return len(r.files("*.image")) == 0 }) {
-		t.Error("with 1 MB to spare, the process's image still counts against its limit")
-	}
-}
-
-// K14.
-func TestKnownIssueAProcessOnAllCoresCopiesItsMemoryForAChild(t *testing.T) {
-	stalls.build(t)
-	r := record(t, oneEpoch, "--outgrow-after=-2s")
-	r.env = append(r.env, "GOMAXPROCS=4")
-	r.start("spreadparent", stalls.shimmed.path(t), "spreadparent")
-	r.wait(0)
-}

@@ -1,6 +1,6 @@
 package abi
 
-// A service and its agent never talk. They share a host folder, best kept on tmpfs, which
+// A service and its agent never talk, but for an Allocation. They share a host folder, best kept on tmpfs, which
 // outlives both; so either may start, stop or die at any instant without the other.
 // Only a folder that no agent has yet made holds a service up: it waits ten seconds for one, and
 // then says so and runs as stock Go. A process that is not recorded takes a claim (see ClaimKey), so
@@ -13,6 +13,7 @@ package abi
 //	host                     a Host, written by the agent and mapped by every service
 //	bell                     a named pipe that nobody empties; the agent writes to it when the Plan changes
 //	unrecorded, touched      see UnrecordedFile
+//	allocator                see AllocatorFile
 //	processes/ID.ring        a Ring, then the ring's bytes; ID is 16 hex digits
 //	processes/ID.SEQ.part    the image of checkpoint SEQ (decimal) being written
 //	processes/ID.SEQ.image   the same once complete; the agent removes it
@@ -211,6 +212,9 @@ type Ring struct {
 	// that Making names, unless the process is dead or has stalled there. In that case it stores the
 	// number here and then changes Commit's turn, and the process makes a hole in place of an amendment.
 	Taken uint64
+
+	// Allocated is written by the agent: it has allocated the blocks up to this position. See Allocation.
+	Allocated uint64
 }
 
 // A FarWrite is a write whose stamp its reader did not follow.

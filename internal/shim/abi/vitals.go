@@ -77,7 +77,7 @@ func (p PutOff) String() string {
 	case Restless:
 		return "its memory is too large, or changes too fast, to be caught in time; if that lasts, set " + EnvPause
 	case Limited:
-		return "its image would not fit within its cgroup's memory limit; allow it three times its size"
+		return "its image would not fit within its cgroup's memory limit; see that its agent is running, and allow it userfaultfd (Linux 6.7) or three times its size"
 	}
 	return ""
 }

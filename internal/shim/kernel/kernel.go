@@ -172,7 +172,7 @@ func StartWorker(j *Job) int64
 
 // Vfork is a clone that shares memory and returns to the parent once the child has exec'd or ended. The child may
 // return and use the stack freely: that is saved at scratch, up to its top, and put back along with the TLS slot.
-func Vfork(flags, pidfd, scratch, top uintptr) int64
+func Vfork(nr, a1, a2, a3, scratch, top uintptr) int64
 
 func callC(fn, a1, a2 uintptr)
 func sigreturnAddress() uintptr

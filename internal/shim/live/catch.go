@@ -15,7 +15,7 @@ func (d *driver) startCopier(began int64) {
 		return // the last one is on its way out, and the next try will do
 	}
 	c.state, c.abandoned, c.remaps, c.count, c.net = copying, 0, d.remaps(), 0, 0
-	k.misses, k.resume = 0, 0
+	k.misses, k.resume, c.own = 0, 0, 0
 	ring().User = uint64(kernel.User())
 	stood := d.standBack()
 	*heldByHelper() = 1
@@ -73,7 +73,7 @@ func (d *driver) missed() {
 	switch k.misses++; {
 	case k.misses <= eager:
 		theCopier().order(copying)
-	case d.forkable(d.resident()):
+	case d.budget.mayFork && d.forkable(d.resident()):
 		k.thwarted, k.retry = true, 0
 		d.abandonCopier()
 	default:

@@ -1,115 +1,186 @@
 package live
 
-import "reprise.dev/reprise/internal/shim/kernel"
+import (
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+)
 
-// An image is memory in the host folder, and is charged to the cgroup of the process that writes it.
-// Going over a cgroup's limit gets the service killed, so a checkpoint must first know that there is room.
+// The host folder is memory, and each page is charged to the cgroup of the process that allocates it.
+// Going over a cgroup's limit gets the service killed, and its present usage says nothing of its peak.
+// So a process allocates only a small share of its limit itself, and asks the agent for the rest: see abi.Allocation.
 
-const unlimited = 1 << 59 // kernel.Decimal reads 18 digits, and the first version's "no limit" begins above this
+const (
+	// ownShare is the part of its limit that a process may allocate for each of its ring, its images and its binary.
+	ownShare = 40
+	// ringLead is how far ahead of the head the agent is asked to allocate a ring.
+	ringLead = 16 * abi.RingBlock
+	// leastSpare is what a copier needs for its stack, its page tables and the smallest net.
+	leastSpare = 1 << 20
 
-// A hierarchy names the files of one version of cgroups.
-type hierarchy struct{ marker, root, limit, usage, inactive, active string }
+	agentTimeout = 5000 // ms that a writer or a copier waits for an Allocation
+)
 
-// spareMemory is how many more bytes the process's cgroups allow it, counting page cache as free.
-// It may stop counting once the answer is known to be enough.
-func spareMemory(enough int64) int64 {
-	var text [2048]byte
-	lines := readSmall("/proc/self/cgroup", text[1:])
-	text[0] = '\n'
-	lines = text[:1+len(lines)]
-	return min(
-		spareIn(lines, enough, hierarchy{"\n0::", "/sys/fs/cgroup", "/memory.max", "/memory.current", "\ninactive_file ", "\nactive_file "}),
-		spareIn(lines, enough, hierarchy{
-			":memory:", "/sys/fs/cgroup/memory", "/memory.limit_in_bytes", "/memory.usage_in_bytes", "\ntotal_inactive_file ", "\ntotal_active_file ",
-		}))
+// A budget says who allocates the pages of the next image, and how it may be taken.
+type budget struct {
+	mayAsk bool // no seccomp filter forbids an Allocation
+
+	own       int64 // the most bytes that the process may allocate for one purpose
+	delegated bool  // the agent allocates the image
+	watched   bool  // the process allocates it, and could grow enough meanwhile for that to matter
+	mayFork   bool  // there is room for every page to be copied on write
 }
 
-// spareIn is the least that is spare in the process's cgroup and those above it. In a container only
-// the top of that path may exist.
-func spareIn(lines []byte, enough int64, h hierarchy) int64 {
-	var text [4096]byte
-	spare := int64(unlimited)
-	path := restOfLine(lines, h.marker)
-	for end := len(path); end >= 0 && len(path) > 0; end-- {
-		if end < len(path) && path[end] != '/' {
-			continue
-		}
-		limit := kernel.Decimal(h.read(path[:end], h.limit, text[:])) // 0 for "max"
-		if limit == 0 || limit >= unlimited {
-			continue
-		}
-		free := limit - kernel.Decimal(h.read(path[:end], h.usage, text[:]))
-		if free < enough {
-			stat := h.read(path[:end], "/memory.stat", text[:])
-			free += kernel.Decimal(restOfLine(stat, h.inactive)) + kernel.Decimal(restOfLine(stat, h.active))
-		}
-		spare = min(spare, free)
+// openBudget comes before the first event, so that a burst of input at start-up finds room in the ring.
+func (d *driver) openBudget() {
+	const timeout = 100 // ms
+	d.budget.mayAsk = kernel.Survives(kernel.SysSocket, kernel.SysConnect, kernel.SysSendmsg)
+	if d.log.setAllowance(kernel.MemoryBudget(0)); d.log.limited() {
+		d.allocateRing(timeout)
 	}
-	return spare
 }
 
-func (h *hierarchy) read(cgroup []byte, file string, into []byte) []byte {
-	var path kernel.Text
-	path.Add(h.root)
-	path.AddBytes(cgroup)
-	path.Add(file)
-	return readAndClose(path.Open(0, 0), into)
-}
-
-func readSmall(path string, into []byte) []byte { return readAndClose(kernel.Open(0, path, 0), into) }
-
-func readAndClose(fd int64, into []byte) []byte {
-	if fd < 0 {
-		return nil
+// planImage sets the budget for an image of a size, and reports whether one can be taken now.
+func (d *driver) planImage(size int64) bool {
+	const ample = 16 // with so many times its size to spare, a process is nowhere near its limit
+	b, k := &d.budget, &d.checkpoints
+	memory := kernel.MemoryBudget(ample * size * backlog)
+	d.log.setAllowance(memory)
+	b.own = min(memory.Limit/ownShare, memory.Spare/2)
+	if !k.taken {
+		b.delegated = size > b.own
+		return true
 	}
-	n := kernel.Read(fd, into)
+	b.delegated = size*allowedBacklog(size) > b.own
+	b.watched = !b.delegated && ample*size > b.own
+	// Go's heap doubles between collections, and the process may again be as large as it has ever been.
+	b.mayFork = memory.Spare >= ample*size || memory.Spare >= max(2*size, kernel.LargestResident())
+	if !b.delegated {
+		return true
+	}
+	return memory.Spare > leastSpare && (k.tracked || b.mayFork) && d.agentListens()
+}
+
+func (d *driver) agentListens() bool {
+	fd := d.dialAgent()
 	kernel.Close(fd)
-	return into[:max(n, 0)]
+	return fd >= 0
 }
 
-// restOfLine is what follows the first marker in text, up to the end of its line.
-func restOfLine(text []byte, marker string) []byte {
-	for start := len(marker); start <= len(text); start++ {
-		if string(text[start-len(marker):start]) == marker {
-			end := start
-			for end < len(text) && text[end] != '\n' {
-				end++
-			}
-			return text[start:end]
-		}
+// dialAgent never waits. It fails if there is no agent, or if that one has fallen far behind.
+func (d *driver) dialAgent() int64 {
+	const local, seqPacket = kernel.FamilyUnix, 5
+	if !d.budget.mayAsk {
+		return -kernel.EPERM
 	}
-	return nil
-}
-
-// fitsItsLimit reports whether the process may write an image of its size. As much again must stay spare,
-// since Go's heap doubles between collections and the image lasts until the agent has stored it; and so
-// must enough for the process to be as large as it has ever been.
-func (d *driver) fitsItsLimit(size int64) bool {
-	const ample = 16 // beyond so many times its size, a process cannot use up what is spare during one copy
-	spare := spareMemory(ample * size)
-	// Each page that the process gains while it is being copied is charged twice.
-	if d.checkpoints.largest = 0; spare < ample*size {
-		d.checkpoints.largest = size + (spare-size)/4
+	var path kernel.Text
+	path.Add("/proc/thread-self/fd/") // the folder's own path may be too long for an address
+	path.AddDecimal(uint64(d.folder))
+	path.Add("/" + abi.AllocatorFile)
+	address := [110]byte{0: local}
+	copy(address[2:], path.Bytes())
+	fd := kernel.Call3(kernel.SysSocket, local, seqPacket|kernel.OCloexec|kernel.ONonblock, 0)
+	if fd < 0 {
+		return fd
 	}
-	return spare >= ample*size || spare >= max(2*size, largestResident())
-}
-
-// largestResident is the most memory that the process has ever had, in bytes.
-func largestResident() int64 {
-	var text [4096]byte
-	line := restOfLine(readSmall("/proc/self/status", text[:]), "\nVmHWM:")
-	for len(line) > 0 && (line[0] == ' ' || line[0] == '\t') {
-		line = line[1:]
+	if result := kernel.Call3(kernel.SysConnect, uintptr(fd), kernel.Addr(&address), uintptr(len(address))); result < 0 {
+		kernel.Close(fd)
+		return result
 	}
-	return kernel.Decimal(line) << 10
+	return fd
 }
 
-// watchGrowth gives up a copy whose process has grown by half of the room that the copy left it.
+// askAgent sends an Allocation for a file, and reports whether it was granted within a timeout in ms.
+func (d *driver) askAgent(file int64, a *abi.Allocation, timeout int64) bool {
+	const rights, controlLength = 1, 20
+	fd := d.dialAgent()
+	if fd < 0 {
+		return false
+	}
+	control := [6]int32{controlLength, 0, kernel.SolSocket, rights, int32(file)}
+	body := kernel.BytesOf(a)
+	// The kernel is given addresses on this stack, which never moves.
+	vector := kernel.Iovec{Base: kernel.Base(body), Len: uintptr(len(body))}
+	message := kernel.Msghdr{Iov: kernel.Addr(&vector), IovLen: 1, Control: kernel.Addr(&control), ControlLen: uintptr(len(kernel.BytesOf(&control)))}
+	sent := kernel.Call3(kernel.SysSendmsg, uintptr(fd), kernel.Addr(&message), kernel.MsgNoSignal) > 0
+	var reply [1]byte
+	granted := sent && timeout > 0 && kernel.Poll(fd, kernel.PollIn, timeout) != 0 && kernel.Read(fd, reply[:]) == 1
+	kernel.Close(fd)
+	return granted
+}
+
+// allocateStart has the agent allocate the first bytes of a file.
+func (d *driver) allocateStart(file, size int64) bool {
+	var a abi.Allocation
+	a.Add(0, uint64(size))
+	return d.askAgent(file, &a, agentTimeout)
+}
+
+// allocateRing asks for the blocks that come next, as far as the agent has released them.
+func (d *driver) allocateRing(timeout int64) {
+	l := &d.log
+	from := max(l.allocated, kernel.Load(&ring().Allocated))
+	a := abi.Allocation{Ring: min(l.allocated+ringLead, l.head+l.free())}
+	for at := from; at < a.Ring; at += abi.RingBlock {
+		a.Add(abi.RingHeader+at%l.size, abi.RingBlock)
+	}
+	if a.Count > 0 {
+		d.askAgent(l.fd, &a, timeout)
+	}
+}
+
+func (l *log) setAllowance(memory kernel.Budget) {
+	l.allowance = uint64(max(memory.Limit/ownShare, 2*abi.RingBlock))
+}
+
+func (l *log) limited() bool { return l.allowance < l.size }
+
+// mayTakeBlock reports whether the next block of the ring can be used, and counts it if it will be
+// charged to the process. It asks the agent for more in good time, and does not wait for the answer.
+func (l *log) mayTakeBlock(d *driver) bool {
+	allocated := kernel.Load(&ring().Allocated)
+	if l.limited() && allocated < l.allocated+ringLead*3/4 {
+		d.allocateRing(0)
+	}
+	if l.allocated < allocated {
+		return true
+	}
+	released := kernel.Load(&ring().Tail) &^ (abi.RingBlock - 1)
+	l.own = min(l.own, l.ownEnd-min(l.ownEnd, released))
+	if l.own+abi.RingBlock > l.allowance {
+		return false
+	}
+	l.own, l.ownEnd = l.own+abi.RingBlock, l.allocated+abi.RingBlock
+	return true
+}
+
+// allocate sees to the pages of the mirror that some runs will be written to. A few are not worth the
+// wait, since the last rounds must be short, and most of their pages are in the mirror already.
+func (c *copier) allocate(d *driver, extent int, runs []kernel.Found) bool {
+	const few = 64 * abi.PageSize
+	if !d.budget.delegated {
+		return true
+	}
+	var a abi.Allocation
+	var size int64
+	for _, run := range runs {
+		a.Add(uint64(c.extents.Mirrored(extent, run.Start)), run.End-run.Start)
+		size += int64(run.End - run.Start)
+	}
+	if size <= few && c.own+size <= d.budget.own/4 {
+		c.own += size
+		return true
+	}
+	return d.askAgent(c.mirror, &a, agentTimeout)
+}
+
+// watchGrowth gives up a copy that is charged to the process, if that has grown far beyond its budget.
 func (d *driver) watchGrowth() {
 	const every = 2000 // µs
-	if k := &d.checkpoints; k.largest != 0 && d.clock.mono-k.sizedAt >= every {
-		if k.sizedAt = d.clock.mono; d.resident() > k.largest {
-			d.abandonCopier()
-		}
+	k, b := &d.checkpoints, &d.budget
+	if !b.watched || d.clock.mono-k.sizedAt < every {
+		return
+	}
+	if k.sizedAt = d.clock.mono; d.resident() > 2*b.own {
+		d.abandonCopier()
 	}
 }

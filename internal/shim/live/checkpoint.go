@@ -35,8 +35,7 @@ type checkpoints struct {
 	thwarted bool  // the last could not keep up, or could not write
 	misses   int64 // how often this one has parked in vain
 	resume   int64 // if not 0, when it goes on, by the monotonic clock
-	largest  int64 // if not 0, the size at which the process and its copy would come near a cgroup's limit
-	sizedAt  int64
+	sizedAt  int64 // when watchGrowth last looked
 
 	swept int32 // if not 0, the next descriptor that the sweep before a checkpoint will describe
 }
@@ -93,14 +92,15 @@ func (d *driver) keepCheckpoints(c *port.Call, idleUntil int64) {
 	}
 	switch began, size := d.clock.nanos(), d.resident(); {
 	case !k.taken:
+		d.planImage(size)
 		d.forkCheckpoint(c, size, began) // the first cannot wait, and the process has hardly begun
 	case d.backlogged(size):
 		d.putOff(abi.Backlogged)
 	case size > large && !d.hasRoomFor(size):
 		d.putOff(abi.Cramped)
-	case !d.fitsItsLimit(size):
+	case !d.planImage(size):
 		d.putOff(abi.Limited)
-	case (k.thwarted || d.log.lost || !k.safe) && d.forkable(size):
+	case (k.thwarted || (d.log.lost || !k.safe) && !d.budget.delegated) && d.budget.mayFork && d.forkable(size):
 		d.forkCheckpoint(c, size, began)
 	case k.tracked:
 		d.startCopier(began)
@@ -200,13 +200,17 @@ func (d *driver) askWriter() {
 
 // backlogged reports whether the agent has left so many images that another must wait.
 func (d *driver) backlogged(size int64) bool {
-	allowed := min(max(agentPatience/host().Epoch, leastBacklog), backlog)
-	if size > large {
-		allowed = 1
-	}
-	seq := d.checkpoints.recent[backlog-allowed]
+	seq := d.checkpoints.recent[backlog-allowedBacklog(size)]
 	oldest := d.imageName(seq, ".image")
 	return seq != 0 && oldest.Exists(d.folder)
+}
+
+// allowedBacklog is how many images of a size may wait for the agent.
+func allowedBacklog(size int64) int64 {
+	if size > large {
+		return 1
+	}
+	return min(max(agentPatience/host().Epoch, leastBacklog), backlog)
 }
 
 func (d *driver) imageName(seq uint64, suffix string) kernel.Text {

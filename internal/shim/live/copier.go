@@ -20,6 +20,7 @@ type copier struct {
 	// The rest belongs to whichever side the state says.
 	mirror    int64
 	size      int64 // the memory that the mirror takes
+	own       int64 // at most so much of that is charged to the process, if the agent allocates the rest
 	surveyed  uint64
 	extents   abi.Memory
 	stretches [2048]stretch // they tile the extents
@@ -108,7 +109,7 @@ func (c *copier) follow(d *driver) bool {
 				break
 			}
 		}
-		c.spreadNet()
+		c.spreadNet(d)
 		c.tell(d, parked)
 		for kernel.Load(&c.state) == parked {
 			if kernel.Load(&c.abandoned) != 0 {
@@ -124,9 +125,9 @@ func (c *copier) follow(d *driver) bool {
 
 // spreadNet touches as much of the net as the catch is likely to need, so that it does not have to
 // wait for the kernel to find it memory. Each miss doubles that.
-func (c *copier) spreadNet() {
+func (c *copier) spreadNet(d *driver) {
 	const least = 128
-	want := int(min(max(least, 2*c.lately, 2*uint64(c.net)), catchPages))
+	want := int(min(max(least, 2*c.lately, 2*uint64(c.net)), catchPages, max(least, uint64(d.budget.own)/abi.PageSize)))
 	for ; c.net < want; c.net++ {
 		*kernel.At[byte](netAt + uintptr(c.net)*abi.PageSize) = 1
 	}
@@ -152,7 +153,8 @@ func (c *copier) copyAll(d *driver) bool {
 	}
 	// A page that the binary fills is not zeros for having never been touched.
 	data := c.extents[abi.Data]
-	return ok && c.put(abi.Data, data.Start, filledFromFile())
+	filled := [1]kernel.Found{{Start: data.Start, End: filledFromFile()}}
+	return ok && c.allocate(d, abi.Data, filled[:]) && c.put(abi.Data, data.Start, filledFromFile())
 }
 
 func filledFromFile() uint64 {
@@ -172,7 +174,11 @@ func (c *copier) copyWritten(d *driver) bool {
 
 func (c *copier) copy(d *driver, s stretch) bool {
 	for c.scan.Begin(&d.checkpoints.tracker, s.Start, s.End, s.sought|kernel.Clean); c.scan.More(); {
-		for _, run := range c.scan.Step() {
+		runs := c.scan.Step()
+		if !c.allocate(d, s.extent, runs) {
+			return false
+		}
+		for _, run := range runs {
 			if c.lately += (run.End - run.Start) / abi.PageSize; !c.put(s.extent, run.Start, run.End) {
 				return false
 			}

@@ -76,11 +76,21 @@ func (d *driver) writeImage(fd int64, seq uint64) {
 	kernel.Call3(kernel.SysSetpgid, 0, 0, 0)
 
 	part, done := d.imageName(seq, ".part"), d.imageName(seq, ".image")
-	if d.copyBinary() && d.writeMemory(fd, seq) && part.Rename(d.folder, &done) {
+	if d.copyBinary() && d.allocateStream(fd) && d.writeMemory(fd, seq) && part.Rename(d.folder, &done) {
 		kernel.Exit(0)
 	}
 	part.Remove(d.folder)
 	kernel.Exit(1)
+}
+
+// allocateStream sees to the pages of the image that a child writes. The size is an upper bound.
+func (d *driver) allocateStream(fd int64) bool {
+	if !d.budget.delegated {
+		return true
+	}
+	data, fromFile := port.DataSegment()
+	size := d.resident() + int64(fromFile-data.Start)
+	return d.allocateStart(fd, size+size/128)
 }
 
 func closeAllBut(kept ...int64) {
@@ -259,7 +269,12 @@ func (d *driver) copyBinary() bool {
 		return true
 	}
 	from := kernel.Open(0, ownBinary, 0)
+	var stat kernel.Stat
+	kernel.Call3(kernel.SysFstat, uintptr(from), kernel.Addr(&stat), 0)
 	n := int64(1)
+	if stat.Size > d.budget.own && !d.allocateStart(to, stat.Size) {
+		n = -1
+	}
 	for n > 0 {
 		n = kernel.Call(kernel.SysSendfile, uintptr(to), uintptr(from), 0, 1<<30, 0, 0)
 	}

@@ -42,6 +42,7 @@ type driver struct {
 	clock        clock
 	log          log
 	checkpoints  checkpoints
+	budget       budget
 	poller       poller
 	workers      workers
 	threads      privateThreads

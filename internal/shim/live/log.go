@@ -17,6 +17,9 @@ type log struct {
 	seq       uint64 // the next event's
 	time      int64  // the last event's
 
+	// At most own bytes of the ring are charged to the process, all before position ownEnd.
+	own, ownEnd, allowance uint64
+
 	lost     bool // events are being numbered and stamped, but not written
 	lostFrom uint64
 	lostAt   int64
@@ -129,7 +132,7 @@ func (l *log) room(size uint64) bool {
 		return false
 	}
 	for l.allocated < l.head+size {
-		if !l.allocate(uintptr(abi.RingHeader+l.allocated%l.size), abi.RingBlock) {
+		if !l.mayTakeBlock(kernel.At[driver](port.State)) || !l.allocate(uintptr(abi.RingHeader+l.allocated%l.size), abi.RingBlock) {
 			return false
 		}
 		l.allocated += abi.RingBlock

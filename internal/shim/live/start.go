@@ -46,6 +46,7 @@ func (d *driver) open(setup *port.Setup) int64 {
 	default:
 		d.nameBinary()
 		d.checkpoints.open(setup)
+		d.openBudget()
 		d.clock.read()
 		return 0
 	}
@@ -151,7 +152,9 @@ func (d *driver) fork(x *exchange) {
 			d.share(s)
 		}
 	}
-	if !d.lendMemory(x) {
+	if result, ok := d.lendMemory(kernel.SysClone, d.stage.Args[0], &d.stage.Args, 0); ok {
+		d.took(x, &d.stage, result)
+	} else {
 		d.stage.Args[0] &^= kernel.CloneVM | kernel.CloneVfork
 		d.run(x)
 	}

@@ -315,14 +315,16 @@ func (d *driver) unmodelled(x *exchange) {
 		}
 		return
 	}
-	if c.Op == kernel.SysClone3 {
-		*kernel.At[uint64](c.Args[0]) &^= kernel.CloneVM | kernel.CloneVfork
-	}
 	call := *c
 	if c.Op == kernel.SysExecve {
 		call.Args[2] = d.inherit(c.Args[2])
 	}
-	result := passOn(&call)
+	var result int64
+	if c.Op == kernel.SysClone3 {
+		result = d.clone3(&call)
+	} else {
+		result = passOn(&call)
+	}
 	x.record.Result = result
 	switch {
 	case c.Op == kernel.SysClone3 && result == 0:

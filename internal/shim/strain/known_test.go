@@ -4,16 +4,18 @@ package strain
 
 import "testing"
 
-// K17: each of two callers waits for the other's handler, however long that computes.
-func TestKnownIssueTwoCallersNeverGetTwoCores(t *testing.T) {
+// K17: with ten requests a second, one that is late in every two seconds is far more than one in a hundred.
+func TestKnownIssueRareLateRepliesNeverGetMoreCores(t *testing.T) {
 	var g Gauge
-	for now := int64(second); now < 600*second && !g.Spread; now += 1000 {
-		g.Read(1000)
-		if g.Look(now, 2) {
-			g.Judge(now, patience)
+	for now := int64(second); now < 600*second && !g.Spread; now += 100_000 {
+		if g.Read(1000); now%(2*second) == 0 {
+			g.Late(1)
+		}
+		if g.Look(now, 1) {
+			g.Judge(now/10, patience)
 		}
 	}
 	if !g.Spread {
-		t.Error("two requests have shared a full core for ten minutes")
+		t.Error("one reply in twenty has been late for ten minutes")
 	}
 }

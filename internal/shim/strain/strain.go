@@ -5,7 +5,11 @@
 // in, and over all those periods the thread really has a core. A process that is starved, that is
 // starting, or that computes in the background shows at most two. But traffic may not queue without
 // limit, so a long queue that lasts ten times as long and never empties is enough, however little CPU
-// the thread gets. All times are in µs.
+// the thread gets.
+//
+// Handlers that compute hold each other up long before they fill a core. So it is also enough that, in
+// most periods and for as long, one reply in a hundred has waited over 2 ms behind the process's own
+// computing. All times are in µs.
 package strain
 
 const (
@@ -15,9 +19,10 @@ const (
 	// One background goroutine and light traffic come to two at most.
 	shortQueue   = 5
 	longQueue    = 16
-	longestQueue = 64 // so that a moment's burst cannot make the average
-	leastReads   = 4  // in a period
-	fullCore     = 85 // percent
+	longestQueue = 64  // so that a moment's burst cannot make the average
+	leastReads   = 4   // in a period
+	fullCore     = 85  // percent
+	lateShare    = 100 // a period counts if there is a late reply for every so many reads
 
 	// A process must fit for so many times as long as it took to outgrow, lest it go to and fro.
 	caution = 3
@@ -40,6 +45,40 @@ type Gauge struct {
 	heldCPU  int64 // and their CPU time
 	backedUp int64 // for how long every period has had a long queue
 	tooMuch  int64 // the bytes a second at which it outgrew
+
+	late    int64 // replies, in the period
+	delays  delays
+	lateCPU int64 // if not 0, late replies made it outgrow, while it used so many percent of a core
+}
+
+// delays sum up a stretch in which most periods had late replies.
+type delays struct {
+	score      int64 // the time of those periods, less half that of the others
+	began, cpu int64 // the end of the first, and the CPU time then
+	bytes      int64 // read since
+}
+
+// Late notes replies that have waited for over 2 ms behind goroutines that compute.
+func (g *Gauge) Late(replies int64) { g.late += replies }
+
+func (g *Gauge) manyLate() bool { return g.late > 0 && g.late*lateShare >= g.reads }
+
+func (g *Gauge) queues(elapsed int64) bool {
+	return g.queued >= shortQueue*elapsed && g.reads >= leastReads
+}
+
+// weighDelays ends a period. It needs the CPU time only if that had many late replies.
+func (g *Gauge) weighDelays(elapsed, cpu int64) {
+	d := &g.delays
+	d.bytes += g.bytes
+	switch {
+	case g.Spread || !g.manyLate():
+		d.score = max(d.score-elapsed/2, 0)
+	case d.score == 0:
+		*d = delays{score: period, began: g.looked, cpu: cpu}
+	default:
+		d.score += period
+	}
 }
 
 // Read notes input from a socket.
@@ -58,10 +97,11 @@ func (g *Gauge) Look(now, waiting int64) (judge bool) {
 	if elapsed < period {
 		return false
 	}
-	if g.Spread || g.queued >= shortQueue*elapsed && g.reads >= leastReads {
+	if g.Spread || g.queues(elapsed) || g.manyLate() {
 		return true
 	}
-	*g = Gauge{began: now, looked: now}
+	g.weighDelays(elapsed, 0)
+	*g = Gauge{began: now, looked: now, delays: g.delays}
 	return false
 }
 
@@ -70,27 +110,42 @@ func (g *Gauge) Look(now, waiting int64) (judge bool) {
 func (g *Gauge) Judge(cpu, patience int64) {
 	elapsed, used := g.looked-g.began, cpu-g.cpu
 	// On any shared machine a neighbour takes the core for a moment, and that must not begin it all again.
-	against := fillsACore(g.heldCPU+used, g.held+elapsed)
+	against := g.queues(elapsed) && fillsACore(g.heldCPU+used, g.held+elapsed)
 	if g.Spread {
-		// Background work may keep a core busy for ever, so a fall in traffic counts too.
-		against, patience = !fillsACore(used, elapsed) || 2*g.bytes*1e6/elapsed < g.tooMuch, caution*patience
+		against, patience = g.eased(used, elapsed), caution*patience
 	}
+	g.weighDelays(elapsed, cpu)
 	if against && g.cpu != 0 {
 		g.held, g.heldRead, g.heldCPU = g.held+elapsed, g.heldRead+g.bytes, g.heldCPU+used
 	} else {
 		g.held, g.heldRead, g.heldCPU = 0, 0, 0
 	}
-	if g.backedUp += elapsed; g.Spread || g.queued < longQueue*elapsed {
+	if g.backedUp += elapsed; g.Spread || !g.queues(elapsed) || g.queued < longQueue*elapsed {
 		g.backedUp = 0
 	}
 	input := g.bytes * 1e6 / elapsed
-	g.began, g.cpu, g.queued, g.reads, g.bytes = g.looked, cpu, 0, 0, 0
-	switch {
+	g.began, g.cpu, g.queued, g.reads, g.bytes, g.late = g.looked, cpu, 0, 0, 0, 0
+	switch d := g.delays; {
 	case g.held > patience:
 		*g = Gauge{Spread: !g.Spread, began: g.looked, looked: g.looked, tooMuch: g.heldRead * 1000 / (g.held / 1000)}
 	case g.backedUp > starvedPatience*patience:
 		*g = Gauge{Spread: true, began: g.looked, looked: g.looked, tooMuch: input}
+	case d.score > patience+period && g.looked > d.began:
+		lasted := g.looked - d.began
+		*g = Gauge{Spread: true, began: g.looked, looked: g.looked, tooMuch: d.bytes * 1000 / (lasted / 1000), lateCPU: max((cpu-d.cpu)*100/lasted, 1)}
 	}
+}
+
+// eased reports whether a period speaks for a return to one thread. Background work may keep a core
+// busy for ever, so a fall in traffic counts too.
+func (g *Gauge) eased(used, elapsed int64) bool {
+	if g.lateCPU == 0 {
+		return !fillsACore(used, elapsed) || 2*g.bytes*1e6/elapsed < g.tooMuch
+	}
+	// The same load would make replies late again, however small a part of a core it takes. It may be a
+	// few requests in each period, so it is judged over the whole stretch.
+	lasted := g.held + elapsed
+	return 2*(g.heldCPU+used)*100/lasted < g.lateCPU || 2*(g.heldRead+g.bytes)*1000/(lasted/1000) < g.tooMuch
 }
 
 func fillsACore(cpu, elapsed int64) bool { return cpu*100 >= fullCore*elapsed }

@@ -46,8 +46,8 @@ func repriseSetBack(gp *g) bool {
 //
 //go:nosplit
 func repriseServes() {
-	if gp := getg(); repriseAlone && gp.repriseGauge.turns > repriseGreedy {
-		gp.repriseGauge.turns = repriseGreedy
+	if gauge := &getg().repriseGauge; repriseAlone {
+		gauge.turns, gauge.computed = min(gauge.turns, repriseGreedy), 0
 	}
 }
 

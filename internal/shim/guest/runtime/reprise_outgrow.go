@@ -45,6 +45,7 @@ func repriseTellLoad(c *port.Call) {
 	case w.procs > 1 && w.claims.Load() == 0 && w.porter != 0:
 		c.Args[port.Waiting] = 1 + repriseWaiting(getg().m.p.ptr())
 	}
+	c.Args[port.Late], repriseLate.replies = repriseLate.replies, 0
 }
 
 // repriseHeedLoad acts on the driver's judgement.
@@ -196,6 +197,7 @@ func repriseGather() bool {
 	}
 	repriseGrowth.leaving.Store(false)
 	repriseNow = max(repriseNow, nanotime())
+	repriseVforking.known, repriseChildWrites = false, port.ChildWrites{}
 	repriseAlone, repriseFuel, debug.asyncpreemptoff = true, repriseTank, 1
 	repriseMaskSignal(_SIG_BLOCK, sigPerThreadSyscall)
 	dounlockOSThread()
@@ -242,8 +244,15 @@ var reprisePortLock mutex
 //go:nosplit
 func repriseAskInTurn(c *port.Call) {
 	systemstack(func() {
+		if repriseIsChild() {
+			gate.Ask(c)
+			return
+		}
 		lock(&reprisePortLock)
-		gate.Ask(c)
+		repriseLendInTurn(c)
+		if gate.Ask(c); repriseIsChild() {
+			return // the lock is its parent's
+		}
 		repriseWall = c.Wall * 1000
 		unlock(&reprisePortLock)
 		if mp := getg().m; mp.signalPending.Swap(0) != 0 {

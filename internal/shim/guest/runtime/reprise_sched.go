@@ -30,6 +30,10 @@ type repriseGauge struct {
 	halvings uint8 // of repriseTank
 	checks   uint8 // made in this slice, with this tank
 	turns    uint8 // that it has had since it last blocked
+
+	// See reprise_late.go.
+	computed uint8 // full slices since it last blocked, woke another or used a socket
+	waited   uint8 // slices for which its work has waited behind goroutines that compute
 }
 
 func (g *repriseGauge) greedy() bool { return g.turns >= repriseGreedy }
@@ -88,7 +92,9 @@ func repriseRefuel() {
 	began := repriseSliceBegan
 	systemstack(reprisePreempt)
 	gauge.preempted(repriseSliceBegan - began)
+	before := gauge.countSlice(repriseSliceBegan - began)
 	if goschedguarded(); repriseAlone {
+		gauge.resumed(before)
 		repriseFuel = gauge.tank()
 	}
 }

@@ -109,7 +109,7 @@ func repriseDirect(nr, a1, a2, a3, a4, a5, a6 uintptr) int64
 
 // repriseRunDirect is given the arguments of repriseDirect, and puts the result in place of the first.
 func repriseRunDirect(frame *[7]uintptr) {
-	if port.TheControl().Lent != 0 {
+	if repriseIsChild() {
 		repriseAskFromChild(frame)
 		return
 	}
@@ -138,7 +138,7 @@ func (r *repriseRequest) run(nr uintptr, gp *g) int64 {
 		}
 		r.Flags = f.carrier
 		if f.watcher != 0 {
-			gp.repriseServing = int32(a1)
+			gp.repriseServing, gp.repriseGauge.computed = int32(a1), 0
 		}
 	case kernel.SysConnect:
 		gp.repriseServing = int32(a1)
@@ -151,7 +151,7 @@ func (r *repriseRequest) run(nr uintptr, gp *g) int64 {
 		f.used |= repriseWasWritten
 		r.Flags = f.carrier
 		if f.watcher != 0 {
-			repriseServes()
+			repriseReplies(gp)
 		}
 	case kernel.SysClose:
 		*f = repriseFile{watcher: f.watcher}

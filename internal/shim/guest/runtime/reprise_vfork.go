@@ -7,6 +7,7 @@ import (
 
 	shim "reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/gate"
+	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/shim/port"
 )
 
@@ -23,8 +24,11 @@ var repriseChildWrites port.ChildWrites
 
 // repriseClone asks for a child, on the system stack. See the live driver's lendMemory.
 func repriseClone(r *repriseRequest) int64 {
+	if !repriseAlone {
+		return r.await() // see repriseLendInTurn
+	}
 	v, g0 := repriseVforking, getg()
-	if gp := g0.m.curg; v.known && repriseAlone && gp != nil && gp != g0 {
+	if gp := g0.m.curg; v.known && gp != nil && gp != g0 {
 		repriseChildWrites = port.ChildWrites{
 			repriseSpan(v.files, v.size),
 			repriseSpan(uintptr(unsafe.Pointer(&inForkedChild)), 1),
@@ -40,6 +44,36 @@ func repriseClone(r *repriseRequest) int64 {
 		repriseVforking.known, repriseVforking.size, repriseChildWrites = false, 0, port.ChildWrites{}
 	}
 	return result
+}
+
+// repriseLendInTurn is for a process that has spread, and runs under the port's lock. Nothing is being
+// recorded and other threads are running, so only what this one needs in order to return is put back.
+func repriseLendInTurn(c *port.Call) {
+	g0 := getg()
+	reprisePortHolder.set(g0.m)
+	if c.Op != kernel.SysClone && c.Op != kernel.SysClone3 {
+		return
+	}
+	repriseChildWrites = port.ChildWrites{}
+	if gp := g0.m.curg; gp != nil {
+		repriseChildWrites = port.ChildWrites{
+			repriseSpan(uintptr(unsafe.Pointer(&g0.sched)), unsafe.Sizeof(g0.sched)),
+			repriseSpan(uintptr(unsafe.Pointer(&gp.sched)), unsafe.Sizeof(gp.sched)),
+			repriseNear(g0.stack, uintptr(unsafe.Pointer(&g0))),
+			repriseNear(gp.stack, gp.sched.sp),
+		}
+	}
+}
+
+// reprisePortHolder is the thread that last took the port's lock.
+var reprisePortHolder muintptr
+
+// repriseIsChild reports whether the caller is a child that is using its parent's memory. The thread
+// that started it is stopped until the exec, and holds the port's lock if the process has spread.
+//
+//go:nosplit
+func repriseIsChild() bool {
+	return port.TheControl().Lent != 0 && (repriseAlone || reprisePortHolder.ptr() == getg().m)
 }
 
 func repriseSpan(start, size uintptr) shim.Span {

@@ -34,9 +34,14 @@ var programs = map[string]func(){
 	"files":        manyFiles,
 	"goroutines":   manyGoroutines,
 	"limit":        withinLimit,
+	"flood":        flood,
+	"callers":      twoCallers,
+	"background":   backgroundWork,
 	"pool":         fixedPool,
 	"parent":       largeParent,
 	"spreadparent": largeParentOnAllCores,
+	"busyparent":   manyParentsOnAllCores,
+	"clone3":       largeParentWithClone3,
 }
 
 func main() {

@@ -208,10 +208,65 @@ func largeParent() {
 
 func largeParentOnAllCores() {
 	heap := newLargeHeap()
-	for runtime.GOMAXPROCS(0) == 1 {
-		time.Sleep(time.Millisecond)
+	// The process may return to one core, and take a checkpoint, at any time. So it goes on until one round has all cores.
+	for round := 0; ; round++ {
+		Assert(round < 200, "each child was given a copy of the page tables")
+		for runtime.GOMAXPROCS(0) == 1 {
+			time.Sleep(time.Millisecond)
+		}
+		heap.writesFault()
+		spread := runtime.GOMAXPROCS(0) > 1
+		startChildren()
+		if spread && runtime.GOMAXPROCS(0) > 1 && !heap.writesFault() {
+			return
+		}
 	}
-	heap.writesFault()
-	startChildren()
-	Assert(!heap.writesFault(), "the child was given a copy of the page tables")
+}
+
+// manyParentsOnAllCores starts children from several goroutines, while others collect garbage and make calls.
+func manyParentsOnAllCores() {
+	heap := newLargeHeap()
+	go func() {
+		for ; ; runtime.GC() {
+			Must(os.ReadFile("/proc/self/statm"))
+		}
+	}()
+	Together(4, func(parent int) {
+		for round := range 25 {
+			want := fmt.Sprintln(parent, round)
+			got := Must(exec.Command("echo", "-n", want).Output())
+			Assert(string(got) == want, "a child printed %q, and not %q", got, want)
+		}
+	})
+	runtime.KeepAlive(heap)
+}
+
+// largeParentWithClone3 asks for a time namespace. As with UseCgroupFD, Go then calls clone3.
+func largeParentWithClone3() {
+	heap := newLargeHeap()
+	for round, copied := 0, true; copied; round, copied = round+1, heap.writesFault() { // a checkpoint also makes writes fault
+		Assert(round < 200, "each child was given a copy of the page tables")
+		pidfd := -1
+		child := exec.Command("sh", "-c", "exit 7")
+		child.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWTIME, PidFD: &pidfd}
+		_ = child.Run() // its status is checked below
+		Assert(child.ProcessState.ExitCode() == 7 && pidfd > 2, "the child ended with %v, and its pidfd is %d", child.ProcessState, pidfd)
+		Check(syscall.Close(pidfd))
+	}
+}
+
+// flood has a large heap until it is killed. When a file appears, it reads 32 MB.
+func flood() {
+	heap := newLargeHeap()
+	fmt.Println("running")
+	for _, err := os.Stat("flood"); err != nil; _, err = os.Stat("flood") {
+		time.Sleep(10 * time.Millisecond)
+	}
+	zeros := Must(os.Open("/dev/zero"))
+	for range 512 {
+		Must(zeros.Read(heap[:64<<10]))
+	}
+	fmt.Println("flooded")
+	time.Sleep(time.Hour)
+	runtime.KeepAlive(heap)
 }

@@ -1,0 +1,68 @@
+//go:build reprise
+
+package runtime
+
+import "reprise.dev/reprise/internal/shim/port"
+
+// Handlers that compute share the one thread, where stock Go would give each a core. This file counts the
+// replies that are late for that reason, which is one of the signs that package strain judges by.
+//
+// A wait is measured in the slices that other goroutines spent computing, and not by the clock. So time
+// without a core does not count, nor does the collector's marking, nor a backlog of short requests.
+// It follows the work from a goroutine to those that it wakes, and counts only if one of them writes to a
+// socket before it blocks. So background work that only waits for other background work does not count either.
+
+const (
+	// repriseComputing is how many full slices in a row show that a goroutine computes.
+	repriseComputing = 4
+	// repriseTooLong is the fewest slices that come to more than the 2 ms that recording may add.
+	repriseTooLong = 2000/port.Slice + 1
+)
+
+var repriseLate struct {
+	slices  uint32  // that goroutines have spent computing; it wraps
+	replies uintptr // that were late, since the last poll
+}
+
+// countSlice is told that the goroutine was preempted after a slice of so many ns. One that ran far over
+// is passed over, since the thread may have been without a core for most of it. The result is for resumed.
+func (g *repriseGauge) countSlice(ran int64) uint32 {
+	switch {
+	case ran > 2*port.Slice*1000:
+	case g.computed == repriseComputing:
+		repriseLate.slices++
+	default:
+		if g.computed++; g.computed == repriseComputing {
+			repriseLate.slices += repriseComputing
+		}
+	}
+	return repriseLate.slices
+}
+
+func (g *repriseGauge) resumed(before uint32) {
+	g.waited = uint8(min(uint32(g.waited)+repriseLate.slices-before, repriseTooLong))
+}
+
+// blocked is told that the goroutine has blocked or ended.
+//
+//go:nosplit
+func (g *repriseGauge) blocked() { g.turns, g.computed, g.waited = 0, 0, 0 }
+
+// repriseWakes is told that the running goroutine is waking gp, which may be the one to write its reply.
+//
+//go:nosplit
+func repriseWakes(gp *g) {
+	if repriseServes(); repriseAlone {
+		gp.repriseGauge.waited = getg().repriseGauge.waited
+	}
+}
+
+// repriseReplies is told that gp is writing to a socket.
+//
+//go:nosplit
+func repriseReplies(gp *g) {
+	if repriseServes(); repriseAlone && gp.repriseGauge.waited == repriseTooLong {
+		repriseLate.replies++
+	}
+	gp.repriseGauge.waited = 0
+}

@@ -1,0 +1,23 @@
+package conformance
+
+import "testing"
+
+func TestTwoCallersWhoseHandlersComputeGetTwoCores(t *testing.T) {
+	t.Parallel()
+	stalls.build(t)
+	r := record(t, oneEpoch, "--outgrow-after=200ms")
+	r.env = append(r.env, "GOMAXPROCS=2")
+	r.start("callers", stalls.shimmed.path(t), "callers")
+	r.wait(0)
+	reprise(t, "replay", r.finish().Dir()).expect(t, 3, "outgrew one core")
+}
+
+func TestBackgroundWorkThatWaitsForItselfStaysRecorded(t *testing.T) {
+	t.Parallel()
+	stalls.build(t)
+	r := record(t, oneEpoch, "--outgrow-after=1s")
+	r.env = append(r.env, "GOMAXPROCS=2")
+	r.start("background", stalls.shimmed.path(t), "background")
+	r.wait(0)
+	r.replaysOutput("background")
+}
