@@ -23,23 +23,29 @@ type loneDesk struct {
 // startDesk returns once the desk is serving. A stock one has the same neighbours, with nothing to do.
 // Settings are those of the config file. The caller must call stop, even after an error.
 func (r *rig) startDesk(ctx context.Context, recorded bool, settings map[string]any, flags ...string) (*loneDesk, error) {
-	home, err := os.MkdirTemp(r.dir, "desk-")
-	d := &loneDesk{fleet: &fleet{rig: r, home: home, processes: 1}, address: loopback() + ":7000"}
-	if err != nil {
-		return d, err
-	}
-	binary := r.stock
+	binary, address := r.stock, loopback()+":7000"
 	if recorded {
 		binary = r.recorded[0]
 	}
-	type object = map[string]any
+	return r.startHost(ctx, address, settings, object{
+		"name": "desk", "host": "us-1", "record": recorded,
+		"command": append([]string{binary, "desk", "-listen", address}, flags...),
+	})
+}
+
+type object = map[string]any
+
+// startHost is startDesk for any processes on the host us-1, one of which listens at an address.
+func (r *rig) startHost(ctx context.Context, address string, settings map[string]any, processes ...object) (*loneDesk, error) {
+	home, err := os.MkdirTemp(r.dir, "desk-")
+	d := &loneDesk{fleet: &fleet{rig: r, home: home, processes: len(processes)}, address: address}
+	if err != nil {
+		return d, err
+	}
 	topology := object{
-		"clusters": []object{{"name": "us", "recorders": 3}},
-		"hosts":    []object{{"name": "us-1", "cluster": "us"}},
-		"processes": []object{{
-			"name": "desk", "host": "us-1", "record": recorded,
-			"command": append([]string{binary, "desk", "-listen", d.address}, flags...),
-		}},
+		"clusters":  []object{{"name": "us", "recorders": 3}},
+		"hosts":     []object{{"name": "us-1", "cluster": "us"}},
+		"processes": processes,
 	}
 	maps.Copy(topology, settings)
 	text, err := json.Marshal(topology)
