@@ -15,3 +15,16 @@ Leaving at the first late reply would make a hole of every burst, for the whole 
 **Cost.** More holes. A service whose computing handlers often overlap is now in a hole for as long as that load lasts, unless `outgrow_after` is `0s`. So is one that fills its core with three callers, or whose traffic has queued for 30 s on a crowded host.
 **Checked.** The starved trigger fired for a process that kept up ([N-outgrows-without-cause](N-outgrows-without-cause.md)), which is now fixed. `TestAMomentWithoutTheCoreDoesNotCount` had lost half its horizon, and now also runs for 600 s with a short queue.
 **Checked.** `TestAMomentWithoutTheCoreDoesNotCount` had to change, since a long queue now rightly spreads after 30 s. It is as strict: with either queue it fails if each period is judged alone, and if the CPU time is ignored.
+**Checked.** `go run ./bench computing -runs 1 -phase 6s`, three times on a quiet 32-core AMD EPYC virtual machine, at the commit that added that benchmark, before it was rebased (26b5c8e). **It misses the promise in every run.**
+The desk gets 100 or 400 calls a second, each of nominally 5 ms. Three members of etcd get half of what the stock build took from 64 callers: 7,030, 6,659 and 5,492 puts a second. 0.2 was not measured with this benchmark.
+
+| Load | Stock p99, ms | Added at p99, ms | Failed, beyond stock | Time in no hole |
+|---|---|---|---|---|
+| Half a core, the first 6 s | 12.7, 12.8, 11.1 | 96, 300, 85 | 0 | 47 to 53% |
+| the next 6 s | 11.9, 12.8, 11.9 | 5.8, 2.4, 2.6 | 0 | none |
+| Two cores, the first 6 s | 16, 14, 15.6 | 3,434, 3,441, 3,585 | 0 | 52 to 53% |
+| the next 6 s | 14.4, 15.2, 13.7 | 5.6, 4.0, 6.0 | 0 | none |
+| etcd, the first 6 s | 8.6, 7.4, 7.6 | 60, 183, 1,256 | 0, 0, **1,453** | 67 to 69% |
+| the next 6 s | 9.2, 8.5, 8.5 | 18.5, 18.5, 13 | 0 | none |
+
+So on all cores, too, more than 2 ms is added. The suspects are the ticks in a handler's loops, and that system calls take turns under one lock; neither was shown.
