@@ -42,15 +42,17 @@ On one machine a tag is lost when the reader's queue overflows. The reader then 
 - **Offsets are wrong if another process uses the socket.** Tags stop when a copied socket meets a fork, or a socket is sent away or made blocking. In case that is missed, a tag has a hash of the
   write's first 512 bytes, and a mismatch stops the tags as well.
 - A service with an edge-triggered loop of its own takes a short read or write to mean that the socket is empty or full. Its calls are never shortened. A read of several writes names none, but the clock passes them all.
-- A closed connection's entry stays for the next 8,000 connections or more, so its messages are not accepted again for another between the same addresses.
-- Over loopback most tags have a short form of about 11 bytes, which is coded against the previous one. Between machines each stands alone, in about 40.
+- A closed connection's entry stays for the next 8,000 connections or more, so its messages are not accepted again for another between the same addresses. Where a Hello could be of a connection that the server
+  has forgotten, or never knew, the server sends a challenge ([Y1](bugs/Y1-stranger-forges-a-tag.md)).
+- Most tags have a short form, which is coded against the earlier ones: about 8 bytes over loopback, and 10 to 13 between machines. A reader that cannot decode one, or finds bytes without a tag, asks for a long one
+  ([N-tags-over-16-bytes](bugs/N-tags-over-16-bytes.md)).
+- If the kernel cuts short a write to another machine whose tag was not marked unsure, that write begins a hole ([N-read-passes-a-short-write](bugs/N-read-passes-a-short-write.md)).
 - A process asks for the same UDP port in each life, so other machines' entries stay true across a restart.
 
 ## What it does not handle
 
-- A tag is sent again only while TCP retransmits its bytes, every 10 ms. One that is lost alone, or that the bytes overtake as a link heals, leaves its read unlinked. Unless a later tag has come, only an estimate of
+- A tag is sent again while TCP retransmits its bytes, every 10 ms, or if it is the latest when its reader asks. One that is lost alone, or that the bytes overtake as a link heals, leaves its read unlinked. Unless a later tag has come, only an estimate of
   the writer's clock orders such a read after its write. A rerun takes those bytes to be the next in the stream. It cannot place them if no tag came between the last checkpoint and the change:
   it may then stop with an error, or, if the two ends' checkpoints are far apart, repeat them.
 - A listener with `SO_REUSEPORT` is not listed, since its port may be shared with anything. Address translation makes the two ends name a connection differently. Both count as outside.
 - A process that is killed announces nothing, so only an estimate of its clock orders what its peers then see.
-- Someone who can capture tags, and connect from the same address and port to the server's *next* life, can replay those of the 5 s before it began. They apply only to writes that begin with the same 512 bytes.

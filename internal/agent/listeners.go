@@ -56,6 +56,7 @@ type listeners = map[string]abi.Listener
 type directory struct {
 	*agent
 	dir     *hostdir.Dir
+	fleet   uint64 // as in abi.Listener
 	started time.Time
 
 	ours   listeners // under the names that other machines dial
@@ -71,7 +72,7 @@ type directory struct {
 }
 
 func (a *agent) spreadListeners(ctx context.Context, dir *hostdir.Dir) {
-	d := &directory{agent: a, dir: dir, started: time.Now(), ours: listeners{}, seen: map[string]time.Time{}}
+	d := &directory{agent: a, dir: dir, fleet: dir.Fleet(), started: time.Now(), ours: listeners{}, seen: map[string]time.Time{}}
 	every(ctx, listenersPoll, func() {
 		if err := d.turn(ctx); ctx.Err() == nil {
 			a.troubles.note("spreading listeners", err)
@@ -119,33 +120,30 @@ func (d *directory) turn(ctx context.Context) error {
 	return nil
 }
 
-// announced returns the listeners in the hosts' notices. Services send their tags to the port that an
+// announced returns the listeners in a host's notice. Services send their tags to the port that an
 // entry names, so a false one must not be able to aim them at some other program's.
-func announced(notices map[string][]byte, ports config.PortRange) listeners {
-	all := listeners{}
-	for _, notice := range notices {
-		var theirs listeners
-		if json.Unmarshal(notice, &theirs) != nil {
-			continue
-		}
-		for name, l := range theirs {
-			if _, _, ok := parseListener(name); ok && l.Companion >= uint64(ports.First) && l.Companion <= uint64(ports.Last) {
-				all[name] = l
-			}
-		}
+func announced(notice []byte, ports config.PortRange) listeners {
+	var theirs listeners
+	if json.Unmarshal(notice, &theirs) != nil {
+		return nil
 	}
-	return all
+	maps.DeleteFunc(theirs, func(name string, l abi.Listener) bool {
+		_, _, ok := parseListener(name)
+		return !ok || l.Companion < uint64(ports.First) || l.Companion > uint64(ports.Last)
+	})
+	return theirs
 }
 
-// believed is announced, but where hosts claim one listener, it believes the one whose notice came from that address.
-func believed(b *board.Board, notices map[string][]byte, ports config.PortRange) listeners {
+// believed returns the listeners in all the hosts' notices. Where hosts claim one listener, it believes those
+// whose notices came from that address. Failing that, it cannot tell who is right, and keeps every claim.
+func believed(b *board.Board, notices map[string][]byte, ports config.PortRange, fleet uint64) listeners {
 	all, proven := listeners{}, listeners{}
-	for host, notice := range notices {
+	for _, host := range slices.Sorted(maps.Keys(notices)) {
 		from, _ := netip.ParseAddr(b.From(board.Listeners + host)) // failing that, it proves nothing
-		for name, l := range announced(map[string][]byte{host: notice}, ports) {
-			all[name] = l
+		for name, l := range announced(notices[host], ports) {
+			all[name] = withClaim(all[name], l, fleet)
 			if ip, _, _ := parseListener(name); ip == from {
-				proven[name] = l
+				proven[name] = withClaim(proven[name], l, fleet)
 			}
 		}
 	}
@@ -153,8 +151,23 @@ func believed(b *board.Board, notices map[string][]byte, ports config.PortRange)
 	return all
 }
 
+// withClaim adds a claim's port to an entry, which is zero if there has been none. Services ignore an
+// entry of another fleet or version, so such a claim gives way to one of this fleet.
+func withClaim(entry, claim abi.Listener, fleet uint64) abi.Listener {
+	if entry.Companion == 0 || entry.Fleet != fleet && claim.Fleet == fleet {
+		return claim
+	}
+	for i := 0; i < abi.MaxCompanions && claim.Fleet == entry.Fleet; i++ {
+		if port := entry.Companion >> (16 * i) & 0xffff; port == 0 || port == claim.Companion {
+			entry.Companion |= claim.Companion << (16 * i)
+			break
+		}
+	}
+	return entry
+}
+
 func (d *directory) wholeTurn(ctx context.Context, machine []netip.Addr, present, local listeners, notices map[string][]byte) error {
-	wanted := believed(d.board, notices, d.Config.CompanionPorts)
+	wanted := believed(d.board, notices, d.Config.CompanionPorts, d.fleet)
 	// Many machines have some addresses in common, a container bridge's for one. Here they are ours.
 	maps.DeleteFunc(wanted, func(name string, _ abi.Listener) bool {
 		ip, _, ok := parseListener(name)
@@ -162,9 +175,15 @@ func (d *directory) wholeTurn(ctx context.Context, machine []netip.Addr, present
 		return !ok || !ip.IsValid() || ip.IsLoopback() || slices.Contains(machine, ip) && strings.HasPrefix(name, "tcp-")
 	})
 	for name, l := range local {
-		l.Process, l.Pid = 0, 0 // no other machine needs them, and a restart is then no news
+		l.Pid = 0
 		for _, dialled := range dialledAs(name, l, machine) {
-			d.ours[dialled], d.seen[dialled] = l, time.Now()
+			// The notice goes on naming the first process, so that a restart is no news. Naming the
+			// right one only saves its first clients a challenge.
+			told := l
+			if earlier, ok := d.ours[dialled]; ok {
+				told.Process = earlier.Process
+			}
+			d.ours[dialled], d.seen[dialled] = told, time.Now()
 			if dialled != name {
 				wanted[dialled] = l
 			}

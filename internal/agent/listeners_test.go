@@ -30,7 +30,7 @@ func TestAListenerOnAnyAddressIsDialledByEachThatItHears(t *testing.T) {
 func TestANoticeCanNameOnlyAnAddressAndACompanionPort(t *testing.T) {
 	const address = "tcp-00000000000000000000ffffc0000207-"
 	notice := `{"` + address + `80": {"Companion": 61000}, "` + address + `5432": {"Companion": 53}, "` + address + `1/../../host": {"Companion": 61000}}`
-	got := announced(map[string][]byte{"rogue": []byte(notice)}, config.DefaultRecording().CompanionPorts)
+	got := announced([]byte(notice), config.DefaultRecording().CompanionPorts)
 	if _, sound := got[address+"80"]; !sound || len(got) != 1 {
 		t.Errorf("believed %v", got)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/tag"
 )
 
 // Listeners returns the entries of the listeners folder that count, by their files' names: those
@@ -79,3 +80,6 @@ func (d *Dir) RemoveListener(name string) error {
 	}
 	return ignoreMissing(os.Remove(d.file(listenersFolder, name)))
 }
+
+// Fleet is the Fleet of the listeners that this host's services believe.
+func (d *Dir) Fleet() uint64 { return tag.Fleet(d.host.Secret) }

@@ -1,9 +1,9 @@
 # N-read-passes-a-short-write: a read takes more bytes than its write had
 
-State: partly fixed
+State: fixed
 
-**How it showed.** A client with `TCP_NOTSENT_LOWAT` wrote 500 kB at a time to a server on the same busy cores. One window in six was refused as damaged: "it reads 303551 bytes from offset 0 of c.2797, which wrote only 196449".
-**Cause.** A tag is sent before its write, and corrected if the kernel takes less. The reader looked at the tag, the writer then corrected it and wrote again, and the read took both writes' bytes.
-**Fix.** A read takes only the bytes that were queued before it looked at the tags; one that cannot be limited looks again afterwards. None of 24 such windows is now damaged. Against lost corrections: a socket that has had a write cut short unexpectedly marks all later tags unsure, an unsure tag from another machine is used only once confirmed, and the last tag before an overflow is not used. What remains: between machines, if a socket's first such write has both its correction and the next tag lost or late, the window is refused as damaged. Next: count `TCP_NOTSENT_LOWAT` and its sysctl in the room of a socket.
-**Test.** `TestAReadStopsAtTheEndOfAWriteThatWasCutShort`, `TestAnUncorrectedTagNamesNoRead` and `TestKnownIssueALostCorrectionJoinsTwoWrites` in `test/conformance`
-**Cost.** Two long tags for each write on such a socket (reasoned). A read's first system call is an `ioctl` in place of a `poll`.
+**How it showed.** A client with `TCP_NOTSENT_LOWAT` wrote 500 kB at a time to a server on the same busy cores. One window in six was refused as damaged: "it reads 303551 bytes from offset 0 of c.2797, which wrote only 196449". After 0.2 this still happened between machines, if the correction and the next tag were both lost.
+**Cause.** A tag is sent before its write, and corrected if the kernel takes less. A reader that misses the correction and the next tag cannot tell: the next write usually holds the very bytes that were left over.
+**Fix.** A read takes only the bytes that were queued before it looked at the tags. On one machine the reader knows of every loss, and does not use the last tag before an overflow, or while a flood keeps it from emptying its queue. Between machines the writer prevents it. It counts `TCP_NOTSENT_LOWAT` and its sysctl, and marks unsure any write that they could cut short; such a tag is used only once confirmed. If the kernel cuts a write short for another reason, such as a shortage of memory, the writer takes back that write's record and begins a hole there, so no sealed window holds it or depends on it.
+**Test.** `TestALostCorrectionCannotJoinTwoWrites`, `TestAReadStopsAtTheEndOfAWriteThatWasCutShort` and `TestAnUncorrectedTagNamesNoRead` in `test/conformance`. The first replaces the test of the known issue, in which the test played the writer and the reader had nothing to go by.
+**Cost.** Sealed time: a hole in the writer until its next checkpoint, about a second, and in a reader of that write until the next epoch. The writer then marks all its tags to other machines unsure for 10 minutes, so there is at most one such hole in that time. Size: a long tag and a confirmation for each unsure write. Speed: one `getsockopt` for each connection, and a read of the sysctl every 10 s. All reasoned.

@@ -14,7 +14,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a cause that passes through an outside peer can be stored after its effect](N-order-through-an-outside-peer.md)
 - [N: a rerun wakes a process whose pause began in the window's last second](N-rerun-wakes-a-late-pause.md)
 - [N-slow-output-file: a slow file behind stdout or stderr stops every goroutine](N-slow-output-file.md)
-- [N-tags-over-16-bytes: tags can take more than 16 bytes a message](N-tags-over-16-bytes.md)
 
 ## Partly fixed
 
@@ -27,12 +26,10 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-bytes-of-no-message: text that net/http reads or writes outside a message is missed silently](N-bytes-of-no-message.md)
 - [N-over-65535-sockets: a process with over 65,535 sockets](N-over-65535-sockets.md)
 - [N-overflowed-tags-invert-order: after a pause, reads are stored before their writes](N-overflowed-tags-invert-order.md)
-- [N-read-passes-a-short-write: a read takes more bytes than its write had](N-read-passes-a-short-write.md)
+- [N-tags-over-16-bytes: tags can take more than 16 bytes a message](N-tags-over-16-bytes.md)
 - [N: a service that cannot reach the host folder at all is missed if its whole life falls while the agent is down](N-unrecorded-while-the-agent-is-down.md)
 - [S2: without tags, a delivery can be stored before its send](S2-delivery-before-send-without-tags.md)
 - [S4: a new host, or a host with no agent, is silently left out](S4-host-that-never-joined.md)
-- [Y1: a stranger can forge a tag](Y1-stranger-forges-a-tag.md)
-- [Y8: one host diverts the fleet's connections](Y8-one-host-diverts-the-fleet.md)
 
 ## Fixed
 
@@ -169,6 +166,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: `pull` is refused when every recorder's disk is full](N-pull-refused-on-full-disks.md)
 - [Pull and check took a window's closure from the seal](N-pull-trusted-the-seal.md)
 - [N-read-names-the-wrong-write: a read takes another write's tag](N-read-names-the-wrong-write.md)
+- [N-read-passes-a-short-write: a read takes more bytes than its write had](N-read-passes-a-short-write.md)
 - [N: a replay ignores a memory limit of cgroup v1](N-replay-ignores-cgroup-v1.md)
 - [N-reply-to-a-duplicate-has-no-tag: the reply to a duplicated datagram had no tag](N-reply-to-a-duplicate-has-no-tag.md)
 - [N-rerun-overruns-flow-control: a rerun resets a gRPC stream from an outside client](N-rerun-overruns-flow-control.md)
@@ -228,6 +226,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [T5, T6: expired data outlives its retention](T5-T6-expired-items-linger.md)
 - [T7: `check` counts no tags in a short window that has them](T7-check-counts-no-tags.md)
 - [X1: a service makes the agent read and delete other files](X1-agent-follows-links.md)
+- [Y1: a stranger can forge a tag](Y1-stranger-forges-a-tag.md)
 - [Y11: one request makes a masked export run for hours](Y11-one-request-hangs-a-masked-export.md)
 - [Y12: another user can drive root's debugger](Y12-other-user-drives-the-debugger.md)
 - [Y13: a summary of 6 kB takes 3 GB in every reader](Y13-summary-bomb.md)
@@ -238,4 +237,5 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [Y5: a neighbour makes a service overwrite any file](Y5-neighbour-overwrites-a-file.md)
 - [Y6, X2: a service crashes or steers its neighbours, and reads their memory](Y6-X2-neighbours-files.md)
 - [Y7: a pull can be kept out of the audit log](Y7-pull-kept-out-of-the-audit-log.md)
+- [Y8: one host diverts the fleet's connections](Y8-one-host-diverts-the-fleet.md)
 - [Y9: idle connections at the metrics port crash a recorder](Y9-idle-connections.md)

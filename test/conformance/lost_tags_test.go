@@ -59,6 +59,16 @@ type handClient struct {
 
 // dialByHand connects from a port, or any if that is 0, and greets the server.
 func (r *recording) dialByHand(server netip.AddrPort, port int, conn uint64) *handClient {
+	h := r.connectByHand(server, port, conn)
+	var entry abi.Listener
+	must(r.t, encoding.Read(strings.NewReader(read(r.t, r.entryOf(server))), encoding.LittleEndian, &entry))
+	h.hello.Proof = tag.Life(entry.Process)
+	h.tell(tag.Open, 0, tag.Tag{})
+	return h
+}
+
+// connectByHand is dialByHand, but sends no Hello.
+func (r *recording) connectByHand(server netip.AddrPort, port int, conn uint64) *handClient {
 	var dialer net.Dialer
 	dialer.Control = func(_, _ string, c syscall.RawConn) error {
 		return c.Control(func(fd uintptr) {
@@ -76,7 +86,6 @@ func (r *recording) dialByHand(server netip.AddrPort, port int, conn uint64) *ha
 		h.flow = tag.Hash(r.secret(), tag.ForFlow, h.flow, b)
 	}
 	h.hello = tag.Hello{Conn: conn, Since: int64(conn), Sender: tag.Sender{Process: 7, Port: uint16(h.channel.LocalAddr().(*net.UDPAddr).Port)}}
-	h.tell(tag.Open, 0, tag.Tag{})
 	return h
 }
 
@@ -292,18 +301,14 @@ func TestEqualDatagramsAreNotMistakenForEachOther(t *testing.T) {
 	}
 }
 
+// This tag is what a client sent, from the same port, an hour before the server started.
 func TestOldTagsCannotBeReplayedToARestartedServer(t *testing.T) {
-	replayToARestartedServer(t, time.Hour)
-}
-
-// replayToARestartedServer sends what a client sent, from the same port, some time before the server started.
-func replayToARestartedServer(t *testing.T, age time.Duration) {
 	r, server := lineServer(t)
 	announced, err := os.Stat(r.in("work/address"))
 	must(t, err)
 	h := r.dialByHand(server, 0, 1)
 	old := h.tagOf(1, 0, "hello\n")
-	old.Time = announced.ModTime().Add(-age).UnixMicro()
+	old.Time = announced.ModTime().Add(-time.Hour).UnixMicro()
 	h.tell(tag.Write, 0, old)
 	h.send("hello\n")
 	h.await("hello")

@@ -3,22 +3,9 @@
 package fleet
 
 import (
-	"syscall"
 	"testing"
 	"time"
 )
-
-// callAfar records some calls from one machine to another.
-func callAfar(us, eu *fleet, calls int) window {
-	time.Sleep(2 * blur)
-	from := time.Now()
-	for i := range calls {
-		eu.signal(syscall.SIGUSR1, eu.node("web"))
-		eu.awaitSaying("web", "heard", i+1)
-	}
-	time.Sleep(2 * blur)
-	return us.pull(since(from))
-}
 
 // S2 in journal/bugs. Nothing but the clocks orders what why cannot follow.
 func TestKnownIssueAFirewallLeavesDeliveriesUnordered(t *testing.T) {
@@ -27,15 +14,6 @@ func TestKnownIssueAFirewallLeavesDeliveriesUnordered(t *testing.T) {
 	eu.ip("rule add to 10.99.0.11 ipproto udp blackhole")
 	if got := us.relationOfCall(callAfar(us, eu, 2), "web"); got != "before" {
 		t.Errorf("why says %s of a call and its receipt", got)
-	}
-}
-
-// N-tags-over-16-bytes in journal/bugs.
-func TestKnownIssueTagsBetweenMachinesAreLarge(t *testing.T) {
-	t.Parallel()
-	us, eu := startTwoMachines(t)
-	if checked := one[totals](us, us.ok("check", callAfar(us, eu, 30).path)); checked.TagBytes > 16*checked.Deliveries {
-		t.Errorf("%d deliveries took %d bytes of tags", checked.Deliveries, checked.TagBytes)
 	}
 }
 

@@ -124,3 +124,26 @@ func (f *fleet) datagramsReceived() (n int) {
 	}
 	return n
 }
+
+// callAfar records some calls from one machine to another.
+func callAfar(us, eu *fleet, calls int) window {
+	time.Sleep(2 * blur)
+	from := time.Now()
+	for i := range calls {
+		eu.signal(syscall.SIGUSR1, eu.node("web"))
+		eu.awaitSaying("web", "heard", i+1)
+	}
+	time.Sleep(2 * blur)
+	return us.pull(since(from))
+}
+
+// The count includes the messages that begin the connection.
+func TestTagsBetweenMachinesAreSmall(t *testing.T) {
+	t.Parallel()
+	us, eu := startTwoMachines(t)
+	checked := one[totals](us, us.ok("check", callAfar(us, eu, 30).path))
+	t.Logf("%+v", checked)
+	if checked.TagBytes > 16*checked.Deliveries {
+		t.Errorf("%d deliveries took %d bytes of tags", checked.Deliveries, checked.TagBytes)
+	}
+}

@@ -255,12 +255,16 @@ const Baseline Features = 0 |
 // agent writes a Remote entry for each of a machine's other addresses, on that machine too.
 type Listener struct {
 	Fleet     uint64 // tag.Fleet of the secret
-	Process   uint64
+	Process   uint64 // in a Remote entry, it may be an earlier life
 	Pid       uint64
-	Companion uint64 // the UDP port at which the process receives tags
+	Companion uint64 // the UDP port at which the process receives tags; see MaxCompanions
 	Families  uint64 // for "any": 1 if it hears IPv4, plus 2 if it hears IPv6
 	Remote    uint64 // not 0 if an agent wrote this; it may be stale, which can cost only tags
 }
+
+// MaxCompanions is how many ports a Remote entry's Companion can hold, 16 bits each, lowest first. It holds
+// several if hosts disagree. A client then greets them all, and only the true listener answers.
+const MaxCompanions = 4
 
 // LongestWait bounds the hole that one tag from the future makes, in multiples of MaxAhead. A tag
 // that is further ahead is forged, or else its sender is in a hole too: an agent puts any process

@@ -109,6 +109,7 @@ const (
 	ENOMEM       = 12
 	EEXIST       = 17
 	EFAULT       = 14
+	ENOBUFS      = 105
 	EINVAL       = 22
 	EPIPE        = 32
 	ENOSYS       = 38
@@ -218,14 +219,17 @@ const (
 	SoDomain             = 39
 	SolIPv6              = 41
 	IPv6Only             = 26
+	IPv6HopLimit         = 51 // IPV6_RECVHOPLIMIT
+	TCPNotSentLowWater   = 25
 
-	MsgOutOfBand  = 0x1
-	MsgErrorQueue = 0x2000
-	MsgMore       = 0x8000
-	MsgPeek       = 0x2
-	MsgTruncated  = 0x20
-	MsgDontWait   = 0x40
-	MsgNoSignal   = 0x4000
+	MsgOutOfBand        = 0x1
+	MsgErrorQueue       = 0x2000
+	MsgMore             = 0x8000
+	MsgPeek             = 0x2
+	MsgTruncated        = 0x20
+	MsgControlTruncated = 0x8
+	MsgDontWait         = 0x40
+	MsgNoSignal         = 0x4000
 )
 
 // IsHint reports whether a piece of advice to madvise leaves memory as it is, in a fork too.

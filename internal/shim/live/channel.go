@@ -17,8 +17,13 @@ type channel struct {
 	family     uint16
 	port       uint16
 	waitsAfter int64 // no read waits for a tag before this monotonic time
+	behind     bool  // receiveTags last stopped before the queue was empty
 	losses     losses
-	batch      [16]struct {
+
+	lowWater    lowWater // the default for sockets
+	unsureUntil int64    // until this monotonic time, every tag to another machine is marked Unsure
+
+	batch [16]struct {
 		header kernel.Msghdr
 		size   uint64
 	}
@@ -55,6 +60,7 @@ func (d *driver) openChannel() bool {
 		return false
 	}
 	kernel.SetOption(fd, kernel.SolIPv6, kernel.IPv6Only, 0)
+	kernel.SetOption(fd, kernel.SolIPv6, kernel.IPv6HopLimit, 1) // see posesAsVersion4
 	for _, option := range [...]uintptr{kernel.SoSendBuffer, kernel.SoReceiveBuffer, kernel.SoSendBufferForce, kernel.SoReceiveBufferForce} {
 		kernel.SetOption(fd, kernel.SolSocket, option, channelBuffer)
 	}
@@ -88,10 +94,14 @@ func (c *channel) addressOf(high, low uint64, port uint16) (a address) {
 	return a
 }
 
-// sendTag sends m to a port of the machine that has the address peer. A failure only loses the tag.
-func (d *driver) sendTag(m *tag.Message, peer *address, port uint16) {
+// sendTag sends m to the machine that has the address peer, at each of the ports, which are packed as in
+// abi.Listener. A failure only loses the tag.
+func (d *driver) sendTag(m *tag.Message, peer *address, ports uint64) {
 	var b [tag.MaxMessage]byte
-	d.sendBytes(b[:m.Put(&b, host().Secret)], peer, port)
+	n := m.Put(&b, host().Secret)
+	for ; ports != 0; ports >>= 16 {
+		d.sendBytes(b[:n], peer, uint16(ports))
+	}
 }
 
 func (d *driver) sendBytes(b []byte, peer *address, port uint16) {
@@ -113,7 +123,7 @@ func (d *driver) greet(m *tag.Message) {
 	h := host()
 	m.Flags |= tag.Greets
 	m.Hello.Sender = tag.Sender{Process: d.log.process, Host: h.ID, Port: d.channel.port, Cluster: uint8(h.Cluster)}
-	if m.Kind != tag.Dialling && m.Kind < tag.Datagram || d.faults.plan.Count > 0 {
+	if m.Kind.OfStream() || d.faults.plan.Count > 0 {
 		m.Hello.Name, m.Hello.Service = d.faults.Self.Name, d.faults.Self.Service
 	}
 }
@@ -125,6 +135,7 @@ type waste int
 const (
 	useful   waste = 0
 	stale    waste = 1
+	answered waste = 4 // it made us send a message
 	forged   waste = 16
 	maxWaste waste = 1024
 )
@@ -135,6 +146,7 @@ func (d *driver) receiveTags() {
 	const maxBatches = 2048
 	c := &d.channel
 	batches, wasted := 0, useful
+	c.behind = c.fd > 0
 	for ; c.fd > 0 && batches < maxBatches && wasted < maxWaste; batches++ {
 		for i := range c.batch {
 			c.vectors[i] = kernel.Iovec{Base: kernel.Addr(&c.buffers[i]), Len: tag.MaxMessage}
@@ -142,15 +154,26 @@ func (d *driver) receiveTags() {
 		}
 		n := kernel.Call(kernel.SysRecvmmsg, uintptr(c.fd), kernel.Addr(&c.batch), uintptr(len(c.batch)), kernel.MsgDontWait, 0, 0)
 		for i := range max(n, 0) {
-			wasted += d.takeMessage(c.buffers[i][:uint32(c.batch[i].size)], &c.sources[i])
+			if posesAsVersion4(&c.sources[i], &c.batch[i].header) {
+				wasted += forged
+			} else {
+				wasted += d.takeMessage(c.buffers[i][:uint32(c.batch[i].size)], &c.sources[i])
+			}
 		}
 		if n < int64(len(c.batch)) {
+			c.behind = false
 			break
 		}
 	}
 	if batches > 0 || wasted >= forged {
 		d.noticeOverflow()
 	}
+}
+
+// posesAsVersion4 reports whether an IPv6 packet gave an IPv4 address as its source, by which another
+// machine could pass for 127.0.0.1. Only IPv6 packets come with a hop limit, for which we leave no room.
+func posesAsVersion4(source *address, h *kernel.Msghdr) bool {
+	return h.Flags&kernel.MsgControlTruncated != 0 && source.version4()
 }
 
 // takeMessage acts on a message.
@@ -164,10 +187,10 @@ func (d *driver) takeMessage(b []byte, source *address) waste {
 	}
 	t := theFlows()
 	f, greets := t.find(m.Flow), m.Flags&tag.Greets != 0
-	if !greets && (f == nil || f.peer.Process == 0 || m.Kind == tag.Dialling || m.Kind >= tag.Datagram) {
-		return forged
-	}
-	if !greets {
+	if !m.NamesConn() {
+		if f == nil || f.conn == 0 || f.peer.Process == 0 && !greets && m.Kind != tag.Challenge {
+			return forged
+		}
 		m.Hello.Conn = f.conn
 	}
 	if !tag.Authentic(b, host().Secret, m.Hello.Conn) {
@@ -180,45 +203,18 @@ func (d *driver) takeMessage(b []byte, source *address) waste {
 		t.rememberNames(&m.Hello)
 	}
 	d.noteLead(m.Tag.Time)
-	var news bool
-	switch m.Kind {
-	case tag.Dialling:
-		news = t.expect(&m, d.clock.mono)
-	case tag.Datagram, tag.Unsent:
-		news = d.takeDatagramTag(&m, f)
-	default:
-		news = d.takeStreamMessage(&m, f)
+	switch {
+	case m.Kind.OfStream():
+		return d.takeStreamMessage(&m, f, source)
+	case m.Kind == tag.Dialling:
+		return wasteOf(d.isRecent(m.Hello.Since) && t.expect(&m, d.clock.mono))
 	}
-	if !news {
-		return stale
-	}
-	return useful
+	return wasteOf(greets && d.takeDatagramTag(&m, f))
 }
 
-// takeShort is takeMessage for a short message.
-func (d *driver) takeShort(b []byte, source *address) waste {
-	t, handle := theFlows(), tag.Handle(b)
-	if handle == 0 || handle > uint64(t.count) || !source.loopback() || source.port() != t.all[handle].peer.Port {
-		return forged
-	}
-	f := &t.all[handle]
-	// Any user can send from the port that a peer has on another machine, and could guess again after each long message.
-	if f.socket != 0 && !d.sockets.all[f.socket].overLoopback() {
-		return forged
-	}
-	write, ok := tag.ParseShort(b, &f.latest, host().Secret, f.conn)
-	switch {
-	case f.closed || f.socket == 0:
-	case ok:
-		f.known = true // its handle came from our Hello
-		d.noteLead(write.Time)
-		f.add(&arrival{Tag: write, short: true, drops: d.channel.losses.drops})
+func wasteOf(news bool) waste {
+	if news {
 		return useful
-	case d.sockets.all[f.socket].tagged:
-		d.tell(&d.sockets.all[f.socket], &tag.Message{Kind: tag.Open, Flags: tag.Resync})
-		fallthrough
-	default:
-		f.latest = tag.Tag{}
 	}
 	return stale
 }

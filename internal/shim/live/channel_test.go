@@ -18,20 +18,127 @@ func reserve(t *testing.T, at, size uintptr) {
 	t.Cleanup(func() { _, _, _ = syscall.Syscall(syscall.SYS_MUNMAP, at, size, 0) })
 }
 
-// The message here is a lucky guess. Only a peer on this machine holds its port against other users.
-func TestOnlyAPeerOverLoopbackMaySendShortMessages(t *testing.T) {
+// A bench is a driver that has no channel, and so only counts the bytes that it would send.
+type bench struct {
+	*driver
+	t *testing.T
+}
+
+const loopbackIP, farIP, maxAhead = 0xffff7f000001, 0xffff0a000001, 5_000_000
+
+func newBench(t *testing.T) bench {
 	reserve(t, hostAt, abi.HostSize)
+	reserve(t, ringAt, abi.RingHeader)
 	reserve(t, flowsAt, flowsSize)
-	d, c := new(driver), &channel{family: syscall.AF_INET}
-	source := c.addressOf(0, 0xffff7f000001, 61000)
-	for ip, want := range map[uint64]int32{0xffff7f000001: 1, 0xffff0a000001: 0} {
-		s, f := d.addSocket(3, syscall.AF_INET, stream), d.newFlow(ip)
-		s.attach(f)
-		s.remote, f.peer.Port, f.latest = c.addressOf(0, ip, 1), source.port(), tag.Tag{Size: 1, Seq: 1}
-		var b [tag.MaxMessage]byte
-		n := (&tag.Tag{Offset: 1, Size: 1, Seq: 2}).PutShort(&b, &f.latest, uint32(f.number), host().Secret, f.conn)
-		if d.takeMessage(b[:n], &source); f.queued != want {
-			t.Errorf("with a peer at %x, %d tags were taken", ip, f.queued)
+	*host() = abi.Host{Secret: 1, Epoch: 60e6, MaxAhead: maxAhead, ClockOffset: 1e15}
+	d := new(driver)
+	d.channel.fd, d.channel.family, d.log.process = -1, syscall.AF_INET, 1000
+	d.clock.read()
+	d.born = d.clock.mono - 3600e6
+	return bench{d, t}
+}
+
+func (b bench) address(ip uint64, port uint16) *address {
+	a := b.channel.addressOf(0, ip, port)
+	return &a
+}
+
+// take gives the driver a long message from a peer's port 61000.
+func (b bench) take(ip uint64, m tag.Message) waste {
+	var buffer [tag.MaxMessage]byte
+	return b.takeMessage(buffer[:m.Put(&buffer, host().Secret)], b.address(ip, 61000))
+}
+
+func helloAt(flow uint64, since int64) tag.Message {
+	hello := tag.Hello{Sender: tag.Sender{Process: 7, Port: 61000}, Conn: flow, Since: since}
+	return tag.Message{Kind: tag.Open, Flags: tag.Greets | tag.Dialler, Flow: flow, Hello: hello}
+}
+
+// accept does what meet does for a connection whose flow is there.
+func (b bench) accept(ip, flow uint64) *socket {
+	s := b.addSocket(3, syscall.AF_INET, stream)
+	s.remote, s.distant = *b.address(ip, 1), ip != loopbackIP
+	s.attach(theFlows().find(flow))
+	b.join(s)
+	return s
+}
+
+// nextShort is a short message for the next write of s, with a MAC of the given size.
+func nextShort(s *socket, loopback bool) []byte {
+	var b [tag.MaxMessage]byte
+	f, c := s.inbound(), s.tagContext()
+	c.Loopback = loopback
+	next := tag.Tag{Offset: f.latest.Offset + f.latest.Size, Size: 1, Seq: f.latest.Seq + 1, Time: f.latest.Time}
+	return b[:c.PutShort(&b, &next, []tag.Tag{f.latest}, uint32(f.number))]
+}
+
+// The message here is a lucky guess. Only a peer on this machine holds its port against other users.
+func TestOnlyAPeerOverLoopbackMayUseTheShortestMAC(t *testing.T) {
+	b := newBench(t)
+	for ip, want := range map[uint64]int32{loopbackIP: 1, farIP: 0} {
+		b.take(ip, helloAt(ip, b.present()))
+		s := b.accept(ip, ip)
+		for _, source := range []*address{b.address(loopbackIP, 61001), b.address(farIP, 61000)} {
+			if b.takeMessage(nextShort(s, true), source); s.inbound().queued != 0 {
+				t.Errorf("with a peer at %x, a tag from %v was taken", ip, source.bytes[:8])
+			}
+		}
+		if b.takeMessage(nextShort(s, true), b.address(loopbackIP, 61000)); s.inbound().queued != want {
+			t.Errorf("with a peer at %x, %d tags were taken", ip, s.inbound().queued)
+		}
+	}
+}
+
+// The forger can use the peer's address and port.
+func TestAForgerHasFewGuessesAtAShortMAC(t *testing.T) {
+	b := newBench(t)
+	b.take(farIP, helloAt(2, b.present()))
+	s, source := b.accept(farIP, 2), b.address(farIP, 61000)
+	taken := func() bool { return b.takeMessage(nextShort(s, false), source) == useful }
+	for guess := range maxGuesses {
+		if !taken() {
+			t.Fatalf("%d wrong guesses have cost a true tag", guess)
+		}
+		wrong := nextShort(s, false)
+		wrong[len(wrong)-3] ^= 1
+		b.takeMessage(wrong, source)
+	}
+	long := helloAt(2, s.inbound().since)
+	long.Kind, long.Tag = tag.Write, tag.Tag{Offset: 100, Size: 1, Seq: 100, Time: b.present()}
+	if b.take(farIP, long) != useful || taken() {
+		t.Error("only long messages should be taken now")
+	}
+	b.clock.mono += guessPeriod
+	if !taken() {
+		t.Error("short messages are not taken again")
+	}
+}
+
+// A stranger makes connections until the server has forgotten the one whose Hello it captured.
+func TestAHelloIsNotTakenAgainOnceItsFlowHasGone(t *testing.T) {
+	b := newBench(t)
+	hello := helloAt(2, b.present()+maxAhead/2)
+	b.take(farIP, hello)
+	s := b.accept(farIP, 2)
+	if !s.tagged {
+		t.Fatal("a fresh Hello was not taken")
+	}
+	s.detach()
+	for id := uint64(10); theFlows().find(2) != nil; id++ {
+		b.newFlow(id)
+	}
+	b.take(farIP, hello)
+	if s = b.accept(farIP, 2); s.tagged {
+		t.Error("its replay was taken")
+	}
+}
+
+func TestAnOldDiallingMessageIsIgnored(t *testing.T) {
+	b := newBench(t)
+	for flow, age := range map[uint64]int64{2: 0, 3: 3 * maxAhead} {
+		b.take(farIP, tag.Message{Kind: tag.Dialling, Flow: flow, Hello: tag.Hello{Conn: flow, Since: b.present() - age}})
+		if got := theFlows().expects(flow, b.clock.mono); got != (age == 0) {
+			t.Errorf("after one that is %d µs old, it is %v that a connection is expected", age, got)
 		}
 	}
 }

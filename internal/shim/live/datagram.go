@@ -70,7 +70,7 @@ func (t *flows) routeOf(a *address) (*route, uint64) {
 // routeTo finds the recorded process that receives what s sends to an address.
 func (d *driver) routeTo(s *socket, to *address) (route, bool) {
 	if entry, ok := d.lookUp(s, to); ok {
-		return route{to: tag.Sender{Process: entry.Process, Port: uint16(entry.Companion)}, local: entry.Remote == 0}, true
+		return route{process: entry.Process, ports: entry.Companion, local: entry.Remote == 0}, true
 	}
 	known, id := theFlows().routeOf(to)
 	way := *known
@@ -108,7 +108,7 @@ func (d *driver) writeDatagram(x *exchange, s *socket) {
 	// Between machines the entry may be stale and a message may be lost. So the write names no
 	// reader, and the reader keeps the payload.
 	if way.local {
-		r.Peer = way.to.Process
+		r.Peer = way.process
 	}
 	d.recordFirst(x)
 	st.LoadPayload(&x.shape)
@@ -117,13 +117,13 @@ func (d *driver) writeDatagram(x *exchange, s *socket) {
 		m.Tag.Epoch = d.epoch()
 	}
 	d.greet(&m)
-	d.sendTag(&m, &to, way.to.Port)
+	d.sendTag(&m, &to, way.ports)
 	ring().TaggedWrites++
 
 	result := st.Run()
 	if d.settle(x, result); result < 0 {
 		m.Kind = tag.Unsent
-		d.sendTag(&m, &to, way.to.Port)
+		d.sendTag(&m, &to, way.ports)
 	}
 }
 
@@ -273,7 +273,7 @@ func (d *driver) readDatagram(x *exchange, s *socket) {
 	if p.source.internet() {
 		const life = 60_000_000 // µs
 		known, id := t.routeOf(&p.source)
-		*known = route{address: id, to: a.from, local: p.source.local() || a.from.Host == host().ID, until: d.clock.mono + life}
+		*known = route{address: id, process: a.from.Process, ports: uint64(a.from.Port), local: p.source.local() || a.from.Host == host().ID, until: d.clock.mono + life}
 	}
 	// The first reading of a duplicated datagram takes its tag, so the second is kept, as if from outside.
 	if flagsOf(x)&kernel.MsgPeek == 0 {

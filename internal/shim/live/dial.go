@@ -27,10 +27,10 @@ func (d *driver) connect(x *exchange, s *socket) {
 		d.introduce(s, &entry)
 	case listed:
 		// Only connect chooses our port, and the server may write before we can tell it which that is.
-		m := tag.Message{Kind: tag.Dialling, Flow: tag.PortFlow(host().Secret, tag.Dialling, to.port()), Hello: tag.Hello{Conn: s.conn}}
-		d.greet(&m)
+		m := tag.Message{Kind: tag.Dialling, Flow: tag.PortFlow(host().Secret, tag.Dialling, to.port())}
+		m.Hello.Conn, m.Hello.Port, m.Hello.Since = s.conn, d.channel.port, d.clock.fleet()
 		peer := s.resolve(&to)
-		d.sendTag(&m, &peer, uint16(entry.Companion))
+		d.sendTag(&m, &peer, entry.Companion)
 	}
 	r.Result = d.stage.Run()
 	s.connected, s.dialling = r.Result == 0, r.Result == -kernel.EINPROGRESS
@@ -66,18 +66,25 @@ func (d *driver) introduce(s *socket, entry *abi.Listener) {
 	s.remote = s.resolve(&s.target)
 	in, out := flowIDs(&own, &s.remote)
 	f := d.newFlow(in)
-	f.conn, f.since = s.conn, d.clock.fleet()
+	f.conn, f.since, f.proven = s.conn, d.clock.fleet(), true
+	f.latest.Time = f.since
+	s.history, s.told = tagHistory{}, 0
+	s.history.begin(f.since)
+	if s.life = 0; entry.Process != 0 {
+		s.life = tag.Life(entry.Process)
+	}
 	s.attach(f)
-	s.outID, s.tagPort, s.distant, s.tagged = out, uint16(entry.Companion), entry.Remote != 0, true
+	s.outID, s.tagPorts, s.distant, s.tagged = out, entry.Companion, entry.Remote != 0, true
 	d.tell(s, &tag.Message{Kind: tag.Open})
 }
 
 // flowIDs names the two directions of a connection.
 func flowIDs(client, server *address) (toClient, toServer uint64) {
-	if !client.internet() {
-		return client.hash(toDialler), client.hash(toListener)
+	toServer = client.hash(1)
+	if client.internet() {
+		toServer = server.hash(toServer)
 	}
-	return server.hash(client.hash(toDialler)), server.hash(client.hash(toListener))
+	return reversed(toServer), toServer
 }
 
 // lookAgain searches the directory for a peer that has not answered. Both ends count bytes from the

@@ -29,8 +29,20 @@ type flow struct {
 	peer     tag.Sender // once it has greeted us
 	ended    int64      // when the peer closed or shut down, or 0
 	handle   uint32     // the peer's, for short messages
-	latest   tag.Tag    // of the last Write message, or zero if one has been missed
-	previous tag.Tag    // likewise, of those that we have sent
+	latest   tag.Tag    // of the last write that we have heard of
+
+	// These are for short messages; see short.go.
+	source      uint64 // where the peer's messages come from, folded
+	outOfStep   bool   // one has been missed, and no long one has come since
+	guesses     uint8  // how many have failed their MAC in the period that ends at guessesEnd
+	guessesEnd  int64
+	resyncAfter int64
+
+	// These are against replays; see challenge.go.
+	proven     bool // the peer's Hello is not one
+	ofThisLife bool // it was not made for an earlier process
+	challenge  uint32
+	floor      int64 // what replayable gave for the flow that this one replaced
 
 	drops   uint32 // dropsAt, when a datagram socket was last empty after a backlog
 	backlog bool   // it has had several tags queued since then
@@ -48,12 +60,12 @@ type queue struct {
 // An arrival is a tag whose bytes have not all been read. A flow's are linked in the order of their writes.
 type arrival struct {
 	tag.Tag
-	from   tag.Sender
-	next   int32
-	drops  uint32 // the channel's, when it came
-	short  bool   // Sum is only its lowest byte
-	unsure bool   // a write's Size may yet be corrected
-	missed int64  // when a datagram socket was first found empty after this came, or 0
+	from    tag.Sender
+	next    int32
+	drops   uint32 // the channel's, when it came
+	sumBits uint8  // if not 0, Sum has only so many of its lowest bits
+	unsure  bool   // a write's Size may yet be corrected
+	missed  int64  // when a datagram socket was first found empty after this came, or 0
 }
 
 // A dialler has said that it is about to connect, and has not yet said from which port.
@@ -73,7 +85,8 @@ type sender struct {
 // A route says where to send the tags of replies to an address that a tagged datagram came from.
 type route struct {
 	address uint64
-	to      tag.Sender
+	process uint64
+	ports   uint64 // as in abi.Listener
 	local   bool
 	missed  bool // a later datagram had no tag, so another program may have the address now
 	until   int64
@@ -84,6 +97,9 @@ type route struct {
 type flows struct {
 	count, hand        int32
 	arrivalCount, free int32
+	challenges         uint64
+	floor              int64          // the most that replayable gave for a flow whose place was taken
+	lastTo, lastFrom   [1 << 16]int32 // by loopback port, the flow of the last short message
 	diallers           [64]dialler
 	buckets            [1 << 13]int32
 	routes             [1 << 10][8]route
@@ -126,7 +142,9 @@ func (t *flows) unlist(f *flow) {
 // newFlow lists a flow, in place of any with the same id.
 func (d *driver) newFlow(id uint64) *flow {
 	t := theFlows()
+	var floor int64
 	if old := t.find(id); old != nil {
+		floor = old.replayable()
 		t.unlist(old)
 	}
 	number := t.count + 1
@@ -137,10 +155,11 @@ func (d *driver) newFlow(id uint64) *flow {
 			t.hand = t.hand%t.count + 1
 		}
 		number = t.hand
+		t.floor = max(t.floor, t.all[number].replayable())
 		t.unlist(&t.all[number])
 		t.empty(&t.all[number].queue)
 	}
-	t.all[number] = flow{id: id, number: number, next: *t.bucket(id)}
+	t.all[number] = flow{id: id, number: number, next: *t.bucket(id), floor: floor}
 	*t.bucket(id) = number
 	return &t.all[number]
 }
@@ -287,8 +306,5 @@ func (a *address) hash(earlier uint64) uint64 {
 	return tag.Hash(host().Secret, tag.ForFlow, earlier, kernel.BytesOf(&words))
 }
 
-// What a flow's id is made from begins with one of these.
-const (
-	toListener = 1 + iota
-	toDialler
-)
+// reversed is the id of a connection's other direction.
+func reversed(id uint64) uint64 { return id ^ 1 }

@@ -13,6 +13,7 @@ type log struct {
 	features  abi.Features // asking the processor traps to the hypervisor
 	size      uint64
 	head      uint64
+	last      uint64 // where the last record that commit appended begins
 	allocated uint64 // positions below this have memory behind them
 	seq       uint64 // the next event's
 	time      int64  // the last event's
@@ -160,7 +161,7 @@ func (l *log) commit(r *abi.Record, data []byte, now int64) {
 		whole.Data = data
 		head := l.head + uint64(whole.Put(kernel.Bytes(uintptr(ringBytes+l.head%l.size), uintptr(size))))
 		if kernel.Swap(&ring().Commit, before, head<<abi.TurnBits|before&turnMask) {
-			l.head = head
+			l.last, l.head = l.head, head
 			return
 		}
 	}

@@ -64,18 +64,10 @@ func (d *driver) noticeOverflow() {
 
 // askForTag asks a writer on this machine to repeat its last tag, and waits briefly for it.
 func (d *driver) askForTag(s *socket) {
-	d.tell(s, &tag.Message{Kind: tag.Open, Flags: tag.Resync})
+	d.sendResync(s)
 	for deadline := d.tagDeadline(); s.tagged && s.inbound().first == 0 && d.awaitTags(deadline); {
 		s.nextWrite() // drops a tag whose bytes have been read
 	}
-}
-
-// repeatTag answers a peer that has missed a message.
-func (d *driver) repeatTag(f *flow) {
-	if s := &d.sockets.all[f.socket]; f.socket != 0 && s.tagged && f.previous.Seq != 0 {
-		d.tell(s, &tag.Message{Kind: tag.Write, Tag: f.previous})
-	}
-	f.previous = tag.Tag{}
 }
 
 // followWrites moves our clock past every write that began before an offset.
@@ -99,6 +91,9 @@ func (d *driver) followWrites(s *socket, end uint64) {
 // so that the bytes at its place are another's. head is the start of those bytes, or nil.
 func (d *driver) mayBeUncorrected(s *socket, a *arrival, head []byte) bool {
 	overflowed := a.drops != d.channel.losses.drops
+	if d.channel.behind && a.next == 0 && !s.distant {
+		return true // the correction may be queued behind a flood
+	}
 	if !a.unsure {
 		// Even a write that had room can be cut short, so the last tag before an overflow is in doubt.
 		return overflowed && (a.next == 0 || theFlows().arrivals[a.next].drops != a.drops)

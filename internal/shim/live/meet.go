@@ -112,9 +112,10 @@ func (d *driver) meet(s *socket) {
 	}
 }
 
-// mayBeGreeted reports whether an accepted connection may be from a process whose Hello is on its way.
+// mayBeGreeted reports whether an accepted connection may be from a process whose Hello, or
+// whose answer to a challenge, is on its way.
 func (d *driver) mayBeGreeted(s *socket) bool {
-	return s.flow != 0 && !s.tagged && s.listenerID != 0 && theFlows().expects(s.listenerID, d.clock.mono)
+	return s.unproven() || s.flow != 0 && !s.tagged && s.listenerID != 0 && theFlows().expects(s.listenerID, d.clock.mono)
 }
 
 // join tags s, if its peer has greeted us.
@@ -123,27 +124,37 @@ func (d *driver) join(s *socket) {
 	if f.peer.Process == 0 {
 		return
 	}
-	s.peer, s.conn, s.tagPort = theFlows().helloOf(&f.peer), f.conn, f.peer.Port
+	// Only root can capture what stays on this machine.
+	if f.proven = f.proven || f.ofThisLife && !s.distant; !f.proven {
+		d.challenge(f, &s.remote)
+		return
+	}
+	s.peer, s.conn, s.tagPorts = theFlows().helloOf(&f.peer), f.conn, uint64(f.peer.Port)
+	if !s.dialled {
+		// Tags that were sent before now may have gone to no peer.
+		s.history.resyncing = s.history.earlier[0].Seq != 0
+		s.history.begin(f.since)
+	}
 	if s.tagged = !f.stopped; !s.dialled && s.tagged {
 		d.tell(s, &tag.Message{Kind: tag.Open})
 	}
 }
 
-// takeStreamMessage acts on an authentic message about a connection, and reports whether it held any
-// news. f is nil if the connection has no flow yet.
-func (d *driver) takeStreamMessage(m *tag.Message, f *flow) (news bool) {
+// takeStreamMessage acts on an authentic message about a connection. f is nil if that has no flow yet.
+func (d *driver) takeStreamMessage(m *tag.Message, f *flow, source *address) waste {
+	var news bool
 	if m.Flags&tag.Greets != 0 {
 		news = f == nil || f.peer.Process == 0 || f.conn != m.Hello.Conn
-		f = d.takeHello(m, f)
+		f = d.takeHello(m, f, source)
 	}
 	if f == nil || f.closed {
-		return false
+		return stale
 	}
+	challenged := news && f.challenge != 0
 	f.known = f.known || m.Flags&tag.Knows != 0
-	if m.Flags&tag.Resync != 0 {
-		d.repeatTag(f)
-	}
 	switch m.Kind {
+	case tag.Challenge:
+		return d.takeChallenge(m, f)
 	case tag.Stop:
 		if f.stopped = true; f.socket != 0 {
 			d.sockets.all[f.socket].tagged = false
@@ -152,15 +163,24 @@ func (d *driver) takeStreamMessage(m *tag.Message, f *flow) (news bool) {
 		news = news || m.Tag.Time > f.ended
 		f.ended = max(f.ended, m.Tag.Time)
 	case tag.Write:
-		queued := f.queued
-		f.add(&arrival{Tag: m.Tag, unsure: m.Flags&tag.Unsure != 0, drops: d.channel.losses.drops})
-		news = news || f.queued > queued
+		if m.Tag.Seq > f.latest.Seq {
+			f.source = source.fold()
+		}
+		f.outOfStep = f.outOfStep && m.Tag.Seq < f.latest.Seq
+		news = f.add(&arrival{Tag: m.Tag, unsure: m.Flags&tag.Unsure != 0, drops: d.channel.losses.drops}) || news
 	}
-	return news
+	if m.Flags&tag.Resync != 0 {
+		d.repeatTag(f, m.Flags)
+		return answered
+	}
+	if challenged {
+		return answered
+	}
+	return wasteOf(news)
 }
 
 // takeHello returns the flow that a Hello belongs to, or nil if it is of an earlier connection.
-func (d *driver) takeHello(m *tag.Message, f *flow) *flow {
+func (d *driver) takeHello(m *tag.Message, f *flow, source *address) *flow {
 	h := &m.Hello
 	var dialled int64
 	if m.Flags&tag.Dialler != 0 {
@@ -186,7 +206,11 @@ func (d *driver) takeHello(m *tag.Message, f *flow) *flow {
 		f.follows = queued
 	}
 	if f.peer.Process == 0 && !f.closed {
-		f.peer, f.conn, f.since, f.handle = h.Sender, h.Conn, h.Since, h.Handle
+		f.peer, f.conn, f.handle, f.source = h.Sender, h.Conn, h.Handle, source.fold()
+		if m.Flags&tag.Dialler != 0 {
+			f.since, f.latest.Time = h.Since, h.Since
+			d.weighHello(f, h, source)
+		}
 		if f.socket != 0 {
 			d.join(&d.sockets.all[f.socket])
 		}
@@ -197,11 +221,11 @@ func (d *driver) takeHello(m *tag.Message, f *flow) *flow {
 	return f
 }
 
-// tell sends a message about s to its peer. It greets the peer until that has answered.
+// tell sends a message about s to its peer.
 func (d *driver) tell(s *socket, m *tag.Message) {
 	f := s.inbound()
-	m.Flow, m.Hello.Conn, m.Hello.Since, m.Hello.Handle = s.outID, s.conn, f.since, uint32(f.number)
-	if !f.known {
+	m.Flow, m.Hello.Conn, m.Hello.Since, m.Hello.Handle, m.Hello.Proof = s.outID, s.conn, f.since, uint32(f.number), s.life
+	if s.mustGreet(m.Kind) {
 		d.greet(m)
 	}
 	if s.dialled {
@@ -211,35 +235,31 @@ func (d *driver) tell(s *socket, m *tag.Message) {
 		m.Flags |= tag.Knows
 	}
 	if s.tagged {
-		d.sendTag(m, &s.remote, s.tagPort)
+		s.countTold()
+		d.sendTag(m, &s.remote, s.tagPorts)
+		return
+	}
+	if s.unproven() {
+		m.Hello.Conn = f.conn
+		d.sendTag(m, &s.remote, uint64(f.peer.Port))
 		return
 	}
 	// The peer is not known yet, so each process that is connecting is told. The others ignore it.
 	for i := range theFlows().diallers {
 		if to := &theFlows().diallers[i]; to.listener == s.listenerID && d.clock.mono < to.until {
 			m.Hello.Conn = to.conn
-			d.sendTag(m, &s.remote, to.port)
+			d.sendTag(m, &s.remote, uint64(to.port))
 		}
 	}
 }
 
-// tellWrite sends the tag of a write.
-func (d *driver) tellWrite(s *socket, t *tag.Tag, flags tag.Flags) {
-	var b [tag.MaxMessage]byte
-	f, n := s.inbound(), 0
-	if flags == 0 && f.known && t.Seq != f.previous.Seq && s.overLoopback() {
-		n = t.PutShort(&b, &f.previous, f.handle, host().Secret, s.conn)
-	}
-	f.previous = *t
-	if n > 0 {
-		d.sendBytes(b[:n], &s.remote, s.tagPort)
-	} else {
-		d.tell(s, &tag.Message{Kind: tag.Write, Flags: flags, Tag: *t})
-	}
+// mustGreet reports whether a stream's next message needs our Hello. Each does until the peer has
+// answered, except for a write that follows the first Hello, since no answer could have come by then.
+func (s *socket) mustGreet(kind tag.Kind) bool {
+	return !s.inbound().known && (s.told != 1 || kind != tag.Write)
 }
 
-// overLoopback reports whether a stream's tags go between loopback addresses.
-func (s *socket) overLoopback() bool { return !s.remote.internet() || s.remote.loopback() }
+func (s *socket) countTold() { s.told = min(s.told+1, 2) }
 
 // stopCounting ends the tags of a stream whose offsets can no longer be known, as when another
 // process may read or write it. Its peer is outside from now on.

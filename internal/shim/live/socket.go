@@ -49,12 +49,17 @@ type socket struct {
 	conn           uint64
 	peer           tag.Hello // once heard
 	remote         address   // the peer's, as the kernel has it
-	tagPort        uint16    // of the peer's channel
-	outID          uint64    // the id of the peer's flow
-	listenerID     uint64    // the flow id of the Dialling messages that an accepted connection may follow
-	lookAfter      int64     // when the directory is next searched for the peer
-	wrote          uint64    // the last tagged Write
-	heard          tag.Tag   // of the last tagged Read
+	tagPorts       uint64    // of the peer's channel; until it answers, those of its abi.Listener
+	life           uint32    // the Proof of a dialler's Hello
+	told           uint8     // how many messages the peer has been sent, up to 2
+	history        tagHistory
+	inFlight       bool // at the last write, the peer's kernel had not acknowledged all before it
+	lowWater       lowWater
+	outID          uint64  // the id of the peer's flow
+	listenerID     uint64  // the flow id of the Dialling messages that an accepted connection may follow
+	lookAfter      int64   // when the directory is next searched for the peer
+	wrote          uint64  // the last tagged Write
+	heard          tag.Tag // of the last tagged Read
 
 	wasReset          bool // by a fault, which the calls that follow report
 	readErr, writeErr int64
@@ -195,6 +200,9 @@ func (d *driver) socketCall(x *exchange, s *socket) {
 			s.local = d.stagedAddress()
 		}
 		d.took(x, &d.stage, result)
+	case x.call.Op == kernel.SysSetsockopt:
+		s.lowWater = lowWater{}
+		d.runSocketCall(x)
 	case x.call.Op == kernel.SysShutdown && x.call.Args[1] != kernel.ShutRead && s.tagged:
 		d.hangUp(x, s)
 	case traits&port.Takes != 0 && d.faultRead(x, s):
@@ -210,7 +218,13 @@ func (d *driver) socketCall(x *exchange, s *socket) {
 		d.writeDatagram(x, s)
 	case traits&port.Gives != 0:
 		d.writeOutside(x, s)
-	case !d.mayWait(x) || !d.offload(x):
+	default:
+		d.runSocketCall(x)
+	}
+}
+
+func (d *driver) runSocketCall(x *exchange) {
+	if !d.mayWait(x) || !d.offload(x) {
 		d.run(x)
 	}
 }

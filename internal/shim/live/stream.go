@@ -24,14 +24,15 @@ func (d *driver) noticeStream(s *socket, e kernel.EpollEvent, bits abi.Wakeup) a
 	return bits
 }
 
-// add adds a write's tag to those of a stream, or corrects the one that has the same Seq.
-func (f *flow) add(a *arrival) {
+// add adds a write's tag to those of a stream, or corrects the one that has the same Seq. It reports
+// whether the tag was new.
+func (f *flow) add(a *arrival) bool {
 	t := theFlows()
 	if a.from = f.peer; a.Seq >= f.latest.Seq {
 		f.latest = a.Tag
 	}
 	if a.Seq <= f.removed {
-		return
+		return false
 	}
 	before := f.last
 	if before != 0 && t.arrivals[before].Seq > a.Seq {
@@ -42,9 +43,13 @@ func (f *flow) add(a *arrival) {
 	}
 	if old := &t.arrivals[before]; before == 0 || old.Seq != a.Seq {
 		t.insert(&f.queue, before, a)
+		return true
 	} else if !a.unsure && a.Size <= old.Size {
-		old.Tag, old.unsure, old.short = a.Tag, false, false
+		news := old.unsure || a.Size < old.Size
+		old.Tag, old.unsure, old.sumBits = a.Tag, false, a.sumBits
+		return news
 	}
+	return false
 }
 
 // nextWrite returns the queued tag of the next byte to be read, or nil. It also returns how many bytes
@@ -81,10 +86,15 @@ func (d *driver) findWrite(s *socket) (*arrival, uintptr) {
 		d.askForTag(s)
 		a, limit = s.nextWrite()
 	}
-	for deadline := d.tagDeadline(); (a == nil || a.unsure) && s.awaitsTags() && s.queued() > 0 && d.awaitTags(deadline); {
+	for deadline := d.tagDeadline(); s.shouldWait(a) && s.queued() > 0 && d.awaitTags(deadline); {
 		a, limit = s.nextWrite()
 	}
 	return a, limit
+}
+
+// shouldWait reports whether a message that a read needs is likely to be on its way. a is the read's tag, or nil.
+func (s *socket) shouldWait(a *arrival) bool {
+	return (a == nil || a.unsure) && s.awaitsTags() || s.unproven() && !s.unlinked
 }
 
 func (s *socket) awaitsTags() bool { return s.tagged && s.distant && !s.unlinked }
@@ -168,7 +178,7 @@ func (d *driver) readTagged(x *exchange, s *socket) {
 	if begins && head == nil {
 		head = x.payload.bytes()
 	}
-	if a == nil || uintptr(r.Result) > limit || d.mayBeUncorrected(s, a, head) {
+	if a == nil || uintptr(r.Result) > limit || s.unproven() || d.mayBeUncorrected(s, a, head) {
 		a, begins = nil, false
 		d.followWrites(s, s.received+uint64(r.Result))
 	}
@@ -181,6 +191,9 @@ func (d *driver) readTagged(x *exchange, s *socket) {
 	}
 	if s.unlinked = a == nil; s.unlinked {
 		r.Flags, r.Peer = r.Flags|abi.Kept|abi.Unlinked, s.peer.Process
+		if s.flow != 0 && (s.inbound().first == 0 || s.unproven()) {
+			d.resync(s)
+		}
 	} else {
 		r.Offset = s.received - a.Offset
 		d.hear(r, &a.from, &a.Tag)
@@ -201,7 +214,10 @@ func sumOf(offset uint64, b []byte) uint64 {
 
 func (a *arrival) matches(head []byte) bool {
 	sum := sumOf(a.Offset, head)
-	return a.Sum == sum || a.short && a.Sum == sum&tag.ShortSum
+	if a.sumBits != 0 {
+		sum &= 1<<a.sumBits - 1
+	}
+	return a.Sum == sum
 }
 
 // followEnd moves our clock past the close or shutdown that has ended a stream.
@@ -243,7 +259,8 @@ func (d *driver) writeStream(x *exchange, s *socket) {
 	if s.flow != 0 && !s.dialled && !s.tagged && s.sent == 0 || s.tagged && s.peer.Process == 0 {
 		d.receiveTags()
 	}
-	room := s.room()
+	room, queued := s.room()
+	s.inFlight = queued > 0
 	control := x.call.Op == kernel.SysSendmsg && d.stage.Msg.ControlLen > 0
 	sure := s.connected && !s.hungUp && !control && !s.misjudged
 	if size > 0 && (s.tagged || d.mayBeGreeted(s)) {
@@ -252,7 +269,7 @@ func (d *driver) writeStream(x *exchange, s *socket) {
 		if s.watched && !s.polled {
 			size = min(size, max(room, leastCut))
 		}
-		d.writeTagged(x, s, size, sure && size <= room)
+		d.writeTagged(x, s, size, sure && size <= room && d.fitsSurely(s, size, queued))
 	} else if sure && size > 0 && size <= room {
 		r.Kind, r.Result = abi.Write, int64(size)
 		s.describe(r)
@@ -274,12 +291,14 @@ func (d *driver) writeStream(x *exchange, s *socket) {
 }
 
 // room is how many bytes a stream is all but sure to take. Half of its buffer is left for the kernel's overhead.
-func (s *socket) room() uintptr {
+// It also returns how much of the buffer is in use.
+func (s *socket) room() (room, used uintptr) {
 	const allocated, capacity, queued = 2, 3, 5
 	var memory [6]uint32
 	size := uint32(len(kernel.BytesOf(&memory)))
 	kernel.Call(kernel.SysGetsockopt, uintptr(s.fd), kernel.SolSocket, kernel.SoMemoryInfo, kernel.Addr(&memory), kernel.Addr(&size), 0)
-	return uintptr(max(0, int64(memory[capacity])-int64(max(memory[allocated], memory[queued]))) / 2)
+	used = uintptr(max(memory[allocated], memory[queued]))
+	return uintptr(max(0, int64(memory[capacity])-int64(used)) / 2), used
 }
 
 // writeTagged records a write, sends its tag and then makes it. If the kernel takes less, it corrects both.
@@ -303,7 +322,11 @@ func (d *driver) writeTagged(x *exchange, s *socket, size uintptr, sure bool) {
 
 	st.SetPayload(&x.shape, b)
 	result := st.Run()
-	d.settle(x, result)
+	if sure && s.distant && leavesStreamOpen(result, size) {
+		d.disown(x, result)
+	} else {
+		d.settle(x, result)
+	}
 	if !sure || result != int64(size) {
 		s.misjudged = s.misjudged || sure
 		t.Size = uint64(max(result, 0))

@@ -10,6 +10,7 @@ const (
 	ForFlow
 	ForPayload
 	ForFleet
+	ForChallenge
 )
 
 // Hash is SipHash-2-4 of the 8 bytes of first and then b, under the key (secret, purpose).
@@ -30,8 +31,12 @@ func Hash(secret uint64, purpose Purpose, first uint64, b []byte) uint64 {
 	return s.v0 ^ s.v1 ^ s.v2 ^ s.v3
 }
 
-// Fleet identifies the fleet that has a secret, and does not reveal it.
-func Fleet(secret uint64) uint64 { return Hash(secret, ForFleet, 0, nil) }
+// Fleet identifies the fleet that has a secret, and does not reveal it. It covers the version of the
+// messages too, so processes that could not read each other's tags treat each other as outside.
+func Fleet(secret uint64) uint64 {
+	const version = 1 // 0.2 had 0
+	return Hash(secret, ForFleet, version, nil)
+}
 
 // PortFlow is the Flow of the messages of a kind, Dialling or Datagram, that concern a port.
 func PortFlow(secret uint64, kind Kind, port uint16) uint64 {

@@ -1,63 +1,169 @@
 package tag
 
-// Over loopback, messages arrive in order and the kernel vouches for their source port. There, most
-// writes have a short message, which is coded against the connection's previous Write message:
+// Most writes have a short message, which is coded against the connection's earlier tags. It is a
+// string of bits (see bits.go), in whole bytes:
 //
-//	short  | handle | size | seq gained | time gained | the low byte of sum | MAC:3 |
+//	short    | 0, or 1 and details | size | seq | time | MAC | sum |
+//	details  | handle | 0, or 1 and offset | 0, or 1 and epoch |
 //
-// The first four are varints. The MAC covers the whole tag, so it also fails if an earlier message was
-// lost. After one failure the receiver takes no short message until it has had a long one, so a
-// forger has a single guess.
+// What is left out is implied. The connection is that of the last short message between the two
+// processes, the write follows the previous one, and the epoch is the same. The low bits of the Sum fill
+// the last byte. The MAC covers the whole tag, so it also fails if the receiver's references were wrong.
+//
+// A MAC of this size is sound only because the receiver limits the guesses at it.
 
-const shortMAC = 3
+const (
+	maxShort = headSize - 1
 
-// ShortSum masks the part of a Sum that a short message holds.
-const ShortSum = 0xff
+	// Over loopback the kernel also vouches for the source port, which the peer holds.
+	loopbackMAC, distantMAC = 20, 32
+	leastSum                = 4
+
+	// The least widths of the fields suit an RPC service.
+	handleBits, offsetBits, epochBits, sizeBits, seqBits, timeBits = 3, 12, 2, 10, 6, 15
+)
+
+// usualSizes has a byte for each of three sizes that take only two bits. Half of a gRPC service's writes
+// are an HTTP/2 PING (17 bytes), one with a WINDOW_UPDATE (30), or both of those (47).
+const usualSizes = "\x11\x1e\x2f"
 
 // IsShort tells the two forms of message apart.
-func IsShort(b []byte) bool { return len(b) < headSize }
+func IsShort(b []byte) bool { return len(b) <= maxShort }
 
-// PutShort encodes t, which follows prev, for the flow that the receiver calls handle. It returns 0 if
-// t needs a long message.
-func (t *Tag) PutShort(b *[MaxMessage]byte, prev *Tag, handle uint32, secret, conn uint64) (n int) {
-	for _, v := range [...]uint64{uint64(handle), t.Size, t.Seq - prev.Seq, uint64(t.Time - prev.Time)} {
-		n += putVarint(b[n:], v)
+// A Context is what both ends of a connection know, and short messages leave out.
+type Context struct {
+	Secret, Conn uint64
+	Epoch        int64 // the length of one
+	Loopback     bool
+}
+
+// PutShort encodes t so that a receiver can decode it against any one of the earlier tags. The handle is
+// the receiver's name for the connection, or 0 if it is implied. It returns 0 if t needs a long message.
+func (c *Context) PutShort(b *[MaxMessage]byte, t *Tag, earlier []Tag, handle uint32) int {
+	var offsets, seqs, times [MaxEarlier]uint64
+	hasOffset, hasEpoch, n := false, false, len(earlier)
+	for i := range earlier {
+		e := &earlier[i]
+		offsets[i], seqs[i], times[i] = e.Offset+e.Size, e.Seq, uint64(e.Time)
+		hasOffset, hasEpoch = hasOffset || t.Offset != offsets[i], hasEpoch || t.Epoch != e.Epoch
 	}
-	putWord(b[n:], t.Sum&ShortSum|t.shortMAC(secret, conn)<<8)
-	n += 1 + shortMAC
-	if !IsShort(b[:n]) || prev.Seq == 0 || t.Offset != prev.Offset+prev.Size || t.Epoch != prev.Epoch {
+	s := bitString{size: 8 * maxShort}
+	detailed := handle != 0 || hasOffset || hasEpoch
+	s.putFlag(detailed)
+	if detailed {
+		s.putField(uint64(handle), handleBits, 0)
+		s.putFlag(hasOffset)
+		if hasOffset {
+			s.putField(t.Offset, offsetBits, offsets[:n]...)
+		}
+		s.putFlag(hasEpoch)
+		if hasEpoch {
+			s.putField(c.ageOf(t), epochBits, 0)
+		}
+	}
+	s.putSize(t.Size)
+	s.putField(t.Seq, seqBits, seqs[:n]...)
+	s.putField(uint64(t.Time), timeBits, times[:n]...)
+	sumBits := leastSum + -(s.at+c.macBits()+leastSum)%8
+	s.put(c.mac(t, sumBits), c.macBits())
+	s.put(t.Sum, sumBits)
+	if s.overran() || t.Epoch != c.epochOf(t.Time, c.ageOf(t)) {
 		return 0
 	}
-	return n
+	return copy(b[:], s.bytes[:s.at/8])
 }
 
-// Handle returns the handle that a short message names, or 0.
+// MaxEarlier is how many earlier tags PutShort takes.
+const MaxEarlier = 3
+
+// Handle returns the handle that a short message names, or 0 if it is implied.
 func Handle(b []byte) uint64 {
-	handle, _ := varint(b)
-	return handle
+	s := bitsOf(b)
+	if !s.takeFlag() {
+		return 0
+	}
+	return s.takeField(handleBits, 0)
 }
 
-// ParseShort decodes the tag that follows prev, and reports whether it is authentic.
-func ParseShort(b []byte, prev *Tag, secret, conn uint64) (t Tag, ok bool) {
-	var v [4]uint64
-	for i := range v {
-		value, n := varint(b)
-		if n == 0 {
-			return t, false
+// ParseShort decodes a tag against an earlier one, and reports whether it is authentic. The tag has
+// only the lowest sumBits of its Sum.
+func (c *Context) ParseShort(b []byte, earlier *Tag) (t Tag, sumBits uint, ok bool) {
+	s := bitsOf(b)
+	t.Offset, t.Epoch = earlier.Offset+earlier.Size, earlier.Epoch
+	hasEpoch, age := false, uint64(0)
+	if s.takeFlag() {
+		s.takeField(handleBits, 0)
+		if s.takeFlag() {
+			t.Offset = s.takeField(offsetBits, t.Offset)
 		}
-		v[i], b = value, b[n:]
+		if hasEpoch = s.takeFlag(); hasEpoch {
+			age = s.takeField(epochBits, 0)
+		}
 	}
-	if len(b) != 1+shortMAC || v[1] > MaxWrite || prev.Seq == 0 {
-		return t, false
+	t.Size = s.takeSize()
+	t.Seq = s.takeField(seqBits, earlier.Seq)
+	t.Time = int64(s.takeField(timeBits, uint64(earlier.Time)))
+	if hasEpoch {
+		t.Epoch = c.epochOf(t.Time, age)
 	}
-	t = Tag{prev.Offset + prev.Size, v[1], prev.Seq + v[2], prev.Time + int64(v[3]), prev.Epoch, uint64(b[0])}
-	return t, t.shortMAC(secret, conn) == uint64(b[1])|uint64(b[2])<<8|uint64(b[3])<<16
+	mac := s.take(c.macBits())
+	if sumBits = s.size - s.at; s.overran() || sumBits < leastSum || sumBits >= leastSum+8 || t.Size > MaxWrite {
+		return t, 0, false
+	}
+	t.Sum = s.take(sumBits)
+	return t, sumBits, mac == c.mac(&t, sumBits)
 }
 
-func (t *Tag) shortMAC(secret, conn uint64) uint64 {
+func bitsOf(b []byte) (s bitString) {
+	s.size = 8 * uint(copy(s.bytes[:], b))
+	return s
+}
+
+func (s *bitString) putSize(size uint64) {
+	for i := range len(usualSizes) {
+		if size == uint64(usualSizes[i]) {
+			s.put(uint64(i), 2)
+			return
+		}
+	}
+	s.put(uint64(len(usualSizes)), 2)
+	s.putField(size, sizeBits, 0)
+}
+
+func (s *bitString) takeSize() uint64 {
+	if i := int(s.take(2)); i < len(usualSizes) {
+		return uint64(usualSizes[i])
+	}
+	return s.takeField(sizeBits, 0)
+}
+
+// ageOf is 0 if t has no epoch, 1 if it has that of its time, 2 for the one before, and so on.
+func (c *Context) ageOf(t *Tag) uint64 {
+	if t.Epoch == 0 {
+		return 0
+	}
+	return uint64(t.Time/c.Epoch + 1 - t.Epoch)
+}
+
+func (c *Context) epochOf(time int64, age uint64) int64 {
+	if age == 0 {
+		return 0
+	}
+	return time/c.Epoch + 1 - int64(age)
+}
+
+func (c *Context) macBits() uint {
+	if c.Loopback {
+		return loopbackMAC
+	}
+	return distantMAC
+}
+
+func (c *Context) mac(t *Tag, sumBits uint) uint64 {
 	var b [8 * tagNumbers]byte
-	for i, w := range [tagNumbers]uint64{t.Offset, t.Size, t.Seq, uint64(t.Time), uint64(t.Epoch), t.Sum & ShortSum} {
+	sum := t.Sum&(1<<sumBits-1) | 1<<sumBits
+	for i, w := range [tagNumbers]uint64{t.Offset, t.Size, t.Seq, uint64(t.Time), uint64(t.Epoch), sum} {
 		putWord(b[8*i:], w)
 	}
-	return Hash(secret, ForShortMessage, conn, b[:]) & (1<<(8*shortMAC) - 1)
+	return Hash(c.Secret, ForShortMessage, c.Conn, b[:]) & (1<<c.macBits() - 1)
 }

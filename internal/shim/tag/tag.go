@@ -3,13 +3,19 @@
 // Tags never enter a service's own sockets. Each process has one UDP socket for them, and each
 // Message is one datagram:
 //
-//	message  | MAC:8 | kind and flags:1 | flow:8 | hello, if flagged | tag, unless the kind has none |
-//	hello    | process:8 | host:8 | conn:8 | since:8 | port:2 | cluster:1 | handle:3 | name | service |
-//	tag      | offset | size | seq | time | epoch | sum |
+//	message   | MAC:8 | kind and flags:1 | flow:8 | hello, if flagged | body |
+//	hello     | process:8 | host:8 | port:2 | cluster | handle | origin, if from the dialler | name | service |
+//	origin    | conn less process | since | proof |
 //
-// Fixed-size numbers are little-endian, a tag's numbers are varints, and a name is a byte of length
-// and then the text. A message does not depend on those before it, since any may be lost. short.go has
-// a smaller form for loopback connections.
+// The body depends on the kind, and some kinds have none:
+//
+//	tag       | offset | size | seq | time | epoch | sum |
+//	dialling  | conn:8 | port:2 | since, in units of 2^20 µs |
+//	challenge | proof |
+//
+// Fixed-size numbers are little-endian, and the others are varints. A name is a byte of length and then
+// the text; if that byte's top bit is set, the service is the start of the name. Such a long message does
+// not depend on those before it, since any may be lost. short.go has a smaller form for most writes.
 //
 // The MAC is keyed by the fleet's secret. It covers the rest of the message and the connection's
 // number, so a message is valid for one direction of one connection.
@@ -22,14 +28,21 @@ type Kind uint8
 
 // The kinds of message.
 const (
-	Dialling Kind = iota // the sender is about to connect to the port that Flow names
-	Open                 // only a Hello
-	Stop                 // the sender no longer counts the connection's bytes, and sends no more tags
-	Write                // a write to a stream
-	End                  // a close or a shutdown; only the Tag's Time is set
-	Datagram             // a datagram
-	Unsent               // the kernel refused the datagram with this Seq
+	Dialling  Kind = iota // the sender is about to connect to the port that Flow names
+	Open                  // only a Hello
+	Stop                  // the sender no longer counts the connection's bytes, and sends no more tags
+	Write                 // a write to a stream
+	End                   // a close or a shutdown; only the Tag's Time is set
+	Datagram              // a datagram
+	Unsent                // the kernel refused the datagram with this Seq
+	Challenge             // asks the dialler to return the Hello's Proof, or returns it
 )
+
+// HasTag reports whether messages of the kind hold a Tag.
+func (k Kind) HasTag() bool { return k >= Write && k <= Unsent }
+
+// OfStream reports whether messages of the kind concern one connection.
+func (k Kind) OfStream() bool { return k != Dialling && k != Datagram && k != Unsent }
 
 // Flags qualify a Message.
 type Flags uint8
@@ -41,6 +54,9 @@ const (
 	Knows                     // the sender has the receiver's Hello
 	Unsure                    // the kernel may take fewer bytes; a second message with this Seq will tell
 	Resync                    // the sender has missed a message, and cannot decode short ones
+
+	// LongOnly, with Resync in an Open, asks for no short messages for a time.
+	LongOnly = Unsure
 
 	kindMask = 7
 )
@@ -58,6 +74,7 @@ type Hello struct {
 	Sender
 	Conn   uint64 // chosen by the side that dialled; 0 for datagrams
 	Since  int64  // when that side first sent it, which orders connections between the same addresses
+	Proof  uint32 // the dialler's: Life of the process that it takes to be listening, or 0
 	Handle uint32 // what short messages to the sender must call the connection
 
 	// Faults are aimed by these. A datagram leaves them out while no fault is in force.
@@ -79,7 +96,7 @@ type Message struct {
 	Kind  Kind
 	Flags Flags
 	Flow  uint64 // a keyed hash of the addresses that the traffic goes between
-	Hello Hello  // without Greets, only Conn is used, and it is not sent
+	Hello Hello  // only a dialler sends Conn, but the MAC always covers it
 	Tag   Tag
 }
 
@@ -91,25 +108,37 @@ const (
 
 	macSize      = 8
 	headSize     = macSize + 1 + 8
-	helloNumbers = 38
+	helloNumbers = 19 + 4*maxVarint
 	tagNumbers   = 6
 	maxVarint    = 10
+	sinceShift   = 20
+	ofName       = 0x80
 )
+
+// Life stands for a process in a Proof. It is never 0.
+func Life(process uint64) uint32 { return uint32(process)&(1<<28-1) | 1 }
 
 // Put encodes and signs m, and returns its size.
 func (m *Message) Put(b *[MaxMessage]byte, secret uint64) int {
 	b[macSize] = byte(m.Kind) | byte(m.Flags)
 	putWord(b[macSize+1:], m.Flow)
-	n := headSize
+	n, h, t := headSize, &m.Hello, &m.Tag
 	if m.Flags&Greets != 0 {
-		n += m.Hello.put(b[n:])
+		n += h.put(b[n:], m.Flags&Dialler != 0)
 	}
-	if t := &m.Tag; m.Kind >= Write {
+	switch {
+	case m.Kind.HasTag():
 		for _, v := range [tagNumbers]uint64{t.Offset, t.Size, t.Seq, uint64(t.Time), uint64(t.Epoch), t.Sum} {
 			n += putVarint(b[n:], v)
 		}
+	case m.Kind == Dialling:
+		putWord(b[n:], h.Conn)
+		putWord(b[n+8:], uint64(h.Port))
+		n += 10 + putVarint(b[n+10:], uint64(h.Since)>>sinceShift)
+	case m.Kind == Challenge:
+		n += putVarint(b[n:], uint64(h.Proof))
 	}
-	putWord(b[:], Hash(secret, ForMessage, m.Hello.Conn, b[macSize:n]))
+	putWord(b[:], Hash(secret, ForMessage, h.Conn, b[macSize:n]))
 	return n
 }
 
@@ -120,24 +149,24 @@ func (m *Message) Parse(b []byte) bool {
 		return false
 	}
 	m.Kind, m.Flags, m.Flow = Kind(b[macSize]&kindMask), Flags(b[macSize]&^kindMask), word(b[macSize+1:])
-	b = b[headSize:]
+	r, h := reader{at: headSize}, &m.Hello
 	if m.Flags&Greets != 0 {
-		n := m.Hello.parse(b)
-		if n == 0 {
-			return false
-		}
-		b = b[n:]
+		h.parse(&r, b, m.Flags&Dialler != 0)
 	}
-	var v [tagNumbers]uint64
-	for i := 0; i < len(v) && m.Kind >= Write; i++ {
-		value, n := varint(b)
-		if n == 0 {
-			return false
-		}
-		v[i], b = value, b[n:]
+	switch {
+	case m.Kind.HasTag():
+		m.Tag = Tag{r.varint(b), r.varint(b), r.varint(b), int64(r.varint(b)), int64(r.varint(b)), r.varint(b)}
+	case m.Kind == Dialling:
+		h.Conn, h.Port, h.Since = r.fixed(b, 8), uint16(r.fixed(b, 2)), int64(r.varint(b)<<sinceShift)
+	case m.Kind == Challenge:
+		h.Proof = uint32(r.varint(b))
 	}
-	m.Tag = Tag{v[0], v[1], v[2], int64(v[3]), int64(v[4]), v[5]}
-	return len(b) == 0 && m.Kind <= Unsent && m.Tag.Size <= MaxWrite && m.Hello.Cluster < abi.MaxClusters
+	return r.at == len(b) && m.Tag.Size <= MaxWrite && h.Cluster < abi.MaxClusters
+}
+
+// NamesConn reports whether m holds its connection's number, or concerns none.
+func (m *Message) NamesConn() bool {
+	return !m.Kind.OfStream() || m.Flags&(Greets|Dialler) == Greets|Dialler
 }
 
 // Authentic reports whether a holder of the secret made the message b for the connection conn.
@@ -145,13 +174,21 @@ func Authentic(b []byte, secret, conn uint64) bool {
 	return len(b) >= headSize && word(b) == Hash(secret, ForMessage, conn, b[macSize:])
 }
 
-func (h *Hello) put(b []byte) int {
-	for i, w := range [...]uint64{h.Process, h.Host, h.Conn, uint64(h.Since)} {
-		putWord(b[8*i:], w)
+func (h *Hello) put(b []byte, dialler bool) int {
+	putWord(b, h.Process)
+	putWord(b[8:], h.Host)
+	b[16], b[17], b[18] = byte(h.Port), byte(h.Port>>8), h.Cluster
+	n := 19 + putVarint(b[19:], uint64(h.Handle))
+	if dialler {
+		for _, v := range [...]uint64{h.Conn - h.Process, uint64(h.Since), uint64(h.Proof)} {
+			n += putVarint(b[n:], v)
+		}
 	}
-	b[32], b[33], b[34] = byte(h.Port), byte(h.Port>>8), h.Cluster
-	b[35], b[36], b[37] = byte(h.Handle), byte(h.Handle>>8), byte(h.Handle>>16)
-	n := helloNumbers + putName(b[helloNumbers:], &h.Name)
+	n += putName(b[n:], &h.Name)
+	if size := h.Service.Size; size <= h.Name.Size && string(h.Service.Text()) == string(h.Name.Text()[:size]) {
+		b[n] = size | ofName
+		return n + 1
+	}
 	return n + putName(b[n:], &h.Service)
 }
 
@@ -160,20 +197,46 @@ func putName(b []byte, name *abi.Name) int {
 	return 1 + copy(b[1:], name.Text())
 }
 
-// parse decodes the Hello at the start of b, and returns its size, or 0 if b is too short.
-func (h *Hello) parse(b []byte) (size int) {
-	var names [2]abi.Name
-	size = helloNumbers
-	for i := range names {
-		if len(b) <= size || len(b) <= size+int(b[size]&abi.MaxName) {
-			return 0
-		}
-		names[i] = abi.NameOf(b[size+1:][:b[size]&abi.MaxName])
-		size += 1 + int(names[i].Size)
+func (h *Hello) parse(r *reader, b []byte, dialler bool) {
+	h.Sender = Sender{r.fixed(b, 8), r.fixed(b, 8), uint16(r.fixed(b, 2)), uint8(r.fixed(b, 1))}
+	h.Handle = uint32(r.varint(b))
+	if dialler {
+		h.Conn, h.Since, h.Proof = h.Process+r.varint(b), int64(r.varint(b)), uint32(r.varint(b))
 	}
-	sender := Sender{word(b), word(b[8:]), uint16(b[32]) | uint16(b[33])<<8, b[34]}
-	*h = Hello{sender, word(b[16:]), int64(word(b[24:])), uint32(word(b[30:]) >> 40), names[0], names[1]}
-	return size
+	h.Name = abi.NameOf(r.bytes(b, int(r.fixed(b, 1)&abi.MaxName)))
+	if size := uint8(r.fixed(b, 1)); size&ofName != 0 {
+		h.Service = abi.NameOf(h.Name.Text()[:min(size&^ofName, h.Name.Size)])
+	} else {
+		h.Service = abi.NameOf(r.bytes(b, int(size)))
+	}
+}
+
+// A reader is a place in a message. Once it has passed the end, it stays beyond it and reads zeros.
+type reader struct{ at int }
+
+func (r *reader) bytes(b []byte, n int) []byte {
+	if r.at += n; r.at > len(b) {
+		return nil
+	}
+	return b[r.at-n : r.at]
+}
+
+func (r *reader) fixed(b []byte, size int) (v uint64) {
+	for i, c := range r.bytes(b, size) {
+		v |= uint64(c) << (8 * i)
+	}
+	return v
+}
+
+func (r *reader) varint(b []byte) (v uint64) {
+	for i := range maxVarint {
+		c := r.fixed(b, 1)
+		if v |= c & 0x7f << (7 * i); c < 0x80 {
+			return v
+		}
+	}
+	r.at = len(b) + 1
+	return 0
 }
 
 func word(b []byte) uint64 {
@@ -194,15 +257,4 @@ func putVarint(b []byte, v uint64) (n int) {
 	}
 	b[n] = byte(v)
 	return n + 1
-}
-
-// varint returns a size of 0 if b does not begin with a varint.
-func varint(b []byte) (v uint64, size int) {
-	for i, c := range b[:min(len(b), maxVarint)] {
-		v |= uint64(c&0x7f) << (7 * i)
-		if c < 0x80 {
-			return v, i + 1
-		}
-	}
-	return 0, 0
 }
