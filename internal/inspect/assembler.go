@@ -166,6 +166,7 @@ func (u *utterance) place(at *abi.Record) {
 func (a *assembler) part(of *abi.Record, part []byte) error {
 	head := of.Seq &^ (abi.TraceOf | abi.MetadataOf)
 	switch {
+	case isPlain(of):
 	case of.Seq&abi.TraceOf != 0: // it comes straight after its message
 		if u := a.latest[head]; u != nil {
 			u.trace = string(part)

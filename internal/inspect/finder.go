@@ -21,7 +21,7 @@ func (in *Inspector) newFinder(q Search, segments map[*window.Segment]bool, seam
 		searches: map[*window.Segment]*segmentSearch{}, seams: seams,
 	}
 	for s := range segments {
-		search := &segmentSearch{asked: map[call]bool{}, bodies: map[uint64]*utterance{}, tails: tails{}}
+		search := &segmentSearch{asked: map[call]bool{}, bodies: map[uint64]*utterance{}, tails: tails{}, strayTails: map[strayChannel]tail{}}
 		search.assembler = newAssembler(s, q.Unsearched, func(u *utterance) error { return f.hear(search, u) })
 		search.heard.Store(s.From - 1)
 		f.searches[s] = search
@@ -37,7 +37,7 @@ func (f *finder) listen(ctx context.Context) ([]*utterance, error) {
 	_, err := replay.Run(ctx, f.in.Window, replay.Options{
 		Only:     func(s *window.Segment) bool { return f.searches[s] != nil },
 		Observe:  f.observe,
-		Parts:    func(s *window.Segment, of *abi.Record, part []byte) error { return f.searches[s].part(of, part) },
+		Parts:    f.part,
 		Progress: f.q.Progress,
 		Remember: f.q.Remember,
 	})
@@ -88,6 +88,8 @@ type segmentSearch struct {
 	bodies   map[uint64]*utterance // for Search.WholeBodies, by their first events
 	tails    tails
 	openings []opening
+
+	strayTails map[strayChannel]tail
 }
 
 // A call names an RPC within one process.
@@ -104,9 +106,7 @@ const traceIDLength = 32
 func (f *finder) observe(s *window.Segment, r *abi.Record, said []byte) error {
 	const often = 32 // a process that says nothing must be seen to get on
 	search := f.searches[s]
-	if f.q.Unsearched != nil && f.chooses(r) && bytes.Contains(strayBytes(r, said), f.text) {
-		f.q.Unsearched.strays.carried(s, r)
-	}
+	f.scanCarried(s, r, onTheWire, strayBytes(r, said))
 	err := search.observe(r, said, speaks(r))
 	if r.Seq == s.Last {
 		search.heard.Store(math.MaxInt64)
@@ -124,6 +124,11 @@ func (f *finder) chooses(r *abi.Record) bool {
 func (f *finder) hear(search *segmentSearch, u *utterance) error {
 	r := &u.record
 	before, continues := search.tails.extend(u, f.text)
+	if f.q.Unsearched != nil && len(f.text) > 0 {
+		if n := occurrences(before, u.said, f.text) + bytes.Count(u.metadata, f.text); n > 0 && f.chooses(r) {
+			f.q.Unsearched.strays.listed(u.segment, r, n)
+		}
+	}
 	if !f.chooses(r) {
 		return nil
 	}
@@ -139,9 +144,6 @@ func (f *finder) hear(search *segmentSearch, u *utterance) error {
 	}
 	if !found && completes(before, u.said, f.text) {
 		found, u.before = true, before
-	}
-	if found && f.q.Unsearched != nil {
-		f.q.Unsearched.strays.listed(u.segment, r)
 	}
 	if !found && continues && mayComplete(before, u.said, f.text) {
 		search.openings = append(search.openings, opening{u.clone(), before})

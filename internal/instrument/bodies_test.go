@@ -89,7 +89,10 @@ func (s searches) everyPlace(t *testing.T) {
 }
 
 func (s searches) strays(t *testing.T) {
-	for text, want := range map[string]bool{"lacks-a-host": true, "last-word": false} {
+	for text, want := range map[string]bool{
+		"lacks-a-host": true, "secretly-hostless": true, "h1-early-hint": true, "h2-early-hint": true, "served-once": true, "turned-away": true,
+		"last-word": false, "h1-path-end": false, "h2-path-end": false, "h2-streamed": false, "h2-request-trailer": false, "grpc-metadata": false, "grpc-trailer": false,
+	} {
 		h, err := s.History(t.Context(), inspect.Search{Text: text})
 		if err != nil {
 			t.Fatal(err)

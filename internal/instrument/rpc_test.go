@@ -91,7 +91,7 @@ func replayMessages(t *testing.T, path string) (messages []*message) {
 			return nil
 		},
 		Parts: func(_ *window.Segment, of *abi.Record, part []byte) error {
-			if of.Seq&abi.MetadataOf == 0 { // like HTTP's headers, it is left out
+			if of.Seq&(abi.MetadataOf|abi.Decrypted|abi.HeaderField) == 0 { // only bodies are compared
 				bySeq[of.Seq].body += string(part)
 			}
 			return nil

@@ -9,6 +9,7 @@ var HTTP = slices.Concat(
 	http2("go1.26", "net/http/h2_bundle.go", "net/http/h2_bundle.go", "http2", "http2noBody", ""),
 	http2("go1.27", "net/http/internal/http2/server.go", "net/http/internal/http2/transport.go", "", "NoBody", "()"),
 	http2Faults,
+	plainBytes,
 )
 
 const (
@@ -58,8 +59,8 @@ var http1Client = []Edit{
 		"mark the socket before the TLS handshake"),
 	before(httpTransport, "if next, ok := t.TLSNextProto[s.NegotiatedProtocol];", `if s.NegotiatedProtocol != "http/1.1" { pconn.reprise.Release() }; `,
 		"the next protocol may have no hooks"),
-	before(httpTransport, "pconn.br = bufio.NewReaderSize(", "if pconn.reprise == nil { pconn.reprise = RepriseCarry(pconn.conn) }; ",
-		"mark a socket that came from the service's own TLS dialer"),
+	before(httpTransport, "pconn.br = bufio.NewReaderSize(", "if pconn.reprise == nil { pconn.reprise = RepriseCarry(pconn.conn) }; pconn.reprise.Secured(pconn.conn); ",
+		"mark a socket that came from the service's own TLS dialer, and see through TLS"),
 	before(httpTransport, "pc.writech <- writeRequest{", "pc.repriseSend(req); ",
 		"send the request"),
 	{File: httpTransport, Old: "wr.req.Request.write(", New: "wr.req.repriseRequest().write(",
@@ -72,6 +73,30 @@ var http1Client = []Edit{
 		"the timeout also covers a reply that a fault holds"),
 	{File: httpTransport, Old: "return re.res, nil", New: "return pc.repriseDeliver(req, re.res)",
 		Why: "deliver the reply"},
+}
+
+const (
+	tlsConn      = "crypto/tls/conn.go"
+	hpackDecoder = "vendor/golang.org/x/net/http2/hpack/hpack.go"
+	hpackEncoder = "vendor/golang.org/x/net/http2/hpack/encode.go"
+)
+
+// plainBytes let a search see what TLS and header compression hide. Package rpc sets the hooks, for carriers of RPCs only.
+var plainBytes = []Edit{
+	field(tlsConn, "Conn", "repriseShow func(outgoing bool, plain []byte)"),
+	before(tlsConn, "c.input.Reset(data)", "if c.repriseShow != nil { c.repriseShow(false, data) }; ",
+		"show a record that has been decrypted"),
+	before(tlsConn, "var m int\n\tif len(b) > 1 && c.vers == VersionTLS10 {", "if c.repriseShow != nil { c.repriseShow(true, b) }; ",
+		"show what is about to be encrypted"),
+	field(hpackEncoder, "Encoder", "RepriseShow func(outgoing bool, name, value string)"),
+	after(hpackEncoder, "WriteField(f HeaderField) error {", "if e.RepriseShow != nil { e.RepriseShow(true, f.Name, f.Value) }",
+		"show a field that is about to be compressed"),
+	field(hpackDecoder, "Decoder", "RepriseShow func(outgoing bool, name, value string)"),
+	after(hpackDecoder, "callEmit(hf HeaderField) error {", "if d.RepriseShow != nil { d.RepriseShow(false, hf.Name, hf.Value) }",
+		"show a field that has been decompressed"),
+	before(hpackDecoder, "if wantStr {",
+		"if !wantStr && d.RepriseShow != nil { name, _ := d.decodeString(undecodedName); value, _ := d.decodeString(undecodedValue); d.RepriseShow(false, name, value) }; ",
+		"show a field that is skipped, since the header is refused"),
 }
 
 // http2Faults find, in each release, the last place where an HTTP/2 request's handler is a Handler.
@@ -91,6 +116,10 @@ func http2(release, server, client, prefix, noBody, call string) []Edit {
 		field(server, prefix+"responseWriterState", "reprise *RepriseStream; repriseSent RepriseMessage"),
 		after(server, "sc := &"+prefix+"serverConn{", "reprise: RepriseCarry(c),",
 			"mark the socket"),
+		after(server, "sc.hpackEncoder = hpack.NewEncoder(&sc.headerWriteBuf)", "; sc.hpackEncoder.RepriseShow = sc.reprise.FieldHook()",
+			"show the fields that are sent"),
+		before(server, "fr.MaxHeaderListSize = sc.maxHeaderListSize()", "fr.ReadMetaHeaders.RepriseShow = sc.reprise.FieldHook(); ",
+			"show the fields that come"),
 		before(server, "handler(rw, req)\n\tdidPanic = false",
 			"rw.rws.reprise = sc.reprise.HTTP2(RepriseServer, rw.rws.stream.id, req.Method, req.URL); "+
 				"rw.rws.stream.reprise = rw.rws.reprise; "+
@@ -113,6 +142,8 @@ func http2(release, server, client, prefix, noBody, call string) []Edit {
 		field(client, prefix+"clientStream", "reprise *RepriseStream; repriseSent RepriseMessage"),
 		after(client, "cc := &"+prefix+"ClientConn{", "reprise: RepriseCarry(c),",
 			"mark the socket"),
+		after(client, "cc.henc = hpack.NewEncoder(&cc.hbuf)", "; cc.henc.RepriseShow, cc.fr.ReadMetaHeaders.RepriseShow = cc.reprise.FieldHook(), cc.reprise.FieldHook()",
+			"show the fields of headers"),
 		before(client, "err = cs.encodeAndWriteHeaders(req)",
 			"cs.reprise = cc.reprise.HTTP2(RepriseClient, cs.ID, req.Method, req.URL); "+
 				"cs.repriseSent = cs.reprise.SendRequest(req.URL, req.Host, req.Header, req.ContentLength); ",

@@ -20,7 +20,7 @@ package abi
 //   - After an answer with ShowParts: for each further part of a message's body, a record with
 //     OpBody and the Seq of that message's Send or Deliver, however old. Data is two pieces: the part,
 //     and the method. Sent is the Seq of the last answer, Result is PartTraits, and FD, Peer, Conn,
-//     Reply and the top half of Stream are the message's. With TraceOf or MetadataOf added to Seq, the part is not of the body.
+//     Reply and the top half of Stream are the message's. With a mark such as TraceOf in Seq, the part is not of the body.
 //   - For a record whose Op is OpAsk, which answers nothing: a question. The process then
 //     waits at the port, and its memory is its state at that event.
 //   - For a record that does not fit: a question with Mismatch. The process then ignores
@@ -99,6 +99,10 @@ const (
 const (
 	TraceOf    = 1 << 63 // a message's W3C traceparent
 	MetadataOf = 1 << 62 // lines of gRPC's metadata, or of a trailer; with no event's number, those that open a call or its reply
+
+	// These have no event's number. They are what a connection's reads and writes hide, whether or not it is also in a message.
+	Decrypted   = 1 << 61 // the plain bytes of a TLS record
+	HeaderField = 1 << 60 // a name or a value in a compressed header of HTTP/2
 )
 
 // PartTraits describe the body that a part is of.

@@ -40,6 +40,7 @@ func Carry(c net.Conn) *Socket {
 	s := &Socket{raw: raw}
 	if s.used = s.mark(true); session.IsValid() {
 		s.secure, s.used = true, hasWritten(session)
+		s.showRecordsOf(session)
 	}
 	return s
 }

@@ -35,6 +35,7 @@ func main() {
 	readInHalves()
 	refuse()
 	refuseUnderTLS()
+	strays()
 	must(fmt.Fprintln(must(os.OpenFile("/dev/stdout", os.O_WRONLY|os.O_APPEND, 0)), "reopened-stdout"))
 	must(fmt.Fprintln(must(os.OpenFile("/dev/stderr", os.O_WRONLY|os.O_APPEND, 0)), "reopened-stderr"))
 	must(fmt.Fprintln(must(os.OpenFile(os.DevNull, os.O_WRONLY, 0)), "discarded"))

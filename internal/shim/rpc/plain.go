@@ -1,0 +1,57 @@
+package rpc
+
+import (
+	"net"
+	"reflect"
+	"unsafe"
+
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/port"
+)
+
+// Some bytes of a connection are in no message: a refused request, a 1xx reply, a body that nobody reads. A search looks for
+// those in the connection's reads and writes, which TLS and header compression hide. So their plain form is shown too.
+
+// Secured returns s, and has it show what passes through c's TLS, if c has any. Carry does so for TLS that has begun already.
+func (s *Socket) Secured(c net.Conn) *Socket {
+	var session reflect.Value
+	if s != nil && unwrap(reflect.ValueOf(c), maxWrappers, &session) != nil && session.IsValid() {
+		s.showRecordsOf(session)
+	}
+	return s
+}
+
+// showRecordsOf sets the hook that is added to a tls.Conn.
+func (s *Socket) showRecordsOf(session reflect.Value) {
+	if hook := session.FieldByName("repriseShow"); hook.CanAddr() {
+		*(*func(bool, []byte))(hook.Addr().UnsafePointer()) = func(outgoing bool, b []byte) { s.showPlain(abi.Decrypted, outgoing, b) }
+	}
+}
+
+// ShowField shows one field of an HTTP/2 header.
+func (s *Socket) ShowField(outgoing bool, name, value string) {
+	if s != nil {
+		s.showPlain(abi.HeaderField, outgoing, unsafe.Slice(unsafe.StringData(name), len(name)))
+		s.showPlain(abi.HeaderField, outgoing, unsafe.Slice(unsafe.StringData(value), len(value)))
+	}
+}
+
+// FieldHook is ShowField for package hpack, or nil if there is no socket.
+func (s *Socket) FieldHook() func(outgoing bool, name, value string) {
+	if s == nil {
+		return nil
+	}
+	return s.ShowField
+}
+
+func (s *Socket) showPlain(mark uint64, outgoing bool, b []byte) {
+	q := port.Message{Call: port.Call{Op: abi.OpBody}, Seq: mark, Peer: s.peer, Conn: s.conn}
+	if q.Args[0] = s.fd; outgoing {
+		q.Result = int64(abi.Outgoing)
+	}
+	for len(b) > 0 {
+		n := min(len(b), port.MaxPayload)
+		show(q, "", b[:n])
+		b = b[n:]
+	}
+}
