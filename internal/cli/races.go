@@ -37,6 +37,9 @@ Most races are harmless. Those between unlike requests are listed first, and a r
 			if inspect.TooManyToPair(h.Events) {
 				fmt.Fprintln(a.stderr, "The history is too long to try every pair, so each delivery was tried only against its nearest rivals. Search for rarer text.")
 			}
+			if inspect.LeavesOutClients(h.Events) {
+				fmt.Fprintln(a.stderr, "A message from outside was not tried against those that had been answered by then, since the answer may have caused it. They may have raced all the same.")
+			}
 			if len(races) == 0 {
 				fmt.Fprintf(a.stderr, "No deliveries raced among the %d events in the history of %q.\n", len(h.Events), args[0])
 			}
