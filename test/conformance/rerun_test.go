@@ -67,6 +67,7 @@ func carriesOn(t *testing.T, w *window.Window) derived {
 		}
 	}
 	is := deliveries(t, d.window, "server")
+	t.Logf("the server took %d messages after the change, and %d in the same %v live", len(is)-len(was)/3, len(was)/3, length)
 	if after := len(is) - len(was)/3; after < len(was)/6 {
 		t.Errorf("the server took %d messages after the change, and %d in the same time live: %+v", after, len(was)/3, d.Unanswered)
 	}

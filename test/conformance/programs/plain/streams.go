@@ -149,7 +149,8 @@ func crowdClient(ctx context.Context) {
 	for i := range crowd {
 		crowd[i] = dial()
 	}
-	Repeat(ctx, func(int) {
+	// A rerun's progress is judged over a third of the rounds, and one round more or less must not decide that.
+	for round := 0; round < 12 || ctx.Err() == nil; round++ {
 		Together(len(crowd), func(id int) {
 			sent, got := Noise(20), make([]byte, 20)
 			Must(crowd[id].Write(sent))
@@ -157,8 +158,8 @@ func crowdClient(ctx context.Context) {
 			Assert(bytes.Equal(got, sent), "sent %s and got %s", sum(sent), sum(got))
 			fmt.Println(id)
 		})
-		time.Sleep(50 * time.Millisecond)
-	})
+		time.Sleep(52 * time.Millisecond)
+	}
 }
 
 // proxyServer copies between sockets, which Go does with splice, to an echo server of its own.
