@@ -6,7 +6,7 @@ ROOT := $(if $(filter 0,$(shell id -u)),root)
 
 export CGO_ENABLED := 0
 
-.PHONY: build demo test lint bench clean
+.PHONY: build demo test lint bench measure-reruns clean
 
 build: ## one static binary, bin/reprise
 	go build -trimpath -o bin/reprise ./cmd/reprise
@@ -46,6 +46,9 @@ lint: bin/golangci-lint ## gofmt, go vet, staticcheck and more: see .golangci.ym
 
 bench: build ## Reprise beside stock Go, on Larkspur; pass flags in ARGS
 	go run ./bench $(ARGS)
+
+measure-reruns: ## whether a delay of 1 µs removes an incident, and whether restarts invent one; pass flags in ARGS
+	go test -timeout 60m -count 1 -v -tags measure -run Measure ./test/fleet $(ARGS)
 
 clean:
 	rm -rf bin

@@ -48,6 +48,7 @@ Each bug has a page too, in [bugs/](bugs/README.md).
 - [export.md](export.md): spans that claim no more than is known.
 - [rerun.md](rerun.md): what answers a process once its log is no longer true.
 - [rerun-speed.md](rerun-speed.md): a simulation on all cores that gives the same bytes on one.
+- [rerun-measures.md](rerun-measures.md): how often a delay of 1 µs removes an incident, and whether restarts invent one.
 - [rerun-overload.md](rerun-overload.md): what a rerun can copy of a fleet with too few cores, and how it owns up to the rest.
 - [ui.md](ui.md): a page that makes the cause obvious, and claims no more than the engine knows.
 - [faults.md](faults.md): faults that take effect live, replay with no plan, and end by themselves.
