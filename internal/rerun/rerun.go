@@ -100,6 +100,9 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 	var overload *past.Overload
 	if !change.isNone() {
 		overload = past.LongestOverload(lives, change.At, until)
+		if err := cmp.Or(findLastPauses(ctx, w, lives, until), learnPaths(ctx, w, lives)); err != nil {
+			return nil, err
+		}
 	}
 	stage, err := replay.NewStage(w)
 	if err != nil {

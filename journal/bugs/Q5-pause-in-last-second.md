@@ -6,7 +6,7 @@ State: fixed
 
 **Cause.** A silence of under a second at the end was not looked at.
 
-**Fix.** A process that acts in the rerun over 0.1 s after its last recorded event is listed as assumed to have been idle. The record cannot tell a pause from idleness there.
+**Fix.** A process that acts in the rerun over 0.1 s after its last recorded event is listed as assumed to have been idle. [A later fix](N-rerun-wakes-a-late-pause.md) tells most such pauses from idleness.
 
 **Test.** `TestAPauseInTheLastSecondIsListed` in `internal/rerun/world`
 

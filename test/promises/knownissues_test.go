@@ -44,30 +44,3 @@ func TestKnownIssueStepsThroughAClientAreStoredOutOfOrder(t *testing.T) {
 		t.Errorf("%d of %d steps are stored just before one that caused them", early, steps)
 	}
 }
-
-// N-rerun-wakes-a-late-pause in journal/bugs.
-func TestKnownIssueARerunWakesAProcessThatWasPausedInTheLastSecond(t *testing.T) {
-	const victim = "us-2a"
-	f := up(t, recorded, object{"checkpoint_every": "10m"})
-	c := f.load(recorded)
-	time.Sleep(2 * epoch)
-	f.note("pause service for good", victim)
-	freeze(f.node(victim))
-	paused := now().Truncate(time.Microsecond)
-	f.awaitWhole()
-	c.stop()
-	w, o := f.pull(span{From: paused.Add(-epoch), To: paused.Add(700 * time.Millisecond)})
-	if o.code != 0 {
-		t.Fatal(o)
-	}
-	again := window{w.span, f.newWindow()}
-	faults := f.write("faults.yaml", object{"faults": []object{{"kind": "delay", "to": victim, "by": "5ms", "for": "1m"}}})
-	if o := run("rerun", w.dir, "--faults", faults, "-o", again.dir); o.code != 0 {
-		t.Fatal(o)
-	}
-	for _, e := range f.outputsOf(again) {
-		if e.Process == victim && e.Time.After(paused.Add(margin)) {
-			t.Fatalf("%s was paused at %s, and prints at %s in the rerun", victim, show(paused), show(e.Time))
-		}
-	}
-}

@@ -1,6 +1,7 @@
 package past
 
 import (
+	"slices"
 	"sort"
 
 	"golang.org/x/sys/unix"
@@ -62,4 +63,26 @@ func (l *Life) NameChanges(event uint64) []Change { return changesFrom(l.nameCha
 func (l *Life) AnswersUpTo(op abi.Op, digest uint32, event uint64) []abi.Record {
 	answers := l.answers[question{op, digest}]
 	return answers[:sort.Search(len(answers), func(i int) bool { return answers[i].Seq > event })]
+}
+
+// A PathCall is a recorded call with its paths, which only a replay can tell.
+type PathCall struct {
+	abi.Record
+	Args   [6]uint64
+	Inputs [][]byte
+}
+
+// ChangesNames reports whether the life may have made, renamed or removed a file during the rerun.
+func (l *Life) ChangesNames() bool {
+	for _, changes := range l.fileChanges {
+		if slices.ContainsFunc(changes, func(c Change) bool { return c.Digest != 0 }) {
+			return true
+		}
+	}
+	return len(l.nameChanges) > 0
+}
+
+// Lists reports whether the life lists a folder.
+func (l *Life) Lists() bool {
+	return slices.ContainsFunc(l.Openings, func(o *Opening) bool { return len(o.Listings) > 0 })
 }

@@ -3,7 +3,6 @@ package past
 import (
 	"cmp"
 	"encoding/binary"
-	"math"
 	"net/netip"
 	"slices"
 	"strings"
@@ -71,27 +70,6 @@ func (c *course) findStalls(o *Opening) {
 		sender := c.lives[r.sender]
 		if w := sender.Writes[r.write]; w.From != nil && sender.Process.Cluster == o.Life.Process.Cluster {
 			o.Life.Tempo.overslept(r.wait, w.Time+quickest)
-		}
-	}
-}
-
-// findLastStalls finds those that outlast the window, and so have no event to end them. A silent
-// process was not idle if it left unread for a second what its own cluster had sent it.
-func findLastStalls(lives []*Life, end int64) {
-	stalled := map[*Life]bool{}
-	for _, sender := range lives {
-		for _, w := range sender.Writes {
-			if w.To != nil || w.From == nil || w.From.Peer == nil {
-				continue
-			}
-			l, open := w.From.Peer.Life, w.From.Peer.Closed == math.MaxUint64
-			until, long := end+1, end-w.Time >= second
-			if l.Ends { // it was killed while it was paused
-				until, long = l.LastAt, l.LastAt-w.Time >= quiet
-			}
-			if long && open && l.SilentFrom != 0 && w.Time > l.SilentFrom && sender.Process.Cluster == l.Process.Cluster && !stalled[l] {
-				stalled[l], l.Tempo.stalls = true, append(l.Tempo.stalls, Stall{l.SilentFrom, until})
-			}
 		}
 	}
 }

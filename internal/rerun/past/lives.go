@@ -1,6 +1,7 @@
 package past
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"time"
@@ -29,7 +30,7 @@ func Lives(w *window.Window, from, until int64) ([]*Life, error) {
 					p.Name, time.Duration(p.Vanished-from)*time.Microsecond, p.Host)
 			}
 			if life == nil {
-				life = &Life{Process: p}
+				life = &Life{Process: p, Salt: int64(binary.LittleEndian.Uint64(w.Hash[:]) >> 2)}
 				lives = append(lives, life)
 			}
 			life.Segments = append(life.Segments, s)

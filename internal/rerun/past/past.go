@@ -31,17 +31,23 @@ type Life struct {
 	// LastAt is the time of its last event, and QuietEnd is set if it was killed while it had little to do, so that the time of that is not known well.
 	LastAt   int64
 	QuietEnd bool
-	// SilentFrom is the time of its last event, if it then makes none for 0.1 s or more, until it is killed or the window ends.
-	// It may have been idle, or paused.
-	SilentFrom int64
+	// SilentFrom is the time of its last event, if it then makes none for 0.1 s or more. It may have been idle, or paused.
+	// SilentUntil is when it is killed, the window ends, or a segment begins that the rerun does not need.
+	SilentFrom, SilentUntil int64
 	// Resumes is its first event that is not before the change.
 	Resumes uint64
 	// Deliveries are those of RPC messages near the rerun, in order.
 	Deliveries []Delivery
 	// Randoms are the kernel's random bytes during the rerun, by the digest of each question.
 	Randoms map[uint32][]byte
+	// Salt is a number below 2^62 that follows from the window. What a rerun makes up must differ from what was made up for the window, if that is a rerun too.
+	Salt int64
 	// Instructions are what the processor told it, which it asks only as it starts.
 	Instructions []abi.Record
+	// PathCalls are its calls on paths, in order, if it changed any name after the change and a rerun could see that.
+	// PathsKnown is set unless they were wanted and could not be had.
+	PathCalls  []PathCall
+	PathsKnown bool
 	// LastFault is the last event that is an injected fault, or 0.
 	LastFault uint64
 	// Clears are the answers to OpCleared that told of a new clearing.
@@ -50,6 +56,7 @@ type Life struct {
 	Tempo     Tempo
 	HighestFD int32
 
+	toldAt    int64                 // the time of its last answer, or 0
 	readers   map[uint64][]*Opening // the other ends of its streams, by their Conn
 	answers   map[question][]abi.Record
 	durations map[abi.Op][]int64
@@ -106,8 +113,9 @@ type Opening struct {
 	// FreeFrom is the event from which the outside peer no longer waited its turn: that of the
 	// first message, if the connection carries many calls at once. It is 0 otherwise.
 	FreeFrom uint64
-	EndedAt  int64 // when the end of the stream was read, if it was
-	Trips    Trips // of what was read at this end
+	EndedAt  int64    // when the end of the stream was read, if it was
+	Trips    Trips    // of what was read at this end
+	Begun    []uint64 // the reads during the rerun that take the first byte of a recorded process's write
 	Randoms  []Input
 	Blocks   bool   // a device whose reads wait
 	Output   uint64 // 1 or 2, if it is another descriptor for stdout or stderr

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -39,7 +40,7 @@ func Study(w *window.Window, lives []*Life, from, until int64) error {
 		return err
 	}
 	c.join(lives)
-	findLastStalls(lives, w.To)
+	findLastStalls(lives)
 	return nil
 }
 
@@ -85,21 +86,32 @@ func (l *Life) study(w *window.Window, course *course) error {
 			return err
 		}
 	}
-	if l.LastAt = st.last.Time; !l.Ends && w.To-st.last.Time >= quiet {
-		l.SilentFrom = st.last.Time
-	}
 	for _, d := range l.durations {
 		slices.Sort(d)
 	}
-	return nil
+	l.LastAt = st.last.Time
+	return st.noteSilence(w)
+}
+
+// noteTiming adds the time that led up to r to the process's tempo. A process that is resumed takes
+// a checkpoint first if one is due, so that time counts from the last answer.
+func (st *student) noteTiming(r *abi.Record) {
+	since := cmp.Or(st.toldAt, st.last.Time)
+	if since != 0 {
+		st.Tempo.step(since, r, st.until)
+	}
+	if r.Op == abi.OpWait {
+		st.wait = Stall{since, r.Time}
+		if r.Kind == abi.Poll && r.Offset != 0 && r.Time >= st.from && since <= st.until {
+			st.Tempo.timedOut(st.wait, r.Time-int64(r.Offset))
+		}
+	}
 }
 
 func (st *student) read(r *abi.Record) {
-	if st.last.Time != 0 {
-		st.Tempo.step(st.last.Time, r, st.until)
-	}
-	if r.Op == abi.OpWait {
-		st.wait = Stall{st.last.Time, r.Time}
+	st.noteTiming(r)
+	if format.IsAnswer(r) {
+		st.toldAt = r.Time
 	}
 	switch r.Kind {
 	case abi.Checkpoint:
@@ -118,7 +130,7 @@ func (st *student) read(r *abi.Record) {
 			killed.Time = max(r.Time, st.last.Time+1)
 			st.Fates = append(st.Fates, killed)
 			if r.Time-st.last.Time >= quiet {
-				st.SilentFrom = st.last.Time
+				st.SilentFrom, st.SilentUntil = st.last.Time, r.Time
 			}
 			st.QuietEnd = st.SilentFrom != 0 || st.wait.To-st.wait.From >= quiet
 		}
@@ -266,6 +278,10 @@ func (st *student) syscall(r *abi.Record) {
 	st.remark(r)
 	switch ok := r.Result >= 0; {
 	case IsRead(r.Op):
+		if r.Kind == abi.Read && r.Flags&abi.Tagged != 0 && r.Offset == 0 && r.Time >= st.change && r.Time <= st.until {
+			o := st.opening(r)
+			o.Begun = append(o.Begun, r.Seq)
+		}
 		switch o := st.opening(r); {
 		case r.Flags&abi.Unlinked != 0:
 			o.unlinked = append(o.unlinked, r.Time)

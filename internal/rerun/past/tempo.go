@@ -11,10 +11,11 @@ import (
 // A Tempo is how fast a process went, and when it did not go at all. That is mostly its host's
 // doing, so a rerun holds the process to it, whatever it is then working on.
 type Tempo struct {
-	usual  effort
-	from   int64
-	beats  []effort // from then on
-	stalls []Stall  // in order
+	usual    effort
+	from     int64
+	beats    []effort // from then on
+	stalls   []Stall  // in order
+	timeouts []Stall  // from the deadline of each wait that reached it, to the wait's end; in order
 }
 
 // An effort is some steps, and the time that they took.
@@ -90,9 +91,40 @@ func reaching[T any](s []T, i int) []T { return append(s, make([]T, max(0, i+1-l
 
 func (e *effort) add(more effort) { e.time, e.steps = e.time+more.time, e.steps+more.steps }
 
+// longestWaking is how long a process may take to wake without being called stalled. Less is left to the messages' latencies, which hold it already.
+const longestWaking = 20_000
+
+// timedOut notes a wait that reached its deadline.
+func (t *Tempo) timedOut(wait Stall, deadline int64) {
+	const usual = 2000 // any later is a stall
+	if t.timeouts = append(t.timeouts, Stall{deadline, wait.To}); wait.To-deadline >= usual {
+		t.overdue(wait, deadline)
+	}
+}
+
+// Timeout is when a wait with a deadline ends, if no input comes. If a recorded wait had about that deadline, it ends when
+// that did. A loop that sleeps would otherwise gain the kernel's lateness at every turn, and soon be milliseconds ahead.
+func (t *Tempo) Timeout(deadline int64) int64 {
+	const about = 500
+	if len(t.timeouts) == 0 {
+		return deadline
+	}
+	recorded := Nearest(t.timeouts, deadline, func(s Stall) int64 { return s.From })
+	if deadline < recorded.From-about {
+		return deadline
+	}
+	return max(deadline, recorded.To)
+}
+
+// overdue notes that a wait went on past its deadline. The stall began at some time before that. It is
+// taken to begin a little before, so that it also covers a timer that is a little early in a rerun.
+func (t *Tempo) overdue(wait Stall, deadline int64) {
+	early := max(0, min((deadline-wait.From)/2, wait.To-deadline, longestWaking))
+	t.stalls = append(t.stalls, Stall{max(wait.From, deadline-early), wait.To})
+}
+
 // overslept notes that a wait went on after some input had come.
 func (t *Tempo) overslept(wait Stall, came int64) {
-	const longestWaking = 20_000 // less is left to the messages' latencies, which hold it already
 	if wait.From = max(wait.From, came); wait.To-wait.From > longestWaking {
 		t.stalls = append(t.stalls, wait)
 	}

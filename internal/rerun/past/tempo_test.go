@@ -138,7 +138,7 @@ func TestAStallMayOutlastTheWindow(t *testing.T) {
 			}
 		}
 	}
-	findLastStalls(lives, end)
+	findLastStalls(lives)
 	for _, l := range lives {
 		stall, _ := l.Tempo.NextStall(end - ms)
 		if name := l.Process.Name; (stall.To > end) != (name == "paused") || (l.SilentFrom == 0) != (name == "busy") {

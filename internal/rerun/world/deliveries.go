@@ -1,6 +1,7 @@
 package world
 
 import (
+	"cmp"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -18,6 +19,10 @@ type deliveries struct {
 	byPlace map[past.Place]*past.Delivery
 	claimed map[uint64]bool      // recorded deliveries that have been made again
 	origins map[past.Place]int64 // of requests that a fault is holding
+
+	undialled     map[string][]*past.Opening // by address, the recorded dials that have no twin yet
+	recordedConns map[uint64]uint64          // the numbers of the twins of the model's connections
+	lastInput     input
 }
 
 func (p *process) deliveryAt(place past.Place, method []byte) *past.Delivery {
@@ -29,6 +34,7 @@ func (p *process) deliveryAt(place past.Place, method []byte) *past.Delivery {
 			}
 		}
 	}
+	place.Conn = cmp.Or(p.recordedConns[place.Conn], place.Conn)
 	if d := p.byPlace[place]; d != nil && d.Method == crc32.ChecksumIEEE(method) {
 		return d
 	}
@@ -59,7 +65,7 @@ func (p *process) origin(r *abi.Record) int64 {
 			}
 		}
 	}
-	origin := -int64(r.Seq) // which no recorded request has
+	origin := p.Salt ^ -int64(r.Seq) // it is negative, so no live request has it, nor one that an earlier rerun made
 	if best != nil {
 		origin, p.claimed[best.Seq] = best.Origin, true
 	}
@@ -96,7 +102,7 @@ func (p *process) delayAgain(q *Question, r *abi.Record) bool {
 		*r = delivery
 		r.Kind, r.Data, r.Result = abi.Fault, fmt.Append(nil, "delay ", d.By), d.By.Nanoseconds()
 		p.errand(r.Time, func() {
-			if s == nil || s.peer != nil && s.peer.owner.left || delivery.Flags&abi.Reply != 0 {
+			if s == nil || s.twin != nil || s.peer != nil && s.peer.owner.left || delivery.Flags&abi.Reply != 0 {
 				p.doubt(delivery.Seq, "the change", fmt.Sprintf("a message was taken for %v, and delayed, since it had the same method and place on its connection", p.Process.Event(d.Seq)))
 			}
 		})
@@ -104,14 +110,20 @@ func (p *process) delayAgain(q *Question, r *abi.Record) bool {
 	case s != nil && past.IsRead(q.Op) && len(s.inbox) > 0 && s.firstInput() <= r.Time:
 		f := s.inbox[0]
 		d, ok := p.takeDelay(func(d *Delay) bool {
-			return d.Kind == abi.Read && f.recorded && (f.event == d.Seq || f.event == 0 && f.process == d.Peer && f.seq == d.Sent)
+			if d.Kind != abi.Read || !f.recorded {
+				return d.Kind == abi.Read && s.standsFor(&d.Record)
+			}
+			return f.event == d.Seq || f.event == 0 && f.process == d.Peer && f.seq == d.Sent
 		})
 		if !ok {
 			return false
 		}
+		if !f.recorded {
+			p.assume("the change", fmt.Sprintf("a message was taken for %v, and delayed, since it had the same place on its connection", p.Process.Event(d.Seq)))
+		}
 		s.name(r)
 		r.Kind, r.Data, r.Result = abi.Fault, fmt.Append(nil, "delay ", d.By), failure(unix.EAGAIN)
-		s.postpone(&d.Record, r.Time+d.By.Microseconds())
+		s.hold(f, r.Time+d.By.Microseconds())
 		return true
 	}
 	return false
@@ -133,4 +145,37 @@ func (p *process) pushBack(held *abi.Record) {
 		s.inbox[i].held = max(s.inbox[i].held, until)
 		p.assume("outside clients", "one was taken to stop sending on its connection while an item of its stream was held, as flow control would make it")
 	}
+}
+
+// modelError is how far the model's own errors move a message, in µs.
+const modelError = 2 * lead
+
+// An input is the last that a process read of those which came at about their recorded times.
+type input struct {
+	from       *socket
+	recordedAt int64
+}
+
+// recordedArrival is when the recording has s's peer read a write that was made at about a time, or 0 if it has none.
+func (s *socket) recordedArrival(sent int64) int64 {
+	if s.peer.recorded == nil {
+		return 0
+	}
+	trip, ok := s.peer.recorded.Trips.Nearest(sent)
+	if !ok || max(trip.Sent-sent, sent-trip.Sent) > modelError {
+		return 0
+	}
+	return trip.Sent + trip.Latency
+}
+
+// doubtOrder lists two messages that a process reads the other way round than it did, though neither has moved by more than
+// the model's own error. Whatever they share, such as a counter, a queue or a lock, then goes to the other one first.
+func (p *process) doubtOrder(s *socket, f *frame, now int64) {
+	if f.end || f.read > 0 || f.recordedAt == 0 || max(f.recordedAt-now, now-f.recordedAt) > modelError {
+		return
+	}
+	if last := p.lastInput; last.from != s && f.recordedAt < last.recordedAt {
+		p.assume("the order of messages", "two that came within 2 ms of their recorded times were read the other way round, which a rerun can do whatever the change")
+	}
+	p.lastInput = input{s, f.recordedAt}
 }

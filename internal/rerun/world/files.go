@@ -1,7 +1,6 @@
 package world
 
 import (
-	"bytes"
 	"encoding/binary"
 	"io"
 	"maps"
@@ -20,11 +19,12 @@ import (
 // files. Nothing reaches a real disk, and nobody else sees it but the next life; see inheritDisk.
 type disk struct {
 	files   map[string]*file
-	held    map[abi.FileID]*file // those that were open at the checkpoint, which does not have their names
-	made    map[uint32]bool      // the digests of the calls on paths that have succeeded
-	missing map[string][]lookup  // for each name that was ever not found, the calls at which it went and came
-	changed bool                 // since the life left its log
-	stale   bool                 // an earlier life may have left other files than it did live
+	held    map[abi.FileID]*file    // those that were open at the checkpoint, which does not have their names
+	made    map[uint32]bool         // the digests of the calls on paths that have succeeded
+	missing map[string][]lookup     // for each name that was ever not found, the calls at which it went and came
+	live    map[string][]liveChange // see liveNames
+	changed bool                    // since the life left its log
+	stale   bool                    // an earlier life may have left other files than it did live
 }
 
 type file struct {
@@ -42,6 +42,7 @@ type file struct {
 	overwritten bool   // and not only at its end, or not at a known offset
 	altered     bool   // and did so after it left its log
 	lost        bool   // an earlier life left it in a state that cannot be rebuilt
+	replaced    bool   // it is lost since the live run replaced or removed it, so not even a stat of it is known
 	inherited   bool   // from an earlier life
 	uses        []use
 }
@@ -54,7 +55,9 @@ type handle struct {
 	statted   []byte        // what fstat last said in the recording, if the process followed that
 	offset    int64
 	appending bool
-	listed    int
+	listed    int      // how many times getdents has been answered
+	rebuilt   bool     // the listing is the model's
+	unlisted  [][]byte // and these are its entries that are yet to be read
 }
 
 func inheritFile(p *process, o *past.Opening) *handle {
@@ -96,11 +99,10 @@ func atForm(q *Question) *Question {
 
 // pathOf is the question's i-th path, given the argument that says which folder it is in.
 func (p *process) pathOf(q *Question, i, folderArg int) string {
-	name, _, _ := bytes.Cut(q.Input(i), []byte{0})
-	if folder, ok := p.descriptors[int32(q.Args[folderArg])].(*handle); ok && !path.IsAbs(string(name)) {
-		return path.Join(folder.name, string(name))
+	if folder, ok := p.descriptors[int32(q.Args[folderArg])].(*handle); ok {
+		return joinPath(folder.name, q.Input(i))
 	}
-	return path.Clean(string(name))
+	return joinPath("", q.Input(i))
 }
 
 func (p *process) fileAt(name string) *file {
@@ -117,7 +119,7 @@ func (p *process) change(f *file) {
 // leavesOtherFiles reports whether a life's files may not be as they were live.
 func (p *process) leavesOtherFiles() bool {
 	wrote := func(o *past.Opening) bool { return o.Type == abi.File && o.Written }
-	return p.disk.stale || p.disk.changed || p.left && slices.ContainsFunc(p.Openings, wrote)
+	return p.disk.stale || p.disk.changed || len(p.liveNames()) > 0 || p.left && slices.ContainsFunc(p.Openings, wrote)
 }
 
 // ofTheKernel reports whether a path names something that the kernel makes up, and not a file that holds what was written to it.
@@ -131,10 +133,10 @@ func (p *process) openFile(q *Question, recorded *past.Opening) *handle {
 	f, flags := p.identify(p.pathOf(q, 0, 0), recorded.FileID()), q.Args[2]
 	p.disk.made[q.Digest] = true
 	switch {
-	case ofTheKernel(f.name) || f.known():
+	case ofTheKernel(f.name) || f.known() || f.folder:
 	case f.inherited:
 		p.assume(f.name, "what it held before an earlier life appended to it was taken from the recording")
-	case p.disk.stale:
+	case p.disk.stale && flags&(unix.O_TRUNC|unix.O_EXCL) == 0:
 		p.assume(f.name, "it was as in the recording, though an earlier life of the process had written other things")
 	}
 	if f.gone || flags&unix.O_TRUNC != 0 || flags&unix.O_EXCL != 0 {
@@ -185,23 +187,6 @@ func (d *disk) move(f *file, to string) {
 		}
 	}
 	f.name, d.files[to] = to, f
-}
-
-// listing is what getdents says of a folder that was made in the rerun.
-func (d *disk) listing(folder string) (entries []byte) {
-	for _, name := range slices.Sorted(maps.Keys(d.files)) {
-		if f := d.files[name]; !f.gone && path.Dir(name) == folder {
-			const head = 19 // an inode, an offset, the entry's size and its type
-			entry := make([]byte, (head+len(path.Base(name))+8)&^7)
-			entry[0], entry[head-1] = 1, unix.DT_REG
-			if binary.LittleEndian.PutUint16(entry[16:], uint16(len(entry))); f.folder {
-				entry[head-1] = unix.DT_DIR
-			}
-			copy(entry[head:], path.Base(name))
-			entries = append(entries, entry...)
-		}
-	}
-	return entries
 }
 
 // known reports whether the scratch layer can speak for f by itself.
@@ -349,7 +334,7 @@ func (h *handle) follow(r *abi.Record, q *Question) {
 		h.statted = slices.Clone(stat)
 		h.observe(stat)
 	case r.Op == unix.SYS_GETDENTS64:
-		if h.listed++; !h.owner.left && h.owner.disk.stale {
+		if h.listed++; !h.owner.left && h.owner.disk.stale && !h.owner.PathsKnown {
 			h.owner.assume(h.name, "it was listed as in the recording, though the process had made other files")
 		}
 	}
@@ -384,23 +369,7 @@ func (h *handle) answer(q *Question, r *abi.Record) bool {
 		}
 		r.Data = pieces(h.stat(recorded, p))
 	case unix.SYS_GETDENTS64:
-		if h.known() {
-			if entries := p.disk.listing(h.name); h.listed == 0 && int64(len(entries)) <= q.Result {
-				r.Result, r.Data = int64(len(entries)), pieces(entries)
-				break
-			} else if h.listed > 0 {
-				break
-			}
-		}
-		if h.recorded == nil || h.listed >= len(h.recorded.Listings) || h.recorded.Listings[h.listed].Result > q.Result {
-			p.cannotAnswer(h.name, "listing it failed, since the recording never did")
-			r.Result = failure(unix.EIO)
-			break
-		}
-		if p.disk.changed || p.disk.stale || p.listedWithLiveChanges(h.recorded.Listings[h.listed].Seq) {
-			p.assume(h.name, "it was listed as in the recording, though the process had made other files")
-		}
-		r.Result, r.Data = h.recorded.Listings[h.listed].Result, h.recorded.Listings[h.listed].Data
+		h.list(q, r)
 	case unix.SYS_FCNTL, unix.SYS_FLOCK:
 		if isLock(q) {
 			h.lock(q, r)

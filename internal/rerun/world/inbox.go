@@ -20,7 +20,7 @@ type frame struct {
 	offset       int    // where bytes begins in that write
 	epoch        int64  // the writer's, or -1 if a replay could not regenerate it
 	event        uint64 // the reader's recorded event, if nobody sent it
-	recordedAt   int64  // and the time of that
+	recordedAt   int64  // when the recording has it read, or a write that was made at about the same time; or 0
 
 	// turn is set if an outside client said this only after the process had written to it. The
 	// process gets the chance to do so first, or a burst could break the protocol's manners.
@@ -92,6 +92,9 @@ func (s *socket) take(f *frame, n int, peek bool) []byte {
 	if peek {
 		return b
 	}
+	if f.offset+f.read == 0 && f.process != 0 && s.owner.world.changed {
+		s.begun++
+	}
 	f.read += len(b)
 	s.heard, s.part = f.seq, f.offset+f.read
 	if f.read == len(f.bytes) || s.kind == abi.Datagrams {
@@ -103,14 +106,17 @@ func (s *socket) take(f *frame, n int, peek bool) []byte {
 }
 
 // postpone holds the frame that a recorded read took until a time.
-func (s *socket) postpone(read *abi.Record, until int64) {
+func (s *socket) postpone(read *abi.Record, until int64) { s.hold(s.expected(read), until) }
+
+// hold keeps a frame, and on a stream all the others, from arriving before a time.
+func (s *socket) hold(held *frame, until int64) {
 	s.told = false
 	if s.kind != abi.Datagrams {
 		for _, f := range s.inbox {
 			f.at = max(f.at, until)
 		}
-	} else if f := s.expected(read); f != nil {
-		f.at = until
+	} else if held != nil {
+		held.at = until
 		slices.SortStableFunc(s.inbox, func(a, b *frame) int { return cmp.Compare(a.at, b.at) })
 	}
 }

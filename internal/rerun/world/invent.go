@@ -27,7 +27,11 @@ func (p *process) dueFor(q *Question) int64 {
 	default:
 		return soonest
 	}
-	due := min(p.deadline(q), p.nextNotice())
+	due := p.deadline(q)
+	if due > soonest {
+		due = p.Tempo.Timeout(due)
+	}
+	due = min(due, p.nextNotice())
 	for _, j := range p.jobs {
 		due = min(due, j.done)
 	}
@@ -91,8 +95,11 @@ func (p *process) invent(now int64) error {
 	if stall, ok := p.Tempo.NextStall(now - 1); ok && stall.To == now && now-max(stall.From, p.last.Time) >= longWait {
 		p.assume("its host", "it stood still for 0.1 s or more just when it had in the recording, whatever the cause was")
 	}
-	if p.SilentFrom != 0 && now > p.SilentFrom+longWait {
+	if p.SilentFrom != 0 && p.SilentToTheEnd() && now > p.SilentFrom+longWait {
 		p.assume("its host", "it was taken to be idle after its last recorded event, though it may have been paused")
+	}
+	if waits(q) && q.Args[abi.SharedDraw] != 0 {
+		p.assume("random numbers", "goroutines that share a rand.Rand drew from it in the rerun's order, so one that the change did not touch may have got other numbers")
 	}
 	if p.endsRun(q, now) {
 		return nil
@@ -159,6 +166,9 @@ func (p *process) answer(q *Question, r *abi.Record) []byte {
 	case abi.OpWait, abi.OpPreempt:
 		p.lookedAt = r.Time
 		r.Kind, r.Data, r.Checks = abi.Poll, p.wakeups(r.Time), preemptedAfter(q)
+		if q.Op == abi.OpWait && q.Args[0] != 0 {
+			r.Offset = abi.Lateness(p.deadline(q), r.Time)
+		}
 	case abi.OpExit:
 		r.Kind, r.Result = abi.Exit, int64(q.Args[0])
 	case abi.OpSend, abi.OpDeliver:
@@ -202,6 +212,8 @@ func (p *process) answer(q *Question, r *abi.Record) []byte {
 	case unix.SYS_GETTIMEOFDAY:
 		wall := r.Mono + r.Wall
 		r.Data = pieces(words(wall/1e6, wall%1e6))
+	case unix.SYS_CLOCK_GETTIME:
+		p.readKernelClock(q, r)
 	case unix.SYS_NANOSLEEP:
 		if t := q.Input(0); len(t) == 16 {
 			p.block(q, r, int64(binary.LittleEndian.Uint64(t))*1e6+int64(binary.LittleEndian.Uint64(t[8:]))/1000)
@@ -210,6 +222,32 @@ func (p *process) answer(q *Question, r *abi.Record) []byte {
 		return p.syscall(q, r, d)
 	}
 	return nil
+}
+
+// readKernelClock answers clock_gettime, which code that bypasses package time asks. A clock that runs
+// goes on from its last recorded reading before the process left its log, or back from its first.
+func (p *process) readKernelClock(q *Question, r *abi.Record) {
+	clock := int32(q.Args[0])
+	runs := []int32{
+		unix.CLOCK_REALTIME, unix.CLOCK_MONOTONIC, unix.CLOCK_MONOTONIC_RAW, unix.CLOCK_REALTIME_COARSE, unix.CLOCK_MONOTONIC_COARSE, unix.CLOCK_BOOTTIME, unix.CLOCK_TAI,
+	}
+	recorded, ok := p.Answer(q.Op, q.Digest, 0)
+	if earlier := p.AnswersUpTo(q.Op, q.Digest, p.leftAt); len(earlier) > 0 {
+		recorded = earlier[len(earlier)-1]
+	}
+	var ns int64
+	switch reading, _, _ := abi.NextPiece(recorded.Data); {
+	case ok && len(reading) == 16 && slices.Contains(runs, clock):
+		ns = int64(binary.LittleEndian.Uint64(reading))*1e9 + int64(binary.LittleEndian.Uint64(reading[8:])) + (r.Mono-recorded.Mono)*1000
+	case clock == unix.CLOCK_REALTIME:
+		ns = (r.Mono + r.Wall) * 1000
+	case clock == unix.CLOCK_MONOTONIC:
+		ns = r.Mono * 1000
+	default:
+		p.recall(q, r)
+		return
+	}
+	r.Data = pieces(words(ns/1e9, ns%1e9))
 }
 
 // standardFile returns 1 or 2 if d is another descriptor for stdout or stderr, and otherwise 0.
@@ -349,7 +387,7 @@ func (p *process) random(q *Question) []byte {
 		return recorded
 	}
 	b := make([]byte, q.Result)
-	_, _ = rand.NewChaCha8([32]byte(words(int64(p.Process.ID), int64(p.seq), 0, 0))).Read(b) // it never fails
+	_, _ = rand.NewChaCha8([32]byte(words(int64(p.Process.ID), int64(p.seq), p.Salt, 0))).Read(b) // it never fails
 	return b
 }
 

@@ -19,6 +19,7 @@ type network struct {
 	trips      map[[2]string]past.Trips // from one host to another
 	refused    map[string]bool          // addresses that have been dialled in step, in vain
 	oneMachine bool                     // a recorded connection crossed from one host to another by a local address, as in the stand-in
+	taken      map[uint16]bool          // the ports of recorded sockets, which in a derived window include those that a rerun handed out
 	ports      uint16                   // how many ephemeral ones have been handed out
 }
 
@@ -27,7 +28,7 @@ func (w *World) buildNetwork() {
 	*n = network{
 		sockets: map[*past.Opening]*socket{}, bound: map[uint16][]*socket{},
 		hosts: map[netip.Addr]string{}, latencies: map[route][]int64{}, refused: map[string]bool{},
-		trips: map[[2]string]past.Trips{},
+		trips: map[[2]string]past.Trips{}, taken: map[uint16]bool{},
 	}
 	for _, p := range w.processes {
 		for _, o := range p.Openings {
@@ -82,7 +83,8 @@ func (n *network) add(p *process, o *past.Opening) {
 	for i := range o.Arrivals {
 		s.inbox = append(s.inbox, s.replayed(&o.Arrivals[i], o.Arrivals[i].Time))
 	}
-	if ap, ok := past.AddrPort(o.Local); ok && !ap.Addr().IsUnspecified() {
+	ap, internet := past.AddrPort(o.Local)
+	if n.taken[ap.Port()] = true; internet && !ap.Addr().IsUnspecified() {
 		n.hosts[ap.Addr()] = p.Process.Host
 	}
 	if o.Type == abi.Listening || o.Type == abi.Datagrams {
@@ -316,6 +318,7 @@ func (s *socket) dial(q *Question, now int64) int64 {
 		if _, ours := s.find(address, abi.Datagrams); !ours {
 			s.callOutside(now)
 		}
+		s.findTwin(now)
 		return 0
 	}
 
@@ -338,6 +341,9 @@ func (s *socket) dial(q *Question, now int64) int64 {
 			s.connectErr = unix.ECONNREFUSED
 		}
 	}
+	if s.connectErr == 0 {
+		s.findTwin(now)
+	}
 	if s.family == unix.AF_UNIX {
 		return failure(s.connectErr)
 	}
@@ -357,12 +363,16 @@ func (s *socket) chooseAddress(toward []byte) {
 }
 
 func (s *socket) bindTo(address []byte) {
-	// These are below Linux's own ephemeral ports, so that no recorded socket has one.
+	// These are below Linux's own ephemeral ports, so that few recorded sockets have one.
 	const firstPort, ports = 20000, 12000
 	n := &s.owner.world.network
 	s.local = slices.Clone(address)
 	if ap, ok := past.AddrPort(address); ok && ap.Port() == 0 {
-		n.ports = (n.ports + 1) % ports
+		for range ports {
+			if n.ports = (n.ports + 1) % ports; !n.taken[firstPort+n.ports] {
+				break
+			}
+		}
 		s.local = past.Sockaddr(s.family, netip.AddrPortFrom(ap.Addr(), firstPort+n.ports))
 	}
 	if s.kind == abi.Datagrams {

@@ -42,6 +42,11 @@ type talk struct {
 	differs bool // a client has been told something that it was not told live
 	said    int  // how many writes it has been sent
 	randoms []past.Input
+
+	// For flow control: the bytes that it has been sent, those that it had been sent live before its first
+	// exchanges that are counted, and those that it has sent since it was last owed none.
+	got, owed, ahead int64
+	counted          int
 }
 
 func (w *World) meetOutsiders() {
@@ -112,12 +117,32 @@ func (t *talk) heard(recordedAt int64) {
 	}
 }
 
+// doubtFlowControl lists a client that makes many calls at once, if it sends much before it has been sent all that it had been
+// by then. What it lacks may be HTTP/2's leave to send more, which a real client waits for, and a server resets a stream that does not.
+func (t *talk) doubtFlowControl(f *frame) {
+	if t.with != nil || t.script.FreeFrom == 0 || f.read > 0 {
+		return
+	}
+	for x := t.script.Exchanges; t.counted < len(x) && (len(x[t.counted].Asks) == 0 || x[t.counted].Asks[0].Seq < f.event); t.counted++ {
+		for _, ask := range x[t.counted].Asks {
+			t.owed += ask.Result
+		}
+	}
+	if t.got >= t.owed {
+		t.ahead = 0
+	} else if t.ahead += int64(len(f.bytes)); t.ahead >= maxBurst {
+		t.socket.owner.assume("clients of "+past.Address(t.socket.local),
+			"one sent 32 kB or more ahead of the replies that it had had by then; HTTP/2's flow control might have stopped it, and the server may reset its stream")
+	}
+}
+
 // resume takes the talk up where the process's log had come to.
 func (t *talk) resume(seq uint64) {
 	t.randoms = slices.DeleteFunc(t.randoms, func(in past.Input) bool { return in.Seq < seq })
 	for _, x := range t.script.Exchanges {
 		made := 0
 		for made < len(x.Asks) && x.Asks[made].Seq < seq {
+			t.got += x.Asks[made].Result
 			made++
 		}
 		if t.said += made; len(x.Asks) > 0 && made == 0 {
@@ -210,6 +235,7 @@ func (t *talk) flow(now int64) {
 func (t *talk) say(b []byte, write *abi.Record) {
 	size, sum, seq, now := len(b), abi.Checksum(b), write.Seq, write.Time
 	same := func(ask *abi.Record) bool { return ask.Result == int64(size) && ask.Digest == sum }
+	t.got += int64(size)
 	if t.said++; t.with == nil {
 		t.reply(same, now)
 	} else {

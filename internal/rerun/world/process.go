@@ -46,6 +46,8 @@ type process struct {
 	collecting []int64 // jobs that are done, and whose goroutines have yet to run
 	toldAt     int64   // its monotonic clock at the last answer
 
+	stalledToTheEnd bool // that has been listed
+
 	descriptors map[int32]descriptor
 	sockets     []*socket // among the descriptors, in a fixed order
 	opened      map[uint64]*past.Opening
@@ -71,6 +73,7 @@ func newProcess(w *World, index int, life *past.Life, actor Actor) *process {
 		Life: life, world: w, actor: actor, index: index, due: never, news: never, seq: life.Segments[0].First,
 		descriptors: map[int32]descriptor{}, opened: map[uint64]*past.Opening{}, doubted: map[doubtKey]*Doubt{},
 	}
+	p.recordedConns = map[uint64]uint64{}
 	p.disk, p.before = newDisk(), w.latest[life.Process.Name]
 	for _, d := range w.delays {
 		if d.Process == life.Process.ID && d.By > 0 {
@@ -102,6 +105,10 @@ func (p *process) plan() error {
 			due, asked = max(until, p.last.Time+p.pace), false
 		}
 		if stall, ok := p.Tempo.NextStall(due); ok && stall.From < due {
+			if stall.To > p.world.until && p.world.until-due >= longWait && !p.stalledToTheEnd {
+				p.stalledToTheEnd = true
+				p.assume("its host", "it stood still to the end of the rerun, as it did in the recording, whatever the cause was")
+			}
 			due = stall.To
 		}
 	default:

@@ -90,6 +90,7 @@ func (p *process) inheritDisk() {
 			disk.held[id] = f
 		}
 	}
+	p.inheritNames()
 }
 
 // inheritedFile is the file of an earlier life that a call on a path is about, or nil. The opening is the recorded one, if any.
@@ -109,17 +110,18 @@ func (p *process) inheritedFile(q *Question, o *past.Opening) *file {
 // endsRun ends the rerun if q opens a lost file to read it, and reports whether it does. As recorded, the file would disagree with
 // what the other processes know of the last life; with the rerun's writes laid over it, it would be corrupt.
 func (p *process) endsRun(q *Question, now int64) bool {
-	if !past.IsOpen(q.Op) || !p.disk.stale {
+	stats := atForm(q).Op == unix.SYS_NEWFSTATAT
+	if !past.IsOpen(q.Op) && !stats || !p.disk.stale {
 		return false
 	}
 	recorded, _ := p.Answer(q.Op, q.Digest, now)
 	f, flags := p.inheritedFile(q, p.opened[recorded.Seq].IfOpenedBy(q.Digest)), atForm(q).Args[2]
-	if f == nil || !f.lost || flags&unix.O_ACCMODE == unix.O_WRONLY || flags&unix.O_TRUNC != 0 {
+	if f == nil || !f.lost || stats && !f.replaced || !stats && (flags&unix.O_ACCMODE == unix.O_WRONLY || flags&unix.O_TRUNC != 0) {
 		return false
 	}
 	w, name := p.world, p.pathOf(atForm(q), 0, 0)
 	p.awaited = p // for ever
-	p.cannotAnswer(name, "the rerun ends where a restarted process opens this file, since its last life wrote to it in place, and the bytes that the live run overwrote are not recorded")
+	p.cannotAnswer(name, "the rerun ends where a restarted process opens this file, since the live run had overwritten or removed what it held, which is not recorded")
 	p.errand(now, func() {
 		if w.outcome.Ended == "" {
 			w.outcome.Ended, w.until = fmt.Sprintf("%s restarts, and what it would find in %s is not known", p.Process.Name, name), now

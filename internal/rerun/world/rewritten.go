@@ -80,6 +80,9 @@ func (p *process) withoutLiveChanges(q *Question, name string, recorded abi.Reco
 	if f.known() || f != nil && f.gone || ofTheKernel(name) || flags&unix.O_TRUNC != 0 || flags&unix.O_EXCL != 0 && recorded.Result >= 0 {
 		return recorded
 	}
+	if undone, ok := p.undoLiveName(q, name, recorded); ok {
+		return undone
+	}
 	if held := p.disk.held[recordedFile(&recorded)]; held != nil && held.touched {
 		f = held
 	}
@@ -110,7 +113,7 @@ func (p *process) withoutLiveChanges(q *Question, name string, recorded abi.Reco
 			after = previous.Seq
 		}
 	}
-	if p.renamedLive(after, answers[first].Seq) {
+	if p.renamedLive(after, answers[first].Seq) && !p.neverChangedLive(name) {
 		p.assume(name, namedLive)
 	}
 	return answer

@@ -15,6 +15,7 @@ import (
 type socket struct {
 	owner       *process
 	recorded    *past.Opening // nil if the rerun made it
+	twin        *past.Opening // if the model connected it: the recorded one that it stands for, or nil
 	fd          int32
 	descriptors int
 	kind        abi.DescriptorType
@@ -40,6 +41,7 @@ type socket struct {
 	wrote   uint64
 	heard   uint64
 	part    int   // how much of write heard has been read
+	begun   int   // how many writes it has begun to read since the change
 	abrupt  bool  // closing resets the connection
 	broken  bool  // the process has been told of a reset
 	resetAt int64 // if not 0, when the reset comes that answers a write to a peer which has closed
@@ -161,7 +163,9 @@ func (s *socket) read(q *Question, r *abi.Record) []byte {
 		p.assume("a pipe or device", "it gave what it gave in the recording, at the same times")
 	case s.talk != nil:
 		s.talk.heard(f.recordedAt)
+		s.talk.doubtFlowControl(f)
 	}
+	p.doubtOrder(s, f, r.Time)
 	if f.end {
 		s.broken = s.broken || f.result < 0
 		if r.Result, f.result = f.result, 0; s.kind == abi.Datagrams {
@@ -232,7 +236,9 @@ func (s *socket) write(q *Question, r *abi.Record) {
 		s.sendDatagram(q, r)
 	case s.peer != nil:
 		s.wrote = r.Seq
-		s.owner.post(s.peer, s.frame(r, b, r.Time+s.latencyTo(s.peer, r.Time)))
+		f := s.frame(r, b, r.Time+s.latencyTo(s.peer, r.Time))
+		f.recordedAt = s.recordedArrival(r.Time)
+		s.owner.post(s.peer, f)
 	case s.talk != nil:
 		s.paused = false
 		s.talk.say(b, r)
@@ -286,7 +292,9 @@ func (s *socket) sendRecorded(r *abi.Record) {
 		at = min(r.Time+s.latencyTo(to, r.Time), to.recorded.NextUnlinked(r.Time))
 	}
 	f := s.frame(r, nil, at)
-	f.recorded = true
+	if f.recorded = true; s.owner.Writes[r.Seq] != nil {
+		f.recordedAt = s.owner.Writes[r.Seq].ReadAt
+	}
 	if s.kind == abi.Datagrams {
 		f.sender = s.addressAt(to)
 	} else if heard := to.recorded.Heard; r.Seq <= heard {

@@ -42,6 +42,15 @@ type Record struct {
 // be pure noise, and an eighth of the log.
 const ClockGrain = 4
 
+// Lateness is how long after its deadline a wait ended, in µs and at least 1; or 0 if it ended before.
+// A rerun needs it to fire timers when they fired, and to see a pause of a process to which nothing is sent.
+func Lateness(deadline, ended int64) uint64 {
+	if ended < deadline {
+		return 0
+	}
+	return uint64(max(ended-deadline, 1))
+}
+
 // A Kind says what sort of event a record is.
 type Kind uint8
 
@@ -63,7 +72,7 @@ const (
 	Clock
 	// Timer is one of the process's timers firing.
 	Timer
-	// Poll answers OpWait or OpPreempt. Data is a list of 32-bit Wakeups.
+	// Poll answers OpWait or OpPreempt. Data is a list of 32-bit Wakeups. For OpWait, Offset is its Lateness.
 	Poll
 	// Signal answers OpWait or OpPreempt in place of Poll. Result is the signal's number.
 	Signal
@@ -135,6 +144,10 @@ const (
 	OpBody                         // as OpSend: more of a message's body; no event, and never answered
 	OpCleared                      // none; what injected faults began before the event numbered Result has been cleared
 )
+
+// SharedDraw is the argument of OpWait and OpPreempt that is 1 if, since the last of them, a goroutine has drawn
+// from a rand.Rand after another did. It is not recorded.
+const SharedDraw = 5
 
 // A Wakeup is one thing that a waiting process may now do: a descriptor or a job's number,
 // shifted left by WakeupShift, and the bits below.

@@ -122,6 +122,9 @@ func (d *driver) wait(x *exchange) {
 			d.keepCheckpoints(x.call, d.clock.mono+d.untilBusy(end))
 			if p.count > 0 || d.clock.mono >= end {
 				r.Kind, x.payload = abi.Poll, span{kernel.Addr(&p.wakeups), uintptr(4 * p.count)}
+				if r.Op == abi.OpWait && x.call.Args[0] != 0 {
+					r.Offset = abi.Lateness(end, d.clock.mono)
+				}
 				break
 			}
 		}

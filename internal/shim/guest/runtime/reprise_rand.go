@@ -20,6 +20,7 @@ type repriseStream struct {
 	seeded  uint64 // seeds of hashes, and starting points in maps
 	chosen  uint64 // steps in the shuffle of a select
 	derived uint64 // ids
+	timers  uint64 // ids of timers; on a system stack, the id that the timer which is firing gives to a goroutine
 }
 
 var repriseStreams struct {
@@ -27,6 +28,7 @@ var repriseStreams struct {
 	salt   uint64        // of the choices of selects, which need not be secret
 	roots  atomic.Uint64 // how many goroutines have had no goroutine for a parent
 	latest uint64        // the last delivery that began a stream
+	shared bool          // since the last poll, a goroutine has drawn from a rand.Rand after another did
 }
 
 // repriseBeginStreams draws the keys, and gives the main goroutine its id.
@@ -58,12 +60,55 @@ func repriseMix(seed, n uint64) uint64 {
 func repriseSpawn(parent, child *g) {
 	switch {
 	case !repriseOn:
-	case parent.repriseStream.id == 0: // a timer starts it, on the system stack of any thread
+	case parent.repriseStream.id == 0 && parent.repriseStream.timers != 0: // a timer starts it, on the system stack of any thread
+		child.repriseStream = repriseStream{id: parent.repriseStream.timers}
+		parent.repriseStream.timers = 0
+	case parent.repriseStream.id == 0:
 		root := repriseStream{derived: repriseStreams.roots.Add(1)}
 		child.repriseStream = repriseStream{id: root.derive()}
 	default:
 		child.repriseStream = repriseStream{id: parent.repriseStream.derive()}
 	}
+}
+
+// repriseSetTimer gives a timer that calls a function an id, which follows from that of the goroutine that makes it.
+func repriseSetTimer(t *timer) {
+	if s := &getg().repriseStream; repriseOn && !t.isChan && s.id != 0 {
+		s.timers++
+		t.repriseStream = repriseMix(^s.id, s.timers)
+	}
+}
+
+// repriseFireTimer chooses the id of the goroutine that a timer is about to start, if it starts one. The timer is locked.
+func repriseFireTimer(t *timer) {
+	if s := &getg().repriseStream; t.repriseStream != 0 && s.id == 0 {
+		t.repriseStream++
+		s.timers = repriseMix(t.repriseStream, 0)
+	}
+}
+
+// repriseDraw notes a draw from a rand.Rand, given who made the last. The numbers of one that is shared
+// go to its callers in the order of their calls, which a rerun can only guess.
+//
+//go:linkname repriseDraw
+func repriseDraw(drawer *uint64) {
+	if !repriseAlone {
+		return
+	}
+	id := getg().repriseStream.id
+	if *drawer != id && *drawer != 0 {
+		repriseStreams.shared = true
+	}
+	*drawer = id
+}
+
+// repriseTellShared is the argument abi.SharedDraw of a poll.
+func repriseTellShared() uintptr {
+	if !repriseStreams.shared {
+		return 0
+	}
+	repriseStreams.shared = false
+	return 1
 }
 
 // repriseHandle begins the stream of the goroutine that has been handed a request. A rerun gives as the origin what

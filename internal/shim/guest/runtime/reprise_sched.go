@@ -160,6 +160,7 @@ var repriseWakeups [shim.MaxWakeups]shim.Wakeup
 func reprisePoll(op shim.Op, timeout int64) shim.Kind {
 	clear(repriseWakeups[:])
 	c := port.Call{Op: op, Args: [6]uintptr{uintptr(timeout), uintptr(unsafe.Pointer(&repriseWakeups)), unsafe.Sizeof(repriseWakeups)}}
+	c.Args[shim.SharedDraw] = repriseTellShared()
 	repriseTellLoad(&c)
 	if signal := repriseAsk(&c); c.Kind == shim.Signal {
 		repriseSignal(uint32(signal))

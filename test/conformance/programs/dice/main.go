@@ -1,4 +1,5 @@
 // Dice calls itself, and rolls random numbers for each call. It also rolls all the time for a timer's jitter.
+// With the argument share or share-v2, one number of each call comes from a rand.Rand that they all share. With forever, it never ends.
 package main
 
 import (
@@ -6,14 +7,25 @@ import (
 	"fmt"
 	"hash/maphash"
 	"io"
+	"math"
 	old "math/rand"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"time"
 )
 
 func main() {
+	shared, calls := rand.Uint64, 20
+	switch os.Args[len(os.Args)-1] {
+	case "forever":
+		calls = math.MaxInt
+	case "share":
+		shared = old.New(old.NewSource(1)).Uint64
+	case "share-v2":
+		shared = rand.New(rand.NewPCG(1, 1)).Uint64
+	}
 	go func() {
 		for {
 			time.Sleep(time.Millisecond + rand.N(time.Millisecond))
@@ -26,9 +38,13 @@ func main() {
 	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		child := make(chan uint64)
 		go func() { child <- rand.Uint64() }()
-		fmt.Println(r.URL.Path, rand.Uint64(), old.Uint64(), <-child, secret.Text(), shuffled(), <-fromMain)
+		timed := make(chan uint64)
+		time.AfterFunc(0, func() { timed <- rand.Uint64() })
+		own := rand.New(rand.NewPCG(rand.Uint64(), 0))
+		own.Uint64()
+		fmt.Println(r.URL.Path, rand.Uint64(), old.Uint64(), <-child, <-timed, own.Uint64(), shared(), secret.Text(), shuffled(), <-fromMain)
 	}))
-	for n := range 20 {
+	for n := range calls {
 		time.Sleep(30 * time.Millisecond)
 		go func() { fromMain <- rand.Uint64() }()
 		reply, err := http.Get(fmt.Sprint(server.URL, "/", n))

@@ -1,0 +1,269 @@
+package world
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"path"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/rerun/past"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// A recorded listing or lookup shows the names that the live run had made and removed by then. Where the paths of the
+// live run's calls are known, those changes are undone and the rerun's own are applied.
+
+// IsPathCall reports whether r answers a call that looks up, makes, renames or removes a name.
+func IsPathCall(r *abi.Record) bool {
+	return r.Kind == abi.Syscall && isPathCall(atForm(&Question{Record: *r}))
+}
+
+// A presence says whether a name exists.
+type presence int
+
+const (
+	unknown presence = iota
+	present
+	absent
+)
+
+// A liveChange is a call by which the live run made, replaced or removed a name.
+type liveChange struct {
+	seq    uint64
+	digest uint32
+	before presence
+}
+
+// liveNames returns, by path, the changes that the live run made after p left its log, in order.
+func (p *process) liveNames() map[string][]liveChange {
+	if p.disk.live != nil || !p.left {
+		return p.disk.live
+	}
+	p.disk.live = map[string][]liveChange{}
+	state, opened := map[string]presence{}, map[int32]string{}
+	for _, c := range p.PathCalls {
+		q := atForm(&Question{Record: c.Record, Args: c.Args, Inputs: c.Inputs})
+		pathOf := func(i, folderArg int) string { return joinPath(opened[int32(q.Args[folderArg])], q.Input(i)) }
+		change := func(name string, before, after presence) {
+			if before == unknown {
+				before = state[name]
+			}
+			if state[name] = after; c.Seq >= p.leftAt {
+				p.disk.live[name] = append(p.disk.live[name], liveChange{c.Seq, c.Digest, before})
+			}
+		}
+		name, flags := pathOf(0, 0), q.Args[2]
+		renames := q.Op == unix.SYS_RENAMEAT || q.Op == unix.SYS_RENAMEAT2
+		if q.Op == unix.SYS_OPENAT && c.Result >= 0 {
+			opened[int32(c.Result)] = name
+		}
+		switch {
+		case c.Result == failure(unix.ENOENT) && !renames:
+			state[name] = absent
+		case c.Result < 0 || ofTheKernel(name):
+		case renames:
+			change(name, present, absent)
+			change(pathOf(1, 2), unknown, present)
+		case q.Op == unix.SYS_UNLINKAT:
+			change(name, present, absent)
+		case q.Op == unix.SYS_MKDIRAT, q.Op == unix.SYS_OPENAT && flags&unix.O_EXCL != 0:
+			change(name, absent, present)
+		case q.Op == unix.SYS_OPENAT && flags&(unix.O_CREAT|unix.O_TRUNC) != 0 && c.Sent == 0 && (flags&unix.O_TRUNC != 0 || state[name] != present):
+			change(name, unknown, present)
+		default:
+			state[name] = present
+		}
+	}
+	return p.disk.live
+}
+
+// joinPath is the path that a call names. The folder is that of its descriptor, or "".
+func joinPath(folder string, input []byte) string {
+	name, _, _ := bytes.Cut(input, []byte{0})
+	if path.IsAbs(string(name)) {
+		folder = ""
+	}
+	return path.Clean(path.Join(folder, string(name)))
+}
+
+// changedOnlyLive returns the live run's first change to a name, if that was before an event and the rerun has not changed the name itself.
+func (p *process) changedOnlyLive(name string, before uint64) (liveChange, bool) {
+	changes, f := p.liveNames()[name], p.disk.files[name]
+	if len(changes) == 0 || changes[0].seq >= before || f != nil && f.altered || p.disk.made[changes[0].digest] {
+		return liveChange{}, false
+	}
+	return changes[0], true
+}
+
+// neverChangedLive reports whether the live run is known to have left alone a name and the folders above it.
+func (p *process) neverChangedLive(name string) bool {
+	for ; p.PathsKnown && len(p.liveNames()[name]) == 0; name = path.Dir(name) {
+		if name == path.Dir(name) {
+			return true
+		}
+	}
+	return false
+}
+
+// undoLiveName takes the recorded answer to a call on a path, and returns the answer as it was before the live run
+// made or removed that name. It reports false if that is not known, or the live run had done neither.
+func (p *process) undoLiveName(q *Question, name string, recorded abi.Record) (abi.Record, bool) {
+	c, changed := p.changedOnlyLive(name, recorded.Seq)
+	creates := q.Op == unix.SYS_MKDIRAT || q.Op == unix.SYS_OPENAT && q.Args[2]&unix.O_CREAT != 0
+	switch {
+	case changed && c.before == absent && !creates:
+		return abi.Record{Result: failure(unix.ENOENT)}, true
+	case changed && c.before == present && recorded.Result == failure(unix.ENOENT):
+		if earlier := p.AnswersUpTo(recorded.Op, recorded.Digest, c.seq); len(earlier) > 0 && earlier[len(earlier)-1].Result >= 0 {
+			return earlier[len(earlier)-1], true
+		}
+	}
+	return recorded, false
+}
+
+// inheritNames keeps from a life the names that the one before made, replaced or removed only in the live run.
+// It also marks the folders that now hold other names than they did live, so that the life leaves its log where it opens one.
+func (p *process) inheritNames() {
+	before, files := p.before, p.disk.files
+	for name, changes := range before.liveNames() {
+		f := files[name]
+		switch {
+		case f.known():
+		case !slices.ContainsFunc(changes, func(c liveChange) bool { return !before.disk.made[c.digest] }):
+			continue
+		case f == nil && changes[0].before == absent:
+			f = &file{name: name, gone: true}
+		default:
+			f = &file{name: name, size: -1, under: never, lost: true, replaced: true}
+		}
+		f.touched, f.altered, f.inherited, files[name] = true, true, true, f
+	}
+	for _, f := range slices.Collect(maps.Values(files)) {
+		if folder := path.Dir(f.name); f.altered && p.PathsKnown && files[folder] == nil {
+			files[folder] = &file{name: folder, size: -1, under: never, folder: true, inherited: true}
+		}
+	}
+}
+
+// The layout of what getdents gives: an inode, an offset, the entry's size, its type, and then its name.
+const entrySizeAt, entryTypeAt, entryNameAt = 16, 18, 19
+
+func folderEntry(name string, kind byte) []byte {
+	entry := make([]byte, (entryNameAt+len(name)+8)&^7)
+	entry[0], entry[entryTypeAt] = 1, kind
+	binary.LittleEndian.PutUint16(entry[entrySizeAt:], uint16(len(entry)))
+	copy(entry[entryNameAt:], name)
+	return entry
+}
+
+func (f *file) entry() []byte {
+	switch {
+	case f.folder:
+		return folderEntry(path.Base(f.name), unix.DT_DIR)
+	case f.known():
+		return folderEntry(path.Base(f.name), unix.DT_REG)
+	}
+	return folderEntry(path.Base(f.name), unix.DT_UNKNOWN)
+}
+
+// recordedEntries returns those of a listing, and their names, or false if the recording did not read it to its end.
+func recordedEntries(o *past.Opening) (entries [][]byte, names []string, ok bool) {
+	if o == nil {
+		return nil, nil, false
+	}
+	for _, r := range o.Listings {
+		if r.Result <= 0 {
+			return entries, names, r.Result == 0
+		}
+		for b, _, _ := abi.NextPiece(r.Data); len(b) > entryNameAt; {
+			size := int(binary.LittleEndian.Uint16(b[entrySizeAt:]))
+			if size <= entryNameAt || size > len(b) {
+				return nil, nil, false
+			}
+			name, _, _ := bytes.Cut(b[entryNameAt:size], []byte{0})
+			entries, names, b = append(entries, b[:size]), append(names, string(name)), b[size:]
+		}
+	}
+	return nil, nil, false
+}
+
+// entries lists h's folder as it is in the rerun, or reports false.
+func (h *handle) entries() (all [][]byte, ok bool) {
+	p := h.owner
+	differs := map[string][]byte{} // from the recording; nil for a name that is gone
+	for name, f := range p.disk.files {
+		if path.Dir(name) == h.name && name != h.name && (h.known() || f.altered) {
+			if differs[path.Base(name)] = nil; !f.gone {
+				differs[path.Base(name)] = f.entry()
+			}
+		}
+	}
+	if !h.known() {
+		entries, names, whole := recordedEntries(h.recorded)
+		if !whole || !p.PathsKnown {
+			return nil, false
+		}
+		h.undoLiveEntries(differs)
+		for i, name := range names {
+			if entry, changed := differs[name]; !changed || entry != nil {
+				all = append(all, entries[i])
+				delete(differs, name)
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(differs)) {
+		if differs[name] != nil {
+			all = append(all, differs[name])
+		}
+	}
+	return all, true
+}
+
+// undoLiveEntries adds to differs the names in h's folder that only the live run had made or removed by its recorded listing.
+func (h *handle) undoLiveEntries(differs map[string][]byte) {
+	p := h.owner
+	for name := range p.liveNames() {
+		c, changed := p.changedOnlyLive(name, h.recorded.Listings[0].Seq)
+		switch f := p.disk.files[name]; {
+		case !changed || path.Dir(name) != h.name:
+		case c.before == absent:
+			differs[path.Base(name)] = nil
+		case c.before == unknown:
+			p.assume(h.name, "it was listed with a file that the live run had written by then, and may have made")
+		case f != nil:
+			differs[path.Base(name)] = f.entry()
+		default:
+			differs[path.Base(name)] = folderEntry(path.Base(name), unix.DT_UNKNOWN)
+		}
+	}
+}
+
+// list answers getdents.
+func (h *handle) list(q *Question, r *abi.Record) {
+	p := h.owner
+	if h.listed == 0 {
+		h.unlisted, h.rebuilt = h.entries()
+	}
+	if h.rebuilt || h.known() {
+		var b []byte
+		for ; len(h.unlisted) > 0 && int64(len(b)+len(h.unlisted[0])) <= q.Result; h.unlisted = h.unlisted[1:] {
+			b = append(b, h.unlisted[0]...)
+		}
+		if len(b) > 0 {
+			r.Result, r.Data = int64(len(b)), pieces(b)
+		}
+		return
+	}
+	if h.recorded == nil || h.listed >= len(h.recorded.Listings) || h.recorded.Listings[h.listed].Result > q.Result {
+		p.cannotAnswer(h.name, "listing it failed, since the recording never did")
+		r.Result = failure(unix.EIO)
+		return
+	}
+	if p.disk.changed || p.disk.stale || p.listedWithLiveChanges(h.recorded.Listings[h.listed].Seq) {
+		p.assume(h.name, "it was listed as in the recording, though the process had made other files")
+	}
+	r.Result, r.Data = h.recorded.Listings[h.listed].Result, h.recorded.Listings[h.listed].Data
+}
