@@ -12,18 +12,19 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-// learnPaths replays the lives that changed names in the live run, and that list a folder or are restarted.
+// learnPaths replays the lives that changed names in the live run, and that are restarted, or on whose hosts a folder is listed.
 // A log has only a digest of each path, and the world needs the paths to keep those changes out of the rerun.
 func learnPaths(ctx context.Context, w *window.Window, lives []*past.Life) error {
-	last := map[string]*past.Life{}
+	last, lists := map[string]*past.Life{}, map[string]bool{}
 	for _, l := range lives {
 		last[l.Process.Name] = l
+		lists[l.Process.Host] = lists[l.Process.Host] || l.Lists()
 	}
 	var stops []*replay.Stop
 	var owners []*past.Life
 	var answers []map[uint64]abi.Record
 	for _, l := range lives {
-		if !l.ChangesNames() || !l.Lists() && last[l.Process.Name] == l {
+		if !l.ChangesNames() || !lists[l.Process.Host] && last[l.Process.Name] == l {
 			continue
 		}
 		for _, s := range l.Segments {

@@ -18,13 +18,14 @@ import (
 // A disk is a scratch layer: what one life has written, over what the recording shows of its
 // files. Nothing reaches a real disk, and nobody else sees it but the next life; see inheritDisk.
 type disk struct {
-	files   map[string]*file
-	held    map[abi.FileID]*file    // those that were open at the checkpoint, which does not have their names
-	made    map[uint32]bool         // the digests of the calls on paths that have succeeded
-	missing map[string][]lookup     // for each name that was ever not found, the calls at which it went and came
-	live    map[string][]liveChange // see liveNames
-	changed bool                    // since the life left its log
-	stale   bool                    // an earlier life may have left other files than it did live
+	files    map[string]*file
+	held     map[abi.FileID]*file    // those that were open at the checkpoint, which does not have their names
+	made     map[uint32]bool         // the digests of the calls on paths that have succeeded
+	missing  map[string][]lookup     // for each name that was ever not found, the calls at which it went and came
+	listings map[string][]lookup     // of each folder, since the change
+	live     map[string][]liveChange // see liveNames
+	changed  bool                    // since the life left its log
+	stale    bool                    // an earlier life may have left other files than it did live
 }
 
 type file struct {
@@ -334,6 +335,9 @@ func (h *handle) follow(r *abi.Record, q *Question) {
 		h.statted = slices.Clone(stat)
 		h.observe(stat)
 	case r.Op == unix.SYS_GETDENTS64:
+		if p := h.owner; h.listed == 0 && p.world.changed && !ofTheKernel(h.name) {
+			p.disk.listings[h.name] = append(p.disk.listings[h.name], lookup{seq: p.seq, time: p.last.Time})
+		}
 		if h.listed++; !h.owner.left && h.owner.disk.stale && !h.owner.PathsKnown {
 			h.owner.assume(h.name, "it was listed as in the recording, though the process had made other files")
 		}

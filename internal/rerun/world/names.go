@@ -267,3 +267,35 @@ func (h *handle) list(q *Question, r *abi.Record) {
 	}
 	r.Result, r.Data = h.recorded.Listings[h.listed].Result, h.recorded.Listings[h.listed].Data
 }
+
+// doubtSharedFolders lists the folders that p listed as in the recording, though another process of its host
+// which changes their names had left its log.
+func (p *process) doubtSharedFolders() {
+	for _, folder := range slices.Sorted(maps.Keys(p.disk.listings)) {
+		for _, other := range p.world.processes {
+			if !other.left || other.Process.Host != p.Process.Host || other.Process.Name == p.Process.Name || !other.changesNamesIn(folder) {
+				continue
+			}
+			for _, l := range p.disk.listings[folder] {
+				if l.time >= other.departure.Time.UnixMicro() {
+					p.doubt(l.seq, folder, "it was listed with the names that another process had made and removed live, and not in the rerun")
+				}
+			}
+		}
+	}
+}
+
+// changesNamesIn reports whether p, after it left its log, changed a folder live or in the rerun. Two processes may
+// have different working folders, so a relative path is taken to be any that ends like it.
+func (p *process) changesNamesIn(folder string) bool {
+	inside := func(name string) bool {
+		own := path.Dir(name)
+		return own == folder || !(path.IsAbs(own) && path.IsAbs(folder)) && path.Base(own) == path.Base(folder)
+	}
+	for name, f := range p.disk.files {
+		if f.altered && f.known() && inside(name) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Keys(p.liveNames())), inside)
+}

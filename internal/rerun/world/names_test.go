@@ -108,3 +108,18 @@ func TestARerunOfARerunMakesUpOtherThings(t *testing.T) {
 		t.Errorf("two connections are from %s", past.Address(again))
 	}
 }
+
+func TestAFolderThatAnotherProcessFilledOnlyLiveIsListed(t *testing.T) {
+	for made, listed := range map[string]bool{"snapshots/live": true, "/var/snapshots/live": true, "elsewhere/live": false} {
+		b := windowtest.New(t)
+		maker, lister := fileLog{b.Start("a", 1)}, fileLog{b.Start("b", 1)}
+		change := maker.Add(abi.Record{Kind: abi.Clock, Op: abi.OpClock})
+		call := maker.change(onPath(unix.SYS_MKDIRAT, toMake, made))
+		lister.list("live")
+		w, ps := studied(t, b, change)
+		ps[0].PathCalls, ps[1].PathsKnown = []past.PathCall{call}, true
+		if ps[1].lists(b.Now); w.assumes("another process had made") != listed {
+			t.Errorf("%s was made live, and the rerun assumes %v", made, w.outcome.Assumed)
+		}
+	}
+}

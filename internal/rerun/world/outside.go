@@ -42,6 +42,7 @@ type talk struct {
 	differs bool // a client has been told something that it was not told live
 	said    int  // how many writes it has been sent
 	randoms []past.Input
+	peers   []*process // the recorded processes that may be at the other end after all; see findUntagged
 
 	// For flow control: the bytes that it has been sent, those that it had been sent live before its first
 	// exchanges that are counted, and those that it has sent since it was last owed none.
@@ -103,6 +104,7 @@ func (o *outsider) lacks(before int64) bool {
 // heard notes that the process reads something that the outside said at a time in the recording.
 func (t *talk) heard(recordedAt int64) {
 	p := t.socket.owner
+	t.doubtUntagged()
 	if seq, now := p.seq, p.last.Time; t.with != nil {
 		p.errand(now, func() {
 			if !t.with.disturbed && t.with.lacks(min(now, recordedAt)) {

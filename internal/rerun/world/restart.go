@@ -25,9 +25,11 @@ type restart struct {
 // succeed decides how a life starts, given what has become of the one before.
 func (p *process) succeed(now int64) {
 	for p.before.omitted {
+		p.PathsKnown = p.PathsKnown && !p.before.ChangesNames() // what that life did live is not undone
 		p.before = p.before.before
 	}
 	before := p.before
+	p.PathsKnown = p.PathsKnown && before.PathsKnown
 	stopped := slices.ContainsFunc(before.Fates, func(r abi.Record) bool {
 		return r.Kind == abi.Signal && slices.Contains([]unix.Signal{unix.SIGTERM, unix.SIGINT, unix.SIGHUP, unix.SIGQUIT}, unix.Signal(r.Result))
 	})

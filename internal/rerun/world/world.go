@@ -130,6 +130,7 @@ func New(lives []*past.Life, actors []Actor, delays []Delay) *World {
 	}
 	w.buildNetwork()
 	w.meetOutsiders()
+	w.findUntagged()
 	return w
 }
 
@@ -140,6 +141,7 @@ func (w *World) conclude() *Outcome {
 	for _, p := range w.processes {
 		p.doubtSharedFiles()
 		p.doubtMissingFiles()
+		p.doubtSharedFolders()
 		if p.mourn(); p.left {
 			o.Departures = append(o.Departures, p.departure)
 		}
