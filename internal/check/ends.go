@@ -45,7 +45,7 @@ type write struct {
 	size uint64
 }
 
-// A read is a tagged one.
+// A read is one that names its write, by a tag or a link. Only a tag gives the offset and the size.
 type read struct {
 	moment
 	peer               format.ProcessID

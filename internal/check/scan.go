@@ -21,6 +21,7 @@ type scan struct {
 	position format.Position
 	parts    []window.Part // the first is being read
 	part     window.Part   // what has been read of it
+	links    []window.Link // of the segment, from the next event on
 
 	counts Counts
 	ends
@@ -65,6 +66,10 @@ func (sc *scan) begin(s *window.Segment) error {
 		return err
 	}
 	sc.cursor, sc.parts, sc.position = sc.window.Records(s), contents.Logs, format.Position{Next: s.First}
+	sc.links = nil
+	for i := range contents.Logs {
+		sc.links = slices.AppendSeq(sc.links, contents.Logs[i].Links())
+	}
 	return checkImage(sc.window, s)
 }
 
@@ -85,6 +90,11 @@ func (sc *scan) take(s *window.Segment, r *abi.Record) error {
 	}
 	sc.counts.Events++
 	sc.add(r)
+	if len(sc.links) > 0 && sc.links[0].Seq == r.Seq {
+		l := sc.links[0]
+		sc.reads = append(sc.reads, read{moment: momentOf(r), peer: format.ProcessID(l.Peer), sent: l.Sent, kept: true, delivery: format.IsDelivery(r)})
+		sc.links = sc.links[1:]
+	}
 	if sc.part.Add(r); r.Seq == sc.parts[0].Last {
 		// Searches go by what the table says, and decode little else.
 		got, told := sc.part, sc.parts[0]

@@ -36,12 +36,13 @@ func (in *Inspector) Cones(ctx context.Context, e Event, from, to int64) (*Cones
 	past := causal.History{Logs: l}.Past(e.Stamp().ID, from)
 	scan := Scan{
 		Window: in.Window, Processes: in.Processes,
-		Keep: func(_ *window.Segment, r *abi.Record) bool { return r.Kind == abi.Read && r.Flags&abi.Tagged != 0 },
-		Skip: func(p *window.Part) bool { return len(p.Heard) == 0 },
+		Keep: func(s *window.Segment, r *abi.Record) bool { _, known := in.writeOf(s, r); return known },
+		Skip: func(p *window.Part) bool { return len(p.Heard) == 0 && !p.HasLinks() },
 	}
 	future := causal.Future(func(yield func(causal.Step) bool) {
 		for s, r := range scan.Records(e.Record.Time, to) {
-			if ctx.Err() != nil || !yield(causal.Step{Stamp: stamp(s, r), Kind: causal.Hear, From: causal.ID{Process: r.Peer, Seq: r.Sent}}) {
+			write, _ := in.writeOf(s, r)
+			if ctx.Err() != nil || !yield(causal.Step{Stamp: stamp(s, r), Kind: causal.Hear, From: write}) {
 				return
 			}
 		}

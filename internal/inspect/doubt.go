@@ -19,19 +19,22 @@ const maxTraced = 64
 type orderStep struct {
 	causal.Stamp
 	from                   causal.ID
+	mono                   int64
 	hears, leaves, returns bool
 }
 
-func orderStepOf(s *window.Segment, r *abi.Record) orderStep {
-	step := orderStep{Stamp: stamp(s, r), from: causal.ID{Process: r.Peer, Seq: r.Sent}, hears: r.Kind == abi.Read && r.Flags&abi.Tagged != 0}
+func (in *Inspector) orderStepOf(s *window.Segment, r *abi.Record) orderStep {
+	step := orderStep{Stamp: stamp(s, r), mono: r.Mono}
+	step.from, step.hears = in.writeOf(s, r)
 	step.leaves, step.returns = format.Outside(r)
-	step.leaves = step.leaves || r.Kind == abi.Exit
+	step.leaves, step.returns = step.leaves || r.Kind == abi.Exit, step.returns && !step.hears
 	return step
 }
 
 // latestCauses maps each return that is stamped from one time through another to the time of the latest way
 // out that may have caused it, or to 0. That is in another process, is stamped within the uncertainty,
-// and does not itself follow on the return. A return is left out if the window may lack such a way out.
+// does not itself follow on the return, and did not begin after it by a clock that both processes read.
+// A return is left out if the window may lack such a way out.
 func (in *Inspector) latestCauses(from, through, uncertainty int64) (map[causal.ID]int64, error) {
 	if len(in.Processes) > maxTraced || len(in.Absent) > 0 || in.Whole() != nil {
 		return nil, nil //nolint:nilerr // a share of a window is no failure
@@ -40,14 +43,20 @@ func (in *Inspector) latestCauses(from, through, uncertainty int64) (map[causal.
 	for i, p := range in.Processes {
 		index[uint64(p.ID)] = i
 	}
+	// A way out may read the clock only after its call, so it is taken to begin at the event before it.
+	clocks, lastMono, began := in.clocks(), make([]int64, len(index)), make([][]int64, len(index))
 	scan := Scan{Window: in.Window, Processes: in.Processes, Keep: func(s *window.Segment, r *abi.Record) bool {
-		step := orderStepOf(s, r)
+		step, i := in.orderStepOf(s, r), index[uint64(s.Process.ID)]
+		if step.leaves {
+			began[i] = append(began[i], lastMono[i])
+		}
+		lastMono[i] = r.Mono
 		return step.hears || step.leaves || step.returns
 	}}
 	var steps []orderStep
 	leaves := make([][]causal.Stamp, len(index))
 	for s, r := range scan.Records(from, through+uncertainty) {
-		step := orderStepOf(s, r)
+		step := in.orderStepOf(s, r)
 		if step.leaves {
 			leaves[index[step.Process]] = append(leaves[index[step.Process]], step.Stamp)
 		}
@@ -75,7 +84,10 @@ func (in *Inspector) latestCauses(from, through, uncertainty int64) (map[causal.
 		}
 		var latest int64
 		for i, l := range leaves {
-			n := sort.Search(len(l), func(n int) bool { return l[n].Seq >= first[i] || l[n].Time > step.Time+uncertainty })
+			oneClock := clocks[i] != 0 && clocks[i] == clocks[own]
+			n := sort.Search(len(l), func(n int) bool {
+				return l[n].Seq >= first[i] || l[n].Time > step.Time+uncertainty || oneClock && began[i][n] > step.mono
+			})
 			if n > 0 && i != own {
 				latest = max(latest, l[n-1].Time)
 			}

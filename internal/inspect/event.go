@@ -100,6 +100,8 @@ func ParseKind(name string) (Kind, error) {
 type Inspector struct {
 	*window.Window
 	audiences func() []audience
+	clocks    func() []uint64
+	paired    sync.Map // for each segment, a function that reads its links and pairs once
 	ends      sync.Map // for a process and a connection, the other end that had to be looked for
 	schemas   sync.Map // for each binary, a function that scans it once
 	uncertain sync.Map // for each slice of time, a function that finds its uncertainSpans once
@@ -108,7 +110,7 @@ type Inspector struct {
 // New returns an Inspector.
 func New(w *window.Window) *Inspector {
 	in := &Inspector{Window: w}
-	in.audiences = sync.OnceValue(in.listAudiences)
+	in.audiences, in.clocks = sync.OnceValue(in.listAudiences), sync.OnceValue(in.readClocks)
 	return in
 }
 

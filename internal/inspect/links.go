@@ -38,16 +38,17 @@ type end struct {
 	kind         abi.Kind
 }
 
-func endOf(s *window.Segment, r *abi.Record) end {
+func (in *Inspector) endOf(s *window.Segment, r *abi.Record) end {
 	switch {
 	case r.Kind == abi.Write:
 		return end{conn: uint64(s.Process.ID), stream: r.Seq, kind: abi.Write}
 	case r.Kind == abi.Read:
-		return end{conn: r.Peer, stream: r.Sent, kind: abi.Read}
+		write, _ := in.writeOf(s, r)
+		return end{conn: write.Process, stream: write.Seq, kind: abi.Read}
 	case r.Conn == 0: // it has no number that a peer shares
 		return end{uint64(s.Process.ID) + uint64(r.FD), r.Stream, r.Flags&abi.Reply != 0, r.Kind}
 	}
-	return end{r.Conn, r.Stream, r.Flags&abi.Reply != 0, r.Kind}
+	return end{in.connOf(s, r), r.Stream, r.Flags&abi.Reply != 0, r.Kind}
 }
 
 var opposite = map[abi.Kind]abi.Kind{abi.Send: abi.Deliver, abi.Deliver: abi.Send, abi.Write: abi.Read, abi.Read: abi.Write}
@@ -98,7 +99,7 @@ func (in *Inspector) link(events []Event, links []Links, within time.Duration) e
 			}
 		}
 		own := e.Segment.Process.ID
-		other := endOf(e.Segment, r)
+		other := in.endOf(e.Segment, r)
 		other.kind = opposite[r.Kind]
 		if r.Kind == abi.Send || r.Kind == abi.Write {
 			seek(other, &l.DeliveredAt, true, in.peers(e.Segment, r)...)
@@ -124,8 +125,8 @@ func (in *Inspector) link(events []Event, links []Links, within time.Duration) e
 		if opposite[r.Kind] == 0 {
 			return false
 		}
-		_, asks := lastAsked[endOf(s, r)]
-		return asks || seekers[endOf(s, r)] != nil
+		_, asks := lastAsked[in.endOf(s, r)]
+		return asks || seekers[in.endOf(s, r)] != nil
 	}}
 	slices.Sort(times)
 	for step := within.Microseconds(); len(times) > 0; {
@@ -135,7 +136,7 @@ func (in *Inspector) link(events []Event, links []Links, within time.Duration) e
 			n++
 		}
 		for s, r := range scan.Records(times[0]-step, times[n-1]+step) {
-			at := endOf(s, r)
+			at := in.endOf(s, r)
 			if _, asks := lastAsked[at]; asks {
 				lastAsked[at] = stamp(s, r)
 			}

@@ -86,12 +86,12 @@ func (l *logs) steps(at place) []causal.Step {
 	decode, _ := l.decoded.LoadOrStore(causal.ID{Process: uint64(at.segment.Process.ID), Seq: at.Last}, sync.OnceValue(func() (steps []causal.Step) {
 		c := at.records(l.in.Window)
 		for r := &c.Record; c.Next(); {
-			step := causal.Step{Stamp: stamp(at.segment, r), From: causal.ID{Process: r.Peer, Seq: r.Sent}}
-			hears := r.Kind == abi.Read && r.Flags&abi.Tagged != 0
+			write, hears := l.in.writeOf(at.segment, r)
+			step := causal.Step{Stamp: stamp(at.segment, r), From: write}
 			leaves, returns := format.Outside(r)
 			leaves = leaves || r.Kind == abi.Exit // it resets the process's connections, and no tag goes with that
 			returns = returns || hears && !l.in.holds(step.From) || r.Seq == at.segment.First && followsAGap(at.segment)
-			for kind, is := range [...]bool{causal.Hear: hears, causal.Leave: leaves, causal.Return: returns, causal.Unlinked: unlinked(r)} {
+			for kind, is := range [...]bool{causal.Hear: hears, causal.Leave: leaves, causal.Return: returns, causal.Unlinked: unlinked(r) && !hears} {
 				if step.Kind = causal.StepKind(kind); is {
 					steps = append(steps, step)
 				}
@@ -131,6 +131,11 @@ func (l *logs) Heard(spans []causal.Span) [][]causal.ID {
 	parallel.For(len(spans), func(i int) {
 		highest := map[uint64]uint64{}
 		for at := range l.parts(spans[i], false) {
+			for link := range at.Links() {
+				if link.Seq <= spans[i].Last {
+					highest[link.Peer] = max(highest[link.Peer], link.Sent)
+				}
+			}
 			if at.Last <= spans[i].Last {
 				for _, h := range at.Heard {
 					highest[uint64(h.Sender)] = max(highest[uint64(h.Sender)], h.Highest)
@@ -152,6 +157,11 @@ func (l *logs) Heard(spans []causal.Span) [][]causal.ID {
 
 // hears reports whether a part read an event, or a later one of the same process.
 func (at place) hears(e causal.ID) bool {
+	for link := range at.Links() {
+		if link.Peer == e.Process && link.Sent >= e.Seq {
+			return true
+		}
+	}
 	return slices.ContainsFunc(at.Heard, func(h window.Heard) bool { return uint64(h.Sender) == e.Process && h.Highest >= e.Seq })
 }
 

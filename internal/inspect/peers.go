@@ -16,7 +16,7 @@ import (
 
 // peer names the other end of a socket. One that the window does not hold goes by its id.
 func (in *Inspector) peer(s *window.Segment, r *abi.Record) string {
-	if r.Flags&abi.Tagged == 0 && r.Peer == 0 {
+	if r.Flags&abi.Tagged == 0 && r.Peer == 0 && in.pairOf(s, r).Peer == 0 {
 		return Outside
 	}
 	id := in.otherEnd(s, r)
@@ -41,8 +41,11 @@ func (in *Inspector) peers(s *window.Segment, r *abi.Record) []format.ProcessID 
 // otherEnd returns a record's Peer, or finds out what that would be. A client may write before it
 // has heard who answered.
 func (in *Inspector) otherEnd(s *window.Segment, r *abi.Record) format.ProcessID {
-	if r.Peer != 0 || r.Conn == 0 || r.Flags&abi.Tagged == 0 {
+	if r.Peer != 0 {
 		return format.ProcessID(r.Peer)
+	}
+	if id := in.pairOf(s, r).Peer; id != 0 || r.Conn == 0 || r.Flags&abi.Tagged == 0 {
+		return id
 	}
 	key := [2]uint64{uint64(s.Process.ID), r.Conn}
 	id, known := in.ends.Load(key)

@@ -27,7 +27,7 @@ func (in *Inspector) Slice(ctx context.Context, processes []*window.Process, fro
 		if len(slice) == most {
 			return nil, ErrCrowded
 		}
-		m, at := Message{Event: in.Describe(s, r)}, endOf(s, r)
+		m, at := Message{Event: in.Describe(s, r)}, in.endOf(s, r)
 		if err := in.MarkOrder(&m.Event); err != nil {
 			return nil, err
 		}

@@ -119,7 +119,7 @@ func (t *transcriber) line(u *utterance) (l *Line, err error) {
 	if l.Kind != Send && l.Kind != Deliver {
 		return l, err
 	}
-	e := endOf(u.segment, r)
+	e := t.in.endOf(u.segment, r)
 	if l.Peer != Outside {
 		l.Flow = mix(e.conn, e.stream, uint64(r.Flags&abi.Reply))
 	}

@@ -69,8 +69,8 @@ func (in *Inspector) findUncertain(from, through int64) (uncertainSpans, error) 
 	spans := uncertainSpans{}
 	for s, r := range scan.Records(from-uncertainty-grain, through) {
 		until := (r.Time+uncertainty)/grain*grain + grain
-		if _, returns := format.Outside(r); !returns {
-			until = spans.until(format.ProcessID(r.Peer), r.Sent)
+		if write, known := in.writeOf(s, r); known {
+			until = spans.until(format.ProcessID(write.Process), write.Seq)
 		} else if latest, known := causes[stamp(s, r).ID]; known {
 			until = latest + 1
 		}

@@ -88,7 +88,7 @@ func (in *Inspector) chain(a, b Event, proof []causal.Step) ([]Event, error) {
 	}
 	for _, within := range []time.Duration{narrowly, widely} {
 		until := min(b.Record.Time, a.Record.Time+within.Microseconds())
-		if hops, ok := causal.Chain(messages(scan.Records(a.Record.Time, until)), a.Stamp().ID, b.Stamp().ID); ok {
+		if hops, ok := causal.Chain(in.hearings(scan.Records(a.Record.Time, until)), a.Stamp().ID, b.Stamp().ID); ok {
 			proof = hops
 			break
 		}
@@ -110,13 +110,14 @@ func (in *Inspector) chain(a, b Event, proof []causal.Step) ([]Event, error) {
 	return append(chain, b), scan.Err
 }
 
-// messages turns deliveries into steps that hear their sends.
-func messages(records iter.Seq2[*window.Segment, *abi.Record]) iter.Seq[causal.Step] {
+// hearings turns deliveries into steps that hear their sends.
+func (in *Inspector) hearings(records iter.Seq2[*window.Segment, *abi.Record]) iter.Seq[causal.Step] {
 	return func(yield func(causal.Step) bool) {
 		inFlight := map[end]causal.ID{}
 		for s, r := range records {
-			step := causal.Step{Stamp: stamp(s, r), Kind: causal.Hear, From: causal.ID{Process: r.Peer, Seq: r.Sent}}
-			k, known := end{conn: r.Conn, stream: r.Stream, reply: r.Flags&abi.Reply != 0}, r.Flags&abi.Tagged != 0
+			write, known := in.writeOf(s, r)
+			step := causal.Step{Stamp: stamp(s, r), Kind: causal.Hear, From: write}
+			k := end{conn: in.connOf(s, r), stream: r.Stream, reply: r.Flags&abi.Reply != 0}
 			switch r.Kind {
 			case abi.Send:
 				if r.Conn != 0 {

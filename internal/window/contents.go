@@ -12,6 +12,7 @@ import (
 type Contents struct {
 	Image []format.Hash
 	Logs  []Part // in order
+	Pairs []Pair
 }
 
 // A Part is the log chunk that holds a segment's events from the end of the last part through
@@ -22,6 +23,8 @@ type Part struct {
 	To    int64 // the time of Last
 	format.Tally
 	Heard []Heard // in order of sender
+
+	raises, links []byte // see order.go
 
 	rough bool // the rest tells of more events than these, until Writer has read them
 }

@@ -43,7 +43,7 @@ func (m *Manifest) cutSegment(s *Segment, logs *cache) error {
 	for i, part := range s.Logs {
 		if m.unsettled(s, i) {
 			c := Cursor{logs: logs, segment: s, parts: s.Logs[i : i+1], next: s.Begins(s, i)}
-			for part = (Part{Chunk: part.Chunk}); c.Next() && c.Record.Time <= m.To; {
+			for part = (Part{Chunk: part.Chunk, raises: part.raises, links: part.links}); c.Next() && c.Record.Time <= m.To; {
 				part.Add(&c.Record)
 			}
 			if c.err != nil {

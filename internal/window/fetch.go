@@ -64,19 +64,25 @@ func clearRemains(scratch string) (err error) {
 
 func (w *Writer) fetch(ctx context.Context, m *Manifest, source Source) (int64, error) {
 	// The cut comes first. It decides which segments there are, and so which are in a share.
+	// In a whole window it depends on the corrected stamps, and those on every log.
 	err := w.fetchNew(ctx, source, func(want func(*format.Hash, use)) {
 		for _, p := range m.Processes {
 			for _, s := range p.Segments {
 				for i := range s.Logs {
-					if m.unsettled(s, i) {
+					if m.needsOrder() || m.unsettled(s, i) {
 						want(&s.Logs[i].Chunk, forLog)
 					}
 				}
 			}
 		}
 	})
+	if err == nil && m.needsOrder() {
+		_ = w.fetchNew(ctx, source, m.eachAhead) // they are not sealed, so the window may not depend on them
+	}
 	if err == nil {
-		err = m.cut(func(name format.Hash) ([]byte, error) { h, _ := w.packs.Fetched(name); return w.packs.Get(h) })
+		fetched := func(name format.Hash) ([]byte, error) { h, _ := w.packs.Fetched(name); return w.packs.Get(h) }
+		m.order(fetched)
+		err = m.cut(fetched)
 	}
 	if err == nil {
 		err = m.closed()

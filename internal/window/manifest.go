@@ -14,6 +14,9 @@ import (
 // CRC-32C, and their tables count other events as leaving the fleet.
 const Version = 2
 
+// correctedVersion is that of a window in which some table has raises, links or pairs. Reprise 0.2 cannot read those.
+const correctedVersion = 3
+
 // A Manifest says what a window holds. Times are hybrid logical times, in µs since 1970.
 type Manifest struct {
 	Version int   `json:"version"`
@@ -32,6 +35,9 @@ type Manifest struct {
 	// For a rerun: the answers that were guessed, and the questions that had none. They include those of the window that it was made from.
 	Assumed    []Doubt `json:"assumed,omitempty"`
 	Unanswered []Doubt `json:"unanswered,omitempty"`
+
+	// Ordered says that the stamps have been corrected for the causes that no tag carried.
+	Ordered bool `json:"ordered,omitempty"`
 
 	// Held says which epochs' chunks are here. The rest of a manifest tells of them all.
 	Held Share       `json:"part,omitzero"`
@@ -61,6 +67,8 @@ type Process struct {
 	// Vanished is set if the log stops short of the cut with no Exit, and the process is not known to
 	// have been idle: its host was lost, say. It is the last time at which the log is all that it did.
 	Vanished int64 `json:"vanished,omitempty"`
+
+	ahead []Part // the log after the last segment, which only order reads
 }
 
 // A Segment is a checkpoint and the events after it, up to the next checkpoint, hole or exit,

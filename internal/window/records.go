@@ -21,6 +21,7 @@ type Cursor struct {
 	parts   []Part      // the first is the one being read
 	log     *format.Log // which this keeps in the cache
 	reader  *format.LogReader
+	raiser  raiser
 	next    uint64
 	err     error
 	lacking error // for the end of the parts, if that is not the segment's
@@ -63,11 +64,13 @@ func (c *Cursor) Next() bool {
 			return false
 		}
 		c.log, c.reader = log, log.Records(c.segment.Process.ID)
+		c.raiser = raiser{rest: decoder{b: c.parts[0].raises}}
 	}
 	// A chunk may begin with events of the segment before, or with some that were sent twice.
 	for c.reader.Next(&c.Record) && c.Record.Seq <= c.next {
 		if c.Record.Seq == c.next {
 			c.next++
+			c.raiser.apply(&c.Record)
 			return true
 		}
 	}

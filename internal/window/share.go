@@ -107,12 +107,12 @@ func (m *Manifest) narrow() {
 }
 
 // Outline identifies the stretch of a run that a window holds, by which events of which processes
-// it has. It leaves out the names of chunks, which a window that was pulled in part may not know.
+// it has. It leaves out the names of chunks and the corrected stamps, which a window that was pulled in part may not know.
 func (m *Manifest) Outline() format.Hash {
 	text := fmt.Appendf(nil, "%d %d %q %q\n", m.From, m.To, m.Derived, m.Absent)
 	for _, p := range m.Processes {
 		for _, s := range p.Segments {
-			text = fmt.Appendln(text, p.ID, s.Epoch, s.First, s.Last, s.From, s.To)
+			text = fmt.Appendln(text, p.ID, s.Epoch, s.First, s.Last)
 		}
 	}
 	return format.Sum(text)

@@ -14,6 +14,7 @@ import (
 //	                         first, checkpoint, last, epoch, from, to, and the hash of its table |
 //	a segment's table      | version | 'T' | the image's hashes | the senders' ids | and for each
 //	                         part its hash, last, to, tally, and who it heard, by place in the ids |
+//	                       | only if it has any, each part's raises and links, and the pairs (order.go) |
 const (
 	listLetter  = 'O'
 	tableLetter = 'T'
@@ -150,7 +151,10 @@ func encodeTable(s *Segment) []byte {
 	e.uints(uint64(len(places)))
 	e = append(e, senders...)
 	e.uints(uint64(len(s.Logs)))
-	return append(e, parts...)
+	if e = append(e, parts...); s.corrected() {
+		e.order(s.Contents)
+	}
+	return e
 }
 
 func parseTable(s *Segment, chunk []byte) (c Contents, err error) {
@@ -183,6 +187,9 @@ func parseTable(s *Segment, chunk []byte) (c Contents, err error) {
 		}
 		p.Heard = heard[len(heard)-n : len(heard) : len(heard)]
 		c.Logs[i], last = p, p
+	}
+	if len(d.b) > 0 {
+		d.order(&c)
 	}
 	return c, d.end()
 }

@@ -98,6 +98,7 @@ func (w *Writer) Summaries() []*format.Summary {
 // It returns the window's size.
 func (w *Writer) Finish(m *Manifest) (bytes int64, err error) {
 	m.link()
+	m.order(w.packs.Get)
 	if err := m.cut(w.packs.Get); err != nil {
 		return 0, err
 	}
@@ -110,15 +111,30 @@ func (w *Writer) store(m *Manifest) (bytes int64, err error) {
 	if err := m.validate(); err != nil {
 		return 0, fmt.Errorf("writing the manifest: %w", err)
 	}
+	m.Version = Version
+	for _, p := range m.Processes {
+		for _, s := range p.Segments {
+			if m.Derived != "" {
+				s.unlink()
+			}
+			if s.corrected() {
+				m.Version = correctedVersion
+			}
+		}
+	}
 	if err := w.storeTables(m); err != nil {
 		return 0, err
 	}
 	if m.List, err = w.packs.Put(m.encodeList()); err != nil {
 		return 0, err
 	}
-	m.Version = Version
 	wanted := m.Chunks()
 	wanted[m.List] = true
+	m.eachAhead(func(name *format.Hash, _ use) { // so that a wider pull need not fetch them again
+		if h, ok := w.packs.Fetched(*name); ok {
+			wanted[h] = true
+		}
+	})
 	for _, p := range m.Processes {
 		for _, s := range p.Segments {
 			if !s.table.IsZero() {

@@ -1,11 +1,9 @@
 # K6: a hang-up carries no cause
 
-State: partly fixed
+State: fixed
 
-**How it showed.** The effect of a close was stored before it, and `why` called the two concurrent.
-**Cause.** Only writes had tags.
-**Fix.** A close, a shutdown or an exit sends its time to the peer first, and the read that finds the end is stamped after it. The close counts as a way out of the record, so `why` says `unknown`. A process that is killed sends nothing, so its peer stamps the end by the fastest clock that recent tags have shown. That is an estimate, and there is none if the process had written nothing.
-**Test.** `TestAHangUpOrdersItsEffects`, `TestAnUnannouncedEndIsStampedByThePeersClock` and `TestKnownIssueAKilledProcessAnnouncesNoHangUp` in `test/conformance`
-**Cost.** One more message for each close (reasoned).
-**Checked.** Its case passes, and `why` denies none of its causes.
-**Checked.** A client that was a second ahead was killed, and the effect was stored before its cause. The estimate above was added for that.
+**How it showed.** The effect of a close was stored before it, and `why` called the two concurrent. Later, the same order after a kill.
+**Cause.** Only writes had tags, and a process that is killed sends nothing.
+**Fix.** A close, a shutdown or an exit sends its time to the peer first, and the read that finds the end is stamped after it. Where no such message came, the two ends are [paired afterwards](S2-delivery-before-send-without-tags.md), and the call that finds the stream ended or reset is stamped after the other end's shutdown, close or exit. Something between the two can end a stream as well, so `why` says `unknown`.
+**Test.** `TestAHangUpOrdersItsEffects`, `TestAnUnannouncedEndIsStampedByThePeersClock` and `TestAKilledProcessIsStoredBeforeItsPeerFindsTheEnd` in `test/conformance`; `TestAHangUpIsStoredBeforeTheEndOfItsStream` in `internal/inspect`
+**Cost.** One more message for each close (reasoned), and that of S2.

@@ -1,9 +1,10 @@
 # N: a cause that passes through an outside peer can be stored after its effect
 
-State: open
+State: partly fixed
 
 **How it showed.** A client asked three clusters in turn, and waited for each answer. In three runs with no fault, 415 to 982 of 3,000 steps were stored just before one that caused them. This is what remains of [P2](P2-order-through-a-client.md), whose fix marks such events `order_uncertain` and leaves their order as it was.
 **Cause.** No tag passes through an outside peer, so the order is that of the hosts' readings of the fleet's time, which differ by more than a short round trip.
-**Tried.** Nothing that changes the order. Two runs, in which the client asks A first or B first, can leave the same logs if the clocks' errors differ, so no order that is computed from the logs is right for both. Holding each answer until the clocks' uncertainty has passed would order them, but that is far over the 2 ms that recording may add. Hosts that share a machine could share one clock.
-**Test.** `TestKnownIssueStepsThroughAClientAreStoredOutOfOrder` in `test/promises`
-**Cost.** None.
+**Fix.** Processes with the same boot id and time-namespace offsets read one monotonic clock, and each checkpoint now says which. When a window is written, whatever came to one of them from outside is stamped after every way out that this clock puts earlier. It is marked `order_uncertain` only for a way out on another clock, or for a call that was in progress just then. Agents' clocks, and the stand-in's faults of them, are unchanged. Clones of a running machine have one boot id, and are taken to share a clock.
+**Tried.** Between machines, two runs in which the client asks A first or B first can leave the same logs if the clocks' errors differ, so no order that is computed from the logs is right for both. Holding each answer until the clocks' uncertainty has passed would order them, but that is far over the 2 ms that recording may add.
+**Test.** `TestProcessesThatShareAClockAreOrderedThroughTheOutside` in `internal/inspect`; `TestStepsThroughAClientAreStoredInOrderOnOneMachine` in `test/promises`; for what remains, `TestKnownIssueStepsThroughAClientAreStoredOutOfOrderAcrossMachines` in `internal/inspect`
+**Cost.** That of S2. In 20 s of Larkspur (12 processes, 250,000 events), `pull` took 0.9 s of CPU where it took 0.7 s, and the window grew by 300 bytes; 0.5% of the listed events are marked, where 68% were (measured).

@@ -11,7 +11,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: an agent that lies can make earlier time partial](N-false-claim-to-have-run-early.md)
 - [N-main-goroutine-leaves-first-thread: a locked main goroutine's changes are not the first thread's](N-main-goroutine-leaves-first-thread.md)
 - [N-mapped-copy-is-not-a-file: the copy of a mapped file differs from a mapping in two ways](N-mapped-copy-is-not-a-file.md)
-- [N: a cause that passes through an outside peer can be stored after its effect](N-order-through-an-outside-peer.md)
 - [N-slow-output-file: a slow file behind stdout or stderr stops every goroutine](N-slow-output-file.md)
 
 ## Partly fixed
@@ -19,9 +18,9 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [A1: a host can never leave](A1-a-host-can-never-leave.md)
 - [D4: either of two hosts with one name vouches for both](D4-two-hosts-with-one-name.md)
 - [K17: a process never leaves its one core](K17-never-leaves-one-core.md)
-- [K6: a hang-up carries no cause](K6-hang-up-carries-no-cause.md)
 - [K9: a read-only shared mapping goes stale](K9-mapped-file.md)
 - [N: any local user can keep a host's time from being sealed](N-any-user-can-prevent-seals.md)
+- [N: a cause that passes through an outside peer can be stored after its effect](N-order-through-an-outside-peer.md)
 - [N-over-65535-sockets: a process with over 65,535 sockets](N-over-65535-sockets.md)
 - [N-overflowed-tags-invert-order: after a pause, reads are stored before their writes](N-overflowed-tags-invert-order.md)
 - [N-tags-over-16-bytes: tags can take more than 16 bytes a message](N-tags-over-16-bytes.md)
@@ -101,6 +100,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [K3: a service that may not use the host folder is left out of sealed windows](K3-service-without-rights.md)
 - [K4: a service that started before its agent is forgotten once the host folder is deleted](K4-late-agent-then-deleted-folder.md)
 - [K5: a datagram between machines is stored before its sending](K5-datagram-stored-before-its-send.md)
+- [K6: a hang-up carries no cause](K6-hang-up-carries-no-cause.md)
 - [K7: an exit drops bytes that were said to be written](K7-exit-drops-written-bytes.md)
 - [K8: a connection that is given to a child is corrupted](K8-child-gets-a-corrupted-connection.md)
 - [L1: recorded clients hang after `listener.File()`](L1-listener-file-hangs-recorded-clients.md)

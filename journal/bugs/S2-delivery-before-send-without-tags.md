@@ -4,7 +4,7 @@ State: partly fixed
 
 **How it showed.** On a connection between two recorded services that had no tags, three windows of five had such a delivery.
 **Cause.** Only tags move a reader's clock past the writer's.
-**Fix.** Fewer connections lack tags: those whose listener became known late, those of a service with its own epoll, and datagrams between machines now have them. A read whose tag is missing is flagged, and `why` says `unknown` of it. Where UDP to the `companion_ports` is blocked, behind address translation or `SO_REUSEPORT`, and on a pod network, the stored order still rests on the clocks, but is no longer given as fact: such a delivery and its effects are `order_uncertain` (P2), and `check` counts the deliveries whose order it could not check. Next: pair the two ends afterwards by their addresses and byte counts, and restamp.
-**Test.** `TestKnownIssueAFirewallLeavesDeliveriesUnordered` in `test/fleet`; `TestAReadWhoseTagIsLostSaysSo` in `test/conformance`
-**Cost.** None.
-**Checked.** An untagged write is a way out, so the narrower `order_uncertain` still marks whatever is stored before its send. A blocking read has no tag either: see N-blocking-read-has-no-sender. Restamping was not tried.
+**Fix.** When a window is written, package `pairing` matches the two ends by the connection's number, by addresses, or by contents that no other connection has, and each read with a write by byte offsets that the writes' digests confirm. Checkpoints now hold each stream's byte counts. It raises the stamps as the tags would have, before the cut is made, so an event whose cause is after the cut falls after it too. `why`, `peer`, `check` and the links between messages follow the pairs. A rerun starts from the corrected order, and still takes both ends for outside peers.
+**Tried.** These stay unpaired, and between machines are `order_uncertain`: equal datagrams from one port (the logs are the same whichever was lost); equal connections whose addresses are both translated, or ones whose reads never coincide with a write; and a connection that 0.2 recorded from before the window. At the cut, a connection that was dialled after it is seen only if its host's summary of the next 250 ms is already stored; to be sure, `pull` would have to wait for that much more sealed time.
+**Test.** `TestUntaggedReadsFollowTheirWrites`, `TestDoubtfulEndsAreNotPaired`, `TestTheCutIsClosedOverAnUntaggedWrite` and the others in `internal/inspect/paired_test.go`; `TestDeliveriesAreOrderedBehindAFirewall` in `test/fleet`; for what remains, `TestKnownIssueEqualDatagramsWithNoTagsAreUnordered` in `internal/inspect`
+**Cost.** `pull` and `record` decode every log, up to five times, and if any stamp rises they hold 64 bytes for each message meanwhile (reasoned; see N-order-through-an-outside-peer for measurements). `pull --part` does none of this. Format: 16 more bytes for each descriptor in a checkpoint's record; a window with corrections is of version 3, which 0.2 refuses. An event's time can differ between two windows, near their ends.

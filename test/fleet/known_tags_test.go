@@ -7,16 +7,6 @@ import (
 	"time"
 )
 
-// S2 in journal/bugs. Nothing but the clocks orders what why cannot follow.
-func TestKnownIssueAFirewallLeavesDeliveriesUnordered(t *testing.T) {
-	t.Parallel()
-	us, eu := startTwoMachines(t)
-	eu.ip("rule add to 10.99.0.11 ipproto udp blackhole")
-	if got := us.relationOfCall(callAfar(us, eu, 2), "web"); got != "before" {
-		t.Errorf("why says %s of a call and its receipt", got)
-	}
-}
-
 // K18 in journal/bugs.
 func TestKnownIssueAFirstListenWaits(t *testing.T) {
 	t.Parallel()

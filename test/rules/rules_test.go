@@ -22,6 +22,7 @@ var layers = [][]string{
 	{"connlimit"},
 	{"shim/abi", "yamlfile", "causal", "fleettime", "metrics", "parallel"},
 	{"shim", "format", "fault", "config", "roster"},
+	{"pairing"},
 	{"instrument", "hostdir", "recorder/api", "window"},
 	{"collect", "recorder/client", "roster/etcd", "seal", "check"},
 	{"recorder/board", "retention", "archive", "audit"},
@@ -41,7 +42,7 @@ var (
 
 // Pure packages decide, and leave acting to their callers.
 var (
-	pure   = []string{"causal", "format", "seal", "fault"}
+	pure   = []string{"causal", "format", "pairing", "seal", "fault"}
 	acting = []string{"os", "os/exec", "net", "net/http", "syscall", "math/rand", "math/rand/v2", "golang.org/x/sys/unix"}
 )
 

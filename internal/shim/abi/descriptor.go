@@ -17,7 +17,12 @@ type Descriptor struct {
 	Heard      uint64 // the peer's last Write that has been read from
 	Offset     int64  // how much of that has been read; in a file, the position
 	Size       int64  // of a file
+
+	Sent, Received uint64 // a stream's bytes so far, if IsCounted
 }
+
+// shortestDescriptor is the size of those that Reprise 0.2 recorded, which end before Sent.
+const shortestDescriptor = int(unsafe.Offsetof(Descriptor{}.Sent))
 
 // A DescriptorType says what a descriptor is open on.
 type DescriptorType uint8
@@ -40,6 +45,7 @@ const (
 	IsDialled                   // this end began the connection
 	IsDialling                  // and the handshake is not over, or has failed
 	IsAppending
+	IsCounted
 )
 
 // MaxDescriptor bounds what PutDescriptor writes.
@@ -62,7 +68,7 @@ func NextDescriptor(data []byte) (d Descriptor, local, remote, rest []byte, ok b
 	head, rest, _ := NextPiece(data)
 	local, rest, _ = NextPiece(rest)
 	remote, rest, ok = NextPiece(rest)
-	return d, local, remote, rest, ok && copy(d.bytes(), head) == len(d.bytes())
+	return d, local, remote, rest, ok && copy(d.bytes(), head) >= shortestDescriptor
 }
 
 // A FileID tells a regular file from the others of its host. It is 0 if it is not known.

@@ -60,7 +60,7 @@ const (
 	Start Kind = iota + 1
 	// Checkpoint marks the memory as it is on entering the next call. Result is its epoch.
 	// Checks is that of the next call, which lets a replay find the place without reading on.
-	// Data lists the open Descriptors.
+	// Data lists the open Descriptors. Stream is equal in processes that read the same monotonic clock, or 0 if unknown.
 	Checkpoint
 	// Hole ends a gap. Events Sent through Seq, inclusive, cannot be replayed, and the first of
 	// them happened at time Result. Data is the cause, in words. A Checkpoint or an Exit follows.
@@ -123,6 +123,7 @@ const (
 	Late    // this Pending call is usually quick, and became a job only because it did not return in time
 
 	Unlinked // a Read whose tag is missing: it is Kept and not Tagged, though its Write may be
+	Peeked   // a Read of a stream that left its bytes to be read again
 )
 
 // An Op is a question: a Linux amd64 system call's number, or one of these.

@@ -248,7 +248,7 @@ func (d *driver) commitCheckpoint(c *port.Call, seq uint64, descriptors []byte) 
 		d.endHole()
 	}
 	d.log.stamp(d.clock.fleet())
-	r := abi.Record{Kind: abi.Checkpoint, Result: d.log.time / host().Epoch}
+	r := abi.Record{Kind: abi.Checkpoint, Result: d.log.time / host().Epoch, Stream: d.log.clockID}
 	if c.Op == abi.OpPreempt {
 		r.Checks = port.TheControl().Checks
 	}

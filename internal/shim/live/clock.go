@@ -4,6 +4,7 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/shim/port"
+	"reprise.dev/reprise/internal/shim/tag"
 )
 
 // A clock holds the last reading of the host's clocks, in µs.
@@ -47,6 +48,25 @@ func (c *clock) readWall() {
 
 // fleet is the fleet's time.
 func (c *clock) fleet() int64 { return c.mono + host().ClockOffset }
+
+// identifyClock names the monotonic clock by the kernel's boot id and the offsets of the process's time
+// namespace. It returns 0 if either is unknown.
+func identifyClock(boot []byte) uint64 {
+	var offsets [128]byte
+	switch fd := kernel.Open(0, "/proc/self/timens_offsets", 0); {
+	case fd >= 0:
+		n := kernel.Read(fd, offsets[:])
+		if kernel.Close(fd); n <= 0 {
+			return 0
+		}
+	case fd != -kernel.ENOENT: // a kernel without time namespaces has no such file
+		return 0
+	}
+	if boot[0] == 0 {
+		return 0
+	}
+	return tag.Hash(host().Secret, tag.ForFlow, uint64(abi.Checksum(offsets[:])), boot)
+}
 
 func cpuTime(of uintptr) int64 { return kernel.Now(0, of) / 1000 }
 

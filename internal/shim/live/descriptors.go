@@ -58,7 +58,10 @@ func (s *socket) descriptor(fd int32) abi.Descriptor {
 	}
 	switch s.kind {
 	case stream:
-		entry.Type = abi.Stream
+		entry.Type, entry.Sent, entry.Received = abi.Stream, s.sent, s.received
+		if !s.miscounted {
+			entry.Traits |= abi.IsCounted
+		}
 	case listener:
 		entry.Type = abi.Listening
 	case datagram:

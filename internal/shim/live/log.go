@@ -11,6 +11,7 @@ type log struct {
 	fd        int64
 	process   uint64
 	features  abi.Features // asking the processor traps to the hypervisor
+	clockID   uint64
 	size      uint64
 	head      uint64
 	last      uint64 // where the last record that commit appended begins
@@ -68,6 +69,7 @@ func (l *log) create(folder int64, setup *port.Setup) bool {
 	r := ring()
 	r.Magic, r.Size, r.Features, r.SetBack = abi.RingMagic, l.size, l.features, load(&host().SetBack)
 	l.label(r, setup)
+	l.clockID = identifyClock(r.Boot[:])
 	return true
 }
 

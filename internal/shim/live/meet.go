@@ -271,7 +271,7 @@ func (d *driver) stopCounting(s *socket) {
 		d.tell(s, &tag.Message{Kind: tag.Stop})
 	}
 	s.detach()
-	s.counting, s.tagged = false, false
+	s.counting, s.tagged, s.miscounted = false, false, true
 }
 
 // disguise hides the name that nameOwnEnd gave, in the address that a staged call has returned.

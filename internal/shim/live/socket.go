@@ -38,6 +38,7 @@ type socket struct {
 	// A stream is tagged as a whole; datagrams are judged one by one.
 	counting       bool   // every byte in both directions has passed through the driver
 	sent, received uint64 // and these are their counts
+	miscounted     bool   // they may be wrong; unlike counting, this does not depend on there being tags
 	tagged         bool
 	distant        bool  // the peer may be on another machine, so a tag may come after its bytes
 	verified       bool  // the bytes of some write have matched its Sum

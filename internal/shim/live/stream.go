@@ -131,6 +131,8 @@ func (d *driver) readStream(x *exchange, s *socket) {
 	}
 	if r.Kind == abi.Read && flags&kernel.MsgPeek == 0 {
 		s.received += uint64(r.Result)
+	} else if r.Kind == abi.Read {
+		r.Flags |= abi.Peeked
 	} else if r.Kind == abi.Syscall && r.Result != -kernel.EAGAIN {
 		d.followEnd(s)
 	}

@@ -92,7 +92,14 @@ func (p *Process) Add(r abi.Record) abi.Record {
 // Checkpoint begins a segment, whose image is one page that holds the process's name.
 func (p *Process) Checkpoint(epoch int64) abi.Record {
 	p.b.t.Helper()
-	r := p.Add(abi.Record{Kind: abi.Checkpoint, Result: epoch})
+	return p.CheckpointWith(epoch, abi.Record{})
+}
+
+// CheckpointWith is Checkpoint, with the other fields of a record.
+func (p *Process) CheckpointWith(epoch int64, r abi.Record) abi.Record {
+	p.b.t.Helper()
+	r.Kind, r.Result = abi.Checkpoint, epoch
+	r = p.Add(r)
 	stream := Image(abi.Image{Process: uint64(p.ID), Seq: r.Seq}, map[uint64][]byte{abi.HeapBase: []byte(p.Name)})
 	p.images = append(p.images, format.Image{
 		Seq:    r.Seq,

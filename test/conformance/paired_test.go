@@ -1,4 +1,4 @@
-//go:build knownissues && root
+//go:build root
 
 package conformance
 
@@ -8,7 +8,7 @@ import (
 )
 
 // The client's clock is a second ahead, and it is killed before it has written anything.
-func TestKnownIssueAKilledProcessAnnouncesNoHangUp(t *testing.T) {
+func TestAKilledProcessIsStoredBeforeItsPeerFindsTheEnd(t *testing.T) {
 	t.Parallel()
 	sockets.build(t)
 	r := record(t, unhurried)

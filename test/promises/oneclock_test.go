@@ -1,5 +1,3 @@
-//go:build knownissues
-
 package promises
 
 import (
@@ -11,9 +9,9 @@ import (
 	"reprise.dev/promises/fact"
 )
 
-// N-order-through-an-outside-peer in journal/bugs. The client waits for each answer before it asks
-// the next witness, so each request is a cause of the next.
-func TestKnownIssueStepsThroughAClientAreStoredOutOfOrder(t *testing.T) {
+// The client waits for each answer before it asks the next witness,
+// so each request is a cause of the next.
+func TestStepsThroughAClientAreStoredInOrderOnOneMachine(t *testing.T) {
 	const steps = 3000
 	witnesses := []string{"us-1a", "eu-1a", "ap-1a"}
 	f := up(t, witnesses, nil)

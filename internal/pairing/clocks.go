@@ -1,0 +1,92 @@
+package pairing
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sort"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/parallel"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// A cause that passes through the outside takes time. So if two processes read one monotonic clock, it is
+// enough to order each return from the outside after every way out that this clock puts earlier.
+
+// crossings are the events of one process by which causes may leave the record or return to it.
+type crossings struct {
+	clock uint64 // as in a Checkpoint
+	// leaves has the event before each way out too, because a way out may read the clock only after its call.
+	leaves, returns []reading
+	last            reading
+}
+
+// A reading is an event and its monotonic time.
+type reading struct {
+	stamp
+	mono int64
+}
+
+func (c *crossings) take(r *abi.Record) {
+	if r.Kind == abi.Checkpoint {
+		c.clock = r.Stream
+	}
+	now := reading{stampOf(r), r.Mono}
+	leaves, returns := format.Outside(r)
+	leaves = leaves || r.Kind == abi.Write && r.Conn == 0 // a datagram whose tag is lost may never be linked
+	if c.clock != 0 && (leaves || r.Kind == abi.Exit) {
+		if n := len(c.leaves); c.last.mono < now.mono && (n == 0 || c.leaves[n-1] != c.last) || !format.IsAnswer(r) {
+			c.leaves = append(c.leaves, c.last)
+		}
+		if format.IsAnswer(r) { // the exit of a killed process reads no clock
+			c.leaves = append(c.leaves, now)
+		}
+	}
+	if c.clock != 0 && returns {
+		c.returns = append(c.returns, now)
+	}
+	c.last = now
+}
+
+func (p *process) sharesKernel(q *process) bool {
+	return p.crossings.clock != 0 && p.crossings.clock == q.crossings.clock
+}
+
+// sharedClocks returns a sharedClock for each clock that several processes read: a node whose events are copies
+// of their ways out, in that clock's order. It gives each of their returns an edge from there.
+func sharedClocks(all []*process) []*node {
+	byClock := map[uint64][]*process{}
+	for _, p := range all {
+		byClock[p.crossings.clock] = append(byClock[p.crossings.clock], p)
+	}
+	var nodes []*node
+	for _, clock := range slices.Sorted(maps.Keys(byClock)) {
+		if clock != 0 && len(byClock[clock]) > 1 {
+			nodes = append(nodes, sharedClock(byClock[clock]))
+		}
+	}
+	return nodes
+}
+
+func sharedClock(readers []*process) *node {
+	n := new(node)
+	for _, p := range readers {
+		for _, l := range p.crossings.leaves {
+			// A copy's number is its monotonic time.
+			n.edges = append(n.edges, edge{stamp: stamp{seq: uint64(l.mono)}, from: &p.node, sent: l.seq, sentAt: l.time, kind: gathered})
+		}
+	}
+	slices.SortFunc(n.edges, func(a, b edge) int { return cmp.Compare(a.seq, b.seq) })
+	parallel.For(len(readers), func(i int) {
+		p, earlier := readers[i], 0
+		for _, r := range p.crossings.returns {
+			count := sort.Search(len(n.edges), func(i int) bool { return n.edges[i].seq >= uint64(r.mono) })
+			if count > earlier {
+				p.edges, earlier = append(p.edges, edge{stamp: r.stamp, from: n, sent: n.edges[count-1].seq, kind: clocked}), count
+			}
+		}
+		p.crossings = crossings{}
+	})
+	return n
+}

@@ -1,0 +1,319 @@
+package pairing
+
+import (
+	"net/netip"
+	"slices"
+	"sort"
+
+	"reprise.dev/reprise/internal/parallel"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// A connection is a client's end and a server's, which may belong together.
+type connection struct {
+	match
+	ends     [2]*end // the client's, then the server's
+	evidence evidence
+	streams  [2]stream // what each of them reads
+}
+
+// A match is a belief that some events belong together.
+type match struct {
+	refuted bool // it would make an event its own cause
+}
+
+// evidence is why two ends were taken for a connection. The strongest comes first.
+type evidence uint8
+
+const (
+	sameNumber    evidence = iota // a tag told the server the client's number
+	sameAddresses                 // both ends have the same two addresses
+	sameClient                    // only the server's address was translated
+	sameContents                  // they alone have some bytes at some offset
+)
+
+// connect returns the connections whose ends are beyond doubt.
+func connect(all []*process) []*connection {
+	candidates := propose(all)
+	compare(all, candidates)
+	candidates = slices.DeleteFunc(candidates, func(c *connection) bool { return !c.plausible() })
+	best, rivals := map[*end]evidence{}, map[*end]int{}
+	for _, c := range candidates {
+		for _, e := range c.ends {
+			if rivals[e] == 0 || c.evidence < best[e] {
+				best[e], rivals[e] = c.evidence, 1
+			} else if c.evidence == best[e] {
+				rivals[e]++
+			}
+		}
+	}
+	return slices.DeleteFunc(candidates, func(c *connection) bool {
+		doubted := func(e *end) bool { return best[e] != c.evidence || rivals[e] > 1 }
+		return slices.ContainsFunc(c.ends[:], doubted) || c.ends[0].process == c.ends[1].process
+	})
+}
+
+// propose lists the possible connections.
+func propose(all []*process) (candidates []*connection) {
+	var clients, servers []*end
+	byConn := map[uint64]*end{}
+	for _, p := range all {
+		for _, e := range p.ends {
+			if e.conn != 0 && e.dialled {
+				clients, byConn[e.conn] = append(clients, e), e
+			} else if e.conn != 0 {
+				servers = append(servers, e)
+			}
+		}
+	}
+	proposed, numbered := map[[2]*end]bool{}, map[*end]bool{}
+	add := func(client, server *end, why evidence) {
+		if ends := [2]*end{client, server}; !proposed[ends] && (why == sameNumber || overlap(client, server)) {
+			proposed[ends], candidates = true, append(candidates, &connection{ends: ends, evidence: why})
+		}
+	}
+	for _, s := range servers {
+		if c := byConn[s.conn]; c != nil {
+			add(c, s, sameNumber)
+			numbered[c], numbered[s] = true, true
+		}
+	}
+	clients = slices.DeleteFunc(clients, func(e *end) bool { return numbered[e] })
+	servers = slices.DeleteFunc(servers, func(e *end) bool { return numbered[e] })
+
+	byAddress := map[netip.AddrPort][]*end{}
+	for _, c := range clients {
+		if c.local.IsValid() {
+			byAddress[c.local] = append(byAddress[c.local], c)
+		}
+	}
+	for _, s := range servers {
+		for _, c := range byAddress[s.remote] {
+			// Every network namespace has the loopback addresses.
+			doubtful := c.local.Addr().IsLoopback() && c.process.Host != s.process.Host
+			switch {
+			case doubtful && !c.process.sharesKernel(s.process):
+			case c.remote == s.local && !doubtful:
+				add(c, s, sameAddresses)
+			default:
+				add(c, s, sameClient)
+			}
+		}
+	}
+
+	for direction := range 2 {
+		ofClient, ofServer := soleHolders(clients, direction), soleHolders(servers, direction)
+		for _, s := range servers {
+			for _, sample := range s.samples[direction] {
+				if c := ofClient[sample]; c != nil && ofServer[sample] != nil {
+					add(c, s, sameContents)
+				}
+			}
+		}
+	}
+	return candidates
+}
+
+// soleHolders maps each sample of one direction to the end that has it, or to nil if several do.
+func soleHolders(ends []*end, direction int) map[sample]*end {
+	holders := map[sample]*end{}
+	for _, e := range ends {
+		for _, s := range e.samples[direction] {
+			if _, held := holders[s]; held {
+				holders[s] = nil
+			} else {
+				holders[s] = e
+			}
+		}
+	}
+	return holders
+}
+
+// overlap reports whether two ends can have been open at once, or the server's accepted soon after.
+func overlap(client, server *end) bool {
+	return (client.inherited || client.opened.time-maxSkew <= server.opened.time) &&
+		client.opened.time-maxSkew <= server.closed.time && server.opened.time-maxSkew <= client.closed.time
+}
+
+// plausible reports whether the bytes bear out the other evidence.
+func (c *connection) plausible() bool {
+	confirmed := c.streams[0].confirmed+c.streams[1].confirmed > 0
+	contradicted := c.streams[0].contradicted || c.streams[1].contradicted
+	switch c.evidence {
+	case sameNumber:
+		return true
+	case sameAddresses:
+		return confirmed || !contradicted
+	default:
+		return confirmed && !contradicted
+	}
+}
+
+// A write is a range of a stream's bytes.
+type write struct {
+	stamp
+	offset       uint64
+	size, digest uint32
+}
+
+func (w *write) end() uint64 { return w.offset + uint64(w.size) }
+
+// A stream compares one end's reads with the writes of another.
+type stream struct {
+	writes []write
+	links  []edge // for each untagged read, to the write of its last byte
+	beyond stamp  // the first read of bytes past those that the writer's log has
+	total  uint64 // how many it has
+
+	confirmed    int  // writes whose digests matched
+	contradicted bool // one did not, so nothing from there on is linked
+
+	digest *abi.Digest // of the bytes of one write, from its start up to summed
+	summed uint64
+}
+
+// compare fills in the streams that have untagged reads.
+func compare(all []*process, candidates []*connection) {
+	writes, streams := map[*end]*[]write{}, map[*end][]*stream{}
+	writers, readers := map[*process]bool{}, map[*process]bool{}
+	each := func(f func(reader, writer *end, s *stream)) {
+		for _, c := range candidates {
+			for i, reader := range c.ends {
+				if writer := c.ends[1-i]; reader.untagged && reader.counted && writer.counted {
+					f(reader, writer, &c.streams[i])
+				}
+			}
+		}
+	}
+	each(func(reader, writer *end, s *stream) {
+		writes[writer], streams[reader] = new([]write), append(streams[reader], s)
+		writers[writer.process], readers[reader.process] = true, true
+	})
+	parallel.For(len(all), func(i int) {
+		if writers[all[i]] {
+			all[i].revisit(nil, func(e *end, r *abi.Record, offset uint64) {
+				if list := writes[e]; list != nil {
+					*list = append(*list, write{stampOf(r), offset, uint32(r.Result), r.Digest})
+				}
+			})
+		}
+	})
+	each(func(_, writer *end, s *stream) { s.writes, s.total = *writes[writer], writer.sent })
+	parallel.For(len(all), func(i int) {
+		if readers[all[i]] {
+			all[i].revisit(func(e *end, r *abi.Record, offset uint64) {
+				for _, s := range streams[e] {
+					s.take(r, offset)
+				}
+			}, nil)
+		}
+	})
+}
+
+// from returns the writes that end after an offset.
+func (s *stream) from(offset uint64) []write {
+	return s.writes[sort.Search(len(s.writes), func(i int) bool { return s.writes[i].end() > offset }):]
+}
+
+// take checks a read against the writes, and links it if it has no tag.
+func (s *stream) take(r *abi.Record, offset uint64) {
+	if s.contradicted {
+		return
+	}
+	end, writes := offset+uint64(r.Result), s.from(offset)
+	payload, _, _ := abi.NextPiece(r.Data)
+	if r.Flags&abi.Tagged != 0 {
+		if len(writes) > 0 && writes[0].offset <= offset && writes[0].seq != r.Sent {
+			s.contradict(&writes[0])
+		}
+		return
+	}
+	for i := 0; i < len(writes) && writes[i].offset < end; i++ {
+		w := &writes[i]
+		if int64(len(payload)) == r.Result && !s.agrees(w, payload, offset) {
+			s.contradict(w)
+			return
+		}
+		if end <= w.end() {
+			s.links = append(s.links, edge{stamp: stampOf(r), sent: w.seq, sentAt: w.time, kind: linked})
+		}
+	}
+	if end > s.total && s.beyond == (stamp{}) {
+		s.beyond = stampOf(r)
+	}
+}
+
+// agrees adds the part of a payload that lies in a write to its digest, and reports false if that is complete and wrong.
+func (s *stream) agrees(w *write, payload []byte, offset uint64) bool {
+	from, to := max(w.offset, offset), min(w.end(), offset+uint64(len(payload)))
+	part := payload[from-offset : to-offset]
+	var sum uint32
+	switch {
+	case from == w.offset && to == w.end():
+		sum = abi.Checksum(part)
+	case from != w.offset && (s.digest == nil || s.summed != from): // its start was not kept
+		return true
+	default:
+		if from == w.offset {
+			s.digest = new(abi.Digest)
+		}
+		s.digest.Add(part)
+		if s.summed = to; to < w.end() {
+			return true
+		}
+		sum, s.digest = s.digest.Sum(), nil
+	}
+	if sum == w.digest {
+		s.confirmed++
+	}
+	return sum == w.digest
+}
+
+func (s *stream) contradict(w *write) {
+	s.contradicted, s.beyond = true, stamp{}
+	s.links = slices.DeleteFunc(s.links, func(e edge) bool { return e.sent >= w.seq })
+}
+
+// addEdges orders the two ends' events.
+func (c *connection) addEdges(cut int64) {
+	if client, server := c.ends[0], c.ends[1]; !client.inherited && !server.inherited {
+		server.follow(server.opened, client, client.opened)
+	}
+	for i, reader := range c.ends {
+		s, writer, p := &c.streams[i], c.ends[1-i], reader.process
+		if s.confirmed > 0 || c.evidence == sameNumber {
+			for _, e := range s.links {
+				e.from, e.match = &writer.process.node, &c.match
+				p.edges = append(p.edges, e)
+			}
+		}
+		// The reader's log may begin after its reads of writes that the writer's log has.
+		if earlier := s.from(max(reader.receivedBefore, 1) - 1); len(earlier) > 0 && earlier[0].offset < reader.receivedBefore && !s.contradicted {
+			reader.follow(reader.opened, writer, earlier[0].stamp)
+		}
+		stillOpen := writer.process.Whole && writer.hungUp == stamp{} && writer.closed == never
+		if stillOpen && !writer.unseenWrites && !writer.process.spliced && s.beyond.time > cut-maxSkew {
+			p.edges = append(p.edges, edge{stamp: s.beyond, sentAt: cut, kind: probable})
+		}
+
+		// If the writer found the stream broken first, something between the two broke it; unless the reader had shut it down.
+		shutDown := reader.hungUp != stamp{} && reader.hungUp.seq < reader.failed.seq
+		brokenFirst := writer.failed != stamp{} && (writer.hungUp == stamp{} || writer.failed.seq < writer.hungUp.seq)
+		switch {
+		case !reader.toldOfHangUp || brokenFirst && !shutDown:
+		case writer.hungUp != stamp{}:
+			reader.follow(reader.failed, writer, writer.hungUp)
+		case stillOpen && !shutDown && reader.failed.time > cut-UsualSkew:
+			p.edges = append(p.edges, edge{stamp: reader.failed, sentAt: cut, kind: probable})
+		}
+	}
+}
+
+// UsualSkew bounds how far apart hosts' stamps are when no clock is faulty, in µs. A stream can end with no
+// hang-up, so only an end that is this near the cut is put down to one after it.
+const UsualSkew = 250_000
+
+// follow orders an event of e's process after one of another's, and claims no more than that.
+func (e *end) follow(effect stamp, other *end, cause stamp) {
+	e.process.edges = append(e.process.edges, edge{stamp: effect, from: &other.process.node, sent: cause.seq, sentAt: cause.time, kind: probable})
+}

@@ -1,0 +1,76 @@
+package pairing
+
+import (
+	"net/netip"
+	"slices"
+
+	"reprise.dev/reprise/internal/parallel"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// A datagram is one that was read or written.
+type datagram struct {
+	stamp
+	source netip.AddrPort
+	size   int64
+	digest uint32
+}
+
+// A datagramKey is what is equal at both ends. The sender may not know its own IP address.
+type datagramKey struct {
+	port   uint16
+	size   int64
+	digest uint32
+}
+
+func (d *datagram) key() datagramKey { return datagramKey{d.source.Port(), d.size, d.digest} }
+
+// linkDatagrams links each untagged datagram that was written just once from its source port, and that its reader
+// read just once. Equal datagrams cannot be told apart, since any of them may have been lost.
+func linkDatagrams(all []*process) {
+	wanted, ports := map[datagramKey]bool{}, map[uint16]bool{}
+	for _, p := range all {
+		for _, d := range p.datagrams {
+			if d.source.IsValid() {
+				wanted[d.key()], ports[d.source.Port()] = true, true
+			}
+		}
+	}
+	written := make([][]datagram, len(all))
+	parallel.For(len(all), func(i int) {
+		if !slices.ContainsFunc(all[i].ends, func(e *end) bool { return e.conn == 0 && ports[e.local.Port()] }) {
+			return
+		}
+		all[i].revisit(nil, func(e *end, r *abi.Record, _ uint64) {
+			if d := (datagram{stampOf(r), e.local, r.Result, r.Digest}); e.conn == 0 && wanted[d.key()] {
+				written[i] = append(written[i], d)
+			}
+		})
+	})
+	type origin struct {
+		*datagram
+		process *process
+	}
+	origins := map[datagramKey][]origin{}
+	for i, list := range written {
+		for j := range list {
+			origins[list[j].key()] = append(origins[list[j].key()], origin{&list[j], all[i]})
+		}
+	}
+	for _, p := range all {
+		reads := map[datagramKey]int{}
+		for _, d := range p.datagrams {
+			reads[d.key()]++
+		}
+		for _, d := range p.datagrams {
+			if reads[d.key()] != 1 || len(origins[d.key()]) != 1 {
+				continue
+			}
+			o, ip := origins[d.key()][0], d.source.Addr()
+			sameAddress := o.source.Addr() == ip && (!ip.IsLoopback() || o.process.Host == p.Host || o.process.sharesKernel(p))
+			if o.process != p && o.time-d.time <= maxSkew && (sameAddress || d.size >= minSampleSize) {
+				p.edges = append(p.edges, edge{stamp: d.stamp, from: &o.process.node, sent: o.seq, sentAt: o.time, kind: linked, match: new(match)})
+			}
+		}
+	}
+}

@@ -1,0 +1,106 @@
+// Package pairing finds, after the fact, the causes that no tag carried, and the stamps that respect them.
+//
+// It matches the two ends of each connection, by its number, its addresses or its contents, and then
+// each untagged read with a write, by byte offsets that the writes' digests confirm. An end that has more
+// than one possible match gets none. Processes that read one monotonic clock are also ordered by that
+// clock wherever a cause may have passed between them outside the record.
+//
+// Stamps only rise, just as if a tag had arrived. An event whose cause is after the cut rises past the cut,
+// along with all that it led to, so the cut stays closed.
+package pairing
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"reprise.dev/reprise/internal/parallel"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// maxSkew is the most that two hosts' stamps differ in sealed time, in µs: fleettime.MaxAhead.
+const maxSkew = 5_000_000
+
+// A Log is the events of one process.
+type Log struct {
+	Process uint64
+	Host    string
+	// Whole says that the process had no more events up to the cut.
+	Whole bool
+	// Records yields them in order, and is called up to five times. It may skip events up to a checkpoint.
+	Records iter.Seq[*abi.Record]
+}
+
+// Findings are what was found for one Log. Each list is in order of event number.
+type Findings struct {
+	Raises []Raise
+	Links  []Link
+	Pairs  []Pair
+}
+
+// A Raise says that event Seq, and every later one, is stamped no earlier than Time.
+type Raise struct {
+	Seq  uint64
+	Time int64
+}
+
+// A Link says that the last byte of the read Seq came from event Sent of process Peer.
+type Link struct{ Seq, Peer, Sent uint64 }
+
+// A Pair names the other end of a connection that lacked tags.
+type Pair struct {
+	Conn, ClientConn uint64 // its number at this end, and at the client's
+	Peer             uint64
+	First, Last      uint64 // the events between which it was open
+}
+
+// A process is a Log and what is known of it so far.
+type process struct {
+	Log
+	node
+	ends      []*end
+	datagrams []datagram // those that it read with no tag
+	spliced   bool       // it moved bytes to descriptors that its log does not name
+	crossings crossings
+}
+
+// Find returns the Findings for each log. The logs may run past the cut.
+func Find(logs []Log, cut int64) []Findings {
+	all := make([]*process, len(logs))
+	parallel.For(len(logs), func(i int) {
+		all[i] = &process{Log: logs[i]}
+		all[i].survey()
+	})
+	connections := connect(all)
+	for _, c := range connections {
+		c.addEdges(cut)
+	}
+	linkDatagrams(all)
+	restamp(all, sharedClocks(all))
+
+	found := make(map[*process]*Findings, len(all))
+	findings := make([]Findings, len(all))
+	for i, p := range all {
+		found[p] = &findings[i]
+		for _, r := range p.raises {
+			findings[i].Raises = append(findings[i].Raises, r.Raise)
+		}
+		for _, e := range p.edges {
+			if e.kind == linked && !e.match.refuted {
+				findings[i].Links = append(findings[i].Links, Link{e.seq, e.from.process, e.sent})
+			}
+		}
+	}
+	for _, c := range connections {
+		for i, e := range c.ends {
+			if other := c.ends[1-i]; !c.refuted && (e.untagged || other.untagged) {
+				f := found[e.process]
+				f.Pairs = append(f.Pairs, Pair{e.firstConn, c.ends[0].conn, other.process.Process, e.opened.seq, e.closed.seq})
+			}
+		}
+	}
+	for _, f := range findings {
+		slices.SortFunc(f.Pairs, func(a, b Pair) int { return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(a.Conn, b.Conn)) })
+	}
+	return findings
+}

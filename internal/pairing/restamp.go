@@ -1,0 +1,219 @@
+package pairing
+
+import (
+	"cmp"
+	"container/heap"
+	"slices"
+	"sort"
+
+	"reprise.dev/reprise/internal/parallel"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// An edge says that an event must be stamped after event sent of another node.
+type edge struct {
+	stamp
+	from   *node // nil if the cause is in no log
+	sent   uint64
+	sentAt int64 // that event's recorded stamp, or 0 if the edge is known to respect it
+	kind   edgeKind
+	match  *match // for a linked edge
+}
+
+// An edgeKind says how sure an edge is. The least sure comes first.
+type edgeKind uint8
+
+const (
+	probable edgeKind = iota // as from a hang-up to the end of its stream
+	clocked                  // a return from the outside, after a sharedClock's earlier events
+	linked                   // an untagged read, after its write
+	tagged
+	gathered // a sharedClock's copy of an event
+)
+
+// A node is a sequence of events: a process's, or a sharedClock's.
+type node struct {
+	process uint64
+	edges   []edge // into it
+	raises  []raise
+
+	done    int     // how many edges have been applied
+	waiters waiters // whose next edges come from events here that may still rise
+}
+
+type raise struct {
+	Raise
+	only *node // in a sharedClock, the one process that has reached Time, or nil if several have
+}
+
+// restamp works out every process's raises.
+func restamp(all []*process, clocks []*node) {
+	nodes, byID := clocks, map[uint64]*node{}
+	for _, p := range all {
+		nodes, byID[p.Process] = append(nodes, &p.node), &p.node
+	}
+	sweep(nodes)
+	if !slices.ContainsFunc(all, func(p *process) bool { return len(p.raises) > 0 }) {
+		return
+	}
+	// A write that has risen may now be after its tagged reads.
+	orphans := make([][]edge, len(all))
+	parallel.For(len(all), func(i int) { orphans[i] = all[i].addTaggedEdges(byID) })
+	parallel.For(len(all), func(i int) { all[i].sortEdges() })
+	for _, list := range orphans {
+		for i := range list {
+			// The send has an earlier stamp, so it rises no further than the sender's last edge before then.
+			e := &list[i]
+			if n := sort.Search(len(e.from.edges), func(n int) bool { return e.from.edges[n].time >= e.time }); n > 0 {
+				e.sent = e.from.edges[n-1].seq
+			}
+		}
+	}
+	for i, p := range all {
+		p.edges = append(p.edges, orphans[i]...)
+	}
+	sweep(nodes)
+}
+
+// addTaggedEdges adds an edge for each tagged read, those before the log's start included. It returns, with no
+// sent, one for each delivery of an RPC that was read before that start.
+func (p *process) addTaggedEdges(byID map[uint64]*node) (orphans []edge) {
+	add := func(r *abi.Record, peer, sent uint64) {
+		if from := byID[peer]; from != nil {
+			p.edges = append(p.edges, edge{stamp: stampOf(r), from: from, sent: sent, kind: tagged})
+		}
+	}
+	next, heard := uint64(0), map[uint64]bool{} // by connection
+	for r := range p.Records {
+		switch {
+		case r.Kind == abi.Read && r.Flags&abi.Tagged != 0:
+			add(r, r.Peer, r.Sent)
+			heard[r.Conn] = true
+		case r.Kind == abi.Checkpoint && r.Seq != next:
+			clear(heard)
+			for d, _, _, rest, ok := abi.NextDescriptor(r.Data); ok; d, _, _, rest, ok = abi.NextDescriptor(rest) {
+				if d.Type == abi.Stream && d.Heard != 0 {
+					add(r, d.Peer, d.Heard)
+					heard[d.Conn] = true
+				}
+			}
+		case r.Kind == abi.Deliver && !heard[r.Conn] && byID[r.Peer] != nil:
+			orphans = append(orphans, edge{stamp: stampOf(r), from: byID[r.Peer], kind: probable})
+		}
+		next = r.Seq + 1
+	}
+	return orphans
+}
+
+func (n *node) sortEdges() {
+	slices.SortFunc(n.edges, func(a, b edge) int {
+		if a.seq != b.seq {
+			return cmp.Compare(a.seq, b.seq)
+		}
+		return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.sentAt, b.sentAt))
+	})
+}
+
+// sweep applies all edges, in topological order.
+func sweep(nodes []*node) {
+	parallel.For(len(nodes), func(i int) {
+		n := nodes[i]
+		n.sortEdges()
+		n.raises, n.done, n.waiters = nil, 0, nil
+	})
+	for ready := slices.Clone(nodes); ; {
+		for len(ready) > 0 {
+			n := ready[len(ready)-1]
+			ready = n.advance(ready[:len(ready)-1])
+		}
+		stuck := slices.IndexFunc(nodes, func(n *node) bool { return n.done < len(n.edges) })
+		if stuck < 0 {
+			return
+		}
+		ready = append(ready, breakCycle(nodes[stuck]))
+	}
+}
+
+// settled reports whether an event can rise no further.
+func (n *node) settled(seq uint64) bool { return n.done == len(n.edges) || n.edges[n.done].seq > seq }
+
+// advance applies edges until it must wait, and adds to ready the nodes that need wait no longer.
+func (n *node) advance(ready []*node) []*node {
+	for ; n.done < len(n.edges); n.done++ {
+		e := n.next()
+		if e.from != nil && !e.from.settled(e.sent) {
+			heap.Push(&e.from.waiters, n)
+			break
+		}
+		n.apply(e)
+	}
+	for len(n.waiters) > 0 && n.settled(n.waiters[0].next().sent) {
+		ready = append(ready, heap.Pop(&n.waiters).(*node))
+	}
+	return ready
+}
+
+func (n *node) next() *edge { return &n.edges[n.done] }
+
+// waiters is a heap, by the event that each awaits.
+type waiters []*node
+
+func (w waiters) Len() int           { return len(w) }
+func (w waiters) Less(i, j int) bool { return w[i].next().sent < w[j].next().sent }
+func (w waiters) Swap(i, j int)      { w[i], w[j] = w[j], w[i] }
+func (w *waiters) Push(n any)        { *w = append(*w, n.(*node)) }
+
+func (w *waiters) Pop() any {
+	last := (*w)[len(*w)-1]
+	*w = (*w)[:len(*w)-1]
+	return last
+}
+
+// floor returns the raise that applies to an event.
+func (n *node) floor(seq uint64) raise {
+	i := len(n.raises)
+	if i > 0 && n.raises[i-1].Seq > seq {
+		i = sort.Search(i, func(i int) bool { return n.raises[i].Seq > seq })
+	}
+	if i == 0 {
+		return raise{}
+	}
+	return n.raises[i-1]
+}
+
+func (n *node) apply(e *edge) {
+	var cause raise
+	if e.from != nil {
+		cause = e.from.floor(e.sent)
+	}
+	sentAt, last := max(e.sentAt, cause.Time), n.floor(e.seq)
+	switch {
+	case e.kind == gathered && sentAt > last.Time:
+		n.raises = append(n.raises, raise{Raise{e.seq, sentAt}, e.from})
+	case e.kind == gathered && sentAt == last.Time && last.only != nil && last.only != e.from:
+		n.raises = append(n.raises, raise{Raise{e.seq, sentAt}, nil})
+	case e.kind == gathered, cause.only == n, e.kind < linked && sentAt-e.time > maxSkew:
+	case sentAt >= max(e.time, last.Time):
+		n.raises = append(n.raises, raise{Raise: Raise{e.seq, sentAt + 1}})
+	}
+}
+
+// breakCycle drops the least sure edge of the cycle that a node is waiting for, and returns that edge's node.
+func breakCycle(n *node) *node {
+	for seen := map[*node]bool{}; !seen[n]; n = n.next().from {
+		seen[n] = true
+	}
+	weakest := n
+	for m := n.next().from; m != n; m = m.next().from {
+		if m.next().kind < weakest.next().kind {
+			weakest = m
+		}
+	}
+	e := weakest.next()
+	if e.match != nil {
+		e.match.refuted = true
+	}
+	heap.Remove(&e.from.waiters, slices.Index(e.from.waiters, weakest))
+	e.from, e.sentAt = nil, 0
+	return weakest
+}

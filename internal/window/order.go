@@ -1,0 +1,208 @@
+package window
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"sort"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/pairing"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// A window's chunks are as they were recorded. What package pairing finds in them goes in the tables, and a
+// Cursor applies it, so every reader sees the same corrected stamps. A Part keeps its lists encoded, since
+// most who read a table need few of them. Each number is less the one before it:
+//
+//	raises   for each, the event's number and the time
+//	links    for each, the read's number, the writer's id and the write's number
+
+// orderCacheBytes bounds the decoded chunks that order keeps.
+const orderCacheBytes = 512 << 20
+
+func (m *Manifest) needsOrder() bool {
+	return !m.Ordered && m.Derived == "" && !m.InPart() && len(m.Processes) > 1
+}
+
+// eachAhead calls f for the chunks that only order needs.
+func (m *Manifest) eachAhead(f func(*format.Hash, use)) {
+	for _, p := range m.Processes {
+		for i := range p.ahead {
+			f(&p.ahead[i].Chunk, forLog)
+		}
+	}
+}
+
+// order corrects the stamps that no tag ordered. It comes before the cut, and needs every log.
+func (m *Manifest) order(chunk func(format.Hash) ([]byte, error)) {
+	if !m.needsOrder() {
+		return
+	}
+	m.Ordered = true
+	// A host's processes share their chunks, which are so unpacked once.
+	processes := slices.SortedStableFunc(slices.Values(m.Processes), func(a, b *Process) int { return cmp.Compare(a.Host, b.Host) })
+	chunks := &cache{chunk: chunk, limit: orderCacheBytes}
+	logs := make([]pairing.Log, len(processes))
+	for i, p := range processes {
+		whole := p.Vanished == 0 && !slices.Contains(m.Absent, p.Host)
+		logs[i] = pairing.Log{Process: uint64(p.ID), Host: p.Host, Whole: whole, Records: func(yield func(*abi.Record) bool) {
+			for _, s := range p.Segments {
+				c := Cursor{logs: chunks, segment: s, parts: s.Logs, next: s.First}
+				if s == p.Segments[len(p.Segments)-1] {
+					c.parts = slices.Concat(s.Logs, p.ahead)
+				}
+				for c.Next() { // damage ends a segment early, and is left for its readers to report
+					if !yield(&c.Record) {
+						return
+					}
+				}
+			}
+		}}
+	}
+	for i, found := range pairing.Find(logs, m.To) {
+		processes[i].adopt(found)
+	}
+}
+
+// adopt divides findings among p's parts, and corrects the times that the tables give.
+func (p *Process) adopt(found pairing.Findings) {
+	// applying returns the raises that apply to some events.
+	applying := func(first, last uint64) []pairing.Raise {
+		after := func(seq uint64) int {
+			return sort.Search(len(found.Raises), func(i int) bool { return found.Raises[i].Seq > seq })
+		}
+		return found.Raises[max(after(first)-1, 0):after(last)]
+	}
+	for _, s := range p.Segments {
+		s.Logs = slices.Clone(s.Logs)
+		before := s.From
+		for i := range s.Logs {
+			part := &s.Logs[i]
+			var raises, links encoder
+			var raise pairing.Raise
+			for _, r := range applying(s.Begins(s, i), part.Last) {
+				if r.Time > before {
+					raises.ints(int64(r.Seq-raise.Seq), r.Time-raise.Time)
+					raise = r
+				}
+			}
+			var link pairing.Link
+			for ; len(found.Links) > 0 && found.Links[0].Seq <= part.Last; found.Links = found.Links[1:] {
+				l := found.Links[0]
+				links.ints(int64(l.Seq-link.Seq), int64(l.Peer-link.Peer), int64(l.Sent-link.Sent))
+				link = l
+			}
+			before, part.To, part.raises, part.links = part.To, max(part.To, raise.Time), raises, links
+		}
+		for _, r := range applying(s.First, s.First) {
+			s.From = max(s.From, r.Time)
+		}
+		for _, r := range applying(s.Last, s.Last) {
+			s.To = max(s.To, r.Time)
+		}
+		for _, pair := range found.Pairs {
+			if pair.First <= s.Last && pair.Last >= s.First {
+				s.Pairs = append(s.Pairs, Pair{pair.Conn, pair.ClientConn, format.ProcessID(pair.Peer)})
+			}
+		}
+	}
+}
+
+// A Pair names the other end of a connection that lacked tags.
+type Pair struct {
+	Conn, ClientConn uint64 // its number at this end, and at the client's
+	Peer             format.ProcessID
+}
+
+// Corrected reports whether some table has raises, links or pairs.
+func (m *Manifest) Corrected() bool { return m.Version == correctedVersion }
+
+// A Link says that the last byte of an untagged read, Seq, came from event Sent of process Peer.
+type Link = pairing.Link
+
+// HasLinks reports whether Links may yield any.
+func (p *Part) HasLinks() bool { return len(p.links) > 0 }
+
+// Links yields the part's links, in order.
+func (p *Part) Links() iter.Seq[Link] {
+	return func(yield func(Link) bool) {
+		var l Link
+		for d := (decoder{b: p.links}); len(d.b) > 0; {
+			l = Link{Seq: l.Seq + uint64(d.int()), Peer: l.Peer + uint64(d.int()), Sent: l.Sent + uint64(d.int())}
+			if d.failed || l.Seq > p.Last || !yield(l) {
+				return
+			}
+		}
+	}
+}
+
+// A raiser applies a part's raises to its records, in order.
+type raiser struct {
+	rest  decoder
+	next  pairing.Raise // the first that may not apply yet
+	floor int64
+}
+
+func (a *raiser) apply(r *abi.Record) {
+	for a.next.Seq <= r.Seq {
+		if a.floor = a.next.Time; len(a.rest.b) == 0 {
+			break
+		}
+		a.next = pairing.Raise{Seq: a.next.Seq + uint64(a.rest.int()), Time: a.next.Time + a.rest.int()}
+	}
+	if a.floor != 0 {
+		r.Time = max(r.Time, a.floor)
+	}
+}
+
+// corrected reports whether a segment's table needs the ending that encoder.order writes.
+func (c Contents) corrected() bool {
+	return len(c.Pairs) > 0 || slices.ContainsFunc(c.Logs, func(p Part) bool { return len(p.raises)+len(p.links) > 0 })
+}
+
+// unlink drops the links and pairs. A rerun takes both ends of such a connection for outside peers, and
+// its events' numbers are not those that were linked.
+func (c *Contents) unlink() {
+	c.Pairs, c.Logs = nil, slices.Clone(c.Logs)
+	for i := range c.Logs {
+		c.Logs[i].links = nil
+	}
+}
+
+func (e *encoder) order(c Contents) {
+	for _, p := range c.Logs {
+		e.bytes(p.raises)
+		e.bytes(p.links)
+	}
+	e.uints(uint64(len(c.Pairs)))
+	var last Pair
+	for _, p := range c.Pairs {
+		e.ints(int64(p.Conn-last.Conn), int64(p.Peer-last.Peer), int64(p.ClientConn-last.ClientConn))
+		last = p
+	}
+}
+
+func (d *decoder) order(c *Contents) {
+	for i := range c.Logs {
+		c.Logs[i].raises, c.Logs[i].links = d.bytes(), d.bytes()
+	}
+	var p Pair
+	for range d.count(3) {
+		p.Conn, p.Peer = p.Conn+uint64(d.int()), p.Peer+format.ProcessID(d.int())
+		p.ClientConn += uint64(d.int())
+		c.Pairs = append(c.Pairs, p)
+	}
+}
+
+func (e *encoder) bytes(b []byte) {
+	e.uints(uint64(len(b)))
+	*e = append(*e, b...)
+}
+
+func (d *decoder) bytes() []byte {
+	n := d.count(1)
+	b := d.b[:n:n]
+	d.b = d.b[n:]
+	return b
+}

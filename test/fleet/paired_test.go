@@ -1,0 +1,18 @@
+//go:build root
+
+package fleet
+
+import "testing"
+
+// No tag gets through, so only the pairing of the two ends can order a call and its receipt.
+func TestDeliveriesAreOrderedBehindAFirewall(t *testing.T) {
+	t.Parallel()
+	us, eu := startTwoMachines(t)
+	eu.ip("rule add to 10.99.0.11 ipproto udp blackhole")
+	w := callAfar(us, eu, 2)
+	if got := us.relationOfCall(w, "web"); got != "before" {
+		t.Errorf("why says %s of a call and its receipt", got)
+	}
+	us.ok("check", w.path)
+	us.ok("replay", w.path)
+}
