@@ -53,10 +53,14 @@ func (k Keys) checkFingerprint(name, text string) error {
 	return fmt.Errorf("%s is not this fleet's: its fingerprint is %s, and %s lists %s; copy both from the same folder of keys", k.path(name), found, authorityFile, listed)
 }
 
-// issuedBy reports whether one of some authorities, in PEM, signed a certificate of a node's chain.
-// It looks at no date, since the node's clock may be wrong.
-func issuedBy(cert tls.Certificate, authorities []byte) bool {
-	for block, rest := pem.Decode(authorities); block != nil; block, rest = pem.Decode(rest) {
+// checkIssuer fails unless the authority signed a certificate of a node's chain. It looks at no date,
+// since the node's clock may be wrong.
+func (k Keys) checkIssuer(cert tls.Certificate) error {
+	authorities, err := k.read(authorityFile)
+	if err != nil {
+		return err
+	}
+	for block, rest := pem.Decode([]byte(authorities)); block != nil; block, rest = pem.Decode(rest) {
 		authority, err := x509.ParseCertificate(block.Bytes)
 		if err != nil {
 			continue
@@ -64,11 +68,11 @@ func issuedBy(cert tls.Certificate, authorities []byte) bool {
 		for _, der := range cert.Certificate {
 			link, err := x509.ParseCertificate(der)
 			if err == nil && (link.Equal(authority) || link.CheckSignatureFrom(authority) == nil) {
-				return true
+				return nil
 			}
 		}
 	}
-	return false
+	return fmt.Errorf("the certificate of %q is not this fleet's: %s did not issue it; copy both from the same folder of keys", cert.Leaf.Subject.CommonName, k.path(authorityFile))
 }
 
 // Fleet names the fleet, by the fingerprint of its key.

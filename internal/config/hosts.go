@@ -68,6 +68,9 @@ func (k Keys) AgentTLS(host string) (*tls.Config, error) {
 	if name := cert.Leaf.Subject.CommonName; name != Agent(host) {
 		return nil, fmt.Errorf("%s is the certificate of %q, and must be that of %q", k.HostFile(host), name, Agent(host))
 	}
+	if err := k.checkIssuer(cert); err != nil {
+		return nil, err
+	}
 	return k.clientTLS(cert)
 }
 

@@ -103,9 +103,6 @@ func (k Keys) clientTLS(cert tls.Certificate) (*tls.Config, error) {
 	if !authority.AppendCertsFromPEM([]byte(pem)) {
 		return nil, fmt.Errorf("%s holds no certificate", k.path(authorityFile))
 	}
-	if !issuedBy(cert, []byte(pem)) {
-		return nil, fmt.Errorf("the certificate of %q is not this fleet's: %s did not issue it; copy both from the same folder of keys", cert.Leaf.Subject.CommonName, k.path(authorityFile))
-	}
 	return &tls.Config{
 		Certificates: []tls.Certificate{cert},
 		RootCAs:      authority,
@@ -121,7 +118,7 @@ func (k Keys) ServerTLS() (*tls.Config, error) {
 		return nil, err
 	}
 	c.ClientCAs, c.ClientAuth = c.RootCAs, tls.RequireAndVerifyClientCert
-	return c, nil
+	return c, k.checkIssuer(c.Certificates[0])
 }
 
 // A Caller is who a connection's peer has proved to be.
