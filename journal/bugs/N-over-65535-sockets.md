@@ -1,9 +1,9 @@
 # N-over-65535-sockets: a process with over 65,535 sockets
 
-State: partly fixed
+State: fixed
 
-**How it showed.** By reading: beyond that number, `accept` closed a recorded client's connection and returned `ENOMEM`.
-**Cause.** The driver had no entry for the socket, and could not strip its tags.
-**Fix.** A socket needs no entry to work now, since it carries only the service's bytes. Those beyond the limit are recorded like files, so their traffic replays, but has no tags and is not shown as messages.
-**Test.** `TestKnownIssueSocketsBeyond65535HaveNoTags` in `internal/shim/live` shows what remains. The fix itself is by reading: the machines that run the tests allow a process 20,000 descriptors.
-**Cost.** None.
+**How it showed.** By reading: beyond that number, `accept` closed a recorded client's connection and returned `ENOMEM`. In 0.2 such sockets worked, but had no tags and were not shown as messages.
+**Cause.** The driver's table of sockets had a fixed size, and their numbers had 16 bits.
+**Fix.** The tables of sockets and of flows grow in steps of 4,096, up to the 1,048,576 descriptors that the driver follows, which is Linux's default for `fs.nr_open`. A socket with a higher descriptor is recorded like a file.
+**Test.** `TestSocketsBeyond65535HaveTags` in `internal/shim/live`. It only tells the driver of the sockets, since the machines that run the tests allow a process 20,000 descriptors.
+**Cost.** Two `mmap` calls for each 4,096 sockets (reasoned).

@@ -21,7 +21,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [K9: a read-only shared mapping goes stale](K9-mapped-file.md)
 - [N: any local user can keep a host's time from being sealed](N-any-user-can-prevent-seals.md)
 - [N: a cause that passes through an outside peer can be stored after its effect](N-order-through-an-outside-peer.md)
-- [N-over-65535-sockets: a process with over 65,535 sockets](N-over-65535-sockets.md)
 - [N-overflowed-tags-invert-order: after a pause, reads are stored before their writes](N-overflowed-tags-invert-order.md)
 - [N-tags-over-16-bytes: tags can take more than 16 bytes a message](N-tags-over-16-bytes.md)
 - [N: a service that cannot reach the host folder at all is missed if its whole life falls while the agent is down](N-unrecorded-while-the-agent-is-down.md)
@@ -158,6 +157,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a misspelt `from` matches nothing, silently](N-misspelt-sender.md)
 - [N-one-slow-open-slows-a-rerun: one slow creation of a file makes every open in a rerun as slow](N-one-slow-open-slows-a-rerun.md)
 - [N-outgrows-without-cause: a process that keeps up makes a hole on a busy machine](N-outgrows-without-cause.md)
+- [N-over-65535-sockets: a process with over 65,535 sockets](N-over-65535-sockets.md)
 - [N-package-declares-int32: a package that declares its own int32 does not build](N-package-declares-int32.md)
 - [N: one host can make a cluster's summaries unreadable](N-padded-labels.md)
 - [N: the page's test hoped for its race](N-page-test-hoped-for-its-race.md)

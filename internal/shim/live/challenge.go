@@ -48,7 +48,7 @@ func (d *driver) challenge(f *flow, to *address) {
 
 // takeChallenge answers a challenge, or takes the answer to one.
 func (d *driver) takeChallenge(m *tag.Message, f *flow) waste {
-	s := &d.sockets.all[f.socket]
+	s := socketAt(f.socket)
 	switch {
 	case m.Flags&tag.Dialler == 0 && f.socket != 0:
 		answer := tag.Message{Kind: tag.Challenge, Flags: tag.Dialler, Flow: s.outID, Hello: tag.Hello{Conn: f.conn, Proof: m.Hello.Proof}}

@@ -30,6 +30,7 @@ func newBench(t *testing.T) bench {
 	reserve(t, hostAt, abi.HostSize)
 	reserve(t, ringAt, abi.RingHeader)
 	reserve(t, flowsAt, flowsSize)
+	reserve(t, socketsAt, socketsStepSize)
 	*host() = abi.Host{Secret: 1, Epoch: 60e6, MaxAhead: maxAhead, ClockOffset: 1e15}
 	d := new(driver)
 	d.channel.fd, d.channel.family, d.log.process = -1, syscall.AF_INET, 1000

@@ -86,7 +86,7 @@ func (d *driver) loadPlan() {
 	f.Resume(&f.earlier)
 	// A partition may have been cleared.
 	for _, number := range d.sockets.held[:d.sockets.heldSize] {
-		d.sockets.all[number].heldTil = 0
+		socketAt(number).heldTil = 0
 	}
 }
 
@@ -94,7 +94,7 @@ func (d *driver) loadPlan() {
 func (d *driver) releaseHolds() {
 	d.faults.cleared = d.log.seq
 	for _, number := range d.sockets.held[:d.sockets.heldSize] {
-		s := &d.sockets.all[number]
+		s := socketAt(number)
 		s.judged = min(s.judged, 1)
 	}
 	for n := range d.workers.count {
@@ -141,7 +141,7 @@ func (d *driver) faultDelivery(x *exchange, s *socket) {
 	}
 	// What a closed socket knew lasts until its place is taken.
 	for i := 1; s == nil && i <= d.sockets.count; i++ {
-		if closed := &d.sockets.all[i]; closed.conn == r.Conn {
+		if closed := socketAt(int32(i)); closed.conn == r.Conn {
 			from = partyOf(&closed.peer)
 		}
 	}

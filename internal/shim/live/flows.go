@@ -16,12 +16,12 @@ type flow struct {
 	number int32
 	next   int32 // in its bucket
 
-	sockets int32  // how many use it; only datagram sockets share one
-	socket  uint16 // a stream's
-	closed  bool   // its socket has closed, or stopped counting bytes
-	stopped bool   // the peer has stopped
-	known   bool   // the peer has our Hello
-	follows bool   // an earlier connection between its addresses may still wait to be accepted
+	sockets int32 // how many use it; only datagram sockets share one
+	socket  int32 // a stream's
+	closed  bool  // its socket has closed, or stopped counting bytes
+	stopped bool  // the peer has stopped
+	known   bool  // the peer has our Hello
+	follows bool  // an earlier connection between its addresses may still wait to be accepted
 
 	conn     uint64
 	accepted int64 // when, by the monotonic clock, if it was before the client greeted us
@@ -101,18 +101,22 @@ type flows struct {
 	floor              int64          // the most that replayable gave for a flow whose place was taken
 	lastTo, lastFrom   [1 << 16]int32 // by loopback port, the flow of the last short message
 	diallers           [64]dialler
-	buckets            [1 << 13]int32
+	buckets            [1 << 16]int32
 	routes             [1 << 10][8]route
 	senders            [1 << 11][4]sender
-	all                [2*maxSockets + spareFlows + 1]flow
 	arrivals           [1 << 18]arrival
 	peeked             [1 << 16]byte
+	all                [2*maxSockets + spareFlows + 1]flow // only its start is mapped; see sockets.grow
 }
 
 // spareFlows is twice as many as the connections that Linux queues for a listener by default.
 const spareFlows = 1 << 13
 
-const flowsSize = unsafe.Sizeof(flows{})
+// flowsSize is what is mapped at first, in whole pages, and flowsStepSize is added with each step of sockets.
+const (
+	flowsStepSize = 2 * socketStep * unsafe.Sizeof(flow{})
+	flowsSize     = (unsafe.Offsetof(flows{}.all) + (spareFlows+1)*unsafe.Sizeof(flow{}) + flowsStepSize + abi.PageSize - 1) &^ (abi.PageSize - 1)
+)
 
 func theFlows() *flows { return kernel.At[flows](flowsAt) }
 

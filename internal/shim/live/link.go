@@ -52,7 +52,7 @@ func (d *driver) holdUntil(s *socket, time int64) {
 func (d *driver) untilRelease() int64 {
 	ss, wait := &d.sockets, int64(forever)
 	for _, number := range ss.held[:ss.heldSize] {
-		wait = min(wait, ss.all[number].heldTil-d.clock.fleet())
+		wait = min(wait, socketAt(number).heldTil-d.clock.fleet())
 	}
 	return wait
 }
@@ -61,7 +61,7 @@ func (d *driver) untilRelease() int64 {
 func (d *driver) release() {
 	ss := &d.sockets
 	for i := ss.heldSize - 1; i >= 0 && !d.poller.full(); i-- {
-		s := &ss.all[ss.held[i]]
+		s := socketAt(ss.held[i])
 		if s.heldTil > d.clock.fleet() {
 			continue
 		}

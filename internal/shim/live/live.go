@@ -25,6 +25,7 @@ const (
 	copierAt  = abi.DriverBase + 1<<31
 	workersAt = abi.DriverBase + 1<<40
 	flowsAt   = abi.DriverBase + 2<<40
+	socketsAt = flowsAt + 1<<32
 )
 
 type driver struct {

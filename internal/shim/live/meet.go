@@ -157,7 +157,7 @@ func (d *driver) takeStreamMessage(m *tag.Message, f *flow, source *address) was
 		return d.takeChallenge(m, f)
 	case tag.Stop:
 		if f.stopped = true; f.socket != 0 {
-			d.sockets.all[f.socket].tagged = false
+			socketAt(f.socket).tagged = false
 		}
 	case tag.End:
 		news = news || m.Tag.Time > f.ended
@@ -212,7 +212,7 @@ func (d *driver) takeHello(m *tag.Message, f *flow, source *address) *flow {
 			d.weighHello(f, h, source)
 		}
 		if f.socket != 0 {
-			d.join(&d.sockets.all[f.socket])
+			d.join(socketAt(f.socket))
 		}
 	}
 	if f.peer.Process != h.Process {

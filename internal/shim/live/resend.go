@@ -21,7 +21,7 @@ type resends struct {
 	due     int64 // monotonic
 	count   int
 	next    int // where the next round begins
-	sockets [maxSockets]uint16
+	sockets [maxSockets]int32
 }
 
 // keepTag keeps the tag of a write that has been made.
@@ -82,7 +82,7 @@ func (d *driver) resend() {
 	budget := maxResent
 	for left := r.count; left > 0 && budget > 0; left-- {
 		r.next %= r.count
-		s := &d.sockets.all[r.sockets[r.next]]
+		s := socketAt(r.sockets[r.next])
 		if budget--; s.unacked.first != 0 {
 			s.dropAcked()
 		}

@@ -95,7 +95,7 @@ func (d *driver) takeShort(b []byte, source *address) waste {
 	if f.closed || f.socket == 0 || f.peer.Process == 0 {
 		return stale
 	}
-	s := &d.sockets.all[f.socket]
+	s := socketAt(f.socket)
 	if !s.takesShortFrom(source) {
 		return forged
 	}
@@ -168,7 +168,7 @@ func (d *driver) repeatTag(f *flow, flags tag.Flags) {
 	if f.socket == 0 {
 		return
 	}
-	s := &d.sockets.all[f.socket]
+	s := socketAt(f.socket)
 	h := &s.history
 	if s.tagged && h.earlier[0].Seq != 0 {
 		d.tell(s, &tag.Message{Kind: tag.Write, Tag: h.earlier[0]})

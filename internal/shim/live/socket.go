@@ -1,6 +1,8 @@
 package live
 
 import (
+	"unsafe"
+
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/shim/port"
@@ -9,8 +11,8 @@ import (
 
 // A socket is one that never blocks, as all of package net's are. Others are treated as files.
 type socket struct {
-	number        uint16
-	nextFree      uint16
+	number        int32
+	nextFree      int32
 	descriptors   int32
 	copied        bool  // it has had more than one, as when it is about to be given away
 	fd            int32 // the descriptor that Wakeups are for
@@ -82,28 +84,47 @@ const (
 	other // never tagged
 )
 
-const maxSockets = 1 << 16
+// maxSockets is one more than the descriptors that the driver follows, since number 0 is not used.
+const maxSockets = maxFiles + 1
 
 type sockets struct {
 	count    int
-	free     uint16
+	free     int32
 	conns    uint64
 	closed   closedStreams
 	heldSize int
-	held     [maxSockets]uint16 // those that wait for a time, and not for the kernel
-	all      [maxSockets]socket // 0 is not used
+	held     [maxSockets]int32 // those that wait for a time, and not for the kernel
 }
 
-func (ss *sockets) at(number int32) *socket { return &ss.all[uint16(number)] }
+// The tables of sockets and of flows are mapped in steps as they grow, each enough for socketStep sockets.
+const (
+	socketStep      = 1 << 12
+	socketsStepSize = socketStep * unsafe.Sizeof(socket{})
+)
+
+func socketAt(number int32) *socket {
+	return kernel.At[socket](socketsAt + uintptr(number)*unsafe.Sizeof(socket{}))
+}
+
+// grow makes room for one more socket and its flows, and reports whether it could.
+func (ss *sockets) grow() bool {
+	if steps := uintptr(ss.count+1) / socketStep; (ss.count+1)%socketStep == 0 {
+		if !mapAside(socketsAt+steps*socketsStepSize, socketsStepSize) || !mapAside(flowsAt+flowsSize+(steps-1)*flowsStepSize, flowsStepSize) {
+			return false
+		}
+	}
+	ss.count++
+	return true
+}
 
 func (d *driver) socketOf(fd int32) *socket {
 	if uint32(fd) >= maxFiles || d.files[fd].socket == 0 {
 		return nil
 	}
-	return &d.sockets.all[d.files[fd].socket]
+	return socketAt(d.files[fd].socket)
 }
 
-// addSocket begins to follow a new descriptor. It returns nil if too many are open.
+// addSocket begins to follow a new descriptor. It returns nil if there is no room for it.
 func (d *driver) addSocket(fd int64, family uint16, kind socketKind) *socket {
 	ss := &d.sockets
 	number := ss.free
@@ -111,14 +132,13 @@ func (d *driver) addSocket(fd int64, family uint16, kind socketKind) *socket {
 	case fd < 0 || fd >= maxFiles:
 		return nil
 	case number != 0:
-		ss.free = ss.all[number].nextFree
-	case ss.count < maxSockets-1:
-		ss.count++
-		number = uint16(ss.count)
+		ss.free = socketAt(number).nextFree
+	case ss.count < maxSockets-1 && ss.grow():
+		number = int32(ss.count)
 	default:
 		return nil
 	}
-	s := &ss.all[number]
+	s := socketAt(number)
 	*s = socket{number: number, descriptors: 1, fd: int32(fd), kind: kind, family: family, refused: true, held: s.held, resending: s.resending}
 	d.files[fd] = file{socket: number}
 	d.opened(fd)

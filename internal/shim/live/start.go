@@ -13,7 +13,7 @@ const fewDescriptors = 64
 // Hindrance returns why the limits on the process rule out recording, or "". It comes before the
 // driver has any memory, since the service may need all that it is allowed.
 func Hindrance() string {
-	const reserved = port.Size + copierSize + 1024*workerSize + uint64(flowsSize)
+	const reserved = port.Size + copierSize + 1024*workerSize + uint64(flowsSize+socketsStepSize)
 	if min(kernel.Limit(kernel.LimitAddressSpace), kernel.Limit(kernel.LimitData)) < 8*reserved {
 		return "its address space is limited (LimitAS or LimitDATA)"
 	}
@@ -37,7 +37,7 @@ func (d *driver) open(setup *port.Setup) int64 {
 	case why != "":
 	case kernel.Limit(kernel.LimitFileSize) < abi.RingHeader+host().RingSize:
 		why = "the limit on the size of its files (LimitFSIZE) is less than a ring"
-	case !mapAside(copierAt, copierSize) || !mapShared() || !mapAside(flowsAt, flowsSize):
+	case !mapAside(copierAt, copierSize) || !mapShared() || !mapAside(flowsAt, flowsSize) || !mapAside(socketsAt, socketsStepSize):
 		why = "there is not enough address space"
 	case !d.poller.open() || !d.alive.open():
 		why = "epoll or eventfd is not available"
@@ -148,7 +148,7 @@ func die(code int64) {
 func (d *driver) fork(x *exchange) {
 	// A child that is given a socket sends no tags for it.
 	for i := range int32(d.sockets.count) {
-		if s := d.sockets.at(i + 1); s.kind != 0 && s.copied {
+		if s := socketAt(i + 1); s.kind != 0 && s.copied {
 			d.share(s)
 		}
 	}

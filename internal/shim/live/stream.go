@@ -366,6 +366,6 @@ func (d *driver) announceEnd(s *socket) {
 // announceExit tells every peer when the process ended, which closes its connections.
 func (d *driver) announceExit() {
 	for i := range int32(d.sockets.count) {
-		d.announceEnd(d.sockets.at(i + 1))
+		d.announceEnd(socketAt(i + 1))
 	}
 }

@@ -10,7 +10,7 @@ const maxFiles = 1 << 20
 
 // A file is what the driver has learnt about one descriptor.
 type file struct {
-	socket    uint16 // its number among the sockets, or 0
+	socket    int32 // its number among the sockets, or 0
 	open      bool
 	manner    manner
 	whence    whence
