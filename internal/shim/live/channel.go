@@ -146,6 +146,11 @@ func (d *driver) receiveTags() {
 	const maxBatches = 2048
 	c := &d.channel
 	batches, wasted := 0, useful
+	// One read can come here several times, so while a flood of replays lasts, each visit takes fewer of them.
+	least := stale
+	if c.behind {
+		least = forged / 2
+	}
 	c.behind = c.fd > 0
 	for ; c.fd > 0 && batches < maxBatches && wasted < maxWaste; batches++ {
 		for i := range c.batch {
@@ -156,8 +161,8 @@ func (d *driver) receiveTags() {
 		for i := range max(n, 0) {
 			if posesAsVersion4(&c.sources[i], &c.batch[i].header) {
 				wasted += forged
-			} else {
-				wasted += d.takeMessage(c.buffers[i][:uint32(c.batch[i].size)], &c.sources[i])
+			} else if w := d.takeMessage(c.buffers[i][:uint32(c.batch[i].size)], &c.sources[i]); w != useful {
+				wasted += max(w, least)
 			}
 		}
 		if n < int64(len(c.batch)) {
@@ -209,7 +214,7 @@ func (d *driver) takeMessage(b []byte, source *address) waste {
 	case m.Kind == tag.Dialling:
 		return wasteOf(d.isRecent(m.Hello.Since) && t.expect(&m, d.clock.mono))
 	}
-	return wasteOf(greets && d.takeDatagramTag(&m, f))
+	return d.takeDatagramMessage(&m, f, source)
 }
 
 func wasteOf(news bool) waste {

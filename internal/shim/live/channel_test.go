@@ -1,10 +1,13 @@
 package live
 
 import (
+	"math/rand/v2"
 	"syscall"
 	"testing"
+	"time"
 
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/shim/tag"
 )
 
@@ -31,12 +34,29 @@ func newBench(t *testing.T) bench {
 	reserve(t, ringAt, abi.RingHeader)
 	reserve(t, flowsAt, flowsSize)
 	reserve(t, socketsAt, socketsStepSize)
-	*host() = abi.Host{Secret: 1, Epoch: 60e6, MaxAhead: maxAhead, ClockOffset: 1e15}
+	*host() = abi.Host{Secret: rand.Uint64(), Epoch: 60e6, MaxAhead: maxAhead, ClockOffset: 1e15}
 	d := new(driver)
 	d.channel.fd, d.channel.family, d.log.process = -1, syscall.AF_INET, 1000
 	d.clock.read()
 	d.born = d.clock.mono - 3600e6
 	return bench{d, t}
+}
+
+// openSocket gives the driver a real channel.
+func (b bench) openSocket() {
+	b.channel.fd, b.poller.epoll, host().FirstPort, host().LastPort = 0, -1, 21000, 29999 // no fleet sends tags there
+	if !b.openChannel() {
+		b.t.Fatal("no channel could be opened")
+	}
+	b.t.Cleanup(func() { kernel.Close(b.channel.fd) })
+}
+
+func (b bench) awaitMessage() {
+	for began := time.Now(); kernel.Poll(b.channel.fd, kernel.PollIn, 100) == 0; {
+		if time.Since(began) > time.Minute {
+			b.t.Fatal("no message came")
+		}
+	}
 }
 
 func (b bench) address(ip uint64, port uint16) *address {
@@ -70,7 +90,7 @@ func nextShort(s *socket, loopback bool) []byte {
 	f, c := s.inbound(), s.tagContext()
 	c.Loopback = loopback
 	next := tag.Tag{Offset: f.latest.Offset + f.latest.Size, Size: 1, Seq: f.latest.Seq + 1, Time: f.latest.Time}
-	return b[:c.PutShort(&b, &next, []tag.Tag{f.latest}, uint32(f.number))]
+	return b[:c.PutShort(&b, &next, []tag.Tag{f.latest}, f.ownHandle())]
 }
 
 // The message here is a lucky guess. Only a peer on this machine holds its port against other users.
@@ -141,5 +161,43 @@ func TestAnOldDiallingMessageIsIgnored(t *testing.T) {
 		if got := theFlows().expects(flow, b.clock.mono); got != (age == 0) {
 			t.Errorf("after one that is %d µs old, it is %v that a connection is expected", age, got)
 		}
+	}
+}
+
+// Whatever a stranger sends, or replays, counts towards the waste at which the driver goes back to the service.
+func TestAStrangersMessagesAreWaste(t *testing.T) {
+	b := newBench(t)
+	b.take(farIP, helloAt(2, b.present()))
+	s := b.accept(farIP, 2)
+	short := nextShort(s, false)
+	s.detach()
+	if w := b.takeMessage(short, b.address(farIP+1, 61000)); w != forged {
+		t.Errorf("a short message for a closed connection counts %d", w)
+	}
+	old := helloAt(4, b.present()-3*maxAhead)
+	for seq := range uint64(3) {
+		if b.take(farIP, old) == useful {
+			t.Errorf("message %d of an old connection counts for nothing", seq)
+		}
+		old.Kind, old.Tag = tag.Write, tag.Tag{Offset: seq, Size: 1, Seq: seq + 1, Time: old.Hello.Since}
+	}
+}
+
+// A sure tag may have a correction, which is queued behind the flood.
+func TestATagIsInDoubtWhileAFloodIsQueued(t *testing.T) {
+	b := newBench(t)
+	b.openSocket()
+	b.take(loopbackIP, helloAt(2, b.present()))
+	s := b.accept(loopbackIP, 2)
+	for began := time.Now(); !b.mayBeUncorrected(s, &arrival{}, nil); b.receiveTags() {
+		if time.Since(began) > 30*time.Second {
+			t.Fatal("the tag is believed")
+		}
+		for range 2 * maxWaste / forged {
+			b.sendBytes(make([]byte, 20), b.address(loopbackIP, 0), b.channel.port)
+		}
+	}
+	if b.channel.losses.drops != 0 {
+		t.Error("the tag was believed until the channel overflowed")
 	}
 }

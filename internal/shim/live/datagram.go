@@ -117,7 +117,7 @@ func (d *driver) writeDatagram(x *exchange, s *socket) {
 		m.Tag.Epoch = d.epoch()
 	}
 	d.greet(&m)
-	d.sendTag(&m, &to, way.ports)
+	d.tellDatagram(&m, &to, &way)
 	ring().TaggedWrites++
 
 	result := st.Run()
@@ -155,10 +155,10 @@ func (d *driver) takeDatagramTag(m *tag.Message, f *flow) bool {
 
 // match returns the number of a datagram's tag, or 0. Of equal datagrams it takes the first, but passes
 // over those that were probably lost.
-func (f *flow) match(size, sum uint64) (found int32) {
+func (f *flow) match(sum uint64) (found int32) {
 	t := theFlows()
 	for n := f.first; n != 0; n = t.arrivals[n].next {
-		if a := &t.arrivals[n]; a.Sum == sum && a.Size == size {
+		if a := &t.arrivals[n]; a.Sum == sum {
 			if found = n; a.missed == 0 {
 				break
 			}
@@ -217,10 +217,10 @@ func (d *driver) peekDatagram(s *socket) (p peeked) {
 	}
 	d.receiveTags()
 	f, sum := s.inbound(), tag.DatagramSum(host().Secret, sourcePort(&p.source), t.peeked[:p.size])
-	p.tag = f.match(uint64(p.size), sum)
+	p.tag = f.match(sum)
 	if known, id := t.routeOf(&p.source); p.tag == 0 && s.copies != 1 && known.address == id && d.clock.mono < known.until {
 		for deadline := d.tagDeadline(); p.tag == 0 && !known.local && !known.missed && d.awaitTags(deadline); {
-			p.tag = f.match(uint64(p.size), sum)
+			p.tag = f.match(sum)
 		}
 		known.missed, p.unlinked = p.tag == 0, p.tag == 0
 	}

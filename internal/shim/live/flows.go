@@ -98,8 +98,9 @@ type flows struct {
 	count, hand        int32
 	arrivalCount, free int32
 	challenges         uint64
-	floor              int64          // the most that replayable gave for a flow whose place was taken
-	lastTo, lastFrom   [1 << 16]int32 // by loopback port, the flow of the last short message
+	floor              int64           // the most that replayable gave for a flow whose place was taken
+	lastTo, lastFrom   [1 << 16]int32  // by loopback port, the flow and the handle of the last short message
+	sending, receiving [1 << 16]series // by loopback port
 	diallers           [64]dialler
 	buckets            [1 << 16]int32
 	routes             [1 << 10][8]route

@@ -12,7 +12,8 @@ import (
 
 // losses is what the channel knows for dealing with lost tags.
 type losses struct {
-	drops uint32 // the kernel's count for the channel, when it was last looked at
+	drops     uint32 // the kernel's count for the channel, when it was last looked at
+	undecoded uint32 // the short messages of datagrams that followed a loss
 
 	// leads are the most that a tag was ahead of our clock when it came, in this period and the one before.
 	leads      [2]int64
@@ -131,4 +132,6 @@ func (d *driver) doubted(s *socket, found *arrival) bool {
 }
 
 // dropsAt counts the datagrams that a socket has lost, and the tags that it may have.
-func (d *driver) dropsAt(s *socket) uint32 { return dropsOf(int64(s.fd)) + d.channel.losses.drops }
+func (d *driver) dropsAt(s *socket) uint32 {
+	return dropsOf(int64(s.fd)) + d.channel.losses.drops + d.channel.losses.undecoded
+}

@@ -176,7 +176,7 @@ func (d *driver) takeStreamMessage(m *tag.Message, f *flow, source *address) was
 	if challenged {
 		return answered
 	}
-	return wasteOf(news)
+	return wasteOf(news && (f.proven || f.challenge == 0))
 }
 
 // takeHello returns the flow that a Hello belongs to, or nil if it is of an earlier connection.
@@ -224,7 +224,7 @@ func (d *driver) takeHello(m *tag.Message, f *flow, source *address) *flow {
 // tell sends a message about s to its peer.
 func (d *driver) tell(s *socket, m *tag.Message) {
 	f := s.inbound()
-	m.Flow, m.Hello.Conn, m.Hello.Since, m.Hello.Handle, m.Hello.Proof = s.outID, s.conn, f.since, uint32(f.number), s.life
+	m.Flow, m.Hello.Conn, m.Hello.Since, m.Hello.Handle, m.Hello.Proof = s.outID, s.conn, f.since, f.ownHandle(), s.life
 	if s.mustGreet(m.Kind) {
 		d.greet(m)
 	}

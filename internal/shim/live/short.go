@@ -79,21 +79,30 @@ func (d *driver) tellShort(s *socket, t *tag.Tag) bool {
 	return true
 }
 
+// ownHandle is what the peer's short messages must call a flow.
+func (f *flow) ownHandle() uint32 { return tag.DatagramHandle + uint32(f.number) }
+
 // takeShort is takeMessage for a short message.
 func (d *driver) takeShort(b []byte, source *address) waste {
 	t, handle := theFlows(), tag.Handle(b)
+	if handle == tag.DatagramHandle {
+		return d.takeShortDatagram(b, source)
+	}
 	implied := handle == 0
 	if last := &t.lastFrom[source.port()]; source.loopback() && implied {
 		handle = uint64(*last)
 	} else if source.loopback() {
 		*last = int32(min(handle, 1<<30))
 	}
-	if handle == 0 || handle > uint64(t.count) {
+	if handle == 0 || handle-tag.DatagramHandle > uint64(t.count) {
 		return forged
 	}
-	f := &t.all[handle]
-	if f.closed || f.socket == 0 || f.peer.Process == 0 {
+	f := &t.all[handle-tag.DatagramHandle]
+	if f.closed && source.fold() == f.source {
 		return stale
+	}
+	if f.socket == 0 || f.peer.Process == 0 {
+		return forged
 	}
 	s := socketAt(f.socket)
 	if !s.takesShortFrom(source) {
@@ -139,14 +148,16 @@ func (a *address) fold() uint64 {
 	return (high*31+low)*65599 + uint64(a.port())
 }
 
+// resyncPause is the least time between two Resyncs to one peer, in µs.
+const resyncPause = 10_000
+
 // resync tells a stream's peer that a message is missing, unless it has just been told.
 func (d *driver) resync(s *socket) waste {
-	const pause = 10_000 // µs
 	f := s.inbound()
 	if d.clock.mono < f.resyncAfter {
 		return stale
 	}
-	f.resyncAfter = d.clock.mono + pause
+	f.resyncAfter = d.clock.mono + resyncPause
 	if s.unproven() {
 		d.challenge(f, &s.remote)
 	} else if s.tagged {

@@ -45,7 +45,7 @@ func PortFlow(secret uint64, kind Kind, port uint16) uint64 {
 
 // DatagramSum is the Sum of a datagram from a port, which is 0 for a Unix socket.
 func DatagramSum(secret uint64, source uint16, b []byte) uint64 {
-	return Hash(secret, ForPayload, 1<<63|uint64(source), b)
+	return Hash(secret, ForPayload, 1<<63|uint64(source), b) & (1<<datagramSumBits - 1)
 }
 
 type sip struct{ v0, v1, v2, v3 uint64 }

@@ -167,3 +167,54 @@ func (c *Context) mac(t *Tag, sumBits uint) uint64 {
 	}
 	return Hash(c.Secret, ForShortMessage, c.Conn, b[:]) & (1<<c.macBits() - 1)
 }
+
+// Over loopback, a datagram that goes where the last between the two processes went has a short message too:
+//
+//	datagram | a short message with DatagramHandle, and no offset or size | the rest of the sum:6 |
+//
+// A datagram is found by its Sum alone, so all of that is sent. The MAC covers it.
+
+// DatagramHandle is no connection's.
+const DatagramHandle = 1
+
+const (
+	datagramSumRest = 6 // bytes
+	datagramSumBits = leastSum + 8*datagramSumRest
+)
+
+// forDatagram returns a datagram's tag as a short message holds it, with a size that takes two bits.
+func forDatagram(t Tag) Tag {
+	t.Offset, t.Size = 0, uint64(usualSizes[0])
+	return t
+}
+
+// beforeDatagram returns an earlier tag as one that the datagram follows, so that no offset is sent.
+func beforeDatagram(t Tag) Tag {
+	t.Offset, t.Size = 0, 0
+	return t
+}
+
+// PutDatagram is PutShort for a datagram's tag.
+func (c Context) PutDatagram(b *[MaxMessage]byte, t, earlier Tag) int {
+	rest := t.Sum >> leastSum
+	c.Conn ^= rest
+	t = forDatagram(t)
+	n := c.PutShort(b, &t, []Tag{beforeDatagram(earlier)}, DatagramHandle)
+	if n == 0 || n+datagramSumRest > maxShort {
+		return 0
+	}
+	putWord(b[n:], rest)
+	return n + datagramSumRest
+}
+
+// ParseDatagram is ParseShort for a datagram's tag, which it returns without its Size.
+func (c Context) ParseDatagram(b []byte, earlier Tag) (t Tag, ok bool) {
+	n := max(len(b)-datagramSumRest, 0)
+	r := reader{at: n}
+	rest := r.fixed(b, datagramSumRest)
+	c.Conn ^= rest
+	earlier = beforeDatagram(earlier)
+	t, _, ok = c.ParseShort(b[:n], &earlier)
+	t.Size, t.Sum = 0, t.Sum&(1<<leastSum-1)|rest<<leastSum
+	return t, ok
+}

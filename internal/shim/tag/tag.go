@@ -34,7 +34,7 @@ const (
 	Write                 // a write to a stream
 	End                   // a close or a shutdown; only the Tag's Time is set
 	Datagram              // a datagram
-	Unsent                // the kernel refused the datagram with this Seq
+	Unsent                // the kernel refused the datagram with this Seq; or, with Resync, a datagram's message was missed
 	Challenge             // asks the dialler to return the Hello's Proof, or returns it
 )
 

@@ -52,6 +52,7 @@ func FuzzForgedBytesDoNoHarm(f *testing.F) {
 			t.Fatalf("%x gave %+v", b, m)
 		}
 		Handle(b)
+		loopback.ParseDatagram(b, Tag{})
 		if got, _, ok := loopback.ParseShort(b, &Tag{Seq: 1}); ok && got.Size > MaxWrite {
 			t.Fatalf("%x gave %+v", b, got)
 		}
