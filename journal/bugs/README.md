@@ -5,7 +5,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 
 ## Open
 
-- [K18: recording holds up a service's start](K18-start-up-waits.md)
 - [K18: a first listen waits 1.5 s](K18-wait-before-a-first-listen.md)
 - [K21: a recorder that is restored with its memory can forget a host](K21-recorder-restored-with-its-memory.md)
 - [N: an agent that lies can make earlier time partial](N-false-claim-to-have-run-early.md)
@@ -18,6 +17,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [A1: a host can never leave](A1-a-host-can-never-leave.md)
 - [D4: either of two hosts with one name vouches for both](D4-two-hosts-with-one-name.md)
 - [K17: a process never leaves its one core](K17-never-leaves-one-core.md)
+- [K18: recording holds up a service's start](K18-start-up-waits.md)
 - [K9: a read-only shared mapping goes stale](K9-mapped-file.md)
 - [N: any local user can keep a host's time from being sealed](N-any-user-can-prevent-seals.md)
 - [N: a cause that passes through an outside peer can be stored after its effect](N-order-through-an-outside-peer.md)
@@ -188,6 +188,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a recorder with an old config seals time without a new cluster](N-seal-without-a-cluster.md)
 - [N: a second delay is not made if its message comes on a new connection](N-second-delay-on-a-new-connection.md)
 - [N: a seed of the simulation depended on the real date](N-seeds-depend-on-the-date.md)
+- [N: a recorded service that closes every descriptor hangs](N-service-closes-the-shims-descriptors.md)
 - [N-short-tags-can-be-guessed: a local user can guess at a distant peer's tags](N-short-tags-can-be-guessed.md)
 - [N-signals-for-one-thread: SIGPIPE from a blocking write, and a tgkill of a locked goroutine, are lost](N-signals-for-one-thread.md)
 - [N: a cluster that restarts with its clocks ahead takes back earlier seals](N-split-takes-back-a-seal.md)

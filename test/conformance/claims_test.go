@@ -107,3 +107,25 @@ func wantOneSighting(t *testing.T, path string) {
 	}
 	must(t, d.Close())
 }
+
+func TestARecordedServiceMayCloseAllDescriptorsOrPickLowOnes(t *testing.T) {
+	t.Parallel()
+	plain.build(t)
+	for name, script := range map[string]string{
+		"close":       `"$0" closer`,
+		"dup2":        `DUP2=1 "$0" -for 1ms timers`,
+		"close_range": `CLOSE_RANGE=1 "$0" -for 1ms timers`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := record(t, usual)
+			for _, build := range []binary{plain.stock, plain.shimmed} {
+				r.shell("exec env "+script, build.path(t)).expect(t, 0)
+			}
+			if w := r.finish(); name == "close_range" { // which is not modelled
+				wantHole(t, w, name)
+			} else if len(w.Holes) > 0 || len(replay(t, w.Dir())) != 1 {
+				t.Errorf("it was not recorded: the holes are %v", w.Holes)
+			}
+		})
+	}
+}

@@ -70,8 +70,8 @@ func (d *driver) openChannel() bool {
 		c.port = uint16(h.FirstPort + (first+try*97)%ports)
 		a := c.addressOf(0, 0, c.port)
 		if a.call(kernel.SysBind, fd) == 0 {
-			c.fd = fd
-			d.poller.add(fd, kernel.EpollEvent{Events: kernel.PollIn, Source: fromChannel})
+			c.fd = d.keep(fd)
+			d.poller.add(c.fd, kernel.EpollEvent{Events: kernel.PollIn, Source: fromChannel})
 			return true
 		}
 	}

@@ -136,7 +136,7 @@ func (s *socket) resolve(to *address) address {
 // usesDirectory reports whether the process may take tagged traffic, and believe what others announce.
 // Were it in another network namespace, it would take a neighbour's 127.0.0.1 for its own.
 func (d *driver) usesDirectory() bool {
-	if !d.begun {
+	if !d.begun || d.early.waiting {
 		return false
 	}
 	var path kernel.Text
@@ -197,8 +197,8 @@ func (d *driver) claim(s *socket, a *address) (last abi.Listener, ok bool) {
 		}
 		kernel.Sleep(100)
 	}
-	s.entry = fd
-	kernel.ReadAt(fd, kernel.BytesOf(&last), 0)
+	s.entry = d.keep(fd)
+	kernel.ReadAt(s.entry, kernel.BytesOf(&last), 0)
 	return last, true
 }
 
@@ -248,7 +248,7 @@ func (d *driver) withdraw(s *socket) {
 		}
 		// A fork may hold the file for a moment yet, and the lock must not last that long.
 		kernel.Call3(kernel.SysFlock, uintptr(s.entry), kernel.LockRelease, 0)
-		kernel.Close(s.entry)
+		d.drop(s.entry)
 	}
 	s.entry = 0
 }

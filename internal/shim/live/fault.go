@@ -25,7 +25,7 @@ func (d *driver) awaitPlans() {
 	f.Process, f.Born = d.log.process, d.clock.fleet()
 	f.Self.Name, f.Self.Service = abi.NameOf(kernel.CString(d.setup.Name)), abi.NameOf(kernel.CString(d.setup.Service))
 	f.Self.Cluster = host().Clusters[host().Cluster%abi.MaxClusters]
-	if bell := kernel.Open(d.folder, "bell", kernel.ONonblock); bell >= 0 {
+	if bell := d.keep(kernel.Open(d.folder, "bell", kernel.ONonblock)); bell >= 0 {
 		d.poller.add(bell, kernel.EpollEvent{Events: kernel.PollIn | kernel.EpollEdge, Source: fromAgent})
 	}
 	if fd := d.openCounts(0); fd >= 0 {

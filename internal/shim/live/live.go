@@ -36,6 +36,8 @@ type driver struct {
 	folder   int64 // the host folder
 	path     hostPath
 	alive    claim
+	ancestor uint64 // the id under which its descendants take their claims
+	early    early
 	ancestry bool        // it is stored in a limit, where every descendant finds it
 	binary   kernel.Text // the name of the binary's copy
 	born     int64       // when the log began, by the monotonic clock
@@ -57,7 +59,8 @@ type driver struct {
 	load         strain.Gauge
 	files        [maxFiles]file
 	descriptions [maxFiles]abi.Descriptor // of those that are not sockets; see sweep
-	highest      int32                    // no higher descriptor has been open
+	highestOwn   int32
+	highest      int32 // no higher descriptor has been open
 
 	stage  port.Stage
 	pieces [abi.MaxData - port.MaxPayload - abi.PieceOverhead]byte

@@ -45,7 +45,7 @@ func (d *driver) list(s *socket, fixed bool) {
 // got in sooner would have no tags until then. Only a process that is still starting can afford to wait.
 func (d *driver) letNewsSpread() {
 	const starting, step = 5_000_000, 100_000 // in µs
-	if d.clock.mono-d.born < starting {
+	if d.clock.mono-d.born < starting && !d.early.began {
 		for left := host().Spread; left > 0; left -= step {
 			kernel.Sleep(step)
 		}

@@ -12,6 +12,7 @@ const maxFiles = 1 << 20
 type file struct {
 	socket    int32 // its number among the sockets, or 0
 	open      bool
+	own       bool // it is the driver's; see keep
 	manner    manner
 	whence    whence
 	compared  bool  // standard is known
@@ -73,6 +74,8 @@ func (d *driver) syscall(x *exchange) {
 		return
 	case x.long != 0 && c.Done > 0:
 		d.nextPart(x)
+		return
+	case d.protects(x):
 		return
 	}
 
@@ -307,6 +310,10 @@ func (d *driver) unmodelled(x *exchange) {
 	d.abandonCopier() // the call may unmap memory behind the runtime's back
 	if c.Done > 0 || c.Flags&abi.Collect != 0 {
 		x.record.Result = -kernel.EFAULT // the call has been made, and its memory was unmapped meanwhile
+		return
+	}
+	if c.Op == kernel.SysCloseRange && c.Args[2] == 0 {
+		x.record.Result = d.closeRange(uint32(c.Args[0]), uint32(c.Args[1]))
 		return
 	}
 	if x.shape.Traits&port.Modelled == 0 && mayBlock(c.Op) && !lasts(c) && d.guard(x) {

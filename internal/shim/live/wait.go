@@ -34,11 +34,11 @@ const (
 	fromAgent // it only ends the sleep
 )
 
-func (p *poller) open() bool {
-	mask := port.AsyncSignals
-	p.epoll = kernel.Call3(kernel.SysEpollCreate1, kernel.OCloexec, 0, 0)
-	p.signals = kernel.Call(kernel.SysSignalfd, ^uintptr(0), kernel.Addr(&mask), 8, kernel.OCloexec|kernel.ONonblock, 0, 0)
-	p.bell = kernel.Call3(kernel.SysEventfd, 0, kernel.OCloexec|kernel.ONonblock, 0)
+func (d *driver) openPoller() bool {
+	p, mask := &d.poller, port.AsyncSignals
+	p.epoll = d.keep(kernel.Call3(kernel.SysEpollCreate1, kernel.OCloexec, 0, 0))
+	p.signals = d.keep(kernel.Call(kernel.SysSignalfd, ^uintptr(0), kernel.Addr(&mask), 8, kernel.OCloexec|kernel.ONonblock, 0, 0))
+	p.bell = d.keep(kernel.Call3(kernel.SysEventfd, 0, kernel.OCloexec|kernel.ONonblock, 0))
 	port.TheControl().Bell = p.bell
 	return p.add(p.signals, kernel.EpollEvent{Events: kernel.PollIn, Source: fromSignals}) == 0 &&
 		p.add(p.bell, kernel.EpollEvent{Events: kernel.PollIn | kernel.EpollEdge, Source: fromWorkers}) == 0

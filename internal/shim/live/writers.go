@@ -24,7 +24,7 @@ func (d *driver) watchWriters(fd int64) {
 	const modify = 0x2
 	w := &d.writers
 	if w.group == 0 && fd >= 0 {
-		w.open(&d.poller)
+		d.openWriters()
 	}
 	switch {
 	case w.group <= 0:
@@ -35,14 +35,15 @@ func (d *driver) watchWriters(fd int64) {
 	}
 }
 
-func (w *writers) open(p *poller) {
+func (d *driver) openWriters() {
+	w, p := &d.writers, &d.poller
 	// Reports by file handle need no privilege. The usual seccomp filters forbid fanotify, and may kill for it.
 	const closeOnExec, nonblock, byHandle = 0x1, 0x2, 0x200
 	w.group = -1
 	if !kernel.Survives(sysFanotifyInit, sysFanotifyMark) {
 		return
 	}
-	if fd := kernel.Call3(sysFanotifyInit, closeOnExec|nonblock|byHandle, 0, 0); fd > 0 {
+	if fd := d.keep(kernel.Call3(sysFanotifyInit, closeOnExec|nonblock|byHandle, 0, 0)); fd > 0 {
 		w.group = fd
 		p.add(fd, kernel.EpollEvent{Events: kernel.PollIn, Source: fromWriters})
 	}

@@ -40,8 +40,16 @@ func handsOver(context.Context) {
 
 // The program "closer" closes the descriptors that it may have inherited, before Go's poller has any.
 func init() {
-	for fd := 3; fd < 64 && os.Args[len(os.Args)-1] == "closer"; fd++ {
+	for fd := 3; fd < 1024 && os.Args[len(os.Args)-1] == "closer"; fd++ {
 		_ = syscall.Close(fd) // most are not open
+	}
+	if os.Getenv("CLOSE_RANGE") != "" {
+		const closeRange = 436
+		_, _, errno := syscall.Syscall(closeRange, 3, 1<<32-1, 0)
+		Assert(errno == 0, "close_range: %v", errno)
+	}
+	for fd := 3; fd < 10 && os.Getenv("DUP2") != ""; fd++ {
+		Check(syscall.Dup2(0, fd))
 	}
 }
 
