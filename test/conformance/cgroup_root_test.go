@@ -3,9 +3,13 @@
 package conformance
 
 import (
+	"fmt"
 	"os"
+	"strconv"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -31,9 +35,7 @@ func TestAProcessAllocatesOnlyASmallShareOfItsMemoryLimit(t *testing.T) {
 	const limit = 256 << 20
 	r, _ := startWithLimit(t, stalls.shimmed, "flood", limit, 0)
 	r.awaitCheckpoints(1)
-	must(t, r.recorder.Process.Signal(unix.SIGSTOP))
-	defer func() { must(t, r.recorder.Process.Signal(unix.SIGCONT)) }()
-	must(t, unix.Waitid(unix.P_PID, r.recorder.Process.Pid, &unix.Siginfo{}, unix.WSTOPPED, nil))
+	defer r.stopAgent()()
 	before, copiers := r.allocated(), r.ring().Stalls[abi.ByCopier].Count
 
 	// The second copier to start shows that the first has ended.
@@ -46,6 +48,54 @@ func TestAProcessAllocatesOnlyASmallShareOfItsMemoryLimit(t *testing.T) {
 		t.Errorf("it allocated %d MB in the host folder, with a limit of %d MB", taken>>20, limit>>20)
 	}
 	r.end("flood", syscall.SIGTERM)
+}
+
+// Each page that the process writes while a fork's child lives is charged twice.
+func TestAForkIsGivenUpWhenItsProcessGrowsNearItsMemoryLimit(t *testing.T) {
+	t.Parallel()
+	stalls.build(t)
+	r, _ := startWithLimit(t, stalls.shimmed, "grow", 128<<20, 0, abi.EnvFork+"=1")
+	r.awaitCheckpoints(1)
+	resume := r.stopAgent() // so each writer waits for it
+	defer resume()
+	thread := fmt.Sprintf("/proc/%d/task/%[1]d/", r.processes["grow"].Process.Pid)
+	children := thread + "children"
+	until := func(what string, done func() bool) {
+		for start := time.Now(); !done(); time.Sleep(5 * time.Millisecond) {
+			if time.Since(start) > patience {
+				t.Fatal(what)
+			}
+		}
+	}
+	var writer int
+	until("no writer could be stopped", func() bool {
+		if r.ring().Delayed == abi.Backlogged {
+			resume()
+			r.awaitCheckpoints(1)
+			r.stopAgent()
+		}
+		if writer, _ = strconv.Atoi(strings.TrimSpace(read(t, children))); writer <= 0 || unix.Kill(writer, unix.SIGSTOP) != nil {
+			return false
+		}
+		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", writer)) // it may have ended first
+		return strings.Contains(string(stat), ") T ")
+	})
+	stopped, err := os.FindProcess(writer)
+	must(t, err)
+	defer func() { _ = stopped.Kill() }() // it is gone already, unless the test fails
+
+	must(t, os.WriteFile(r.in("work/grow"), nil, 0o600))
+	until("the writer still holds its copy of the process", func() bool { return strings.TrimSpace(read(t, children)) != strconv.Itoa(writer) })
+	if strings.Contains(read(t, thread+"stat"), ") Z ") {
+		t.Fatal("the writer held its copy for as long as the process lived")
+	}
+	r.end("grow", syscall.SIGTERM)
+}
+
+func (r *recording) stopAgent() (resume func()) {
+	must(r.t, r.recorder.Process.Signal(unix.SIGSTOP))
+	must(r.t, unix.Waitid(unix.P_PID, r.recorder.Process.Pid, &unix.Siginfo{}, unix.WSTOPPED, nil))
+	return func() { must(r.t, r.recorder.Process.Signal(unix.SIGCONT)) }
 }
 
 // allocated is the memory that the rings and images take.

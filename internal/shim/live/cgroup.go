@@ -28,6 +28,7 @@ type budget struct {
 	delegated bool  // the agent allocates the image
 	watched   bool  // the process allocates it, and could grow enough meanwhile for that to matter
 	mayFork   bool  // there is room for every page to be copied on write
+	largest   int64 // if not 0, the size at which a fork and the process together would come near the limit
 }
 
 // openBudget comes before the first event, so that a burst of input at start-up finds room in the ring.
@@ -54,9 +55,10 @@ func (d *driver) planImage(size int64) bool {
 	b.watched = !b.delegated && ample*size > b.own
 	// Go's heap doubles between collections, and the process may again be as large as it has ever been.
 	b.mayFork = memory.Spare >= ample*size || memory.Spare >= max(2*size, kernel.LargestResident())
-	if !b.delegated {
+	if b.largest = 0; !b.delegated {
 		return true
 	}
+	b.largest = size + (memory.Spare-size)/2
 	return memory.Spare > leastSpare && (k.tracked || b.mayFork) && d.agentListens()
 }
 
@@ -182,5 +184,12 @@ func (d *driver) watchGrowth() {
 	}
 	if k.sizedAt = d.clock.mono; d.resident() > 2*b.own {
 		d.abandonCopier()
+	}
+}
+
+// watchWriter kills a fork's child if the process has grown so far that the child's pages could take it over its limit.
+func (d *driver) watchWriter() {
+	if k := &d.checkpoints; k.writer != 0 && d.budget.largest != 0 && d.resident() > d.budget.largest {
+		kernel.Call3(kernel.SysKill, uintptr(k.writer), kernel.SigKill, 0)
 	}
 }

@@ -78,6 +78,7 @@ func (d *driver) keepCheckpoints(c *port.Call, idleUntil int64) {
 	}
 	if k.writer != 0 && d.clock.mono-k.askedAt >= writerPoll {
 		d.askWriter()
+		d.watchWriter()
 	}
 	now := max(d.clock.fleet(), d.log.time)
 	if k.copying || k.writer != 0 || d.outgrown || now < d.nextCheckpoint() {

@@ -34,6 +34,7 @@ var programs = map[string]func(){
 	"files":        manyFiles,
 	"goroutines":   manyGoroutines,
 	"limit":        withinLimit,
+	"grow":         grow,
 	"flood":        flood,
 	"callers":      twoCallers,
 	"background":   backgroundWork,

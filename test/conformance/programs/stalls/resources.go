@@ -259,9 +259,7 @@ func largeParentWithClone3() {
 func flood() {
 	heap := newLargeHeap()
 	fmt.Println("running")
-	for _, err := os.Stat("flood"); err != nil; _, err = os.Stat("flood") {
-		time.Sleep(10 * time.Millisecond)
-	}
+	awaitOrder("flood")
 	zeros := Must(os.Open("/dev/zero"))
 	for range 512 {
 		Must(zeros.Read(heap[:64<<10]))
@@ -269,4 +267,19 @@ func flood() {
 	fmt.Println("flooded")
 	time.Sleep(time.Hour)
 	runtime.KeepAlive(heap)
+}
+
+// grow takes 96 MB when a file appears, and keeps it until it is killed.
+func grow() {
+	fmt.Println("running")
+	awaitOrder("grow")
+	heaps := []largeHeap{newLargeHeap(), newLargeHeap()}
+	time.Sleep(time.Hour)
+	runtime.KeepAlive(heaps)
+}
+
+func awaitOrder(file string) {
+	for _, err := os.Stat(file); err != nil; _, err = os.Stat(file) {
+		time.Sleep(10 * time.Millisecond)
+	}
 }
