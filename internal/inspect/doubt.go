@@ -15,6 +15,9 @@ import (
 // with their number. In a larger window, some process nearly always has output within the uncertainty.
 const maxTraced = 64
 
+// maxOnOneClock is that limit if all the processes read one clock, which makes it needless to trace what follows on a return.
+const maxOnOneClock = 512
+
 // An orderStep is an event that hears another, or may pass a cause to or from the outside.
 type orderStep struct {
 	causal.Stamp
@@ -36,7 +39,9 @@ func (in *Inspector) orderStepOf(s *window.Segment, r *abi.Record) orderStep {
 // does not itself follow on the return, and did not begin after it by a clock that both processes read.
 // A return is left out if the window may lack such a way out.
 func (in *Inspector) latestCauses(from, through, uncertainty int64) (map[causal.ID]int64, error) {
-	if len(in.Processes) > maxTraced || len(in.Absent) > 0 || in.Whole() != nil {
+	clocks, traced := in.clocks(), len(in.Processes) <= maxTraced
+	timed := len(clocks) <= maxOnOneClock && !slices.ContainsFunc(clocks, func(c uint64) bool { return c == 0 || c != clocks[0] })
+	if !traced && !timed || len(in.Absent) > 0 || in.Whole() != nil {
 		return nil, nil //nolint:nilerr // a share of a window is no failure
 	}
 	index := map[uint64]int{}
@@ -44,7 +49,7 @@ func (in *Inspector) latestCauses(from, through, uncertainty int64) (map[causal.
 		index[uint64(p.ID)] = i
 	}
 	// A way out may read the clock only after its call, so it is taken to begin at the event before it.
-	clocks, lastMono, began := in.clocks(), make([]int64, len(index)), make([][]int64, len(index))
+	lastMono, began := make([]int64, len(index)), make([][]int64, len(index))
 	scan := Scan{Window: in.Window, Processes: in.Processes, Keep: func(s *window.Segment, r *abi.Record) bool {
 		step, i := in.orderStepOf(s, r), index[uint64(s.Process.ID)]
 		if step.leaves {
@@ -62,7 +67,7 @@ func (in *Inspector) latestCauses(from, through, uncertainty int64) (map[causal.
 		}
 		// The write that an unlinked read came from is not counted as a way out.
 		step.returns = step.returns && !unlinked(r) && r.Time >= in.From && r.Time <= min(through, in.To-uncertainty)
-		if step.hears || step.returns {
+		if step.hears && traced || step.returns {
 			steps = append(steps, step)
 		}
 	}

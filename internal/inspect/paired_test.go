@@ -420,18 +420,23 @@ func askInTurn(f *skewed, clocks [2]uint64) (steps []occurrence) {
 }
 
 func TestProcessesThatShareAClockAreOrderedThroughTheOutside(t *testing.T) {
-	f := newSkewed(t)
-	steps := askInTurn(f, [2]uint64{7, 7})
-	w := f.whole()
-	w.wantOrder(steps...)
-	for _, step := range steps {
-		if e := w.event(step); e.OrderUncertain {
-			t.Errorf("%v is marked as uncertain", e.ID)
+	for _, bystanders := range []int{0, 70} {
+		f := newSkewed(t)
+		for range bystanders {
+			f.start("bystander", 0, abi.Record{Stream: 7})
+		}
+		steps := askInTurn(f, [2]uint64{7, 7})
+		w := f.whole()
+		w.wantOrder(steps...)
+		for _, step := range steps {
+			if e := w.event(step); e.OrderUncertain {
+				t.Errorf("with %d other processes, %v is marked as uncertain", bystanders, e.ID)
+			}
 		}
 	}
 
-	f = newSkewed(t)
-	steps = askInTurn(f, [2]uint64{7, 8})
+	f := newSkewed(t)
+	steps := askInTurn(f, [2]uint64{7, 8})
 	if e := f.whole().event(steps[1]); !e.OrderUncertain {
 		t.Errorf("%v is not marked, though its cause is on another machine", e.ID)
 	}
