@@ -72,6 +72,8 @@ type agent struct {
 	early       int64  // as in a roster.Applicant, until a join succeeds
 	ran         int64  // likewise
 	succeeds    uint64 // as in a roster.Applicant
+	witness     witness
+	departure   departure
 
 	pageClock atomic.Pointer[pageClock]
 	opened    chan struct{} // closed once there is a pageClock
@@ -251,6 +253,9 @@ func (a *agent) collect(ctx context.Context, c *collect.Collector) error {
 	_, err := c.Drain(ctx)
 	if err == nil {
 		err = c.Farewell(ctx)
+	}
+	if last := a.sink.last(); last != nil && last.Farewell {
+		err = errors.Join(err, a.leaveStartNotice(ctx, last.Time))
 	}
 	if err := errors.Join(err, a.spool.AwaitEmpty(ctx)); err != nil {
 		_, unshipped := a.spool.Size()

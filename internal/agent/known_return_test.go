@@ -13,7 +13,7 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// See journal/bugs/A1-a-host-can-never-leave.md.
+// See journal/bugs/A1-a-host-can-never-leave.md. This service sends no start notice, as if it could reach no recorder.
 func TestKnownIssueAServiceOnAHostThatHasLeftIsLeftOut(t *testing.T) {
 	f := start(t, "us")
 	agent := f.agent("web", "us")

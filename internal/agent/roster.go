@@ -25,7 +25,7 @@ const rejoinEvery = time.Minute
 func (a *agent) join(ctx context.Context) (roster.Roster, error) {
 	r, err := a.cluster.Apply(ctx, roster.Applicant{
 		Host: a.Host, Incarnation: a.incarnation, Asked: a.clock.Now(), Peers: a.readPeers(), Early: a.early, Idle: a.idle(), Ran: a.ran,
-		Succeeds: a.succeeds, Claimed: a.addresses(),
+		Succeeds: a.succeeds, Claimed: a.addresses(), Forgotten: a.witness.forgotten, ForgottenSince: a.witness.since,
 	})
 	if err == nil && !slices.Contains(r.Present(), roster.Key(a.Host, a.incarnation)) {
 		err = errors.New("another agent has just joined under this host's name")
@@ -33,6 +33,7 @@ func (a *agent) join(ctx context.Context) (roster.Roster, error) {
 	if err == nil {
 		a.early, a.ran = 0, 0
 		a.dropEarlyNote()
+		a.dropStartNotice()
 	}
 	return r, err
 }
@@ -122,8 +123,11 @@ func (a *agent) stayOnRoster(ctx context.Context) {
 		notice := string(a.board.Read(board.Present)[a.Cluster])
 		present := strings.Split(notice, "\n")[1:]
 		listed := slices.Contains(present, own)
-		if listed && !slices.Equal(present, remembered) && a.writePeers(present) == nil {
+		if listed && !slices.Equal(present, remembered) && a.checkForgotten(ctx, present) && a.writePeers(present) == nil {
 			remembered = present
+		}
+		if listed && slices.Equal(present, remembered) {
+			a.witness.looked = a.clock.Now()
 		}
 		var twin error
 		if listed && slices.ContainsFunc(present, func(key string) bool { return key != own && hostOf(key) == a.Host }) {

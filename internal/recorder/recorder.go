@@ -151,7 +151,7 @@ func Run(ctx context.Context, o Options) (err error) {
 			return err
 		}
 		r.Listen = func(ctx context.Context, calls http.Handler) error {
-			return r.listen(ctx, tls.NewListener(connlimit.New(listener, maxConnections), secure), calls)
+			return r.listen(ctx, tls.NewListener(connlimit.New(listener, maxConnections), r.withStartNotices(secure)), calls)
 		}
 	}
 	o.Log.Info("listening", "address", self.Address, "disk", r.disk.ID(), "stored_bytes", r.disk.Bytes())

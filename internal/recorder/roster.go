@@ -24,6 +24,9 @@ import (
 // rosterTimeout bounds a change. One that etcd lost with its leader is better begun again.
 const rosterTimeout = 4 * time.Second
 
+// outage is how far apart two cuts must be to show that a recorder was away.
+const outage = 5 * time.Second
+
 var errForgetful = errors.New("its disk may be old, so it has no say in the roster until it has caught up with its peers")
 
 func (r *recorder) Roster(ctx context.Context, request *api.RosterRequest) (*api.RosterResponse, error) {
@@ -55,12 +58,13 @@ func (r *recorder) Roster(ctx context.Context, request *api.RosterRequest) (*api
 			return nil, unavailable(err)
 		}
 	}
-	mine := &rosterChange{done: make(chan struct{}), apply: func(ro roster.Roster) roster.Roster {
+	outcome, err := r.awaitChange(ctx, func(ro roster.Roster) roster.Roster {
 		switch change := request.Change.(type) {
 		case *api.RosterRequest_Join:
 			return ro.Admit(roster.Applicant{
 				Host: change.Join, Incarnation: request.Incarnation, Asked: cmp.Or(request.Asked, math.MaxInt64), Peers: request.Peers,
 				Early: request.Early, Idle: request.Idle, Ran: request.Ran, Succeeds: request.Succeeds, Address: addressOf(ctx), Claimed: request.Addresses,
+				Forgotten: request.Forgotten, ForgottenSince: request.ForgottenSince,
 			}, now)
 		case *api.RosterRequest_Remove:
 			ro, refusal = remove(ro, change.Remove, now, running, request.Release)
@@ -73,7 +77,19 @@ func (r *recorder) Roster(ctx context.Context, request *api.RosterRequest) (*api
 			return ro.Fence(change.Fence.GetHost(), change.Fence.GetAfter())
 		}
 		return ro.Close(request.GetCloseThrough())
-	}}
+	})
+	if err != nil {
+		return nil, err
+	}
+	if refusal != nil {
+		return nil, refusal
+	}
+	return &api.RosterResponse{Roster: outcome}, nil
+}
+
+// awaitChange has keepRoster make a change, and returns the encoded roster once it is stored.
+func (r *recorder) awaitChange(ctx context.Context, apply func(roster.Roster) roster.Roster) ([]byte, error) {
+	mine := &rosterChange{done: make(chan struct{}), apply: apply}
 	for queue := r.changes; ; {
 		select {
 		case queue <- mine:
@@ -84,10 +100,7 @@ func (r *recorder) Roster(ctx context.Context, request *api.RosterRequest) (*api
 			if mine.err != nil {
 				return nil, unavailable(mine.err)
 			}
-			if refusal != nil {
-				return nil, refusal
-			}
-			return &api.RosterResponse{Roster: mine.outcome}, nil
+			return mine.outcome, nil
 		}
 	}
 }
@@ -134,6 +147,7 @@ type rosterChange struct {
 // keepRoster makes changes until ctx ends. All that are waiting are made as one, so a thousand
 // hosts that join together cost a few writes and not a thousand.
 func (r *recorder) keepRoster(ctx context.Context) {
+	var first, last int64 // the cuts that this recorder has seen
 	for {
 		var group []*rosterChange
 		select {
@@ -152,9 +166,13 @@ func (r *recorder) keepRoster(ctx context.Context) {
 		})
 		// Until its first cut, an emptied roster is lower than the one that the hosts last heard of.
 		if err == nil && changed.Through != 0 {
-			r.postRoster(board.Fenced, changed.Fenced(), changed.Height())
+			// After a start or an outage, the hosts may hold a later notice than this board, from before a rollback.
+			first = cmp.Or(first, changed.Through)
+			again := changed.Through > last && (last == first || changed.Through-last > outage.Microseconds())
+			last = changed.Through
+			r.postRoster(board.Fenced, changed.Fenced(), changed.Height(), again)
 			// Without the heading, an empty roster would look like no notice at all.
-			r.postRoster(board.Present, append([]string{"present:"}, changed.Present()...), changed.Height())
+			r.postRoster(board.Present, append([]string{"present:"}, changed.Present()...), changed.Height(), again)
 		}
 		outcome := changed.Encode()
 		for _, change := range group {
@@ -164,9 +182,9 @@ func (r *recorder) keepRoster(ctx context.Context) {
 	}
 }
 
-// postRoster tells the hosts one fact about the roster, if it is news.
-func (r *recorder) postRoster(prefix string, lines []string, height int64) {
-	if text := strings.Join(lines, "\n"); text != string(r.board.Read(prefix)[r.cluster.Name]) {
+// postRoster tells the hosts one fact about the roster, if it is news or is to be said again.
+func (r *recorder) postRoster(prefix string, lines []string, height int64, again bool) {
+	if text := strings.Join(lines, "\n"); again || text != string(r.board.Read(prefix)[r.cluster.Name]) {
 		r.post(&api.Notice{Key: prefix + r.cluster.Name, Value: []byte(text), Posted: height, Expires: math.MaxInt64})
 	}
 }

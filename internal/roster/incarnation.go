@@ -45,6 +45,10 @@ type Applicant struct {
 	Succeeds    uint64   // the incarnation that last used its data folder
 	Address     string   // the IP address that the request came from, if that is known
 	Claimed     []string // the addresses that it says its machine has
+
+	// Forgotten are hosts that it saw join after ForgottenSince, and that the recorders no longer know.
+	Forgotten      []string
+	ForgottenSince int64
 }
 
 // Admit joins an agent's host and its incarnation.
@@ -83,8 +87,14 @@ func (r Roster) Admit(a Applicant, now int64) Roster {
 	// An agent remembers a roster that lacks it only if every recorder has lost its disk. The other
 	// hosts may still be running, and must be awaited though they have yet to find that out.
 	for _, peer := range a.Peers {
-		if !known && peer != a.Host && !r.knows(peer) {
+		if !known && peer != a.Host && !r.Knows(peer) {
 			news.Members = append(news.Members, Member{Host: peer, Since: max(now, r.Through) + 1})
+		}
+	}
+	for _, peer := range a.Forgotten {
+		if own, listed := r.Latest(a.Host); listed && !r.Knows(peer) {
+			since := max(now, r.Through) + 1
+			news.Members = append(news.Members, Member{Host: peer, Since: since, Early: min(max(a.ForgottenSince, own.Since), since)})
 		}
 	}
 	r = r.Merge(news).Join(a.Host, now).addAddresses(a, now)
@@ -118,7 +128,8 @@ func (r Roster) EndFenced(host string, now int64) Roster {
 	return r.Merge(Roster{Incarnations: ended})
 }
 
-func (r Roster) knows(host string) bool {
+// Knows reports whether a host is on the roster, or has been.
+func (r Roster) Knows(host string) bool {
 	_, known := r.Latest(host)
 	return known || r.lastRemoval(host) != 0
 }

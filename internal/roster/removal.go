@@ -29,6 +29,24 @@ func (r Roster) Remove(host string, after int64, left bool) Roster {
 	return r.Merge(Roster{Removals: []Removal{{Host: host, After: max(after, latest.Since), Left: left}}})
 }
 
+// Started notes that a service is starting on a host whose agent said farewell at a time, and has not been
+// back. The host is absent from now, until its agent joins or it is removed. It may be called repeatedly.
+func (r Roster) Started(host string, farewell, now int64) Roster {
+	latest, known := r.Latest(host)
+	rejoined := slices.ContainsFunc(r.Members, func(m Member) bool { return m.Host == host && !m.Declared && m.Since > farewell })
+	switch {
+	case !known || rejoined:
+		return r
+	case slices.ContainsFunc(r.RemovalsOf(latest), func(removal Removal) bool { return !removal.Void }):
+		since := max(now, r.Through, latest.Until, r.lastRemoval(host)) + 1
+		return r.Merge(Roster{Members: []Member{{Host: host, Since: since, Until: since, Declared: true}}})
+	case latest.Declared:
+		return r
+	}
+	// It has yet to leave. A void removal uses up the farewell, even if a recorder is acting on it just now.
+	return r.Fence(host, farewell).Merge(Roster{Removals: []Removal{{Host: host, After: farewell, Left: true, Void: true}}})
+}
+
 // RemovalsOf returns the removals of a membership, in order. There are several if two recorders decided
 // at once, or if the host was heard from after the first. The result must not be changed.
 func (r Roster) RemovalsOf(m Member) []Removal {
@@ -73,7 +91,7 @@ func (r Roster) voidedAt(host string, ran int64) (void []Removal) {
 }
 
 func (r Roster) left(m Member) bool {
-	return slices.ContainsFunc(r.RemovalsOf(m), func(removal Removal) bool { return removal.Left })
+	return slices.ContainsFunc(r.RemovalsOf(m), func(removal Removal) bool { return removal.Left && !removal.Void })
 }
 
 // lastRemoval returns the After of a host's latest removal, or 0.

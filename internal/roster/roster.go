@@ -34,7 +34,7 @@ type Member struct {
 	// Early, if not 0, says that the host's services had been running since this time when it joined.
 	// Any of that time that was sealed lacks them.
 	Early int64 `json:"early,omitempty"`
-	// Declared says that an operator added the host, and not its agent. Until is then Since.
+	// Declared says that an operator or a starting service added the host, and not its agent. Until is then Since.
 	Declared bool `json:"declared,omitempty"`
 }
 

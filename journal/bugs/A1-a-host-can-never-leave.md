@@ -2,16 +2,22 @@
 
 State: partly fixed
 
-**How it showed.** After a clean stop every later window was partial. After a host was destroyed, its readers' next seconds stayed open for ever.
+**How it showed.** After a clean stop every later window was partial. Once hosts could leave (0.2), a service that started on such a host with no agent, or ran on after a removal, was left out of sealed windows unless a recorded process read its tags.
 
-**Cause.** The roster had fences, and no removals.
+**Cause.** The roster had fences, and no removals. Then it had removals, and only the host's agent could undo one.
 
-**Fix.** An agent that stops with no service running says farewell, and its host leaves 15 s later. `reprise hosts remove` or `remove_after` removes a dead one, and what depended on it becomes a hole. A read from a removed host makes its time partial, and a later promise or join from that host voids the removal and the seals that relied on it.
+**Fix.** An agent that stops with no service running says farewell, and its host leaves 15 s later. `reprise hosts remove` or `remove_after` removes a dead one. Four things keep that from hiding a service:
 
-**Tried.** A service that starts on a host that has left, with no agent, or runs on after a removal, is left out of sealed windows until its agent is heard again, unless a recorded process reads from it. A window pulled meanwhile lacks it, and a later pull of the same time has it. In 0.1 that time was partial. The service can reach no recorder, so the recorders see the same as for a host that was switched off, which must not be awaited (compare S4). Start the agent first. What is left to try is to let a host leave only on the word of the orchestrator, or as its machine shuts down.
+- The agent leaves a signed start notice in the host folder. A service sends it to a recorder before it runs any of its own code, and the host is absent from then on.
+- Summaries list their processes' peers, and the roster keeps each machine's addresses. A connection with a machine that is not awaited, or an untagged read from it, makes that time partial. So does a tagged read from one of its processes.
+- A later promise or join from the host voids the removal, and the seals that relied on it.
+- A host that was declared with `hosts add` goes only by `hosts remove`, and so is never left out.
 
-**Test.** `TestHostsLeaveAndAreRemoved` in `internal/catalog`, `TestARemovedHostIsNotAwaitedUnlessItRunsOn` in `internal/seal`, `TestOnlyAnIdleHostSaysFarewell` in `internal/collect`; open: `TestKnownIssueAServiceOnAHostThatHasLeftIsLeftOut` in `internal/agent`
+**Tried.** What is left is a service on an undeclared host from which nothing is heard. In one run the host's agent stops and its machine is switched off. In the other the agent stops, the machine loses its link to the recorders, and a service starts that answers no recorded process. Every other node sees the same in both, and the first must be sealed. A write to its address shows nothing, since that succeeds in both.
+Two cases with a working link are left too. After a restart the host folder is empty, so the machine is as one that never joined ([S4](S4-host-that-never-joined.md)). And a host that was removed for its silence has no notice, since its agent never stopped cleanly; one that is always there would cost every start a call while the agent is down. On loopback, or from an address that the roster lacks, only tags show a host's traffic.
 
-**Cost.** Sealing pauses for 15 s when a host leaves. A client's certificate may now remove a silent host. The roster keeps every host that has left, so it grows with turnover (reasoned).
+**Test.** `TestAServiceOnAHostThatHasLeftIsAwaited` and `TestTrafficFromARemovedHostIsNotSealed` in `test/fleet`; `TestAHostIsAwaitedAgainOnceAServiceStartsThere`, `TestAnAnswerFromAHostThatIsOffTheRosterIsPartial` and `TestARemovedHostIsNotAwaitedUnlessItRunsOn` in `internal/seal`; `TestOnlyAHostsOwnStartNoticeIsTaken` in `internal/recorder`; `TestHostsLeaveAndAreRemoved` and `TestADeclaredHostGoesOnlyOnAnOperatorsWord` in `internal/catalog`; `TestASummaryListsThePeersOfItsProcesses` and `TestOnlyAnIdleHostSaysFarewell` in `internal/collect`; open: `TestKnownIssueAServiceOnAHostThatHasLeftIsLeftOut` in `internal/agent`
 
-**Checked.** `up` and `down` with the same, fewer and more hosts kept every seal, and replayed. A service that began 3 s before its stopped agent was back was sealed whole. One that began after its host had left was left out, as above. Three more bugs are fixed: [a clean return](N-clean-return-costs-sealed-time.md), [late logs](N-late-logs-leave-seals-standing.md) and [farewells](N-farewell-counted-twice-or-never.md). An agent that is stopped just as it resumes from a long pause says no farewell, since its clock is unconfirmed; its host is fenced, and removed after `remove_after`.
+**Cost.** All reasoned. Sealing pauses for 15 s when a host leaves. A service on a host that has left starts one roster change later, and up to 5 s for each recorder that does not answer. If a departed host's address passes to a machine that is not recorded, its traffic makes time partial until `hosts remove --release-addresses`. The roster keeps every host that has left, and about 100 bytes for each address of each boot. A summary grows by about 25 bytes for each peer, and recorders and clients of 0.2 refuse it, so upgrade those before the agents.
+
+**Checked.** `up` and `down` with the same, fewer and more hosts kept every seal, and replayed. See also [a clean return](N-clean-return-costs-sealed-time.md), [late logs](N-late-logs-leave-seals-standing.md) and [farewells](N-farewell-counted-twice-or-never.md). An agent that is stopped just as it resumes from a long pause says no farewell, since its clock is unconfirmed; its host is fenced, and removed after `remove_after`.

@@ -3,10 +3,8 @@
 State: partly fixed
 
 **How it showed.** Windows were sealed for 58 s without the services of a host that could reach its peers and not its recorders, and stayed sealed after it had joined.
-**Cause.** The roster holds only hosts that have joined. To its peers, an unrecorded service is the same as any outside client.
-**Fix.** A host that joins says since when its services have run (`Member.Early`), from the age of a provisional folder ([A2](A2-reboot-while-cut-off.md)) and the start times in unrecorded processes' claims. That time becomes partial, and its stored seals are void. The same goes for a host that had left, and starts again while cut off. The DaemonSet tolerates every taint.
-**Tried.** Until the host joins, its time is still sealed without it, and for good if it never joins, restarts first, or its services end before any agent has run there. It can reach no recorder. Nor can its services tell their peers: they learn where to send tags from the recorders, and may add no bytes to a connection. What is left to try is a roster that the operator or the orchestrator fills in before a host boots.
-**Test.** `TestTimeInWhichAHostRanBeforeItJoinedIsPartial` in `internal/seal`, `TestAHostThatStartsWhileCutOffRecordsItsServices` in `internal/agent`, `TestALateAgentLearnsSinceWhenAServiceHasRun` in `test/conformance`; for what is left, `TestKnownIssueAHostThatNeverJoinedIsLeftOut` in `test/fleet`
-**Cost.** The roster and the request to join have a new field. Time that was shown as sealed can become partial, from up to a second before the service began, and then needs `--accept-absent`. An agent that lies can do that to any time before its host joined.
-
-**Checked.** Hosts that `up` added to a fleet, and hosts that returned after leaving, made no time partial. An agent that lies can still do so.
+**Cause.** The roster held only hosts that had joined. To its peers, an unrecorded service is the same as any outside client.
+**Fix.** `reprise hosts add` declares a host before it boots, and time is then partial until its agent joins. `up` needs no declaration: it starts no service before that host's agent is ready. Every window and `status` list the hosts that are covered and the outside peers that were seen, so an undeclared host's traffic is named by its address. A host that joins late says since when its services have run (`Member.Early`); that time becomes partial, and its stored seals are void. The agent notes that time on its disk, so it outlasts a restart of the machine.
+**Tried.** What is left is a machine that nobody declared, and that has reached no recorder. In one run its service is built for recording, and in the other it is a stock build. The first has no key and no address from any agent, and may add no bytes to a connection, so every other machine sees the same in both, and the second must be sealed. Only on a machine that also has an agent could such a process be found, by its sockets in `/proc`; that is not done. The note on disk is by the wall clock, so it is out by as much as that clock was stepped in between.
+**Test.** `TestADeclaredHostIsAbsentUntilItJoins` and `TestTimeInWhichAHostRanBeforeItJoinedIsPartial` in `internal/seal`; `TestADeclaredHostJoinsWithNoHole`, `TestAHostThatRestartsBeforeItJoinsSaysThatItRanServices` and `TestAHostThatStartsWhileCutOffRecordsItsServices` in `internal/agent`; `TestTrafficFromARemovedHostIsNotSealed` in `test/fleet`; `TestALateAgentLearnsSinceWhenAServiceHasRun` in `test/conformance`; for what is left, `TestKnownIssueAHostThatNeverJoinedIsLeftOut` in `test/fleet`
+**Cost.** The time from a declaration to the host's join is partial for good, as is a declared host's time while it is off. Declarations are lost if all of a cluster's recorders lose their disks. Time that was shown as sealed can become partial, from up to a second before the service began, or 5 s after a restart. `status` reads 30 s of summaries more (reasoned).

@@ -27,6 +27,7 @@ func (c *Cluster) Apply(ctx context.Context, a roster.Applicant) (roster.Roster,
 	return c.changeRoster(ctx, &api.RosterRequest{
 		Change: &api.RosterRequest_Join{Join: a.Host}, Incarnation: a.Incarnation, Asked: a.Asked, Peers: a.Peers,
 		Early: a.Early, Idle: a.Idle, Ran: a.Ran, Succeeds: a.Succeeds, Addresses: a.Claimed,
+		Forgotten: a.Forgotten, ForgottenSince: a.ForgottenSince,
 	})
 }
 

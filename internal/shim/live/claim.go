@@ -87,6 +87,9 @@ func Decline(setup *port.Setup, why string) {
 	folder := kernel.Call3(kernel.SysOpen, setup.Host, kernel.OPath|kernel.OCloexec, 0) // this needs no rights on it
 	marked := folder >= 0 && trusted(folder) && l.mark(folder, setup, why)
 	claimUnrecorded(setup.Host, folder, l.process, marked)
+	if folder >= 0 && trusted(folder) {
+		sendStartNotice(folder)
+	}
 }
 
 func complain(what string, setup *port.Setup, why string) {

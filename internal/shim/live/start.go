@@ -47,6 +47,7 @@ func (d *driver) open(setup *port.Setup) int64 {
 	case !d.early.waiting && !d.createRing():
 		why = "no ring can be made there"
 	default:
+		sendStartNotice(d.folder)
 		d.nameBinary()
 		d.checkpoints.open(setup)
 		d.clock.read()

@@ -1,0 +1,42 @@
+package hostdir
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// PutStartNotice leaves a message in the folder at path, for the next services to send; see abi.StartNoticeFile.
+func PutStartNotice(path string, recorders []netip.AddrPort, message []byte) error {
+	n := abi.StartNotice{Size: uint32(len(message))}
+	if copy(n.Message[:], message) < len(message) {
+		return fmt.Errorf("a start notice of %d bytes is too long", len(message))
+	}
+	for i, address := range recorders[:min(len(recorders), len(n.Recorders))] {
+		to := &n.Recorders[i]
+		binary.BigEndian.PutUint16(to.Bytes[2:], address.Port())
+		if ip := address.Addr().Unmap(); ip.Is4() {
+			to.Bytes[0], to.Size = unix.AF_INET, unix.SizeofSockaddrInet4
+			copy(to.Bytes[4:], ip.AsSlice())
+		} else {
+			to.Bytes[0], to.Size = unix.AF_INET6, unix.SizeofSockaddrInet6
+			copy(to.Bytes[8:], ip.AsSlice())
+		}
+	}
+	contents, err := binary.Append(nil, binary.LittleEndian, n)
+	if err != nil {
+		return err
+	}
+	return replace(filepath.Join(path, abi.StartNoticeFile), contents)
+}
+
+// RemoveStartNotice takes back what PutStartNotice left, if anything.
+func RemoveStartNotice(path string) error {
+	return ignoreMissing(os.Remove(filepath.Join(path, abi.StartNoticeFile)))
+}
