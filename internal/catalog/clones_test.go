@@ -31,3 +31,19 @@ func TestACloneOfARunningMachineIsNoticed(t *testing.T) {
 		}
 	}
 }
+
+func TestACloneWhoseAgentWasRestartedIsNoticed(t *testing.T) {
+	for firstEnds, cloned := range map[int64]bool{5 * minute: false, 8 * minute: true} {
+		p := new(publisher)
+		for now := int64(minute); now <= 10*minute; now += minute {
+			for agent, runs := range map[uint64]bool{1: now <= firstEnds, 2: now >= 5*minute} {
+				if runs {
+					p.noteClone(&format.Summary{Host: "a", Agent: agent, Serial: uint64(now), Since: now - minute, Time: now})
+				}
+			}
+		}
+		if got := len(p.clones.since) > 0; got != cloned {
+			t.Errorf("the first run ended at %d, and the clones are %v", firstEnds, p.clones.since)
+		}
+	}
+}
