@@ -39,7 +39,7 @@ func (a *agent) leaveStartNotice(ctx context.Context, farewell int64) error {
 	}
 	recorders, lookUpErr := a.recorderAddresses(ctx)
 	err = hostdir.PutStartNotice(a.HostDir, recorders, message)
-	if err != nil || len(recorders) == 0 || hostdir.HasServices(a.HostDir) { // no service will send it, so the host must not leave
+	if err != nil || len(recorders) == 0 || hostdir.HasStarted(a.HostDir) { // no service will send it, so the host must not leave
 		err = errors.Join(err, sendStartNotice(ctx, recorders, message))
 	}
 	return errors.Join(lookUpErr, err)

@@ -2,7 +2,9 @@ package hostdir
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -39,4 +41,25 @@ func PutStartNotice(path string, recorders []netip.AddrPort, message []byte) err
 // RemoveStartNotice takes back what PutStartNotice left, if anything.
 func RemoveStartNotice(path string) error {
 	return ignoreMissing(os.Remove(filepath.Join(path, abi.StartNoticeFile)))
+}
+
+// HasStarted reports whether a service has come to the folder at path since an agent emptied it, and so may
+// have looked for the start notice too soon. What a process left that was killed as it began does not count.
+func HasStarted(path string) bool {
+	files, err := os.ReadDir(filepath.Join(path, processesFolder))
+	for _, file := range files {
+		if isName(file.Name()) && filepath.Ext(file.Name()) == ringSuffix {
+			return true
+		}
+		if f, err := openPlain(filepath.Join(path, processesFolder, file.Name()), os.O_RDONLY); err == nil {
+			alive := locked(f)
+			if f.Close(); alive {
+				return true
+			}
+		} else if errors.Is(err, fs.ErrNotExist) { // it has just been given its name
+			return true
+		}
+	}
+	note, noteErr := os.Stat(filepath.Join(path, abi.UnrecordedFile))
+	return err != nil || noteErr == nil && note.Size() > 0
 }
