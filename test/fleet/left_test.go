@@ -35,6 +35,7 @@ func TestAServiceOnAHostThatHasLeftIsAwaited(t *testing.T) {
 	before := f.pull(next(blur))
 
 	run("msg=ready", program("peer"), "await", "late", "tcp://127.0.0.1:1")
+	f.eventually("the host is expected", func() bool { return slices.Contains(list[host](f, f.ok("hosts")), host{"leaves", "expected"}) })
 	next(2 * blur)
 	s := next(blur)
 	f.eventually("a verdict", func() bool {

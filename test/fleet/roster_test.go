@@ -53,9 +53,9 @@ func TestTrafficFromARemovedHostIsNotSealed(t *testing.T) {
 	// calls returns some time in which the server answered the caller.
 	calls := func() span {
 		from := next(2 * blur).To
-		before := strings.Count(us.read(out), "msg=heard")
 		next(blur)
-		us.eventually("more calls", func() bool { return strings.Count(us.read(out), "msg=heard") > before })
+		before := strings.Count(us.read(out), "msg=heard")
+		us.eventually("more calls", func() bool { return strings.Count(us.read(out), "msg=heard") > before+1 })
 		return span{From: from, To: next(blur).To}
 	}
 	for _, target := range []string{"udp", "http"} {
