@@ -166,7 +166,7 @@ func (p *process) answer(q *Question, r *abi.Record) []byte {
 	case abi.OpWait, abi.OpPreempt:
 		p.lookedAt = r.Time
 		r.Kind, r.Data, r.Checks = abi.Poll, p.wakeups(r.Time), preemptedAfter(q)
-		if q.Op == abi.OpWait && q.Args[0] != 0 {
+		if q.Op == abi.OpWait {
 			r.Offset = abi.Lateness(p.deadline(q), r.Time)
 		}
 	case abi.OpExit:

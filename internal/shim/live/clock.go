@@ -11,6 +11,7 @@ import (
 type clock struct {
 	vdso uintptr
 	mono int64
+	told int64 // mono, in the last answer
 	wall int64 // less mono
 	step int64 // what faults add to wall
 

@@ -153,6 +153,7 @@ func Answer(c *port.Call) {
 	if d.faults.crash {
 		die(-kernel.SigKill)
 	}
+	d.clock.told = x.record.Mono
 	c.Accept(&x.shape, &x.record, x.payload.bytes(), x.pieces.bytes())
 	if x.long != 0 {
 		d.longCalls.passed(&x)

@@ -109,9 +109,10 @@ func (d *driver) wait(x *exchange) {
 	if r.Op == abi.OpPreempt {
 		r.Checks = port.TheControl().Checks
 	}
-	end := int64(1<<63 - 1)
+	end, deadline := int64(1<<63-1), int64(1<<63-1)
 	if timeout := int64(x.call.Args[0]); timeout >= 0 {
-		end = d.clock.mono + (timeout+999)/1000
+		// The process counts from its last answer, and may have been paused since.
+		end, deadline = d.clock.mono+(timeout+999)/1000, d.clock.told+(timeout+999)/1000
 	}
 
 	d.trim()
@@ -122,8 +123,8 @@ func (d *driver) wait(x *exchange) {
 			d.keepCheckpoints(x.call, d.clock.mono+d.untilBusy(end))
 			if p.count > 0 || d.clock.mono >= end {
 				r.Kind, x.payload = abi.Poll, span{kernel.Addr(&p.wakeups), uintptr(4 * p.count)}
-				if r.Op == abi.OpWait && x.call.Args[0] != 0 {
-					r.Offset = abi.Lateness(end, d.clock.mono)
+				if r.Op == abi.OpWait {
+					r.Offset = abi.Lateness(deadline, d.clock.mono)
 				}
 				break
 			}
