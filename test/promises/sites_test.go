@@ -5,6 +5,7 @@ package promises
 import (
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/netip"
 	"os"
@@ -21,7 +22,7 @@ import (
 )
 
 // In these scenarios each cluster is a site with a network namespace and a stand-in of its own.
-// A bridge joins the sites and the client, so cuts and firewalls are the kernel's. They need root, ip, nsenter and nft.
+// A bridge joins the sites and the client, so cuts and firewalls are the kernel's. They need root, ip, nft and util-linux.
 
 // K5, and the control for the others: all four protocols cross machines, and one site is cut off for a while.
 func TestKnownFaultAcrossMachines(t *testing.T) {
@@ -107,6 +108,7 @@ func (s *sites) restartAhead(site string, lead time.Duration) {
 	s.powerOff(site)
 	started := s.boot(site, lead)
 	time.Sleep(7 * epoch)
+	s.count("services started while cut off", len(s.nodes(func(n node) bool { return n.Kind == "service" && n.Cluster == site && n.Running })))
 	s.cable(site, "up")
 	started()
 }
@@ -225,7 +227,11 @@ func (s *sites) boot(site string, lead time.Duration) (started func()) {
 		}
 	}
 	var said strings.Builder
-	up := s.inside(site, *reprise, "up", s.write(site+".yaml", s.topology), "--dir", s.folderOf(site), "--machine", site, "--keys", filepath.Join(s.dir, "keys"))
+	// Under the same boot id, recorders would carry on from the monotonic clock, and ignore the wall clocks.
+	bootID := filepath.Join(s.dir, fmt.Sprint("boot-", s.counted("boot")))
+	must(s.T, os.WriteFile(bootID, fmt.Appendf(nil, "%08x-0000-4000-8000-%012x\n", rand.Uint32(), rand.Uint64()>>16), 0o644))
+	up := s.inside(site, "unshare", "--mount", "sh", "-c", `mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"`, bootID,
+		*reprise, "up", s.write(site+".yaml", s.topology), "--dir", s.folderOf(site), "--machine", site, "--keys", filepath.Join(s.dir, "keys"))
 	up.Stdout, up.Stderr = &said, &said
 	must(s.T, up.Start())
 	return func() {
