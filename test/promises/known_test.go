@@ -43,12 +43,22 @@ func TestKnownFaultWrongRecipient(t *testing.T) {
 }
 
 // S4: a host starts for the first time where it can reach its peers, but no recorder.
-func TestKnownFaultNewHostWithoutRecorders(t *testing.T) {
+func TestKnownFaultNewHostWithoutRecorders(t *testing.T) { checkNewHost(t, false) }
+
+// S4 again, where the operator has declared the host beforehand.
+func TestKnownFaultDeclaredHostWithoutRecorders(t *testing.T) { checkNewHost(t, true) }
+
+func checkNewHost(t *testing.T, declared bool) {
 	const host, witness = "us-2", "us-2a"
 	f := up(t, allBut(witness), object{"hosts": hostsBut(host)})
 	w := f.watch()
 	time.Sleep(epoch)
 
+	if declared {
+		if o := f.ask("hosts", "add", host, "--cluster", "us"); o.code != 0 {
+			t.Fatal(o)
+		}
+	}
 	config, err := os.ReadFile(f.config)
 	must(t, err)
 	cutOff := filepath.Join(f.dir, "cut-off.yaml")
