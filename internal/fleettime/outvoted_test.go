@@ -39,6 +39,7 @@ func TestACutOffClusterDoesNotGuessATimeFarFromItsLastCut(t *testing.T) {
 		wall, want int64
 	}{
 		{2, epoch + 30e6, epoch + 30e6},
+		{2, epoch + 50e6, 0}, // were it wrong, sealing would resume over a minute after healing
 		{2, epoch + day, 0},
 		{2, epoch - day, epoch},
 		{8, epoch + day, epoch + day},

@@ -38,8 +38,9 @@ const (
 	// fleet's time without them.
 	foundAfter = 5 * time.Second
 	// longestGuess is how far beyond their last stored cut a minority of the recorders may set the
-	// fleet's time from wall clocks, in µs. If those are wrong, sealing stops for about that long.
-	longestGuess = 120_000_000
+	// fleet's time from wall clocks, in µs. If those are wrong, sealing stops for about that long
+	// and 10 s more after the link heals, and it is promised to resume within a minute.
+	longestGuess = 40_000_000
 )
 
 // A sample is one reading of a recorder's clocks. Fleet and Wall are offsets from our

@@ -121,6 +121,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [L7: O_DIRECT fails](L7-direct-io.md)
 - [L8: a service's own mappings crash it or are overwritten](L8-own-mappings.md)
 - [L9: a service with its own epoll misses requests](L9-own-epoll-misses-requests.md)
+- [N: a cut-off cluster that restarts 100 s ahead delays sealing by 108 s](N-a-believed-lead-delays-sealing.md)
 - [N: `--host-dir /tmp` takes every other user's right to write there](N-agent-locks-others-out-of-tmp.md)
 - [N: the Kubernetes agent cannot start, and misses tainted nodes](N-agent-manifest-cannot-start.md)
 - [N-blocked-goroutines: 300,000 blocked goroutines cost 21.7 ms a round trip](N-blocked-goroutines.md)

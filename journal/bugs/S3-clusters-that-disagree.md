@@ -6,7 +6,7 @@ State: fixed
 
 **Cause.** A cut-off cluster founded its own time on its wall clocks, and nothing compared one cluster's time with another's.
 
-**Fix.** A minority never founds a time before its last cut, nor over 2 minutes after it. A cluster that sees another's cut over 15 s ahead, or that leaps to catch up, records that time in its manifest as a hole; a reader makes the same comparison.
+**Fix.** A minority never founds a time before its last cut, nor over 40 s after it. A cluster that sees another's cut over 15 s ahead, or that leaps to catch up, records that time in its manifest as a hole; a reader makes the same comparison.
 
 **Test.** `TestTimeInWhichClustersDisagreedIsAHole` in `internal/seal`, `TestAPublisherNotesThatClustersDisagreed` in `internal/catalog`, `TestACutOffClusterDoesNotGuessATimeFarFromItsLastCut` in `internal/fleettime`
 
