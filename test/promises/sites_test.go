@@ -61,8 +61,8 @@ func TestKnownFaultFirewall(t *testing.T) {
 	})
 }
 
-// Recorders that are cut off believe a lead of under two minutes, and wait for the link with a greater one.
-var leads = []time.Duration{100 * time.Second, 120 * time.Second}
+// Recorders that are cut off believe a lead of under 40 s, and wait for the link with a greater one.
+var leads = []time.Duration{30 * time.Second, 100 * time.Second, 120 * time.Second}
 
 // S3: a site is cut off, and restarts with its clocks far ahead. Soon after the link heals, the load stops.
 // What the site sent before then must not turn up in the time that it was stamped with.
