@@ -122,11 +122,15 @@ func TestPinOutlastsRetention(t *testing.T) {
 	}
 	latest := f.awaitSealing()
 	last := latest[len(latest)-1].To
-	for _, s := range []span{pinned, {From: last.Add(-10 * epoch), To: last}} {
+	var kept []window // both are pulled before either is audited, since the latest time is kept for only a minute
+	for _, s := range []span{{From: last.Add(-10 * epoch), To: last}, pinned} {
 		if w, o := f.pull(s); o.code != 0 {
 			t.Errorf("LOST: %v is to be kept: %v", s, o)
 		} else {
-			f.audit(w, c)
+			kept = append(kept, w)
 		}
+	}
+	for _, w := range kept {
+		f.audit(w, c)
 	}
 }
