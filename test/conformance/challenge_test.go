@@ -62,7 +62,7 @@ func TestAClientGreetsEachPortOfADisputedListener(t *testing.T) {
 	}
 }
 
-// editEntry changes one word of a listener's entry.
+// editEntry changes one word of a file in the host folder, such as a listener's entry.
 func (r *recording) editEntry(path string, at int64, word uint64) {
 	entry, err := os.OpenFile(path, os.O_WRONLY, 0)
 	must(r.t, err)

@@ -27,7 +27,8 @@ func main() {
 		"credentials": credentials, "badcontrol": badControl,
 		"childstream": childStream, "childdatagram": childDatagram, "childlistener": childListener,
 		"listenerfile": listenerFile, "ownepoll": ownEpoll, "options": options, "listeners": listeners,
-		"madeblocking": madeBlocking, "bigwrite": func() { bigWrite(false) }, "lowwater": func() { bigWrite(true) },
+		"madeblocking": madeBlocking, "firstlisten": firstListen, "firstbind": firstBind,
+		"bigwrite": func() { bigWrite(false) }, "lowwater": func() { bigWrite(true) },
 	} {
 		programs[name] = func(context.Context) { f() }
 	}
