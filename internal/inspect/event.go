@@ -40,6 +40,8 @@ type Event struct {
 	Reply  bool    `json:"reply,omitempty"`
 	Bytes  int64   `json:"bytes,omitempty"`
 	FD     int32   `json:"descriptor,omitempty"` // for a read or a write
+	// Tag, for what came from a recorded peer with no tag, is "lost" if a tag had named that peer, and otherwise "none".
+	Tag string `json:"tag,omitempty"`
 
 	Text   *string `json:"text,omitempty"`   // for an output: what a replay wrote
 	Detail string  `json:"detail,omitempty"` // for the other kinds: the gist, in words
@@ -159,6 +161,12 @@ func (in *Inspector) Describe(s *window.Segment, r *abi.Record) Event {
 		}
 	case abi.Syscall:
 		e.Detail = fmt.Sprintf("call %d on descriptor %d returned %d", r.Op, r.FD, r.Result)
+	}
+	if (r.Kind == abi.Read || r.Kind == abi.Deliver) && r.Flags&abi.Tagged == 0 && e.Peer != Outside {
+		e.Tag = "lost"
+		if r.Peer == 0 {
+			e.Tag = "none"
+		}
 	}
 	return e
 }

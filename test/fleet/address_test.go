@@ -32,9 +32,10 @@ func TestAnAddressWithNoHostReachesARecordedProcess(t *testing.T) {
 	w := f.pull(next(epoch))
 	f.down()
 
-	all := list[message](f, f.ok("events", w.path, "--kind", "deliver", "--from", w.From.Format(time.RFC3339Nano)))
-	if i := slices.IndexFunc(all, func(m message) bool { return m.Peer == "outside" }); i >= 0 {
-		t.Fatalf("%s came from outside", all[i].ID)
+	type delivery struct{ ID, Peer, Tag string }
+	all := list[delivery](f, f.ok("events", w.path, "--kind", "deliver", "--from", w.From.Format(time.RFC3339Nano)))
+	if i := slices.IndexFunc(all, func(m delivery) bool { return m.Peer == "outside" || m.Tag == "none" }); i >= 0 {
+		t.Fatalf("%s came with no tags", all[i].ID)
 	}
 	o := f.rerun(w.path, "--faults", f.faultFile(`{kind: delay, to: caller, by: 1ms}`))
 	if o.FirstDifference == nil || len(f.assumedBesidesStalls(w, o))+len(o.Unanswered) > 0 {

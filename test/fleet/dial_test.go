@@ -106,15 +106,18 @@ func TestADialKeepsItsTagsThroughTrouble(t *testing.T) {
 	us.down()
 	eu.down()
 	us.replaysExactly(w, append(us.services(), eu.services()...))
-	type event struct{ Process, Peer string }
+	type event struct{ Process, Peer, Tag string }
 	senders := map[string]map[string]bool{}
 	for _, e := range list[event](us, us.ok("events", w.path, "--kind", "deliver")) {
 		if senders[e.Process] == nil {
 			senders[e.Process] = map[string]bool{}
 		}
+		if e.Tag == "none" {
+			e.Peer += " with no tags"
+		}
 		senders[e.Process][e.Peer] = true
 	}
-	for caller, want := range map[string]string{"regular": "server", "newcomer": "server", "hasty": "server", "walled": "outside"} {
+	for caller, want := range map[string]string{"regular": "server", "newcomer": "server", "hasty": "server", "walled": "server with no tags"} {
 		if got := senders[caller]; len(got) != 1 || !got[want] {
 			t.Errorf("%s heard from %v, and should have from %s alone", caller, got, want)
 		}

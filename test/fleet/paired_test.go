@@ -10,7 +10,7 @@ func TestDeliveriesAreOrderedBehindAFirewall(t *testing.T) {
 	us, eu := startTwoMachines(t)
 	eu.ip("rule add to 10.99.0.11 ipproto udp blackhole")
 	w := callAfar(us, eu, 2)
-	if got := us.relationOfCall(w, "web"); got != "before" {
+	if got := us.relationOfCall(w, "web"); got != "before, with no tag" {
 		t.Errorf("why says %s of a call and its receipt", got)
 	}
 	us.ok("check", w.path)

@@ -62,6 +62,7 @@ func (f *fleet) awaitSaying(name, what string, times int) {
 }
 
 // relationOfCall says how a caller's last line but one stands to the server's last about that caller.
+// It says too if the evidence has a delivery with no tag.
 func (f *fleet) relationOfCall(w window, caller string) string {
 	f.Helper()
 	var before, last, heard string
@@ -72,7 +73,16 @@ func (f *fleet) relationOfCall(w window, caller string) string {
 			heard = e.ID
 		}
 	}
-	return one[struct{ Relation string }](f, f.ok("why", w.path, before, heard)).Relation
+	why := one[struct {
+		Relation string
+		Chain    []struct{ Tag string }
+	}](f, f.ok("why", w.path, before, heard))
+	for _, e := range why.Chain {
+		if e.Tag != "" {
+			return why.Relation + ", with no tag"
+		}
+	}
+	return why.Relation
 }
 
 func TestTagsCrossMachinesWithDatagramsAndAfterACut(t *testing.T) {
