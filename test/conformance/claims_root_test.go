@@ -59,7 +59,7 @@ func TestOnlyTheListedUsersCanMakeAHole(t *testing.T) {
 	must(t, open().Close())
 	run(t, n.as(neighbourUser, nil, "sh", "-c", `echo >"$0"; true`, held.Name())).expect(t, 0)
 	must(t, held.Truncate(1))
-	defer startCloser(t, n.as(neighbourUser, nil, n.program, "closer"))()
+	defer startUntilEnded(t, n.as(neighbourUser, nil, n.program, "closer"))()
 	locker, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
 	must(t, err)
 	defer unix.Close(locker)
@@ -74,7 +74,7 @@ func TestOnlyTheListedUsersCanMakeAHole(t *testing.T) {
 	}
 
 	service := n.as(serviceUser, nil, n.program, "closer")
-	end := startCloser(t, service)
+	end := startUntilEnded(t, service)
 	sighted(t, d) // for its start
 	if seen := sighted(t, d); !seen || d.Sighting().Pid() != service.Process.Pid {
 		t.Errorf("a listed user's service is running; a hole: %v, for pid %d", seen, d.Sighting().Pid())

@@ -36,8 +36,8 @@ func closedHost(t *testing.T, parent string) string {
 	return path
 }
 
-// startCloser starts a program that closes its descriptors, and returns once it has.
-func startCloser(t *testing.T, c *exec.Cmd) (end func()) {
+// startUntilEnded starts a program that runs until its input ends, and returns once it has printed a line.
+func startUntilEnded(t *testing.T, c *exec.Cmd) (end func()) {
 	input, err := c.StdinPipe()
 	must(t, err)
 	out, err := c.StdoutPipe()
@@ -68,7 +68,7 @@ func TestAnUnrecordedServiceThatClosesItsDescriptorsIsAHole(t *testing.T) {
 			forbid(t, forbidden, fatal)
 			c := command(t, plain.shimmed.path(t), "closer")
 			c.Env = []string{abi.EnvHost + "=" + path}
-			end := startCloser(t, c)
+			end := startUntilEnded(t, c)
 			d := openHost(t, path)
 			sighted(t, d) // for its start
 			if !sighted(t, d) {
@@ -128,4 +128,24 @@ func TestARecordedServiceMayCloseAllDescriptorsOrPickLowOnes(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTheSuccessorOfAnUnrecordedServiceIsAHoleWithNoEnvironment(t *testing.T) {
+	t.Parallel()
+	path := closedHost(t, t.TempDir())
+	childsInput, endChild, err := os.Pipe()
+	must(t, err)
+	defer childsInput.Close()
+	defer endChild.Close()
+	parent := command(t, plain.shimmed.path(t), "successor")
+	parent.Env = []string{abi.EnvHost + "=" + path, `THROUGH_SHELL=exec /usr/bin/env -i SUCCESSOR=1 "$0" "$@"`}
+	parent.ExtraFiles = []*os.File{childsInput}
+	startUntilEnded(t, parent)()
+	d := openHost(t, path)
+	sighted(t, d) // for the parent's note
+	if !sighted(t, d) {
+		t.Error("the successor is running, and is not a hole")
+	}
+	must(t, endChild.Close())
+	awaitNoSighting(t, d)
 }

@@ -127,6 +127,7 @@ func claimUnrecorded(given uintptr, folder int64, process uint64, marked bool) {
 	c.open()
 	c.takeUnrecorded(keys, process) // before the note, which an agent may take away at once
 	c.hold()
+	storeInLimit(kernel.LimitLocks, abi.Ancestry(keys[0], process+1)) // for a descendant that is not given the host folder
 	noted := marked || folder >= 0 && (noteUnrecorded(folder) || noteByReading(folder))
 	// Otherwise the folder stays open, so that no other gets the same inode.
 	if kernel.Limit(kernel.LimitFiles) < fewDescriptors {
