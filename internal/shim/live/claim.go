@@ -90,6 +90,14 @@ func Decline(setup *port.Setup, why string) {
 	if folder >= 0 && trusted(folder) {
 		sendStartNotice(folder)
 	}
+	spareFolder(folder)
+}
+
+// spareFolder closes the folder if descriptors are scarce. Otherwise it stays open, so that no other gets the same inode.
+func spareFolder(folder int64) {
+	if kernel.Limit(kernel.LimitFiles) < fewDescriptors {
+		kernel.Close(folder)
+	}
 }
 
 func complain(what string, setup *port.Setup, why string) {
@@ -115,6 +123,7 @@ func DeclinePrivileged(path uintptr) {
 		folder = kernel.Call3(kernel.SysOpen, path, kernel.OPath|kernel.OCloexec, 0)
 	}
 	claimUnrecorded(path, folder, l.process, false)
+	spareFolder(folder)
 }
 
 // claimUnrecorded takes the claim of a process that goes on as stock Go. Unless the process has left
@@ -129,10 +138,6 @@ func claimUnrecorded(given uintptr, folder int64, process uint64, marked bool) {
 	c.hold()
 	storeInLimit(kernel.LimitLocks, abi.Ancestry(keys[0], process+1)) // for a descendant that is not given the host folder
 	noted := marked || folder >= 0 && (noteUnrecorded(folder) || noteByReading(folder))
-	// Otherwise the folder stays open, so that no other gets the same inode.
-	if kernel.Limit(kernel.LimitFiles) < fewDescriptors {
-		kernel.Close(folder)
-	}
 	if !noted && !awaitCheck(keys, abi.CheckPatience) && !noteElsewhere(keys[1]) {
 		awaitCheck(keys, 10*abi.CheckPatience)
 	}

@@ -47,7 +47,9 @@ func (d *driver) open(setup *port.Setup) int64 {
 	case !d.early.waiting && !d.createRing():
 		why = "no ring can be made there"
 	default:
-		sendStartNotice(d.folder)
+		if trusted(d.folder) { // one with no page has not been checked
+			sendStartNotice(d.folder)
+		}
 		d.nameBinary()
 		d.checkpoints.open(setup)
 		d.clock.read()
