@@ -1,20 +1,22 @@
 # How far a rerun can be believed
 
 `make measure-reruns` runs two measures, in `test/fleet/measure_test.go`. They take minutes, so `make test` leaves them out.
-All figures are from a shared machine of 32 cores at a load of 100 to 350, so the recordings are full of stalls. Each is of one recording.
+All figures are from a shared machine of 32 cores at a load of 100 to 470, so the recordings are full of stalls. Each is of one recording.
+The last column was measured on the changes of that commit, before they were rebased.
 
 ## Does a negligible change leave an incident in place?
 
 A random message that came 2.0 to 2.2 s before an incident is delayed by 1 µs. The same incident must still be printed, with the same shipment, job or leader and term. The aim is 99 of 100.
 
-| System | Incident | 0.2.0 (0f9ad99) | With the fixes below |
+| System | Incident | 0.2.0 (0f9ad99) | With the fixes (5d55128) |
 |---|---|---|---|
-| Larkspur, 12 processes | A double booking | 40 of 40 | |
+| Larkspur, 12 processes | A double booking | 40 of 40 | 99 of 100 |
 | Leases over HTTP | A job outlives its lease, by a slow path that `math/rand` chooses | 40 of 40 | 100 of 100 |
 | A queue over net/rpc, with two consumers | A job is done twice, for the same reason | 40 of 40; but 70 of 100 on a second recording, before the fix for timers | 100 of 100 |
 | hashicorp/raft, whose leader is paused | Who wins the election, and in which term | 32 of 40 | 100 of 100 |
 
 That found [pauses that a rerun missed](bugs/N-rerun-misses-a-pause.md) and [timers that ran ahead](bugs/N-rerun-timers-drift.md).
+Larkspur's one miss listed messages that were read the other way round; we did not check that those were its cause.
 
 ## Do restarts invent a violation?
 
@@ -23,9 +25,9 @@ All replicas must print the same hash at each index, no term may have two leader
 
 | The log is in | Reruns with a violation, in 0.2.0 | With the fixes |
 |---|---|---|
-| bbolt | 0 of 40; all ended early, at the first restart | |
-| A file that is appended to | 0 of 40; none ended early | |
-| The same, with snapshots in folders | **31 of 40** | 0 of 100; 43 ended early |
+| bbolt | 0 of 40; all ended early, at the first restart | 0 of 100; all ended early |
+| A file that is appended to | 0 of 40; none ended early | 0 of 100; none ended early |
+| The same, with snapshots in folders | **31 of 40** | 0 of 100; 29 ended early |
 
 That found [folders that were listed as they were live](bugs/N-rerun-lists-live-folders.md). A rerun ends early where a restarted process opens a file whose bytes are not known, and its label says so.
 So with bbolt the measure shows only that nothing is invented: a rerun cannot follow such a cluster through a restart.
