@@ -28,7 +28,7 @@ var planted = []struct {
 		"ring.Host, ring.Cluster =", "if ring.Name == \"ap-1a\" {\ncontinue\n}\nring.Host, ring.Cluster =",
 		"TestStorm", "FALSE SEAL|NOT SEALED"},
 	{"a host missing from the roster", "seal/host.go",
-		`v.blockUnpromised(h, covered+1, never, h.awaited(""))`, "",
+		`v.blockUnpromised(h, covered+1, never, h.awaited(""))`, "_ = covered",
 		"TestLostHost", "FALSE SEAL"},
 	{"order by wall clock", "inspect/event.go",
 		"Seq: r.Seq}, Time: r.Time}", "Seq: r.Seq}, Time: r.Mono + r.Wall}",
