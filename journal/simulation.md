@@ -87,3 +87,19 @@ tries a failed compaction again at once, which with no preemption and no garbage
 | The fix for seed 188, undone | 297 |
 
 That last one needs three faults in the right order, and was not caught until they were made one kind of fault, `hideChunks`.
+
+A seed's run changes with the code, so a kept seed is a weak guard. Each of the eleven real bugs in `planted_test.go` also has a test with no chance in it, which every run includes.
+Each was put back in turn, and this test failed:
+
+| Bug | Test |
+|---|---|
+| A death ends a hole too soon | `TestDeathInAHoleEndsItNoSooner` |
+| A read from a hole is one that the log denies | `TestReadsFromAHoleSpoilNothingBeforeIt` |
+| An end is invented from an old spool | `TestMachineRestarts` |
+| A majority gives a chunk up | `TestAChunkIsNotGivenUpWhileARecorderThatMayHoldItIsDown` |
+| A host that has only just joined has a past | `TestAnAgentThatDiedJustAfterJoiningHasLostNothing` |
+| A clock that has jumped is believed; what was stamped ahead is taken once the clock is set back | `TestWhatAHostDidFarAheadIsAHole` |
+| What a fast clock spooled is shipped | `TestASpoolThatAnEarlierBootStampedFarAheadIsNotShipped` |
+| A host that was behind promises that time | `TestAHostThatMayBeBehindPromisesNothingAfterAFarTag` |
+| A run-up may be out of order | `TestARunUpFromBeforeTheHorizonMayBeOutOfOrder` |
+| A clock never steps back | `TestAnAgentStepsBackOnlyOnAMajoritysWord` |

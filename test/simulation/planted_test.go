@@ -68,7 +68,7 @@ var planted = map[string]bug{
 		{"agent/ship.go", "answered == len(a.cluster.Recorders) ||", "answered >= a.cluster.Quorum() ||"},
 	}},
 	"a host that has only just joined has a past": {"nothing was destroyed", []edit{
-		{"agent/fleet.go", "return hostdir.MarkUnused(a.HostDir)\n\t\t}", "return hostdir.MarkUnused(a.HostDir)\n} else if known { forgotten = true }"},
+		{"agent/fleet.go", "return hostdir.MarkUnused(a.HostDir)\n\t\t}", "return hostdir.MarkUnused(a.HostDir)\n} else if err == nil { forgotten = true }"},
 		{"agent/fleet.go", "\tvar since int64\n", "\tvar since int64\n\tvar forgotten bool\n"},
 		{"agent/fleet.go", "if !hostdir.Unused(a.HostDir) {", "if forgotten {"},
 	}},
