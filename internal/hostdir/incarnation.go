@@ -10,11 +10,9 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
-
-	"reprise.dev/reprise/internal/shim/abi"
 )
 
-const incarnationFile = abi.IncarnationFile
+const incarnationFile = "incarnation"
 
 // Incarnation returns the random number that names the folder at path during this boot of the machine.
 // It is never 0. The first call of each boot chooses it, and so does the first in a copy of the folder.

@@ -5,6 +5,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 
 ## Open
 
+- [K18: recording holds up a service's start](K18-start-up-waits.md)
 - [N: an agent that lies can make earlier time partial](N-false-claim-to-have-run-early.md)
 - [N-main-goroutine-leaves-first-thread: a locked main goroutine's changes are not the first thread's](N-main-goroutine-leaves-first-thread.md)
 - [N-mapped-copy-is-not-a-file: the copy of a mapped file differs from a mapping in two ways](N-mapped-copy-is-not-a-file.md)
@@ -15,7 +16,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [A1: a host can never leave](A1-a-host-can-never-leave.md)
 - [D4: either of two hosts with one name vouches for both](D4-two-hosts-with-one-name.md)
 - [K17: a process never leaves its one core](K17-never-leaves-one-core.md)
-- [K18: recording holds up a service's start](K18-start-up-waits.md)
 - [K18: a first listen waits 1.5 s](K18-wait-before-a-first-listen.md)
 - [K21: a recorder that is restored with its memory can forget a host](K21-recorder-restored-with-its-memory.md)
 - [K9: a read-only shared mapping goes stale](K9-mapped-file.md)

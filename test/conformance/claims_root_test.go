@@ -5,7 +5,6 @@ package conformance
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -85,21 +84,5 @@ func TestOnlyTheListedUsersCanMakeAHole(t *testing.T) {
 	run(t, n.as(serviceUser, nil, n.program, "-for", "1ms", "timers")).expect(t, 0, "not recording")
 	if !sighted(t, open()) {
 		t.Error("a listed user's service came and went while the agent was down, and is not a hole")
-	}
-}
-
-// The service is killed at its first sleep, and it says that it has begun only after any wait for an agent.
-func TestAServiceDoesNotWaitWhereNoAgentIsExpected(t *testing.T) {
-	t.Parallel()
-	path := filepath.Join(t.TempDir(), "host")
-	removeNotes(t, path)
-	c := command(t, "unshare", "--time", "--boottime", "3600", plain.shimmed.path(t), "closer") // the machine has long been up
-	c.Env = []string{abi.EnvHost + "=" + path}
-	forbid(t, unix.SYS_NANOSLEEP, fatal)
-	if o := run(t, c); !strings.Contains(o.stderr, "not yet recording") {
-		t.Errorf("the service waited: %v", o)
-	}
-	if !sighted(t, openHost(t, path)) {
-		t.Error("the agent did not learn of the service")
 	}
 }

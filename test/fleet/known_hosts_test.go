@@ -49,15 +49,9 @@ func TestKnownIssueAHostThatNeverJoinedIsLeftOut(t *testing.T) {
 }
 
 // K18 in journal/bugs.
-func TestKnownIssueAServiceWaitsForAnAgentThatIsStarting(t *testing.T) {
+func TestKnownIssueAServiceWaitsForAnAgentThatNeverComes(t *testing.T) {
 	t.Parallel()
-	starting := func(f *fleet) string {
-		path := f.path("starting")
-		f.must(os.Mkdir(path, 0o755))
-		f.must(os.WriteFile(f.path("starting/incarnation"), nil, 0o600))
-		return path
-	}
-	if _, took, _ := startStray(t, starting); took > 5*time.Second {
+	if _, took, _ := startStray(t, withNoAgent); took > 5*time.Second {
 		t.Errorf("the service took %v to start", took)
 	}
 }

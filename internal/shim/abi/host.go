@@ -2,8 +2,8 @@ package abi
 
 // A service and its agent never talk, but for an Allocation. They share a host folder, best kept on tmpfs, which
 // outlives both; so either may start, stop or die at any instant without the other.
-// A service whose folder no agent has yet made begins in a hole, and makes its ring later; if an agent
-// is likely to be on its way, it first waits up to ten seconds. A process that is not recorded takes a claim (see ClaimKey), so
+// Only a folder that no agent has yet made holds a service up: it waits ten seconds for one, and
+// then says so and runs as stock Go. A process that is not recorded takes a claim (see ClaimKey), so
 // that its life is a hole. If it can, it also leaves a Ring with UnrecordedMagic, no bytes, and the
 // reason in LostCause.
 //
@@ -28,9 +28,6 @@ package abi
 // That writer also copies the binary, if the folder lacks it, before it names the image.
 // A process also takes a claim, which outlasts its ring, so an agent knows when it cannot speak for the whole host.
 // Files whose names begin with a dot are still being made.
-
-// IncarnationFile is the first that a starting agent makes in the host folder.
-const IncarnationFile = "incarnation"
 
 // The environment of a service. The shim removes these, so that children do not inherit them, and
 // puts them back if the process replaces its own program.

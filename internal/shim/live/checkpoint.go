@@ -67,9 +67,6 @@ func (d *driver) keepCheckpoints(c *port.Call, idleUntil int64) {
 	if !d.begun {
 		return
 	}
-	if d.early.waiting && !d.findAgent() {
-		return
-	}
 	if setBack := load(&host().SetBack); setBack != ring().SetBack {
 		d.rewind(setBack)
 	}

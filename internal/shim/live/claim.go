@@ -81,7 +81,14 @@ func (p *hostPath) set(given uintptr) {
 // Decline says why the process is not being recorded, and makes its whole life a hole. The service
 // then runs as stock Go. It needs none of the driver's memory, and no special instruction.
 func Decline(setup *port.Setup, why string) {
-	complain("not recording to ", setup, why)
+	var t kernel.Text
+	t.Add("reprise: not recording to ")
+	t.AddBytes(kernel.CString(setup.Host))
+	t.Add(": ")
+	t.Add(why)
+	t.Add("\n")
+	kernel.Warn(t.Bytes())
+
 	var l log
 	l.chooseID()
 	folder := kernel.Call3(kernel.SysOpen, setup.Host, kernel.OPath|kernel.OCloexec, 0) // this needs no rights on it
@@ -98,17 +105,6 @@ func spareFolder(folder int64) {
 	if kernel.Limit(kernel.LimitFiles) < fewDescriptors {
 		kernel.Close(folder)
 	}
-}
-
-func complain(what string, setup *port.Setup, why string) {
-	var t kernel.Text
-	t.Add("reprise: ")
-	t.Add(what)
-	t.AddBytes(kernel.CString(setup.Host))
-	t.Add(": ")
-	t.Add(why)
-	t.Add("\n")
-	kernel.Warn(t.Bytes())
 }
 
 // DeclinePrivileged is Decline for a setuid or setcap binary. Whoever started it chose the path, so
@@ -133,7 +129,6 @@ func claimUnrecorded(given uintptr, folder int64, process uint64, marked bool) {
 	path.set(given)
 	keys := path.keys(folder)
 	var c claim
-	c.open()
 	c.takeUnrecorded(keys, process) // before the note, which an agent may take away at once
 	c.hold()
 	storeInLimit(kernel.LimitLocks, abi.Ancestry(keys[0], process+1)) // for a descendant that is not given the host folder
@@ -155,6 +150,7 @@ func (p *hostPath) keys(folder int64) [2]abi.ClaimKey {
 }
 
 func (c *claim) takeUnrecorded(keys [2]abi.ClaimKey, process uint64) {
+	c.open()
 	c.lock(abi.StartLock(abi.ClaimTag(process)), kernel.Now(0, kernel.ClockMonotonic)/1e9+1)
 	c.take(keys, process)
 }

@@ -23,14 +23,8 @@ func (d *driver) childEnvironment(program, given uintptr) uintptr {
 	}
 	var t kernel.Text
 	t.AddHex(uint64(host().Successors), 16)
-	t.AddHex(d.ancestor, 16)
+	t.AddHex(d.log.process, 16)
 	return d.extend(given, []variable{{abi.EnvParent, t.C()}})
-}
-
-// storeAncestry has the descendants that are started from now on claim Host.Successors, with the tag of an id.
-func (d *driver) storeAncestry(id uint64) {
-	d.ancestor = id
-	d.ancestry = host().Successors != 0 && storeInLimit(kernel.LimitLocks, abi.Ancestry(host().Successors, id))
 }
 
 func (d *driver) isOwnProgram(path uintptr) bool {

@@ -36,8 +36,6 @@ type driver struct {
 	folder   int64 // the host folder
 	path     hostPath
 	alive    claim
-	ancestor uint64 // the id under which its descendants take their claims
-	early    early
 	ancestry bool        // it is stored in a limit, where every descendant finds it
 	binary   kernel.Text // the name of the binary's copy
 	born     int64       // when the log began, by the monotonic clock

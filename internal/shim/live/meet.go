@@ -45,7 +45,7 @@ func (d *driver) list(s *socket, fixed bool) {
 // sooner has no tags, and unlike a stream's bytes, equal datagrams cannot be paired afterwards. Only a process that is still starting can afford to wait.
 func (d *driver) letNewsSpread() {
 	const starting, step = 5_000_000, 100_000 // in µs
-	if d.clock.mono-d.born < starting && !d.early.began {
+	if d.clock.mono-d.born < starting {
 		for left := host().Spread; left > 0; left -= step {
 			kernel.Sleep(step)
 		}

@@ -47,18 +47,14 @@ func noteElsewhere(key abi.ClaimKey) bool {
 	if int64(kernel.User()) != kernel.Call3(getuid, 0, 0, 0) { // the file would pass for that of the binary's owner
 		return false
 	}
-	name := noteName(key)
+	var name kernel.Text
+	name.Add(abi.NotesFolder + "/" + abi.NotePrefix)
+	name.AddHex(uint64(key), 16)
+	name.Add(".")
+	name.AddDecimal(uint64(kernel.User()))
 	name.Remove(0)
 	fd := name.Open(0, kernel.OWriteOnly|kernel.OCreate|kernel.ONoFollow|kernel.ONonblock)
 	resizeToPid(fd)
 	kernel.Close(fd)
 	return fd >= 0
-}
-
-func noteName(key abi.ClaimKey) (name kernel.Text) {
-	name.Add(abi.NotesFolder + "/" + abi.NotePrefix)
-	name.AddHex(uint64(key), 16)
-	name.Add(".")
-	name.AddDecimal(uint64(kernel.User()))
-	return name
 }

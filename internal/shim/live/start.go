@@ -32,26 +32,22 @@ func (d *driver) open(setup *port.Setup) int64 {
 	d.setup = *setup
 	d.clock.vdso = setup.Clock
 	d.path.set(setup.Host)
-	d.folder = -1
-	page, why := d.awaitHost(), ""
-	if d.early.waiting = page == -kernel.ENOENT; !d.early.waiting {
-		why = d.mapHost(page)
-	}
+	why := d.openHost()
 	switch {
 	case why != "":
-	case !mapAside(copierAt, copierSize) || !mapShared() || !mapAside(flowsAt, flowsSize) || !mapAside(socketsAt, socketsStepSize),
-		d.early.waiting && !d.mapStandIns():
+	case kernel.Limit(kernel.LimitFileSize) < abi.RingHeader+host().RingSize:
+		why = "the limit on the size of its files (LimitFSIZE) is less than a ring"
+	case !mapAside(copierAt, copierSize) || !mapShared() || !mapAside(flowsAt, flowsSize) || !mapAside(socketsAt, socketsStepSize):
 		why = "there is not enough address space"
 	case !d.openPoller() || !d.openClaim():
 		why = "epoll or eventfd is not available"
-	case !d.early.waiting && !d.createRing():
+	case !d.createRing():
 		why = "no ring can be made there"
 	default:
-		if trusted(d.folder) { // one with no page has not been checked
-			sendStartNotice(d.folder)
-		}
+		sendStartNotice(d.folder)
 		d.nameBinary()
 		d.checkpoints.open(setup)
+		d.openBudget()
 		d.clock.read()
 		return 0
 	}
@@ -71,27 +67,31 @@ func (d *driver) openClaim() bool {
 func (d *driver) createRing() bool {
 	created := d.log.create(d.folder, &d.setup)
 	d.log.fd = d.keep(d.log.fd)
-	if created {
-		d.openBudget()
-	}
 	return created
 }
 
-// openPage opens the host folder afresh, and returns a descriptor of its page or an error.
-func (d *driver) openPage() int64 {
-	folder := kernel.Call3(kernel.SysOpen, kernel.Addr(&d.path), kernel.OPath|kernel.OCloexec, 0)
-	if folder < 0 {
-		return folder
+// awaitHost opens the host folder and its page. A service may start before its agent has made them,
+// and recording cannot begin later in its life, so it waits a little. No seal awaits a host that has
+// not joined, so windows would also be sealed without a service that ran sooner.
+func (d *driver) awaitHost() (page int64) {
+	const patience, poll = 10_000_000, 20_000 // in µs
+	for waited := 0; ; waited += poll {
+		d.folder = d.keep(kernel.Call3(kernel.SysOpen, d.setup.Host, kernel.OPath|kernel.OCloexec, 0))
+		if page = d.folder; d.folder >= 0 {
+			page = kernel.Open(d.folder, "host", 0)
+		}
+		if page != -kernel.ENOENT || waited >= patience {
+			return page
+		}
+		d.drop(d.folder)
+		kernel.Sleep(poll)
 	}
-	d.drop(d.folder)
-	d.folder = d.keep(folder)
-	return kernel.Open(d.folder, "host", 0)
 }
 
-// mapHost maps the page that openPage returned, and closes it. It returns why the process cannot record there, or "".
-func (d *driver) mapHost(fd int64) (why string) {
+func (d *driver) openHost() (why string) {
+	fd := d.awaitHost()
 	if fd < 0 {
-		return "it may not be read"
+		return "no agent has run there, or it may not be read"
 	}
 	if !trusted(d.folder) {
 		kernel.Close(fd)
@@ -105,9 +105,6 @@ func (d *driver) mapHost(fd int64) (why string) {
 		h.Epoch <= 0 || h.RingSize < abi.MinRingSize || h.RingSize%abi.RingBlock != 0 {
 		return "its agent is of another version; build the service again"
 	}
-	if kernel.Limit(kernel.LimitFileSize) < abi.RingHeader+host().RingSize {
-		return "the limit on the size of its files (LimitFSIZE) is less than a ring"
-	}
 	return ""
 }
 
@@ -119,16 +116,12 @@ func mapAside(addr, size uintptr) bool {
 // begin starts the log. The next question takes the first checkpoint.
 func (d *driver) begin() {
 	kernel.SetSignalMask(port.AsyncSignals)
-	if d.early.waiting {
-		d.beginEarly()
-		return
-	}
 	if d.begun = d.log.publish(d.folder); !d.begun {
 		Decline(&d.setup, "its ring could not be given its name")
 		return
 	}
 	d.alive.take(host().Claims, d.log.process)
-	d.storeAncestry(d.log.process)
+	d.ancestry = host().Successors != 0 && storeInLimit(kernel.LimitLocks, abi.Ancestry(host().Successors, d.log.process))
 	d.clock.read()
 	d.born = d.clock.mono
 	d.awaitPlans()
