@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The tables of sockets and of flows grow in steps of 4,096, up to the 1,048,576 descriptors that the driver follows, which is Linux's default for `fs.nr_open`. A socket with a higher descriptor is recorded like a file.
 **Test.** `TestSocketsBeyond65535HaveTags` in `internal/shim/live`. It only tells the driver of the sockets, since the machines that run the tests allow a process 20,000 descriptors.
 **Cost.** Two `mmap` calls for each 4,096 sockets (reasoned).
+**Checked.** The growth of the tables was read through. No real process was tried, since the hard limit on descriptors is 20,000.

@@ -87,7 +87,7 @@ func (b bench) accept(ip, flow uint64) *socket {
 // nextShort is a short message for the next write of s, with a MAC of the given size.
 func nextShort(s *socket, loopback bool) []byte {
 	var b [tag.MaxMessage]byte
-	f, c := s.inbound(), s.tagContext()
+	f, c := s.inbound(), s.tagContext(s.inbound().id)
 	c.Loopback = loopback
 	next := tag.Tag{Offset: f.latest.Offset + f.latest.Size, Size: 1, Seq: f.latest.Seq + 1, Time: f.latest.Time}
 	return b[:c.PutShort(&b, &next, []tag.Tag{f.latest}, f.ownHandle())]
@@ -199,5 +199,21 @@ func TestATagIsInDoubtWhileAFloodIsQueued(t *testing.T) {
 	}
 	if b.channel.losses.drops != 0 {
 		t.Error("the tag was believed until the channel overflowed")
+	}
+}
+
+// Someone on the path captures a tag that the server sent, and returns it from the client's address. The
+// message holds only low bits, and its MAC does not cover its handle, so they can code it as they please.
+func TestAShortMessageCannotBeReflectedToItsSender(t *testing.T) {
+	server := newBench(t)
+	hello := helloAt(2, server.present())
+	server.take(farIP, hello)
+	s := server.accept(farIP, 2)
+	s.outID = reversed(2)
+	f, c := s.inbound(), s.tagContext(s.outID)
+	var b [tag.MaxMessage]byte
+	n := c.PutShort(&b, &tag.Tag{Size: 5, Seq: 9, Time: f.since + 100}, []tag.Tag{f.latest}, f.ownHandle())
+	if server.takeMessage(b[:n], server.address(farIP, 61000)); n == 0 || f.queued != 0 {
+		t.Error("the server takes its own write for the client's")
 	}
 }

@@ -31,8 +31,9 @@ const (
 	guessPeriod = 300_000_000
 )
 
-func (s *socket) tagContext() tag.Context {
-	return tag.Context{Secret: host().Secret, Conn: s.inbound().conn, Epoch: host().Epoch, Loopback: s.overLoopback()}
+// tagContext is for one direction of a stream, which is named by the id of its flow.
+func (s *socket) tagContext(direction uint64) tag.Context {
+	return tag.Context{Secret: host().Secret, Conn: s.inbound().conn ^ direction, Epoch: host().Epoch, Loopback: s.overLoopback()}
 }
 
 // overLoopback reports whether a stream's tags go between loopback addresses.
@@ -53,7 +54,7 @@ func (d *driver) tellWrite(s *socket, t *tag.Tag, flags tag.Flags) {
 
 // tellShort sends a tag in a short message, and reports whether it could.
 func (d *driver) tellShort(s *socket, t *tag.Tag) bool {
-	f, h, c := s.inbound(), &s.history, s.tagContext()
+	f, h, c := s.inbound(), &s.history, s.tagContext(s.outID)
 	if !s.tagged || f.handle == 0 || s.mustGreet(tag.Write) || h.resyncing || d.clock.mono < h.longUntil {
 		return false
 	}
@@ -114,7 +115,7 @@ func (d *driver) takeShort(b []byte, source *address) waste {
 	if f.outOfStep || f.guesses >= maxGuesses {
 		return d.resync(s)
 	}
-	c := s.tagContext()
+	c := s.tagContext(f.id)
 	write, sumBits, ok := c.ParseShort(b, &f.latest)
 	if ok {
 		f.known = true // its handle came from our Hello
