@@ -28,70 +28,123 @@ import (
 func TestALostCorrectionCannotJoinTwoWrites(t *testing.T) {
 	t.Parallel()
 	t.Run("the service set a low-water mark", func(t *testing.T) {
-		first, w := cutShort(t, true)
-		if first.Flags&tag.Unsure == 0 || len(w.Holes) > 0 {
-			t.Errorf("the tag is %+v, and the holes are %v", first, w.Holes)
-		}
+		stageBigWrite(t, "lowwater", 4096).wantForetold()
 	})
 	t.Run("nothing foretold it", func(t *testing.T) {
-		first, w := cutShort(t, false)
-		if !slices.ContainsFunc(w.Holes, func(h window.Hole) bool {
+		c := stageBigWrite(t, "bigwrite", 4096)
+		c.lowerWaterUnseen()
+		first, holes := c.cut(), c.drain().Holes
+		if !slices.ContainsFunc(holes, func(h window.Hole) bool {
 			return h.First == first.Tag.Seq && h.From.UnixMicro() <= first.Tag.Time && strings.Contains(h.Cause, "cut short")
 		}) {
-			t.Errorf("the tag is %+v, and the holes are %v", first, w.Holes)
+			t.Errorf("the tag is %+v, and the holes are %v", first, holes)
 		}
 	})
 }
 
-// cutShort plays the reader's part, and returns the first tag of the write and the writer's window.
-func cutShort(t *testing.T, foretold bool) (first tag.Message, w *window.Window) {
+// A small window makes small segments, and the kernel then counts more overhead than bytes.
+func TestAWriteToASmallWindowMakesNoHole(t *testing.T) {
+	stageBigWrite(t, "bigwrite", 1).wantForetold()
+}
+
+// The reader takes nothing until the first hole has ended. The rest of the bytes are then sent by other writes.
+func TestWritesInThePlaceOfAShortOneAreInAHole(t *testing.T) {
+	c := stageBigWrite(t, "bigwrite", 4096)
+	c.lowerWaterUnseen()
+	first := c.cut()
+	c.until("the hole to end", func() bool { return c.ring().LostSince == 0 })
+	ended := time.Now()
+	holes := c.drain().Holes
+	for {
+		// Each write's second message says what the kernel took. The last write takes the last byte.
+		if m := c.nextWrite(); m.Flags&tag.Unsure == 0 && m.Tag.Size > 0 && m.Tag.Time > ended.UnixMicro() {
+			if m.Tag.Offset >= 1+first.Tag.Size {
+				t.Fatalf("the tag %+v is already beyond %+v", m.Tag, first.Tag)
+			}
+			if !slices.ContainsFunc(holes, func(h window.Hole) bool { return h.First <= m.Tag.Seq && m.Tag.Seq <= h.Last }) {
+				t.Errorf("a reader may take %+v for %+v, and the holes are %v", m.Tag, first.Tag, holes)
+			}
+			return
+		}
+	}
+}
+
+// A bigWrite is a client that is about to make a large write. The test plays the reader, on another machine.
+type bigWrite struct {
+	*recording
+	listener net.Listener
+	channel  *net.UDPConn
+}
+
+func stageBigWrite(t *testing.T, program string, readBuffer int) bigWrite {
 	t.Parallel()
 	sockets.build(t)
 	r := record(t, unhurried)
 	config := net.ListenConfig{Control: func(_, _ string, c syscall.RawConn) error {
-		return c.Control(func(fd uintptr) { must(t, unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, 4096)) })
+		return c.Control(func(fd uintptr) { must(t, unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, readBuffer)) })
 	}}
 	l, err := config.Listen(t.Context(), "tcp", "127.0.0.1:0")
 	must(t, err)
-	defer l.Close()
+	t.Cleanup(func() { _ = l.Close() })
 	channel, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	must(t, err)
-	defer channel.Close()
+	t.Cleanup(func() { _ = channel.Close() })
 	entry, err := encoding.Append(nil, encoding.LittleEndian, abi.Listener{Fleet: tag.Fleet(r.secret()), Companion: uint64(channel.LocalAddr().(*net.UDPAddr).Port), Remote: 1})
 	must(t, err)
 	must(t, os.WriteFile(r.entryOf(netip.MustParseAddrPort(l.Addr().String())), entry, 0o644))
 	must(t, os.WriteFile(r.in("work/address"), []byte(l.Addr().String()), 0o600))
-	r.start("client", sockets.shimmed.path(t), map[bool]string{true: "lowwater", false: "bigwrite"}[foretold])
+	r.start("client", sockets.shimmed.path(t), program)
 	r.until("the client's first write", func() bool { return strings.HasSuffix(read(t, r.in("client.out")), "\n") })
+	return bigWrite{r, l, channel}
+}
 
-	if !foretold { // like a shortage of memory, this is unknown to the process
-		fd, err := strconv.Atoi(strings.TrimSpace(read(t, r.in("client.out"))))
-		must(t, err)
-		process, err := unix.PidfdOpen(r.processes["client"].Process.Pid, 0)
-		must(t, err)
-		fd, err = unix.PidfdGetfd(process, fd, 0)
-		must(t, err)
-		must(t, unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 1))
-		_, _ = unix.Close(fd), unix.Close(process)
-	}
-	must(t, os.WriteFile(r.in("work/write"), nil, 0o600))
-	must(t, channel.SetDeadline(time.Now().Add(patience)))
-	for b, corrected := make([]byte, tag.MaxMessage), false; !corrected; {
-		n, err := channel.Read(b)
-		must(t, err)
-		if m := (tag.Message{}); m.Parse(b[:n]) && m.Kind == tag.Write && m.Tag.Offset == 1 {
-			if first.Tag.Seq == 0 {
-				first = m
-			}
-			corrected = m.Tag.Size < first.Tag.Size
+// lowerWaterUnseen sets TCP_NOTSENT_LOWAT from outside. Like a shortage of memory, this is unknown to the process.
+func (c bigWrite) lowerWaterUnseen() {
+	fd, err := strconv.Atoi(strings.TrimSpace(read(c.t, c.in("client.out"))))
+	must(c.t, err)
+	process, err := unix.PidfdOpen(c.processes["client"].Process.Pid, 0)
+	must(c.t, err)
+	fd, err = unix.PidfdGetfd(process, fd, 0)
+	must(c.t, err)
+	must(c.t, unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 1))
+	_, _ = unix.Close(fd), unix.Close(process)
+}
+
+func (c bigWrite) nextWrite() tag.Message {
+	must(c.t, c.channel.SetDeadline(time.Now().Add(patience)))
+	for b := make([]byte, tag.MaxMessage); ; {
+		n, err := c.channel.Read(b)
+		must(c.t, err)
+		if m := (tag.Message{}); m.Parse(b[:n]) && m.Kind == tag.Write && m.Tag.Offset > 0 {
+			return m
 		}
 	}
-	c, err := l.Accept()
-	must(t, err)
-	defer c.Close()
-	n, err := io.Copy(io.Discard, c)
-	if r.wait(0); err != nil || n != 1+100_000 {
-		t.Errorf("%d bytes came: %v", n, err)
+}
+
+// cut lets the write go ahead, waits for its correction, and returns its first tag.
+func (c bigWrite) cut() tag.Message {
+	must(c.t, os.WriteFile(c.in("work/write"), nil, 0o600))
+	first := c.nextWrite()
+	for m := first; m.Tag.Offset != 1 || m.Tag.Size >= first.Tag.Size; {
+		m = c.nextWrite()
 	}
-	return first, r.finish()
+	return first
+}
+
+// drain reads all that the client writes, and returns its window.
+func (c bigWrite) drain() *window.Window {
+	conn, err := c.listener.Accept()
+	must(c.t, err)
+	defer conn.Close()
+	n, err := io.Copy(io.Discard, conn)
+	if c.wait(0); err != nil || n != 1+190_000 {
+		c.t.Errorf("%d bytes came: %v", n, err)
+	}
+	return c.finish()
+}
+
+func (c bigWrite) wantForetold() {
+	if first, holes := c.cut(), c.drain().Holes; first.Flags&tag.Unsure == 0 || len(holes) > 0 {
+		c.t.Errorf("the tag is %+v, and the holes are %v", first, holes)
+	}
 }

@@ -220,6 +220,7 @@ const (
 	SolIPv6              = 41
 	IPv6Only             = 26
 	IPv6HopLimit         = 51 // IPV6_RECVHOPLIMIT
+	TCPMaxSegment        = 2
 	TCPNotSentLowWater   = 25
 
 	MsgOutOfBand        = 0x1

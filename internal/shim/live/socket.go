@@ -58,6 +58,7 @@ type socket struct {
 	history        tagHistory
 	inFlight       bool // at the last write, the peer's kernel had not acknowledged all before it
 	lowWater       lowWater
+	disownedEnd    uint64  // the offset up to which a reader may go by the tag of a disowned write
 	outID          uint64  // the id of the peer's flow
 	listenerID     uint64  // the flow id of the Dialling messages that an accepted connection may follow
 	lookAfter      int64   // when the directory is next searched for the peer

@@ -271,7 +271,7 @@ func (d *driver) writeStream(x *exchange, s *socket) {
 		if s.watched && !s.polled {
 			size = min(size, max(room, leastCut))
 		}
-		d.writeTagged(x, s, size, sure && size <= room && d.fitsSurely(s, size, queued))
+		d.writeTagged(x, s, size, sure && size <= room && d.fitsSurely(s, size, room, queued))
 	} else if sure && size > 0 && size <= room {
 		r.Kind, r.Result = abi.Write, int64(size)
 		s.describe(r)
@@ -324,9 +324,13 @@ func (d *driver) writeTagged(x *exchange, s *socket, size uintptr, sure bool) {
 
 	st.SetPayload(&x.shape, b)
 	result := st.Run()
-	if sure && s.distant && leavesStreamOpen(result, size) {
+	switch {
+	case sure && s.distant && leavesStreamOpen(result, size):
+		s.disownedEnd = s.sent + uint64(size)
 		d.disown(x, result)
-	} else {
+	case s.sent < s.disownedEnd && result > 0:
+		d.disown(x, result)
+	default:
 		d.settle(x, result)
 	}
 	if !sure || result != int64(size) {

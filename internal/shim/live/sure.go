@@ -10,6 +10,7 @@ import (
 // tell, since they are usually the same bytes. On one machine it knows of every loss. Between machines
 // the writer must prevent it: it says Unsure wherever the kernel is known to have a reason, and if the
 // kernel takes less all the same, as it may when short of memory, the write becomes part of a hole.
+// So does each later write whose bytes take the place of the rest.
 
 // A lowWater is a limit on a stream's unsent bytes, as TCP_NOTSENT_LOWAT and its sysctl set.
 type lowWater struct {
@@ -18,13 +19,16 @@ type lowWater struct {
 }
 
 // fitsSurely reports whether nothing but the size of its buffer could make a stream take less than a
-// write. queued is how much of that buffer is in use.
-func (d *driver) fitsSurely(s *socket, size, queued uintptr) bool {
+// write. room and queued are what socket.room gave.
+func (d *driver) fitsSurely(s *socket, size, room, queued uintptr) bool {
 	if s.distant && d.clock.mono < d.channel.unsureUntil {
 		return false
 	}
 	if !s.remote.internet() {
 		return true
+	}
+	if s.distant && !s.segmentsFit(size, room) {
+		return false
 	}
 	if w := &s.lowWater; w.knownUntil == 0 { // until the service sets an option
 		*w = lowWater{int64(uint32(kernel.Option(int64(s.fd), kernel.SolTCP, kernel.TCPNotSentLowWater))), forever}
@@ -34,6 +38,14 @@ func (d *driver) fitsSurely(s *socket, size, queued uintptr) bool {
 		limit = d.defaultLowWater()
 	}
 	return limit == 0 || int64(queued+size) <= limit
+}
+
+// segmentsFit reports whether a write fits with the kernel's overhead for each segment. socket.room allows
+// as much overhead as bytes, which is too little if a small window or MTU makes the segments small.
+func (s *socket) segmentsFit(size, room uintptr) bool {
+	const overhead, leastSegment = 1280, 48 // bytes
+	fits := func(segment uintptr) bool { return size/segment*(segment+overhead) < 2*room }
+	return fits(leastSegment) || fits(uintptr(max(kernel.Option(int64(s.fd), kernel.SolTCP, kernel.TCPMaxSegment), leastSegment)))
 }
 
 // defaultLowWater is the limit of a socket that has none of its own.

@@ -24,6 +24,6 @@ func bigWrite(lowWater bool) {
 	if lowWater {
 		Check(syscall.SetsockoptInt(descriptor(c), syscall.IPPROTO_TCP, tcpNotSentLowWater, 1))
 	}
-	Must(c.Write(Noise(100_000)))
+	Must(c.Write(Noise(190_000)))
 	Check(c.Close())
 }
