@@ -265,8 +265,9 @@ func TestAFloodOfFalseTagsHoldsNobodyUp(t *testing.T) {
 	}
 }
 
-// This is what happens when a first SYN is lost as a server restarts, or news from another machine is late.
-func TestAConnectionGetsTagsOnceItsListenerIsKnown(t *testing.T) {
+// lateTags records a connection whose client hears of the listener after some lines. That happens when
+// a first SYN is lost as a server restarts, or news from another machine is late.
+func lateTags(t *testing.T) *window.Window {
 	r, server := lineServer(t)
 	entry := r.entryOf(server)
 	must(t, os.Rename(entry, entry+".hidden"))
@@ -274,7 +275,20 @@ func TestAConnectionGetsTagsOnceItsListenerIsKnown(t *testing.T) {
 	r.awaitLines("client", 3)
 	must(t, os.Rename(entry+".hidden", entry))
 	r.awaitLines("client", 250) // each takes 5 ms or more, and the client looks once a second or more
-	w := r.stopLines()
+	return r.stopLines()
+}
+
+// The change is at the server's second read, which has no tag.
+func TestARerunCarriesAConnectionWhoseTagsBeganLate(t *testing.T) {
+	w := lateTags(t)
+	d := rerun(t, w, process(w, "server").Event(deliveries(t, w, "server")[1].Seq), time.Millisecond)
+	if got := len(deliveries(t, d.window, "server")); got < 20 || strings.Contains(fmt.Sprint(d.Unanswered), "no tags") {
+		t.Errorf("the server read %d of over 200 lines, and these are unanswered: %+v", got, d.Unanswered)
+	}
+}
+
+func TestAConnectionGetsTagsOnceItsListenerIsKnown(t *testing.T) {
+	w := lateTags(t)
 	for _, name := range []string{"server", "client"} {
 		if got := reads(t, w, name); !strings.HasPrefix(got, "O") || !strings.HasSuffix(got, "TTT") {
 			t.Errorf("the %s's reads are %s", name, got)

@@ -56,11 +56,12 @@ type Life struct {
 	Tempo     Tempo
 	HighestFD int32
 
-	toldAt    int64                 // the time of its last answer, or 0
-	readers   map[uint64][]*Opening // the other ends of its streams, by their Conn
-	answers   map[question][]abi.Record
-	durations map[abi.Op][]int64
-	immediate map[abi.Op]int // how many calls returned at once
+	toldAt     int64                 // the time of its last answer, or 0
+	readers    map[uint64][]*Opening // the other ends of its streams, by their Conn
+	lateTagged []*Opening            // those whose writes without tags may be unread at the change
+	answers    map[question][]abi.Record
+	durations  map[abi.Op][]int64
+	immediate  map[abi.Op]int // how many calls returned at once
 
 	fileChanges map[abi.FileID][]Change
 	nameChanges []Change
@@ -135,6 +136,8 @@ type Opening struct {
 	drained     uint64  // the write that it last read before the change
 	drainedAt   uint64  // and that read
 	unlinked    []int64 // the times of its reads whose tags were lost
+	firstLinked uint64  // its first read that names a write
+	firstNamed  uint64  // and that write
 	settled     bool    // it is sure to have a Peer, which its Conn will find
 	position    int64
 	descriptors int
@@ -229,8 +232,11 @@ func (o *Opening) Drained(write uint64) bool {
 
 // MayBeInFlight reports whether a write of the run-up may not have been read by the change.
 func (l *Life) MayBeInFlight(write *abi.Record) bool {
+	if write.Flags&abi.Tagged == 0 {
+		return slices.ContainsFunc(l.lateTagged, func(o *Opening) bool { return o.WroteBeforeTags(write.Seq) })
+	}
 	readers := l.readers[write.Conn]
-	return write.Flags&abi.Tagged != 0 && (readers == nil || slices.ContainsFunc(readers, func(o *Opening) bool { return !o.Drained(write.Seq) }))
+	return readers == nil || slices.ContainsFunc(readers, func(o *Opening) bool { return !o.Drained(write.Seq) })
 }
 
 // OpenAt reports whether o was open at a time in the recording.

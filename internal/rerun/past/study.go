@@ -282,7 +282,8 @@ func (st *student) syscall(r *abi.Record) {
 			o := st.opening(r)
 			o.Begun = append(o.Begun, r.Seq)
 		}
-		switch o := st.opening(r); {
+		o := st.opening(r)
+		switch o.noteLink(r); {
 		case r.Flags&abi.Unlinked != 0:
 			o.unlinked = append(o.unlinked, r.Time)
 			o.read(r)

@@ -174,7 +174,7 @@ func (s *socket) follow(r *abi.Record, q *Question) []byte {
 		s.provokeReset(r.Time)
 	}
 	switch {
-	case r.Kind == abi.Write && r.Flags&abi.Tagged != 0 && !s.outside():
+	case r.Kind == abi.Write && (r.Flags&abi.Tagged != 0 || s.recorded.WroteBeforeTags(r.Seq)) && !s.outside():
 		s.sendRecorded(r)
 	case r.Kind == abi.Write:
 		if x := p.Asks[r.Seq]; x != nil && s.talk != nil && s.talk.with != nil {

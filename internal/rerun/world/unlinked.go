@@ -4,12 +4,12 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// A read whose tag was lost names no write, but its peer makes that write again in a rerun. On a
-// stream the order of the bytes says which they are: the next ones.
+// A read whose tag was lost, or that came before its connection had tags, names no write,
+// but its peer makes that write again in a rerun. On a stream the order of the bytes says which they are: the next ones.
 
 // unlinked reports whether r is such a read.
 func (s *socket) unlinked(r *abi.Record) bool {
-	return r.Flags&abi.Unlinked != 0 && s.kind == abi.Stream && s.peer != nil
+	return (r.Flags&abi.Unlinked != 0 || s.recorded.ReadBeforeTags(r)) && s.kind == abi.Stream && s.peer != nil
 }
 
 // lacksUnlinked reports whether the bytes of an unlinked read have not all come.
