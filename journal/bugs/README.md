@@ -6,6 +6,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 ## Open
 
 - [K18: recording holds up a service's start](K18-start-up-waits.md)
+- [K18: a first listen waits 1.5 s](K18-wait-before-a-first-listen.md)
 - [N: an agent that lies can make earlier time partial](N-false-claim-to-have-run-early.md)
 - [N-main-goroutine-leaves-first-thread: a locked main goroutine's changes are not the first thread's](N-main-goroutine-leaves-first-thread.md)
 - [N-mapped-copy-is-not-a-file: the copy of a mapped file differs from a mapping in two ways](N-mapped-copy-is-not-a-file.md)
@@ -16,7 +17,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [A1: a host can never leave](A1-a-host-can-never-leave.md)
 - [D4: either of two hosts with one name vouches for both](D4-two-hosts-with-one-name.md)
 - [K17: a process never leaves its one core](K17-never-leaves-one-core.md)
-- [K18: a first listen waits 1.5 s](K18-wait-before-a-first-listen.md)
 - [K21: a recorder that is restored with its memory can forget a host](K21-recorder-restored-with-its-memory.md)
 - [K9: a read-only shared mapping goes stale](K9-mapped-file.md)
 - [N: any local user can keep a host's time from being sealed](N-any-user-can-prevent-seals.md)
@@ -180,6 +180,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: on a connection with no tags, a rerun reads a request before it is sent, and lists nothing](N-rerun-of-an-untagged-connection.md)
 - [N-rerun-overruns-flow-control: a rerun resets a gRPC stream from an outside client](N-rerun-overruns-flow-control.md)
 - [N: a rerun reads what only the live run wrote](N-rerun-reads-a-later-file.md)
+- [N-rerun-stops-at-late-tags: a rerun stops a connection whose tags began late](N-rerun-stops-at-late-tags.md)
 - [N: clock_gettime does not follow simulated time in a rerun](N-rerun-stops-the-kernels-clock.md)
 - [N: a rerun swaps two messages that the change did not touch, and does not say so](N-rerun-swaps-messages-silently.md)
 - [N: timers run ahead in a rerun, and jobs go to other workers](N-rerun-timers-drift.md)
@@ -190,8 +191,10 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a second delay is not made if its message comes on a new connection](N-second-delay-on-a-new-connection.md)
 - [N: a seed of the simulation depended on the real date](N-seeds-depend-on-the-date.md)
 - [N: a recorded service that closes every descriptor hangs](N-service-closes-the-shims-descriptors.md)
+- [N-short-tag-reflected: a short tag is valid in both directions](N-short-tag-reflected.md)
 - [N-short-tags-can-be-guessed: a local user can guess at a distant peer's tags](N-short-tags-can-be-guessed.md)
 - [N-signals-for-one-thread: SIGPIPE from a blocking write, and a tgkill of a locked goroutine, are lost](N-signals-for-one-thread.md)
+- [N-small-window-makes-a-hole: bulk writes to a small window make a hole](N-small-window-makes-a-hole.md)
 - [N: a cluster that restarts with its clocks ahead takes back earlier seals](N-split-takes-back-a-seal.md)
 - [N-standby-is-another-thread: signals are lost while a standby runs Go](N-standby-is-another-thread.md)
 - [N-tag-test-one-write-short: `TestTagsOverLoopbackAreShort` could fail by chance](N-tag-test-one-write-short.md)

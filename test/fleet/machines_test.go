@@ -79,11 +79,11 @@ func TestFleetSpreadOverMachines(t *testing.T) {
 	}
 	customers.replaysExactly(w, services)
 
-	// Only the gateways have outside peers. Any other delivery from nobody came without tags.
-	type event struct{ ID, Process, Peer string }
+	// Only the gateways have outside peers. Every other connection has tags from its start.
+	type event struct{ ID, Process, Peer, Tag string }
 	for _, e := range list[event](customers, customers.ok("events", w.path, "--kind", "deliver")) {
-		if !strings.HasPrefix(e.Process, "gateway-") && !strings.Contains(e.Peer, "-") {
-			t.Fatalf("%s came from %q, which was not recognised as recorded", e.ID, e.Peer)
+		if !strings.HasPrefix(e.Process, "gateway-") && (!strings.Contains(e.Peer, "-") || e.Tag == "none") {
+			t.Fatalf("%s came from %q, which was not recognised as recorded at the time", e.ID, e.Peer)
 		}
 	}
 }

@@ -36,13 +36,13 @@ func (d *driver) list(s *socket, fixed bool) {
 	}
 	d.announce(s)
 	s.public = fixed && a.internet() && (a.wildcard() || !a.local())
-	if s.public && s.kind == datagram && last.Companion != uint64(d.channel.port) {
+	if s.public && last.Companion != uint64(d.channel.port) {
 		d.letNewsSpread()
 	}
 }
 
-// letNewsSpread leaves a new datagram socket unread until other machines know of its entry. What they send
-// sooner has no tags, and unlike a stream's bytes, equal datagrams cannot be paired afterwards. Only a process that is still starting can afford to wait.
+// letNewsSpread keeps a new listener's port shut until other machines know of its entry. A client that
+// got in sooner would have no tags until then. Only a process that is still starting can afford to wait.
 func (d *driver) letNewsSpread() {
 	const starting, step = 5_000_000, 100_000 // in µs
 	if d.clock.mono-d.born < starting {

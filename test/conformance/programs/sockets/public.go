@@ -8,10 +8,11 @@ import (
 	. "example.com/programs/program"
 )
 
-// firstListen listens where other machines could dial.
+// firstListen prints how long it took to listen where other machines could dial.
 func firstListen() {
-	Check(Must(net.Listen("tcp", ":0")).Close())
-	fmt.Println("listened")
+	began := time.Now()
+	Must(net.Listen("tcp", ":0"))
+	fmt.Print(time.Since(began))
 }
 
 // firstBind prints how long it took to bind a UDP port that other machines could know of.
