@@ -18,25 +18,29 @@ func TestStepsThroughAClientAreStoredInOrderOnOneMachine(t *testing.T) {
 	f.awaitSealing()
 	web := &http.Client{Timeout: time.Minute}
 	defer web.CloseIdleConnections()
-	from, stepOf := now().Add(-margin), map[string]int{}
+	from, stepOf := now().Add(-time.Second), map[string]int{}
 	for step := range steps {
 		id := fmt.Sprint("step-", step)
 		stepOf[id] = step
 		_, err := post(web, fact.Message{ID: id, Route: []fact.Hop{{Witness: f.address(witnesses[step%len(witnesses)])}}})
 		must(t, err)
 	}
-	w, o := f.pull(span{From: from.Truncate(time.Microsecond), To: now().Add(margin)}, "--wait", "60s")
+	w, o := f.pull(span{From: from.Truncate(time.Microsecond), To: now().Add(time.Second).Truncate(time.Microsecond)}, "--wait", "60s")
 	if o.code != 0 {
 		t.Fatal(o)
 	}
-	last, early := -1, 0
+	last, early, seen := -1, 0, 0
 	for _, e := range f.outputsOf(w) {
 		if step, ours := stepOf[e.said.Message]; ours && e.said.Did == "got" {
 			if step < last {
 				early++
 			}
 			last = step
+			seen++
 		}
+	}
+	if seen != steps {
+		t.Errorf("FALSE SEAL: the window has %d steps of %d", seen, steps)
 	}
 	if early > 0 {
 		t.Errorf("%d of %d steps are stored just before one that caused them", early, steps)

@@ -125,9 +125,10 @@ func (f *fleet) checkWhy(w window, events []event, live map[string]*testimony) {
 		answered := f.exchangeOf(a.said).answered
 		return !answered.IsZero() && answered.Before(f.exchangeOf(b.said).sent)
 	}
-	// One message joins these, whether or not it had a tag.
+	// One message joins these, whether or not it had a tag. A request that was duplicated is passed
+	// on twice under one name, so the vector clock must tell which send it was.
 	direct := func(a, b event) bool {
-		return a.said.Did == "sent" && b.said.Did == "got" && a.said.Message == b.said.Message
+		return a.said.Did == "sent" && b.said.Did == "got" && a.said.Message == b.said.Message && b.said.Clock.Knows(a.said.ID)
 	}
 	sorts := []func(a, b event) bool{
 		func(a, b event) bool { return b.said.Clock.Knows(a.said.ID) },
@@ -152,7 +153,7 @@ func (f *fleet) checkWhy(w window, events []event, live map[string]*testimony) {
 			f.Errorf("INVERSION: %v", o)
 		case got.Relation == "before" && (sooner(b, a) || len(got.Chain) < 2 || got.Chain[0].ID != a.ID || got.Chain[len(got.Chain)-1].ID != b.ID):
 			f.Errorf("FALSE STORY: %v is no cause of %v by this chain: %v", a.said.ID, b.said.ID, o)
-		case got.Relation == "concurrent" && (carried || viaClient(a, b) || direct(a, b)):
+		case got.Relation == "concurrent" && (carried || viaClient(a, b)):
 			f.Errorf("DENIED: %v may be a cause of %v: %v", a.said.ID, b.said.ID, o)
 		case got.Relation != "before" && carried && len(w.Absent) == 0:
 			f.Errorf("DENIED: recorded messages carried %v to %v: %v", a.said.ID, b.said.ID, o)

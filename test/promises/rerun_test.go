@@ -59,13 +59,15 @@ func (f *fleet) checkReruns(w window, c *client, truth replay) {
 	}
 }
 
+// timerSlack allows for a process's timer counting by its own clock, and not the fleet's.
+const timerSlack = time.Millisecond
+
 // checkDelivery wants the delayed message to be delivered late by the whole delay, or not before the rerun ends.
 // Unlike checkLateness, it makes no allowance for a backlog.
 func (f *fleet) checkDelivery(made call, live finding, delay time.Duration, again window) {
-	const slack = time.Millisecond // the process's timer counts by its own clock, and not the fleet's
 	found := list[finding](f.T, run("find", again.dir, made.id))
 	i := slices.IndexFunc(found, func(e finding) bool { return e.Kind == "deliver" && e.Process == live.Process })
-	if i >= 0 && found[i].Time.Sub(live.Time) < delay-slack {
+	if i >= 0 && found[i].Time.Sub(live.Time) < delay-timerSlack {
 		f.Errorf("FALSE RERUN: %s is to be late by %v, yet is delivered at %s, and was at %s", live.ID, delay, show(found[i].Time), show(live.Time))
 	}
 }
@@ -205,7 +207,7 @@ func (f *fleet) rerunFrom(s span, c *client, flags ...string) {
 }
 
 // A request and the reply to its onward call are both delayed, at one witness. By that witness's own
-// clock both must be late, and the rerun must store all that it says it assumed or lacked.
+// clock both must be late by the whole delay. The rerun must store all that it says it assumed or lacked.
 func TestTwoDelaysAreBothMade(t *testing.T) {
 	onlyIfLong(t, "its reruns are slow")
 	const first, delay = "us-1a", 400 * time.Millisecond
@@ -231,14 +233,16 @@ func TestTwoDelaysAreBothMade(t *testing.T) {
 	type lists struct{ Assumed, Unanswered []any }
 	for id, hop := range onward {
 		again := window{w.span, f.newWindow()}
-		command := []string{"rerun", w.dir, "-o", again.dir, "--for", "3s"}
-		for _, e := range list[finding](t, run("find", w.dir, id)) {
+		command := []string{"rerun", w.dir, "-o", again.dir}
+		var delivered []finding // the request, and the reply
+		found := list[finding](t, run("find", w.dir, id))
+		for _, e := range found {
 			if e.Kind == "deliver" && e.Process == first {
-				command = append(command, "--delay", fmt.Sprint(e.ID, "=", delay))
+				command, delivered = append(command, "--delay", fmt.Sprint(e.ID, "=", delay)), append(delivered, e)
 			}
 		}
 		o := run(command...)
-		if f.count("reruns", 1); o.code != 0 || len(command) != 10 {
+		if f.count("reruns", 1); o.code != 0 || len(delivered) != 2 {
 			t.Errorf("FALSE RERUN: %v", o)
 			continue
 		}
@@ -261,7 +265,10 @@ func TestTwoDelaysAreBothMade(t *testing.T) {
 		if rerun == nil {
 			continue
 		}
-		if late := at(rerun, "got") - at(live, "got"); late < delay/2 {
+		f.checkDelivery(call{id: id}, delivered[0], delay, again)
+		// Only the time that the request waited live, between its delivery and its first line, may be saved.
+		queued := found[slices.IndexFunc(found, func(e finding) bool { return e.Kind == "output" })].Time.Sub(delivered[0].Time)
+		if late := at(rerun, "got") - at(live, "got"); late+queued < delay-timerSlack {
 			t.Errorf("FALSE RERUN: the request %s is late by %v: %v", id, late, o)
 		}
 		// The outside witness is asked with a later vector clock than it was live.
@@ -270,7 +277,11 @@ func TestTwoDelaysAreBothMade(t *testing.T) {
 			t.Errorf("FALSE RERUN: %s is asked something new, and is in neither list: %v", hop.Address(), o)
 		}
 		unanswered := outside && at(rerun, "heard") == 0 && len(told.Unanswered) > 0
-		if took := at(rerun, "heard") - at(rerun, "sent"); took < delay/2 && !unanswered {
+		least := delay
+		if !outside {
+			least += 2 * 20 * time.Millisecond // the link between us and eu, both ways
+		}
+		if took := at(rerun, "heard") - at(rerun, "sent"); took < least-timerSlack && !unanswered {
 			t.Errorf("FALSE RERUN: the reply to %s comes after %v: %v", id, took, o)
 		}
 	}

@@ -106,6 +106,7 @@ func (s *sites) restartAhead(site string, lead time.Duration) {
 	s.awaitWhole()
 	s.cable(site, "down")
 	s.powerOff(site)
+	s.clocksSplit = true
 	started := s.boot(site, lead)
 	time.Sleep(7 * epoch)
 	s.count("services started while cut off", len(s.nodes(func(n node) bool { return n.Kind == "service" && n.Cluster == site && n.Running })))

@@ -148,8 +148,10 @@ func (f *fleet) checkRefusal(s span) {
 	w, o := f.pull(s)
 	f.count("refusals", 1)
 	unexplained := func(h hole) bool {
-		known := hosts[h.Host] != "" || h.Process == "" && slices.Contains(clusters, h.Host) // a cluster's clocks make a hole of its own
-		return h.Cause == "" || !known || !strings.HasPrefix(h.Process, h.Host) && h.Process != ""
+		if h.Process == "" && slices.Contains(clusters, h.Host) { // only its clocks are a cluster's own, and only once they were put out
+			return !f.clocksSplit || !strings.Contains(h.Cause, "clocks")
+		}
+		return h.Cause == "" || hosts[h.Host] == "" || !strings.HasPrefix(h.Process, h.Host) && h.Process != ""
 	}
 	switch {
 	case o.code == 0 && s.State != "broken": // what was missing has come since

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/seal"
 )
 
 // In the seeds from this one on, the fleet itself changes, as an operator or an orchestrator would change it.
@@ -91,6 +92,19 @@ func (h *host) leave(dice dice) {
 	})
 }
 
+// An absence is the time between a host's farewell and its restart, while it was still on the roster.
+// Its agent cannot say what ran on it meanwhile.
+type absence struct {
+	host     string
+	from, to time.Time
+}
+
+// explains reports whether a span is broken by that host alone, and within an epoch of its absence.
+func (a absence) explains(s seal.Span) bool {
+	within := s.From >= a.from.Add(-epoch).UnixMicro() && s.To <= a.to.Add(epoch).UnixMicro()
+	return s.State == seal.Broken && within && !slices.ContainsFunc(s.Holes, func(h seal.Hole) bool { return h.Process.Host != a.host })
+}
+
 func leaveAndReturn(w *world, dice dice) {
 	h := w.hosts[0]
 	h.leave(dice)
@@ -99,8 +113,9 @@ func leaveAndReturn(w *world, dice dice) {
 	w.locked(func() {
 		if dice.chance(0.5) {
 			h.cutPower(dice, time.Now())
-			// A member that restarts cannot say what ran on it meanwhile.
-			w.lossy = away < 20*time.Second
+			if away < 20*time.Second {
+				w.absence = absence{h.name, time.Now().Add(-away), time.Now()}
+			}
 		}
 		// Its services start once its agent has.
 		h.opened, h.retired, h.drained = 0, false, false

@@ -118,7 +118,7 @@ func (o *operator) awaitSealing() error {
 // settled says what is wrong with the spans, if they are the fleet's last word.
 func (o *operator) settled(spans []seal.Span) error {
 	for _, s := range spans {
-		if o.whole() && (s.State == seal.Broken || s.State == seal.Partial) {
+		if o.whole() && (s.State == seal.Broken || s.State == seal.Partial) && !o.absence.explains(s) {
 			return fmt.Errorf("nothing was destroyed, and yet: %s", o.describe(s))
 		}
 		if s.State == seal.Broken && (len(s.Holes) == 0 || slices.ContainsFunc(s.Holes, func(h seal.Hole) bool { return h.Process.Host == "" || h.Cause == "" })) {

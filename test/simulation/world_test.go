@@ -49,7 +49,7 @@ type world struct {
 
 	// mu guards all that changes in the world and its parts. Nobody sleeps while holding it.
 	mu           sync.Mutex
-	lossy        bool                   // a harmless change was made in a way that may leave a hole
+	absence      absence                // the one hole that a harmless change may leave
 	astrayCutOff bool                   // the host that is astray can reach no recorder
 	cuts         map[[2]*node]time.Time // until when nothing passes from one node to another
 	loss         float64                // the share of messages that are lost, until lossEnds
@@ -140,7 +140,7 @@ func (w *world) calm() time.Time { return w.began.Add(w.storm) }
 
 // whole reports whether nothing is destroyed in this world, so that all of its time must be sealed.
 func (w *world) whole() bool {
-	return !w.harsh && w.astray == nil && (w.change == nil || w.change.harmless && w.quiet && !w.lossy)
+	return !w.harsh && w.astray == nil && (w.change == nil || w.change.harmless && w.quiet)
 }
 
 func (w *world) stormy() bool { return time.Now().Before(w.calm()) }
