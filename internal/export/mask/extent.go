@@ -1,6 +1,9 @@
 package mask
 
-import "strings"
+import (
+	"strings"
+	"unicode"
+)
 
 // An extent follows the quotes and brackets of a record, to tell whether the value of a masked name may go on.
 type extent struct {
@@ -11,6 +14,7 @@ type extent struct {
 	depthAround int  // depth where that string began
 	quote       byte // the one that opened after the name and is still open, or 0
 	undecided   bool // the last byte was a quote, which either ends the enclosing string or begins another
+	afterWord   bool // the last byte was a quote after a letter or a digit, which may begin no string, as in 5" pipe
 
 	escaped   bool
 	named     bool // nothing has been read since the name, so a quote closes the name
@@ -39,13 +43,14 @@ func (e *extent) read(text string) {
 func (e *extent) readByte(c byte) {
 	copy(e.tail[:], e.tail[1:])
 	e.tail[len(e.tail)-1] = c
-	if e.undecided && strings.IndexByte(" \t\r\n,}])", c) >= 0 {
-		e.enclosed = false
-	} else if e.undecided {
-		e.quote = '"'
+	switch followsString := strings.IndexByte(" \t\r\n,:}])", c) >= 0; {
+	case followsString && (e.undecided || e.afterWord):
+		e.enclosed, e.quote, e.quoted = false, 0, false
+	case e.undecided:
+		e.quote, e.quoted = '"', e.awaited
 	}
 	named := e.named
-	e.undecided, e.named, e.delimited = false, false, e.delimited && c <= ' '
+	e.undecided, e.afterWord, e.named, e.delimited = false, false, false, e.delimited && c <= ' '
 
 	switch {
 	case e.escaped:
@@ -69,23 +74,25 @@ func (e *extent) readByte(c byte) {
 	case c == '}', c == ']', c == ')', e.endsWith("-----END"):
 		e.depth = max(0, e.depth-1)
 	}
-	if c > ' ' {
+	if c > ' ' && !e.undecided {
 		e.last, e.dangling = c, strings.IndexByte(`:=|>\`, c) >= 0
 		e.awaited = e.awaited && e.dangling
 	}
 }
 
 // readQuote takes a double quote that is not escaped. The quote that seems to enclose the name may be
-// a stray one, so it is not closed by one that stands where a value would begin.
+// a stray one, so one that stands where a value would begin closes it only if the next byte agrees.
 func (e *extent) readQuote() {
+	before := rune(e.tail[len(e.tail)-2])
+	e.afterWord = !e.enclosed && (unicode.IsLetter(before) || unicode.IsDigit(before))
 	switch {
 	case !e.begun && e.enclosed:
 		e.enclosed, e.depth = false, e.depthAround
 	case !e.begun:
 		e.enclosed, e.depthAround = true, e.depth
-	case !e.enclosed || e.awaited:
+	case !e.enclosed:
 		e.quote, e.quoted = '"', e.awaited
-	case e.last == '=' || e.last == ':':
+	case e.awaited || e.last == '=' || e.last == ':':
 		e.undecided = true
 	default:
 		e.enclosed = false

@@ -15,21 +15,31 @@ import (
 type Stream struct {
 	mask    Mask
 	partial string // the end of the unfinished line, if there is one
-	hiding  bool
-	mayEnd  bool // the value that is being hidden looked complete at the end of the last write
-	value   extent
+	state
+
+	// A line that came in pieces is read again once it is whole, since only then can it be parsed.
+	pieces      []byte // the unfinished line, until it is longer than longestLine
+	beforePiece state  // at the start of that line
 }
+
+type state struct {
+	hiding bool
+	mayEnd bool // the value that is being hidden looked complete at the end of the last write
+	value  extent
+}
+
+const longestLine = 64 << 10
 
 // Stream begins at the first byte of a stream.
 func (m Mask) Stream() *Stream { return &Stream{mask: m} }
 
 // Resume begins at an unknown place in a stream, which may be inside a masked value.
-func (m Mask) Resume() *Stream { return &Stream{mask: m, hiding: len(m) > 0} }
+func (m Mask) Resume() *Stream { return &Stream{mask: m, state: state{hiding: len(m) > 0}} }
 
 // Outlasts reports whether s is inside a masked value of which another stream, that has been given the
 // same latest writes, does not know the start.
 func (s *Stream) Outlasts(other *Stream) bool {
-	return s.hiding && s.value.open() && (!other.hiding || s.value != other.value)
+	return s.hiding && (!other.hiding || s.value.open() && s.value != other.value)
 }
 
 // overlap is how much of an unfinished line is searched again with the next write: enough for a name whose every byte is escaped.
@@ -52,7 +62,7 @@ func (s *Stream) Output(text string) string {
 	}
 	wholeLines, continues := s.partial == "" && strings.HasSuffix(text, "\n"), false
 	for line := range strings.Lines(text) {
-		shown := s.line(line, continues)
+		shown := s.piece(line, continues)
 		continues = wholeLines
 		if shown == "" {
 			withheld.WriteString(line)
@@ -84,6 +94,27 @@ func (s *Stream) Body(piece string) string {
 	return Withheld(piece)
 }
 
+// piece is line, but leaves the stream in the same state wherever the line was cut.
+func (s *Stream) piece(text string, continues bool) (shown string) {
+	first, last := s.partial == "", strings.HasSuffix(text, "\n")
+	if first && last {
+		return s.line(text, continues)
+	}
+	if first {
+		s.pieces, s.beforePiece = nil, s.state
+	}
+	s.pieces = append(s.pieces, text[:min(len(text), longestLine+1-len(s.pieces))]...)
+	shown = s.line(text, continues)
+	if last && len(s.pieces) <= longestLine {
+		s.state = s.beforePiece
+		s.line(string(s.pieces), false)
+	}
+	if last {
+		s.pieces = nil
+	}
+	return shown
+}
+
 // line returns what may be shown of a line, or of as much of one as a write holds. If continues is
 // true, the line may belong to the same record as the one before it, whatever it looks like.
 func (s *Stream) line(line string, continues bool) (shown string) {
@@ -95,9 +126,12 @@ func (s *Stream) line(line string, continues bool) (shown string) {
 	}
 	indented := strings.IndexByte(" \t\r\n", line[0]) >= 0 || strings.HasPrefix(line, "- ") // YAML need not indent a list
 	if before == "" {
-		newRecord := recordStart.MatchString(line) && (!continues || s.value.delimited)
-		if newRecord && !s.value.open() || s.hiding && s.mayEnd && !indented {
+		switch {
+		case s.hiding && s.mayEnd && !indented:
 			s.hiding, s.value = false, extent{}
+		case recordStart.MatchString(line) && !s.value.open():
+			// A line that is hidden only for sharing a write does not prolong the value with its own quotes and brackets.
+			s.hiding, s.value = s.hiding && continues && !s.value.delimited, extent{}
 		}
 	}
 	s.mayEnd = false
