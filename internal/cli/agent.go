@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"os/user"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -79,7 +80,7 @@ func runAgent(ctx context.Context, o agent.Options) error {
 	go func() {
 		soon, cancel := context.WithTimeout(ctx, time.Minute)
 		defer cancel()
-		err := fleet.Cluster(o.Cluster).CheckKeys(soon)
+		err := checkKeys(soon, o, fleet.Cluster(o.Cluster))
 		if refusal <- err; err != nil {
 			stop()
 		}
@@ -87,6 +88,22 @@ func runAgent(ctx context.Context, o agent.Options) error {
 	err = agent.Run(ctx, o)
 	stop()
 	return cmp.Or(<-refusal, err)
+}
+
+// checkKeys is CheckKeys, with a note in the data folder of the fleet whose recorders have accepted this agent.
+func checkKeys(ctx context.Context, o agent.Options, cluster *client.Cluster) error {
+	fleet, err := o.Config.Keys.Fleet()
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(o.Dir, "accepted")
+	noted, _ := os.ReadFile(path) // if it cannot be read, the keys are not proven
+	proven := string(noted) == fleet
+	accepted, err := cluster.CheckKeys(ctx, proven)
+	if accepted && !proven {
+		_ = os.WriteFile(path, []byte(fleet), 0o600) // failing that, the next start tries again
+	}
+	return err
 }
 
 func serviceUsers(names []string) (ids []uint32, err error) {

@@ -10,6 +10,7 @@ import (
 
 	"reprise.dev/reprise/internal/agent"
 	"reprise.dev/reprise/internal/must"
+	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/recorder/recordertest"
 )
 
@@ -28,4 +29,24 @@ func TestAnAgentWithAnotherFleetsKeysIsRefusedAtStart(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "another fleet") {
 		t.Errorf("got %v", err)
 	}
+}
+
+// Recorders of another fleet stand for a stranger, who needs only a certificate of its own making.
+func TestAStrangerAtTheRecordersAddressesCannotStopAnAgent(t *testing.T) {
+	own, strangers := recordertest.NewSmall(t, "us"), recordertest.NewSmall(t, "us")
+	own.StartAll()
+	strangers.StartAll()
+	must.Do(t, own.Config.Keys.Issue("host"))
+	cfg := *own.Config
+	o := agent.Options{Config: &cfg, Dir: t.TempDir()}
+	check := func(ctx context.Context) error {
+		fleet := must.Get(client.DialAgent(&cfg, "host", "us"))
+		defer fleet.Close()
+		return checkKeys(ctx, o, fleet.Cluster("us"))
+	}
+	must.Do(t, check(t.Context()))
+	cfg.Clusters = strangers.Config.Clusters
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second) // it asks until then
+	defer cancel()
+	must.Do(t, check(ctx))
 }

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** A node checks at start that `ca.crt` issued its certificate. An agent exits with an error if, as it starts, all of its cluster's recorders have another authority or refuse it. A recorder with a whole foreign folder cannot tell that it is the wrong one and not its peers, so it keeps running, logs that it cannot follow them, and is trusted by nobody.
 **Test.** `TestAnotherFleetsCertificateIsRefusedAtStart` in `internal/config`, `TestAnAgentWithAnotherFleetsKeysIsRefusedAtStart` in `internal/cli`
 **Cost.** One more call at the start of an agent.
+**Checked.** The keys and config of 0.2.0 still start. [A stranger could make an agent exit](N-stranger-stops-a-starting-agent.md).
