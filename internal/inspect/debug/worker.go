@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 
 	"github.com/go-delve/delve/service"
 	"github.com/go-delve/delve/service/debugger"
@@ -42,6 +43,9 @@ func startServer(pid int) (*server, error) {
 	s := &server{worker, json.NewDecoder(worker.Channel)}
 	if err := s.hear(); err != nil {
 		s.Close()
+		if strings.Contains(strings.ToLower(err.Error()), "could not attach") {
+			err = fmt.Errorf("%w; %s", err, sandbox.TraceAdvice)
+		}
 		return nil, err
 	}
 	return s, nil

@@ -3,6 +3,7 @@ package puppet
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
+	"reprise.dev/reprise/internal/replay/sandbox"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
@@ -25,6 +27,9 @@ func (p *Puppet) ReadAt(b []byte, address int64) (int, error) {
 		[]unix.Iovec{{Base: &b[0], Len: uint64(len(b))}}, []unix.RemoteIovec{{Base: uintptr(address), Len: len(b)}}, 0)
 	if err == nil && n < len(b) {
 		err = unix.EFAULT
+	}
+	if errors.Is(err, unix.EPERM) {
+		err = fmt.Errorf("%w; %s", err, sandbox.TraceAdvice)
 	}
 	if err != nil {
 		return max(n, 0), fmt.Errorf("reading a replayed process's memory at %#x: %w", address, err)

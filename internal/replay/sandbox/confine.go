@@ -85,7 +85,7 @@ func restrict(channel *net.UnixConn, traces int) error {
 	calls, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags,
 		uintptr(unsafe.Pointer(&unix.SockFprog{Len: uint16(len(rules)), Filter: &rules[0]})))
 	if errno != 0 {
-		return fmt.Errorf("installing a filter: %w; the debugger needs Linux 5.11 or later, and no container that intercepts system calls through seccomp", errno)
+		return fmt.Errorf("installing a filter: %w; the debugger needs Linux 5.11 or later, and no container that intercepts system calls through seccomp; copy the window to a machine without one", errno)
 	}
 	return SendFile(channel, os.NewFile(calls, "calls"))
 }

@@ -37,6 +37,9 @@ type Access struct {
 	Traces int
 }
 
+// TraceAdvice says what to do when the kernel refuses to let a replayed process be read or traced.
+const TraceAdvice = "set the sysctl kernel.yama.ptrace_scope to 1 or less, or run with CAP_SYS_PTRACE; a container must also allow ptrace and process_vm_readv"
+
 const (
 	envWorker = "REPRISE_SANDBOX_WORKER"
 	envTraces = "REPRISE_SANDBOX_TRACES"
