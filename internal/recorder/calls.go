@@ -42,7 +42,7 @@ func (r *recorder) Put(ctx context.Context, request *api.PutRequest) (*api.PutRe
 		r.pinning.Lock()
 		defer r.pinning.Unlock()
 		var err error
-		if put, err = r.admitPin(request.Items); err != nil {
+		if put, err = r.admitPin(callerOf(ctx).Name, request.Items); err != nil {
 			return nil, err
 		}
 	} else if len(request.Items) == 1 && retention.Owns(request.Items[0].Label.Topic) {

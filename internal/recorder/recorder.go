@@ -80,8 +80,9 @@ type recorder struct {
 	kv      func() (clientv3.KV, error)
 	changes chan *rosterChange
 
-	seals   sealQueue
-	pinning sync.Mutex // held from the check of a pin until it is stored
+	seals     sealQueue
+	pinning   sync.Mutex          // held from the check of a pin until it is stored
+	pinCounts map[string]pinCount // by client; under pinning
 
 	pulls    pulls
 	caughtUp atomic.Int32 // with how many peers, since it started
@@ -109,6 +110,7 @@ func Run(ctx context.Context, o Options) (err error) {
 
 	r := &recorder{Options: o, fleet: fleet, cluster: fleet.Cluster(cluster.Name), changes: make(chan *rosterChange, 1024)}
 	r.seals.asked = make(chan struct{}, 1)
+	r.pinCounts = map[string]pinCount{}
 	r.pulls.logged = map[audit.Deed]*loggedPull{}
 	if r.identity, err = newIdentity(o.Config, o.Name, r.cluster); err != nil {
 		return err

@@ -58,7 +58,10 @@ func (r *recorder) Roster(ctx context.Context, request *api.RosterRequest) (*api
 			return nil, unavailable(err)
 		}
 	}
-	outcome, err := r.awaitChange(ctx, func(ro roster.Roster) roster.Roster {
+	if len(request.Forgotten) > 0 {
+		r.Log.Warn("a host says that the recorders have forgotten others", "host", request.GetJoin(), "others", fmt.Sprintf("%.500s", strings.Join(request.Forgotten, " ")))
+	}
+	apply := func(ro roster.Roster) roster.Roster {
 		switch change := request.Change.(type) {
 		case *api.RosterRequest_Join:
 			return ro.Admit(roster.Applicant{
@@ -77,6 +80,15 @@ func (r *recorder) Roster(ctx context.Context, request *api.RosterRequest) (*api
 			return ro.Fence(change.Fence.GetHost(), change.Fence.GetAfter())
 		}
 		return ro.Close(request.GetCloseThrough())
+	}
+	outcome, err := r.awaitChange(ctx, func(ro roster.Roster) roster.Roster {
+		refusal = nil
+		changed := apply(ro)
+		if err := checkGrowth(request, ro, changed); err != nil {
+			refusal = err
+			return ro
+		}
+		return changed
 	})
 	if err != nil {
 		return nil, err
@@ -85,6 +97,21 @@ func (r *recorder) Roster(ctx context.Context, request *api.RosterRequest) (*api
 		return nil, refusal
 	}
 	return &api.RosterResponse{Roster: outcome}, nil
+}
+
+// checkGrowth refuses a change by which one certificate could make the roster too large to store.
+func checkGrowth(request *api.RosterRequest, before, after roster.Roster) error {
+	host := cmp.Or(request.GetDeclare(), request.GetRemove())
+	switch {
+	case request.GetJoin() != "" && after.Overfills(before, request.GetJoin()):
+		return connect.Errorf(connect.CodeInvalidArgument, "host %s has joined too many times; give it a new name and certificate", request.GetJoin())
+	case host == "" || request.GetRemove() != "" && before.Awaits(host):
+	case !roster.IsName(host):
+		return connect.Errorf(connect.CodeInvalidArgument, "%.80q cannot be a host's name", host)
+	case len(after.Encode()) > roster.MaxForClients:
+		return connect.NewError(connect.CodeInvalidArgument, "the roster is too large for that; hosts can still join, leave, and be removed once")
+	}
+	return nil
 }
 
 // awaitChange has keepRoster make a change, and returns the encoded roster once it is stored.

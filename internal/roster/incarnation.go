@@ -86,15 +86,16 @@ func (r Roster) Admit(a Applicant, now int64) Roster {
 	}
 	// An agent remembers a roster that lacks it only if every recorder has lost its disk. The other
 	// hosts may still be running, and must be awaited though they have yet to find that out.
+	allowed := r.allowanceOf(a.Host)
 	for _, peer := range a.Peers {
-		if !known && peer != a.Host && !r.Knows(peer) {
-			news.Members = append(news.Members, Member{Host: peer, Since: max(now, r.Through) + 1})
+		if !known && peer != a.Host && !r.Knows(peer) && allowed.take(peer, false) {
+			news.Members = append(news.Members, Member{Host: peer, Since: max(now, r.Through) + 1, NamedBy: a.Host})
 		}
 	}
 	for _, peer := range a.Forgotten {
-		if own, listed := r.Latest(a.Host); listed && !r.Knows(peer) {
+		if own, listed := r.Latest(a.Host); listed && !r.Knows(peer) && allowed.take(peer, true) {
 			since := max(now, r.Through) + 1
-			news.Members = append(news.Members, Member{Host: peer, Since: since, Early: min(max(a.ForgottenSince, own.Since), since)})
+			news.Members = append(news.Members, Member{Host: peer, Since: since, Early: min(max(a.ForgottenSince, own.Since), since), NamedBy: a.Host})
 		}
 	}
 	r = r.Merge(news).Join(a.Host, now).addAddresses(a, now)

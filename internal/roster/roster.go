@@ -36,6 +36,8 @@ type Member struct {
 	Early int64 `json:"early,omitempty"`
 	// Declared says that an operator or a starting service added the host, and not its agent. Until is then Since.
 	Declared bool `json:"declared,omitempty"`
+	// NamedBy is the other host on whose word this one was added, if any.
+	NamedBy string `json:"named_by,omitempty"`
 }
 
 // Latest returns a host's latest membership.
@@ -89,7 +91,7 @@ func (r Roster) Fence(host string, after int64) Roster {
 func (r Roster) Merge(other Roster) Roster {
 	members := slices.Concat(r.Members, other.Members)
 	slices.SortFunc(members, func(a, b Member) int {
-		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Since, b.Since), cmp.Compare(b.Until, a.Until))
+		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Since, b.Since), cmp.Compare(b.Until, a.Until), cmp.Compare(b.NamedBy, a.NamedBy))
 	})
 	same := func(a, b Member) bool { return a.Host == b.Host && a.Since == b.Since }
 	for i := len(members) - 1; i > 0; i-- {

@@ -7,4 +7,4 @@ State: partly fixed
 **Fix.** The other hosts are witnesses that the snapshot does not turn back. An agent that sees a host go from the board, and finds that the roster has no trace of it, puts it back with a time before it had joined. That time becomes partial, and its stored seals are void. Recorders repeat the board's list after a start or an outage, since a rolled-back one was ignored as old. Other clusters already remember the hosts that they have seen.
 **Tried.** What is left is the few seconds until a witness is heard, and a host that no running agent and no other cluster has seen. In one run that happens. In the other the host never existed, and the second recorder's machine was paused from the instant of the snapshot to that of the restore. The two recorders hold the same bytes and hear the same in both, and a pause with one recorder dead must not stop sealing ([the alternatives](../hardening.md)). Only the hypervisor can tell them apart, by its generation id, which is not read. Empty `--run-dir` and restart the recorder before a restored machine is reconnected.
 **Test.** `TestAHostThatTheRecordersForgetIsPutBackByAnother` in `internal/agent`; open: `TestKnownIssueARecorderRestoredWithItsMemoryForgetsNoHost` in `internal/recorder`
-**Cost.** Each agent reads the roster once when a host of its cluster leaves. An agent that lies can invent an absent host, from when its own host last joined (reasoned).
+**Cost.** Each agent reads the roster once when a host of its cluster leaves. An agent that lies can invent up to 64 absent hosts, from when its own host last joined (reasoned).

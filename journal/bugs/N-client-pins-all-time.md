@@ -4,6 +4,7 @@ State: fixed
 
 **How it showed.** A pin from 1970 to the end of time was accepted, after which nothing expires. Pins and audit entries could also take the room that a full disk keeps for the decision to delete.
 **Cause.** Recorders checked only the form of a pin.
-**Fix.** A recorder refuses a pin that would bring all pinned time, run-ups included, above `pin_limit` (72 h by default). No pin is ever taken away, and one can always be removed. Names and the number of changes are bounded. Pins and audit entries may take only half of the room that deleting may take.
+**Fix.** A recorder refuses a pin that would bring all pinned time, run-ups included, above `pin_limit` (72 h by default). No pin is ever taken away, and one can always be removed. Names are bounded, and so is [how many pins a client may ask for](N-one-client-ends-pinning.md). Pins and audit entries may take only half of the room that deleting may take.
 **Test.** `TestAClientCannotPinAllTime` in `internal/recorder`, `TestClientsCannotTakeTheRoomThatDeletingNeeds` in `internal/recorder/disk`
-**Cost.** A new setting, which 0.2.0 refuses in a config. Each recorder judges by its own disk, so a client that races three can pin three times the limit. A cluster stores 32,768 changes of pins, three for each pin that is added and removed; after that, pins can only be removed.
+**Cost.** A new setting, which 0.2.0 refuses in a config. Each recorder judges by its own disk, so a client that races three can pin three times the limit.
+**Checked.** By reading, the race cannot be repeated: once the disks agree, any pin that keeps more is refused. A lifetime bound on changes let one client end pinning, and was replaced.

@@ -7,10 +7,12 @@ package etcd
 
 import (
 	"bytes"
+	"compress/gzip"
 	"context"
 	"crypto/tls"
 	"fmt"
 	"hash/crc32"
+	"io"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
@@ -59,11 +61,27 @@ func Update(ctx context.Context, kv clientv3.KV, cluster string, change func(ros
 // flipped bit that invented a host, or closed it for a century, could never be taken back.
 func encode(r roster.Roster) []byte {
 	text := r.Encode()
+	if len(text) > largestPlain {
+		var packed bytes.Buffer
+		w := gzip.NewWriter(&packed) // it has a checksum of its own
+		_, _ = w.Write(text)         // a buffer takes everything
+		_ = w.Close()
+		return packed.Bytes()
+	}
 	return fmt.Appendf(nil, "%08x %s", crc32.ChecksumIEEE(text), text)
 }
 
+// largestPlain is just under the 1.5 MiB that etcd takes in one request. A larger roster is compressed.
+const largestPlain = 1500 << 10
+
 // decode takes a damaged value for an empty one, which the stored copies then mend.
 func decode(value []byte) roster.Roster {
+	if packed, err := gzip.NewReader(bytes.NewReader(value)); err == nil {
+		text, err := io.ReadAll(packed)
+		if r, damaged := roster.Decode(text); err == nil && damaged == nil {
+			return r
+		}
+	}
 	_, text, _ := bytes.Cut(value, []byte(" "))
 	if r, err := roster.Decode(text); err == nil && bytes.Equal(encode(r), value) {
 		return r
