@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -55,9 +56,23 @@ func (n *node) run(a *app, kind, name string, body func(log *slog.Logger, ready 
 		defer n.page.Close()
 	}
 	return body(log, func() {
+		if err := keepPrivate(n.dir); err != nil {
+			log.Error("other users may be able to read or lock the data folder; make it private", "error", err)
+		}
 		n.page.Ready()
 		if err := os.WriteFile(readyFile, []byte(n.page.Address()), 0o644); err != nil {
 			log.Error("cannot say that it is ready", "error", err)
 		}
 	})
+}
+
+// keepPrivate closes to other users those parts of a data folder that Pebble's file system creates readable
+// by all. Whoever can read a lock file can lock it, and so keep the node from starting again.
+func keepPrivate(dir string) (err error) {
+	for name, mode := range map[string]os.FileMode{"lock": 0o600, "index": 0o700} {
+		if failure := os.Chmod(filepath.Join(dir, name), mode); !errors.Is(failure, os.ErrNotExist) {
+			err = errors.Join(err, failure)
+		}
+	}
+	return err
 }

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** etcd stops on any error of the disk, forgets its data and joins again. A failed write or sync of the index takes the disk out of service, as one of a pack does: nothing more is acknowledged, the recorder exits with an error that says what to do, and the index is built again from the packs.
 **Test.** `TestAFailedSyncStopsTheMemberAndNotTheRecorder` in `internal/roster/etcd`, `TestAnIndexThatCannotBeWrittenStopsTheDiskAndLosesNothing` in `internal/recorder/disk`
 **Cost.** Reasoned: the first start after such a failure of the index reads every pack.
+**Checked.** With every sync of one running recorder failing, it exited with that error and no panic, started again, and sealing had no gap.

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
@@ -41,6 +42,7 @@ func (d *Disk) openOverflow() (err error) {
 	if o.file, err = d.fs.OpenReadWrite(d.overflowPath(), vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
+	_ = syscall.Fchmod(int(o.file.Fd()), 0o600) // a simulated file has no descriptor
 	rest, err := io.ReadAll(io.NewSectionReader(o.file, 0, overflowSize))
 	if err != nil {
 		return err
