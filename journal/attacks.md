@@ -5,7 +5,7 @@ What was tried against 0.3's fixes by someone who had not written them, on a sta
 | Role | Tried | Result |
 |---|---|---|
 | A stranger on the network | A call with no certificate. 300 start notices of random bytes. | Refused, and no recorder restarted. |
-| | Another authority's certificate at every recorder's address, while an agent starts. | [The agent exited](bugs/N-stranger-stops-a-starting-agent.md); fixed. |
+| | Another authority's certificate at every recorder's address, while an agent starts. | [The agent would exit](bugs/N-stranger-stops-a-starting-agent.md); fixed. |
 | A local user | Every file of a host folder and of the nodes' data folders. | The stand-in's host folder is closed. [Lock files and the audit overflow were open](bugs/N-data-folder-open-to-other-users.md); fixed. |
 | A neighbouring service | 200 connections to the agent's allocator, idle or with random requests and descriptors. | Sealing had no gap. The agent writes only through a descriptor that the caller could write to itself. |
 | One host's certificate | Storing seals, manifests, rosters, horizons, audit entries and a malformed summary. Joining as, removing or declaring another host. Closing the roster. Listing. | All refused. |
