@@ -24,6 +24,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: any local user can keep a host's time from being sealed](N-any-user-can-prevent-seals.md)
 - [N: a cause that passes through an outside peer can be stored after its effect](N-order-through-an-outside-peer.md)
 - [N-overflowed-tags-invert-order: after a pause, reads are stored before their writes](N-overflowed-tags-invert-order.md)
+- [N-tags-dropped-within-a-machine: a read names a write that was refused](N-tags-dropped-within-a-machine.md)
 - [N-tags-over-16-bytes: tags can take more than 16 bytes a message](N-tags-over-16-bytes.md)
 - [N: a service that cannot reach the host folder at all is missed if its whole life falls while the agent is down](N-unrecorded-while-the-agent-is-down.md)
 - [S2: without tags, a delivery can be stored before its send](S2-delivery-before-send-without-tags.md)

@@ -217,3 +217,27 @@ func TestAShortMessageCannotBeReflectedToItsSender(t *testing.T) {
 		t.Error("the server takes its own write for the client's")
 	}
 }
+
+// A firewall can drop tags on one machine too, and the channel's count of drops does not show it. A write
+// that was refused is then made again with the same bytes, so its hash tells nothing.
+func TestAnUnsureTagIsInDoubtOnceALaterMessageHasCome(t *testing.T) {
+	b := newBench(t)
+	head := []byte("hello")
+	for flow, later := range map[uint64]string{2: "nothing", 4: "a long message", 6: "a short one that cannot be decoded"} {
+		m := helloAt(flow, b.present())
+		m.Kind, m.Flags, m.Tag = tag.Write, m.Flags|tag.Unsure, tag.Tag{Size: 5, Seq: 1, Time: m.Hello.Since, Sum: sumOf(0, head)}
+		b.take(loopbackIP, m)
+		s := b.accept(loopbackIP, flow)
+		switch m.Tag.Offset, m.Tag.Seq = 5, 3; flow {
+		case 4:
+			b.take(loopbackIP, m)
+		case 6:
+			short := nextShort(s, true)
+			short[len(short)-2] ^= 1
+			b.takeMessage(short, b.address(loopbackIP, 61000))
+		}
+		if a, _ := s.nextWrite(); b.mayBeUncorrected(s, a, head) != (later != "nothing") {
+			t.Errorf("after %s, the tag is %+v", later, a)
+		}
+	}
+}

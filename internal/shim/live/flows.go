@@ -65,6 +65,7 @@ type arrival struct {
 	drops   uint32 // the channel's, when it came
 	sumBits uint8  // if not 0, Sum has only so many of its lowest bits
 	unsure  bool   // a write's Size may yet be corrected
+	passed  bool   // a later message of its flow could not be decoded
 	missed  int64  // when a datagram socket was first found empty after this came, or 0
 }
 

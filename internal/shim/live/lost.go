@@ -99,7 +99,8 @@ func (d *driver) mayBeUncorrected(s *socket, a *arrival, head []byte) bool {
 		// Even a write that had room can be cut short, so the last tag before an overflow is in doubt.
 		return overflowed && (a.next == 0 || theFlows().arrivals[a.next].drops != a.drops)
 	}
-	return overflowed || s.distant || uint64(len(head)) >= min(a.Size, tag.SumSize) && !a.matches(head)
+	// Its second message is sent before any other, so that one is lost if another has come.
+	return overflowed || s.distant || a.next != 0 || a.passed || uint64(len(head)) >= min(a.Size, tag.SumSize) && !a.matches(head)
 }
 
 // doubted reports whether a datagram may belong to another tag than the one that match has found for it,

@@ -113,6 +113,7 @@ func (d *driver) takeShort(b []byte, source *address) waste {
 		f.guesses = 0
 	}
 	if f.outOfStep || f.guesses >= maxGuesses {
+		f.noteUndecoded()
 		return d.resync(s)
 	}
 	c := s.tagContext(f.id)
@@ -132,7 +133,14 @@ func (d *driver) takeShort(b []byte, source *address) waste {
 		f.outOfStep = true
 	}
 	f.resyncAfter = 0
+	f.noteUndecoded()
 	return d.resync(s)
+}
+
+func (f *flow) noteUndecoded() {
+	if f.last != 0 {
+		theFlows().arrivals[f.last].passed = true
+	}
 }
 
 // takesShortFrom reports whether the peer's messages come from an address.
