@@ -16,6 +16,10 @@ import (
 // poll is how often a span that is awaited is judged again.
 const poll = 500 * time.Millisecond
 
+// endPatience is for how long after its end a sealed span waits for the logs that follow it. They may hold causes
+// of its last events, so without them another pull of the span could give another window.
+const endPatience = 6 * time.Second
+
 // A Request asks for a window.
 type Request struct {
 	// Span chooses the window's times, given the fleet's time now. A start before the recording
@@ -34,7 +38,8 @@ type Request struct {
 	// Fetched is told, from any goroutine, how many chunks have come, of how many, and their size.
 	Fetched func(chunks, of int, bytes int64)
 
-	needsProcess bool // a span in which nothing ran is then errIdle, and not an empty window
+	needsProcess bool          // a span in which nothing ran is then errIdle, and not an empty window
+	endPatience  time.Duration // replaces the constant, if it is set
 }
 
 var errIdle = errors.New("no process was being recorded then; `reprise windows` shows what there is")
@@ -56,25 +61,32 @@ func (c *Catalog) Pull(ctx context.Context, r Request) (*window.Manifest, int64,
 	if err := errors.Join(window.Replaceable(r.Dir), c.fleet.Clusters[0].CanDecrypt()); err != nil {
 		return nil, 0, err
 	}
-	m, source, err := c.plan(ctx, r)
+	m, from, err := c.plan(ctx, r)
 	if err == nil {
+		m.LookBack(from.earlier)
 		err = c.mayReplace(ctx, r.Dir, m)
 	}
 	if err != nil {
 		return nil, 0, err
 	}
 	purpose := fmt.Sprintf("from %s to %s", window.Time(m.From).Format(time.RFC3339Nano), window.Time(m.To).Format(time.RFC3339Nano))
-	size, err := window.Write(client.WithPurpose(ctx, purpose), r.Dir, m, source)
+	size, err := window.Write(client.WithPurpose(ctx, purpose), r.Dir, m, from.source)
 	return m, size, err
 }
 
-// plan waits for a span to be sealed, and returns its manifest and the source of its chunks.
-func (c *Catalog) plan(ctx context.Context, r Request) (*window.Manifest, window.Source, error) {
+// An origin is what it takes to write a planned window.
+type origin struct {
+	source  window.Source
+	earlier *window.Manifest
+}
+
+// plan waits for a span to be sealed, and returns its manifest.
+func (c *Catalog) plan(ctx context.Context, r Request) (*window.Manifest, *origin, error) {
 	v, s, err := c.await(ctx, r)
 	if err != nil {
 		return nil, nil, err
 	}
-	m := s.digest.Plan(window.Span{From: s.From, To: s.To, Sealed: true, Absent: s.lacks, Holds: s.closure.Holds})
+	m := s.plan(s.closure)
 	// Planning walks the logs in its own way, and so is a second opinion.
 	if err := cmp.Or(m.Whole(), m.Ended()); err != nil {
 		return nil, nil, err
@@ -83,7 +95,7 @@ func (c *Catalog) plan(ctx context.Context, r Request) (*window.Manifest, window
 		return nil, nil, errIdle
 	}
 	m.Held = r.Part
-	return m, c.newFetcher(v, r, s.chunks).fetch, nil
+	return m, &origin{c.newFetcher(v, r, s.chunks).fetch, s.planEarlier()}, nil
 }
 
 // mayReplace refuses to put m in the place of a window that it does not cover, unless that one
@@ -106,6 +118,7 @@ func (c *Catalog) await(ctx context.Context, r Request) (*view, *survey, error) 
 	deadline := time.Now().Add(r.Wait)
 	var from, to int64
 	var awaited *seal.Span // the first page that was found wanting
+	patience, endWaited := cmp.Or(r.endPatience, endPatience), time.Duration(0)
 	for {
 		v, err := c.look(ctx)
 		if err != nil {
@@ -142,6 +155,12 @@ func (c *Catalog) await(ctx context.Context, r Request) (*view, *survey, error) 
 			return nil, nil, err
 		case s.State == seal.Sealed && to < v.began:
 			return nil, nil, fmt.Errorf("nothing was recorded then: the recording begins at %s", window.Time(v.began).Format(time.RFC3339Nano))
+		case r.accepts(s.Span) && s.endOpen && v.now < to+patience.Microseconds() && endWaited < patience:
+			endWaited += poll
+			if !client.Sleep(ctx, poll) {
+				return nil, nil, ctx.Err()
+			}
+			continue
 		case r.accepts(s.Span):
 			c.storeSeals(ctx, v, s.Span)
 			return v, s, nil

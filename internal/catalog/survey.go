@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/pairing"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/window"
 )
@@ -21,6 +22,8 @@ type survey struct {
 
 	digest  *window.Digest
 	closure seal.Closure
+	earlier seal.Closure // the segments of the sealed time just before the span, whose events may be restamped into it
+	endOpen bool         // the logs of the time just after the span are still awaited
 	lacks   []string
 	chunks  map[string][]format.Hash // those that each cluster's summaries name
 }
@@ -48,6 +51,10 @@ func (c *Catalog) survey(ctx context.Context, v *view, r Request, from, to int64
 			continue
 		}
 		maps.Copy(s.closure, verdict.Closure(from, end))
+		if from == s.From {
+			s.earlier = earlierClosure(v, verdict, page)
+		}
+		s.endOpen = verdict.Span(to+1, to+pairing.UsualSkew).State == seal.Open
 		s.lacks = verdict.Lacks(s.Span)
 
 		summaries, before := verdict.Summaries(), added
@@ -62,4 +69,33 @@ func (c *Catalog) survey(ctx context.Context, v *view, r Request, from, to int64
 		}
 	}
 	return s, nil
+}
+
+// earlierClosure returns the closure of a span's first page with up to pairing.MaxSkew before it, as far back as
+// that time is kept and is in the same state.
+func earlierClosure(v *view, verdict *seal.Verdict, page seal.Span) seal.Closure {
+	spans := verdict.Spans(min(max(page.From-pairing.MaxSkew, v.began), page.From), page.From)
+	wider := verdict.Span(spans[len(spans)-1].From, page.To)
+	if wider.State != page.State || !slices.Equal(wider.Absent, page.Absent) || v.checkKept(wider.From, wider.To) != nil {
+		return nil
+	}
+	return verdict.Closure(wider.From, wider.To)
+}
+
+// planEarlier returns the plan for window.Manifest.LookBack, or nil if it would hold nothing more.
+func (s *survey) planEarlier() *window.Manifest {
+	both := maps.Clone(s.closure)
+	maps.Copy(both, s.earlier)
+	if len(both) == len(s.closure) {
+		return nil
+	}
+	m := s.plan(both)
+	if m.Whole() != nil || m.Ended() != nil {
+		return nil
+	}
+	return m
+}
+
+func (s *survey) plan(c seal.Closure) *window.Manifest {
+	return s.digest.Plan(window.Span{From: s.From, To: s.To, Sealed: true, Absent: s.lacks, Holds: c.Holds})
 }

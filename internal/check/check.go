@@ -110,7 +110,7 @@ func joins(w *window.Window) error {
 			switch before := p.Segments[i]; {
 			case s.From < before.To:
 				return wrong(s, s.First, "it is stamped %d µs before event %d", before.To-s.From, before.Last)
-			case before.Next == nil && before.To >= w.From:
+			case before.Next == nil && before.To >= w.From && !endsInAnEarlierHole(w, before):
 				return wrong(s, before.Last+1, "it is missing, with those up to %d, and no hole says why", s.First-1)
 			}
 		}
@@ -171,4 +171,11 @@ func (c *checker) run(ctx context.Context, slice int64, progress func(done, even
 		}
 	}
 	return total, nil
+}
+
+// endsInAnEarlierHole reports whether a hole before the window follows a segment, whose corrected stamps may be later than the hole's.
+func endsInAnEarlierHole(w *window.Window, s *window.Segment) bool {
+	return slices.ContainsFunc(w.Holes, func(h window.Hole) bool {
+		return h.ID == s.Process.ID && h.First == s.Last+1 && h.To.UnixMicro() < w.From
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/shim/abi"
 )
 
 func said(lines ...string) (messages []inspect.Message) {
@@ -64,5 +65,15 @@ func TestOneRequestsReplyDoesNotPassForAnothers(t *testing.T) {
 	}
 	if !slices.Equal(changed, []string{"503 > 200 S1", "200 S3 > 503"}) || !slices.Equal(bodies(c.Gone), []string{"200 S6"}) || len(c.New) > 0 || c.Retimed != 1 {
 		t.Errorf("changed %q, gone %q, new %q, %d retimed", changed, bodies(c.Gone), bodies(c.New), c.Retimed)
+	}
+}
+
+func TestSendsWhoseTagsNeverArrivedAreComparedInBothRuns(t *testing.T) {
+	was, is := said("web: behind a firewall", "web: the first on a tagged connection"), said("web: behind a firewall")
+	was[0].Record = abi.Record{Kind: abi.Send, Flags: abi.Tagged, Conn: 1}
+	was[1].Record = abi.Record{Kind: abi.Send, Flags: abi.Tagged, Conn: 2}
+	is[0].Record = abi.Record{Kind: abi.Send, Conn: 1}
+	if c := changes(toOutside(was, is), toOutside(is, was)); !mayGoOutside(&was[0].Record) || len(c.Gone)+len(c.New) > 0 {
+		t.Errorf("gone: %q, and new: %q", bodies(c.Gone), bodies(c.New))
 	}
 }

@@ -72,7 +72,7 @@ func Compare(ctx context.Context, a, b *inspect.Inspector, progress func(done, t
 	var output, replies [2][]inspect.Message
 	for i, in := range []*inspect.Inspector{a, b} {
 		said, err := hear(ctx, in, b.Window, inspect.Search{From: r.Spread[0].stamp.Time, To: to, WholeBodies: true, Only: func(e *abi.Record) bool {
-			return e.Kind == abi.Output || toOutside(e)
+			return e.Kind == abi.Output || mayGoOutside(e)
 		}, Progress: func(done, total uint64) {
 			if progress != nil {
 				progress(uint64(i)*total+done, 2*total)
@@ -89,7 +89,7 @@ func Compare(ctx context.Context, a, b *inspect.Inspector, progress func(done, t
 			}
 		}
 	}
-	r.Output, r.Replies = changes(output[0], output[1]), changes(replies[0], replies[1])
+	r.Output, r.Replies = changes(output[0], output[1]), changes(toOutside(replies[0], replies[1]), toOutside(replies[1], replies[0]))
 	return r, r.Replies.link(a, b)
 }
 
@@ -103,8 +103,26 @@ func hear(ctx context.Context, in *inspect.Inspector, derived *window.Window, q 
 	return in.FindIn(ctx, in.Window, q)
 }
 
-func toOutside(r *abi.Record) bool {
-	return inspect.KindOf(r) == inspect.Send && r.Flags&abi.Tagged == 0 && r.Peer == 0
+func mayGoOutside(r *abi.Record) bool {
+	return inspect.KindOf(r) == inspect.Send && r.Peer == 0 && (r.Flags&abi.Tagged == 0 || r.Conn != 0)
+}
+
+// toOutside returns those of one run's sends that had no tag, or whose connection has none in the other run.
+// A client goes on sending tags that a firewall drops, but a rerun takes its server for an outside one.
+func toOutside(sends, others []inspect.Message) []inspect.Message {
+	type end struct {
+		process string
+		conn    uint64
+	}
+	untagged := map[end]bool{}
+	for _, m := range others {
+		if m.Record.Flags&abi.Tagged == 0 {
+			untagged[end{m.Process, m.Record.Conn}] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(sends), func(m inspect.Message) bool {
+		return m.Record.Flags&abi.Tagged != 0 && !untagged[end{m.Process, m.Record.Conn}]
+	})
 }
 
 // A side is one window's log of one process.

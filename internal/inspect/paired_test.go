@@ -186,7 +186,6 @@ func TestUntaggedReadsFollowTheirWrites(t *testing.T) {
 	for name, test := range map[string]struct{ dialled, seen, text string }{
 		"plain":                        {serverAddress, clientAddress, "ping"},
 		"the server's address changes": {"10.96.0.1:8080", clientAddress, "ping"},
-		"both addresses change":        {"10.96.0.1:8080", "10.9.9.9:1234", longText},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newSkewed(t)

@@ -131,8 +131,8 @@ func soleHolders(ends []*end, direction int) map[sample]*end {
 
 // overlap reports whether two ends can have been open at once, or the server's accepted soon after.
 func overlap(client, server *end) bool {
-	return (client.inherited || client.opened.time-maxSkew <= server.opened.time) &&
-		client.opened.time-maxSkew <= server.closed.time && server.opened.time-maxSkew <= client.closed.time
+	return (client.inherited || client.opened.time-MaxSkew <= server.opened.time) &&
+		client.opened.time-MaxSkew <= server.closed.time && server.opened.time-MaxSkew <= client.closed.time
 }
 
 // plausible reports whether the bytes bear out the other evidence.
@@ -284,6 +284,9 @@ func (c *connection) addEdges(cut int64) {
 		if s.confirmed > 0 || c.evidence == sameNumber {
 			for _, e := range s.links {
 				e.from, e.match = &writer.process.node, &c.match
+				if c.evidence == sameContents {
+					e.kind = probable
+				}
 				p.edges = append(p.edges, e)
 			}
 		}
@@ -292,26 +295,18 @@ func (c *connection) addEdges(cut int64) {
 			reader.follow(reader.opened, writer, earlier[0].stamp)
 		}
 		stillOpen := writer.process.Whole && writer.hungUp == stamp{} && writer.closed == never
-		if stillOpen && !writer.unseenWrites && !writer.process.spliced && s.beyond.time > cut-maxSkew {
+		if stillOpen && c.evidence != sameContents && !writer.unseenWrites && !writer.process.spliced && s.beyond.time > cut-MaxSkew {
 			p.edges = append(p.edges, edge{stamp: s.beyond, sentAt: cut, kind: probable})
 		}
 
 		// If the writer found the stream broken first, something between the two broke it; unless the reader had shut it down.
 		shutDown := reader.hungUp != stamp{} && reader.hungUp.seq < reader.failed.seq
 		brokenFirst := writer.failed != stamp{} && (writer.hungUp == stamp{} || writer.failed.seq < writer.hungUp.seq)
-		switch {
-		case !reader.toldOfHangUp || brokenFirst && !shutDown:
-		case writer.hungUp != stamp{}:
+		if reader.toldOfHangUp && (shutDown || !brokenFirst) && writer.hungUp != (stamp{}) {
 			reader.follow(reader.failed, writer, writer.hungUp)
-		case stillOpen && !shutDown && reader.failed.time > cut-UsualSkew:
-			p.edges = append(p.edges, edge{stamp: reader.failed, sentAt: cut, kind: probable})
 		}
 	}
 }
-
-// UsualSkew bounds how far apart hosts' stamps are when no clock is faulty, in µs. A stream can end with no
-// hang-up, so only an end that is this near the cut is put down to one after it.
-const UsualSkew = 250_000
 
 // follow orders an event of e's process after one of another's, and claims no more than that.
 func (e *end) follow(effect stamp, other *end, cause stamp) {

@@ -14,6 +14,7 @@ type datagram struct {
 	source netip.AddrPort
 	size   int64
 	digest uint32
+	peer   uint64 // of a write, if its tag had somewhere to go
 }
 
 // A datagramKey is what is equal at both ends. The sender may not know its own IP address.
@@ -42,7 +43,7 @@ func linkDatagrams(all []*process) {
 			return
 		}
 		all[i].revisit(nil, func(e *end, r *abi.Record, _ uint64) {
-			if d := (datagram{stampOf(r), e.local, r.Result, r.Digest}); e.conn == 0 && wanted[d.key()] {
+			if d := (datagram{stampOf(r), e.local, r.Result, r.Digest, r.Peer}); e.conn == 0 && wanted[d.key()] {
 				written[i] = append(written[i], d)
 			}
 		})
@@ -57,6 +58,7 @@ func linkDatagrams(all []*process) {
 			origins[list[j].key()] = append(origins[list[j].key()], origin{&list[j], all[i]})
 		}
 	}
+	addresses := localAddresses(all)
 	for _, p := range all {
 		reads := map[datagramKey]int{}
 		for _, d := range p.datagrams {
@@ -67,10 +69,34 @@ func linkDatagrams(all []*process) {
 				continue
 			}
 			o, ip := origins[d.key()][0], d.source.Addr()
-			sameAddress := o.source.Addr() == ip && (!ip.IsLoopback() || o.process.Host == p.Host || o.process.sharesKernel(p))
-			if o.process != p && o.time-d.time <= maxSkew && (sameAddress || d.size >= minSampleSize) {
-				p.edges = append(p.edges, edge{stamp: d.stamp, from: &o.process.node, sent: o.seq, sentAt: o.time, kind: linked, match: new(match)})
+			// A socket that is bound to every address sends from one of its host's.
+			isWildcard := o.source.Addr().IsUnspecified()
+			sameAddress := o.source.Addr() == ip || isWildcard && (ip.IsLoopback() || addresses[hostAddress{o.process.Host, ip}])
+			sameAddress = sameAddress && (!ip.IsLoopback() || o.process.Host == p.Host || o.process.sharesKernel(p))
+			if o.process == p || o.time-d.time > MaxSkew || !sameAddress && d.size < minSampleSize {
+				continue
 			}
+			e := edge{stamp: d.stamp, from: &o.process.node, sent: o.seq, sentAt: o.time, kind: probable}
+			if sameAddress || isWildcard && o.peer == p.Process {
+				e.kind, e.match = linked, new(match)
+			}
+			p.edges = append(p.edges, e)
 		}
 	}
+}
+
+type hostAddress struct {
+	host string
+	ip   netip.Addr
+}
+
+// localAddresses returns those that each host's sockets are seen to have.
+func localAddresses(all []*process) map[hostAddress]bool {
+	addresses := map[hostAddress]bool{}
+	for _, p := range all {
+		for _, e := range p.ends {
+			addresses[hostAddress{p.Host, e.local.Addr()}] = true
+		}
+	}
+	return addresses
 }

@@ -84,7 +84,7 @@ func (p *process) survey() {
 			e.sample(!e.dialled, sample{offset, uint32(len(payload)), abi.Checksum(payload)})
 		} else if r.Kind == abi.Read {
 			source, _, _ := abi.NextPiece(rest)
-			p.datagrams = append(p.datagrams, datagram{stampOf(r), cmp.Or(parseAddress(source), e.remote), r.Result, abi.Checksum(payload)})
+			p.datagrams = append(p.datagrams, datagram{stampOf(r), cmp.Or(parseAddress(source), e.remote), r.Result, abi.Checksum(payload), 0})
 		}
 	}, func(e *end, r *abi.Record, offset uint64) {
 		if r.Peer == 0 && e.conn != 0 {

@@ -2,8 +2,11 @@
 //
 // It matches the two ends of each connection, by its number, its addresses or its contents, and then
 // each untagged read with a write, by byte offsets that the writes' digests confirm. An end that has more
-// than one possible match gets none. Processes that read one monotonic clock are also ordered by that
-// clock wherever a cause may have passed between them outside the record.
+// than one possible match gets none. Equal contents alone prove nothing, since strangers can send the same
+// bytes, so they raise stamps and give no link or pair.
+//
+// Processes that read one monotonic clock are also ordered by that clock wherever a cause may have passed
+// between them outside the record.
 //
 // Stamps only rise, just as if a tag had arrived. An event whose cause is after the cut rises past the cut,
 // along with all that it led to, so the cut stays closed.
@@ -18,8 +21,12 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// maxSkew is the most that two hosts' stamps differ in sealed time, in µs: fleettime.MaxAhead.
-const maxSkew = 5_000_000
+const (
+	// MaxSkew is the most that two hosts' stamps differ in sealed time, in µs: fleettime.MaxAhead.
+	MaxSkew = 5_000_000
+	// UsualSkew bounds that when no clock is faulty.
+	UsualSkew = 250_000
+)
 
 // A Log is the events of one process.
 type Log struct {
@@ -36,6 +43,8 @@ type Findings struct {
 	Raises []Raise
 	Links  []Link
 	Pairs  []Pair
+	// Enters is the first event that was stamped before the window's start and has risen to it, or 0.
+	Enters uint64
 }
 
 // A Raise says that event Seq, and every later one, is stamped no earlier than Time.
@@ -64,8 +73,8 @@ type process struct {
 	crossings crossings
 }
 
-// Find returns the Findings for each log. The logs may run past the cut.
-func Find(logs []Log, cut int64) []Findings {
+// Find returns the Findings for each log. The logs may begin before the window's start, and run past the cut.
+func Find(logs []Log, start, cut int64) []Findings {
 	all := make([]*process, len(logs))
 	parallel.For(len(logs), func(i int) {
 		all[i] = &process{Log: logs[i]}
@@ -84,6 +93,9 @@ func Find(logs []Log, cut int64) []Findings {
 		found[p] = &findings[i]
 		for _, r := range p.raises {
 			findings[i].Raises = append(findings[i].Raises, r.Raise)
+			if findings[i].Enters == 0 && r.recorded < start && start <= r.Time {
+				findings[i].Enters = r.Seq
+			}
 		}
 		for _, e := range p.edges {
 			if e.kind == linked && !e.match.refuted {
@@ -93,7 +105,7 @@ func Find(logs []Log, cut int64) []Findings {
 	}
 	for _, c := range connections {
 		for i, e := range c.ends {
-			if other := c.ends[1-i]; !c.refuted && (e.untagged || other.untagged) {
+			if other := c.ends[1-i]; !c.refuted && c.evidence != sameContents && (e.untagged || other.untagged) {
 				f := found[e.process]
 				f.Pairs = append(f.Pairs, Pair{e.firstConn, c.ends[0].conn, other.process.Process, e.opened.seq, e.closed.seq})
 			}

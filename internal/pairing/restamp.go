@@ -43,7 +43,8 @@ type node struct {
 
 type raise struct {
 	Raise
-	only *node // in a sharedClock, the one process that has reached Time, or nil if several have
+	recorded int64 // the event's own stamp
+	only     *node // in a sharedClock, the one process that has reached Time, or nil if several have
 }
 
 // restamp works out every process's raises.
@@ -189,12 +190,12 @@ func (n *node) apply(e *edge) {
 	sentAt, last := max(e.sentAt, cause.Time), n.floor(e.seq)
 	switch {
 	case e.kind == gathered && sentAt > last.Time:
-		n.raises = append(n.raises, raise{Raise{e.seq, sentAt}, e.from})
+		n.raises = append(n.raises, raise{Raise: Raise{e.seq, sentAt}, only: e.from})
 	case e.kind == gathered && sentAt == last.Time && last.only != nil && last.only != e.from:
-		n.raises = append(n.raises, raise{Raise{e.seq, sentAt}, nil})
-	case e.kind == gathered, cause.only == n, e.kind < linked && sentAt-e.time > maxSkew:
+		n.raises = append(n.raises, raise{Raise: Raise{e.seq, sentAt}})
+	case e.kind == gathered, cause.only == n, e.kind < linked && sentAt-e.time > MaxSkew:
 	case sentAt >= max(e.time, last.Time):
-		n.raises = append(n.raises, raise{Raise: Raise{e.seq, sentAt + 1}})
+		n.raises = append(n.raises, raise{Raise: Raise{e.seq, sentAt + 1}, recorded: e.time})
 	}
 }
 

@@ -136,7 +136,7 @@ func (o *outcome) note(w *window.Window, s *window.Segment, r *abi.Record, bytes
 		if o.unconfirmed.Event = s.Process.Event(r.Seq); r.Kind == abi.Output {
 			o.unconfirmed.Text = string(bytes)
 		}
-	} else if o.logging && r.Kind == abi.Output && r.Time >= w.From {
+	} else if o.logging && r.Kind == abi.Output && !w.IsRunUp(s.Process, r.Seq, r.Time) {
 		if r.FD == 2 || r.Offset == 2 {
 			o.stderr = append(o.stderr, bytes...)
 		} else {

@@ -64,12 +64,16 @@ func clearRemains(scratch string) (err error) {
 
 func (w *Writer) fetch(ctx context.Context, m *Manifest, source Source) (int64, error) {
 	// The cut comes first. It decides which segments there are, and so which are in a share.
-	// In a whole window it depends on the corrected stamps, and those on every log.
+	// It depends on the corrected stamps.
+	m.link()
 	err := w.fetchNew(ctx, source, func(want func(*format.Hash, use)) {
+		if m.needsOrder() {
+			m.eachOrdered(want)
+		}
 		for _, p := range m.Processes {
 			for _, s := range p.Segments {
 				for i := range s.Logs {
-					if m.needsOrder() || m.unsettled(s, i) {
+					if m.unsettled(s, i) {
 						want(&s.Logs[i].Chunk, forLog)
 					}
 				}

@@ -47,6 +47,8 @@ type Manifest struct {
 
 	TagBytes     uint64 `json:"tag_bytes"`
 	TaggedWrites uint64 `json:"tagged_writes"`
+
+	earlier *Manifest // see LookBack
 }
 
 // A Doubt is a run of answers in a rerun that the real world might not have given.
@@ -67,6 +69,10 @@ type Process struct {
 	// Vanished is set if the log stops short of the cut with no Exit, and the process is not known to
 	// have been idle: its host was lost, say. It is the last time at which the log is all that it did.
 	Vanished int64 `json:"vanished,omitempty"`
+
+	// Enters is set only in a part, whose stamps are not corrected. It is the first event that was stamped before
+	// the window's start, and that the whole window stamps within it.
+	Enters uint64 `json:"enters,omitempty"`
 
 	ahead []Part // the log after the last segment, which only order reads
 }

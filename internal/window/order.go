@@ -22,7 +22,7 @@ import (
 const orderCacheBytes = 512 << 20
 
 func (m *Manifest) needsOrder() bool {
-	return !m.Ordered && m.Derived == "" && !m.InPart() && len(m.Processes) > 1
+	return !m.Ordered && m.Derived == "" && len(cmp.Or(m.earlier, m).Processes) > 1
 }
 
 // eachAhead calls f for the chunks that only order needs.
@@ -34,22 +34,42 @@ func (m *Manifest) eachAhead(f func(*format.Hash, use)) {
 	}
 }
 
-// order corrects the stamps that no tag ordered. It comes before the cut, and needs every log.
+// order corrects the stamps that no tag ordered. It comes before the cut, and needs the logs that eachOrdered names.
 func (m *Manifest) order(chunk func(format.Hash) ([]byte, error)) {
 	if !m.needsOrder() {
 		return
 	}
-	m.Ordered = true
+	found := m.find(chunk, m.isOrdered)
+	if m.earlier != nil && m.lacksRisenEvents(found, chunk) {
+		m.Processes, m.Holes, m.TagBytes, m.TaggedWrites = m.earlier.Processes, m.earlier.Holes, m.earlier.TagBytes, m.earlier.TaggedWrites
+		found = m.find(chunk, m.isOrdered)
+	}
+	m.Ordered, m.earlier = !m.InPart(), nil
+	for _, p := range m.Processes {
+		if m.InPart() {
+			p.adoptEnds(found[p.ID], m.To)
+		} else {
+			p.adopt(found[p.ID])
+		}
+	}
+}
+
+// find pairs the events of some segments.
+func (m *Manifest) find(chunk func(format.Hash) ([]byte, error), chosen func(*Segment) bool) map[format.ProcessID]pairing.Findings {
 	// A host's processes share their chunks, which are so unpacked once.
 	processes := slices.SortedStableFunc(slices.Values(m.Processes), func(a, b *Process) int { return cmp.Compare(a.Host, b.Host) })
 	chunks := &cache{chunk: chunk, limit: orderCacheBytes}
 	logs := make([]pairing.Log, len(processes))
 	for i, p := range processes {
-		whole := p.Vanished == 0 && !slices.Contains(m.Absent, p.Host)
+		last := p.Segments[len(p.Segments)-1]
+		whole := p.Vanished == 0 && !slices.Contains(m.Absent, p.Host) && chosen(last)
 		logs[i] = pairing.Log{Process: uint64(p.ID), Host: p.Host, Whole: whole, Records: func(yield func(*abi.Record) bool) {
 			for _, s := range p.Segments {
+				if !chosen(s) {
+					continue
+				}
 				c := Cursor{logs: chunks, segment: s, parts: s.Logs, next: s.First}
-				if s == p.Segments[len(p.Segments)-1] {
+				if s == last {
 					c.parts = slices.Concat(s.Logs, p.ahead)
 				}
 				for c.Next() { // damage ends a segment early, and is left for its readers to report
@@ -60,9 +80,11 @@ func (m *Manifest) order(chunk func(format.Hash) ([]byte, error)) {
 			}
 		}}
 	}
-	for i, found := range pairing.Find(logs, m.To) {
-		processes[i].adopt(found)
+	found := make(map[format.ProcessID]pairing.Findings, len(processes))
+	for i, f := range pairing.Find(logs, m.From, m.To) {
+		found[processes[i].ID] = f
 	}
+	return found
 }
 
 // adopt divides findings among p's parts, and corrects the times that the tables give.

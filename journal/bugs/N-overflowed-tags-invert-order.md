@@ -7,3 +7,4 @@ State: partly fixed
 **Fix.** Such a read is stamped after the next tag of its stream, or its end. If there is none, the reader asks a writer on its own machine to repeat its last tag. Failing that, and whenever the socket is found to have overflowed, the clock moves to that of the fastest recent peer (`live/lost.go`). The same run now has no inversion. That last step is an estimate, good to the time that a tag takes to arrive, and it knows nothing of a peer that has sent no tag lately. So when a window is written, each such read of a stream is linked to its write by its byte offset, and restamped ([S2](S2-delivery-before-send-without-tags.md)). So is a datagram that was sent just once. Equal datagrams cannot be told apart: on one machine its monotonic clock orders them, and between machines they keep the estimate.
 **Test.** `TestAReadIsAfterItsWriteThoughTheChannelOverflowed`, `TestALaterTagOrdersAReadWhoseOwnIsLost` and `TestALostTagIsAskedForAndRepeated` in `test/conformance`; `TestReadsWhoseTagsWereLostAreLinked` and, for what remains, `TestKnownIssueEqualDatagramsWithNoTagsAreUnordered` in `internal/inspect`
 **Cost.** A read whose tag is lost may now wait 1 ms on one machine too, under the same limit as between machines (reasoned).
+**Checked.** The pairing hid whether the reader still estimates its peer's clock, so the test of the overflow now reads the stamps as recorded. A datagram could be [linked to a stranger's](N-equal-contents-are-no-proof.md).

@@ -11,6 +11,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: an agent that lies can make earlier time partial](N-false-claim-to-have-run-early.md)
 - [N-main-goroutine-leaves-first-thread: a locked main goroutine's changes are not the first thread's](N-main-goroutine-leaves-first-thread.md)
 - [N-mapped-copy-is-not-a-file: the copy of a mapped file differs from a mapping in two ways](N-mapped-copy-is-not-a-file.md)
+- [N: a whole pull holds 60 bytes for each message](N-pairing-holds-every-message.md)
 - [N: a cluster's roster only grows](N-roster-only-grows.md)
 - [N-slow-output-file: a slow file behind stdout or stderr stops every goroutine](N-slow-output-file.md)
 
@@ -22,6 +23,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [K21: a recorder that is restored with its memory can forget a host](K21-recorder-restored-with-its-memory.md)
 - [K9: a read-only shared mapping goes stale](K9-mapped-file.md)
 - [N: any local user can keep a host's time from being sealed](N-any-user-can-prevent-seals.md)
+- [N: strangers who send equal bytes were paired](N-equal-contents-are-no-proof.md)
 - [N: a cause that passes through an outside peer can be stored after its effect](N-order-through-an-outside-peer.md)
 - [N-overflowed-tags-invert-order: after a pause, reads are stored before their writes](N-overflowed-tags-invert-order.md)
 - [N-tags-dropped-within-a-machine: a read names a write that was refused](N-tags-dropped-within-a-machine.md)
@@ -144,6 +146,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: another user can lock a node's data folder, and read audit entries there](N-data-folder-open-to-other-users.md)
 - [N-data-from-before-an-upgrade: pull writes a window of 0.1's data that no version can read](N-data-from-before-an-upgrade.md)
 - [N-deadlock-in-pull: a deadlock inside iter.Pull hangs, where stock Go dies](N-deadlock-in-pull.md)
+- [N: behind a firewall, `diff` calls every request of a rerun new](N-diff-behind-a-firewall.md)
 - [N: `doctor --host` passes with another fleet's `hash.key`](N-doctor-overlooks-the-hash-key.md)
 - [N: an `error` fault still runs a two-way stream's handler](N-error-runs-stream-handler.md)
 - [N: every recorded process draws the same random numbers](N-every-process-draws-the-same-numbers.md)
@@ -193,6 +196,8 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: timers run ahead in a rerun, and jobs go to other workers](N-rerun-timers-drift.md)
 - [N: a rerun wakes a process whose pause began in the window's last second](N-rerun-wakes-a-late-pause.md)
 - [N: a `reset` fault drops datagrams](N-reset-drops-datagrams.md)
+- [N: an event that is restamped past a cut can be in neither of two adjacent windows](N-restamped-event-in-no-window.md)
+- [N: two pulls of one span, or a window and its parts, could hold different events](N-restamping-differs-between-pulls.md)
 - [Seed 1070219: a run-up held an effect that was stamped before its cause](N-run-up-before-the-horizon.md)
 - [N: a recorder with an old config seals time without a new cluster](N-seal-without-a-cluster.md)
 - [N: a second delay is not made if its message comes on a new connection](N-second-delay-on-a-new-connection.md)

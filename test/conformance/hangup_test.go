@@ -3,11 +3,13 @@
 package conformance
 
 import (
+	"iter"
 	"os"
 	"testing"
 	"time"
 
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
 )
 
 // The client's clock is a second ahead, so only a tag can order the two lines.
@@ -18,11 +20,11 @@ func TestAHangUpOrdersItsEffects(t *testing.T) {
 	r.start("server", sockets.shimmed.path(t), "hangups", "server")
 	r.start("client", r.secondAhead(), "hangups", "client")
 	r.wait(0)
-	r.ordersTheTwoLines()
+	r.ordersTheTwoLines(eventsAsRecorded)
 }
 
 // ordersTheTwoLines requires that what the client printed is a possible cause of what the server did.
-func (r *recording) ordersTheTwoLines() {
+func (r *recording) ordersTheTwoLines(events func(*testing.T, *window.Window, *window.Process) iter.Seq[*abi.Record]) {
 	t := r.t
 	time.Sleep(1100 * time.Millisecond) // a window ends at the present, and the last events are stamped ahead of that
 	w := r.finish()
@@ -41,6 +43,27 @@ func (r *recording) ordersTheTwoLines() {
 	reprise(t, "why", w.Dir(), ids["client"], ids["server"], "--json").expect(t, 0).decode(t, &answer)
 	if answer.Relation != "unknown" && answer.Relation != "before" {
 		t.Errorf("why says %q", answer.Relation)
+	}
+}
+
+// eventsAsRecorded yields a process's events with the stamps that it gave them, which the window may have corrected.
+func eventsAsRecorded(t *testing.T, w *window.Window, p *window.Process) iter.Seq[*abi.Record] {
+	return func(yield func(*abi.Record) bool) {
+		for _, s := range p.Segments {
+			contents, err := w.Contents(s)
+			must(t, err)
+			var parts []window.Part
+			for _, part := range contents.Logs {
+				parts = append(parts, window.Part{Chunk: part.Chunk, Last: part.Last})
+			}
+			c := w.Read(s, parts, s.First)
+			for c.Next() {
+				if !yield(&c.Record) {
+					return
+				}
+			}
+			must(t, c.Err())
+		}
 	}
 }
 
@@ -73,7 +96,7 @@ func TestAReadIsAfterItsWriteThoughTheChannelOverflowed(t *testing.T) {
 	r.checksAndReplays(w)
 	var wrote, got int64
 	for _, p := range w.Processes {
-		for e := range events(t, w, p) {
+		for e := range eventsAsRecorded(t, w, p) {
 			if p.Name == "client" && e.Kind == abi.Write {
 				wrote = e.Time
 			} else if p.Name == "server" && e.Kind == abi.Read {

@@ -18,5 +18,5 @@ func TestAKilledProcessIsStoredBeforeItsPeerFindsTheEnd(t *testing.T) {
 	delete(r.processes, "client")
 	must(t, os.WriteFile(r.in("work/done"), nil, 0o600))
 	r.wait(0)
-	r.ordersTheTwoLines()
+	r.ordersTheTwoLines(events)
 }

@@ -1,0 +1,10 @@
+# N: strangers who send equal bytes were paired
+
+State: partly fixed
+
+**How it showed.** In invented logs, a recorded client called an outside server while an outside client sent a recorded server the same bytes, as health checks do. `peer` named the recorded client, and `why` said `before`. If the outside client then sent more, up to 5 s of the server's events were left out of the window. A datagram was likewise linked to an equal one from the same port of another address.
+**Cause.** Contents that no other connection had were taken as proof. The logs are the same as when both addresses are translated.
+**Fix.** Contents alone now only raise stamps. The peer stays `outside`, `why` says `unknown`, and no write is inferred beyond the cut. A datagram is linked only if its source is its writer's address, one that its writer's host is seen to have, or if its tag was meant for that reader.
+**Tried.** The stamps of such strangers still rise, by up to 5 s, if the outside client came first. Limiting that to 250 ms would leave translated connections out of order when a clock is faulty.
+**Test.** `TestEqualContentsGiveOrderAndNoLink`, `TestAStrangersBytesAreNotPutAfterTheCut` and `TestADatagramFromEveryAddressIsLinkedByItsHosts` in `internal/inspect`; for what remains, `TestKnownIssueAStrangersEqualBytesMoveStamps`
+**Cost.** `why` says `unknown` across a connection whose addresses are both translated, as it did in 0.2.
