@@ -43,7 +43,10 @@ func Load(w *window.Window, s *window.Segment) (payloads []byte, ok bool) {
 		return nil, false
 	}
 	payloads, err = decoder.DecodeAll(frames, nil)
-	return payloads, err == nil
+	if err != nil {
+		return nil, false
+	}
+	return payloads, true
 }
 
 // A Keeper stores payloads as a replay makes them. Different segments may be added to at once.
