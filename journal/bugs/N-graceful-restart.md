@@ -8,3 +8,4 @@ State: fixed
 A program that another supervisor starts on the service's request is no descendant, and needs `REPRISE_HOST`. One that resets the limits, as `pam_limits` can, has the same effect. A successor whose whole life falls while the agent is down is under [N-unrecorded-while-the-agent-is-down](N-unrecorded-while-the-agent-is-down.md).
 **Test.** `TestASuccessorIsAHoleHoweverItIsStarted`, `TestTheSuccessorOfAnUnrecordedServiceIsAHoleWithNoEnvironment` and `TestAChildThatTakesOverFromItsParentIsAHole` in `test/conformance`
 **Cost.** Reasoned: after such a restart nothing is sealed until the supervisor starts the service afresh. The same now holds for any helper that was built for recording and outlives its service. `ulimit -x` shows a number above 2^62 in place of "unlimited".
+**Checked.** Time was sealed and replayed beside a supervisor that kept restarting its own program and another, a stock child that outlived its service, and `reprise record` and `replay` run by a recorded service. Root's helpers were [slow to exit](N-helper-of-root-exits-slowly.md), which is fixed.

@@ -156,6 +156,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a recorded binary crashes at start under a low limit on open files](N-few-descriptors.md)
 - [N: a node with another fleet's certificate starts, and waits for ever](N-foreign-certificate-starts.md)
 - [N: a service that restarts through a child leaves the record silently](N-graceful-restart.md)
+- [N: a root service waits 80 ms for each helper that was built for recording](N-helper-of-root-exits-slowly.md)
 - [N-ipv6-packet-passes-for-loopback: another machine can pass for a peer on this one](N-ipv6-packet-passes-for-loopback.md)
 - [N: a host that dies just after reporting a loss leaves time open for ever](N-last-loss-stays-open.md)
 - [Late logs of a removed or replaced host leave its seals standing](N-late-logs-leave-seals-standing.md)

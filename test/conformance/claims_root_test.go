@@ -3,8 +3,10 @@
 package conformance
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -84,5 +86,44 @@ func TestOnlyTheListedUsersCanMakeAHole(t *testing.T) {
 	run(t, n.as(serviceUser, nil, n.program, "-for", "1ms", "timers")).expect(t, 0, "not recording")
 	if !sighted(t, open()) {
 		t.Error("a listed user's service came and went while the agent was down, and is not a hole")
+	}
+}
+
+// An exit waits tens of milliseconds for the kernel to free an asynchronous poll, and the parent waits for the exit.
+func TestRootsDescendantHoldsItsClaimWithNoPollAndNoRights(t *testing.T) {
+	t.Parallel()
+	plain.build(t)
+	allUsers := strings.Contains(read(t, "/proc/self/uid_map"), "4294967295") // a user namespace may lack the thread's
+	for name, forbidden := range map[string]bool{"as usual": false, "where a thread cannot change its user": true} {
+		t.Run(name, func(t *testing.T) {
+			d := openHost(t, filepath.Join(t.TempDir(), "host"))
+			cannotDrop := forbidden || !allUsers
+			if forbidden {
+				forbid(t, unix.SYS_SETRESUID, unix.SECCOMP_RET_ERRNO|uint32(unix.EPERM))
+			}
+			c := command(t, plain.shimmed.path(t), "closer")
+			c.Env = []string{fmt.Sprintf("%s=%016x%016x", abi.EnvParent, uint64(abi.PathKey([]byte(d.Path()))), 1)}
+			end := startUntilEnded(t, c)
+			if !sighted(t, d) {
+				t.Error("it is running, and has no claim")
+			}
+			proc := fmt.Sprint("/proc/", c.Process.Pid)
+			if polls := strings.Contains(read(t, proc+"/maps"), "[aio]"); polls != cannotDrop {
+				t.Errorf("whether it has an asynchronous poll is %v", polls)
+			}
+			threads, err := filepath.Glob(proc + "/task/*")
+			must(t, err)
+			for _, thread := range threads {
+				// Only the thread that holds the claim has no stdout.
+				_, err := os.Lstat(thread + "/fd/1")
+				status, _ := os.ReadFile(thread + "/status") // one that could not give up its rights may have just ended
+				rights := strings.Contains(string(status), "Uid:\t0") || !strings.Contains(string(status), "CapPrm:\t0000000000000000")
+				if !cannotDrop && rights != (err == nil) {
+					t.Errorf("a thread's stdout: %v; its status:\n%s", err, status)
+				}
+			}
+			end()
+			awaitNoSighting(t, d)
+		})
 	}
 }

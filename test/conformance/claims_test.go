@@ -6,6 +6,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -127,6 +129,22 @@ func TestARecordedServiceMayCloseAllDescriptorsOrPickLowOnes(t *testing.T) {
 				t.Errorf("it was not recorded: the holes are %v", w.Holes)
 			}
 		})
+	}
+}
+
+func TestRecordingTakesNoLowDescriptor(t *testing.T) {
+	t.Parallel()
+	plain.build(t)
+	r := record(t, usual)
+	low := func(b binary) []string {
+		return strings.Fields(r.shell(`LOW=1 exec "$0"`, b.path(t)).expect(t, 0).stdout)
+	}
+	stock, recorded := low(plain.stock), low(plain.shimmed)
+	if slices.ContainsFunc(recorded, func(fd string) bool { return !slices.Contains(stock, fd) }) {
+		t.Errorf("descriptors %v are open, and in stock Go only %v", recorded, stock)
+	}
+	if w := r.finish(); len(w.Holes) > 0 || len(w.Processes) != 1 {
+		t.Errorf("it was not recorded: the holes are %v", w.Holes)
 	}
 }
 

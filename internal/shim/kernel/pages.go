@@ -29,6 +29,9 @@ func userfaultfd() int64 {
 // Descriptors are the two that t uses.
 func (t *Tracker) Descriptors() (int64, int64) { return t.faults, t.pagemap }
 
+// Renumber is told that the two have been moved.
+func (t *Tracker) Renumber(faults, pagemap int64) { t.faults, t.pagemap = faults, pagemap }
+
 // Track covers what is now mapped between two addresses. Memory that is mapped there afterwards
 // can never be marked clean, until this is called again.
 func (t *Tracker) Track(start, end uint64) {

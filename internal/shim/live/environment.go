@@ -64,7 +64,7 @@ func Succeed(parent uintptr) {
 	var c claim
 	c.open()
 	c.take([2]abi.ClaimKey{key, key}, ancestor)
-	c.hold()
+	c.holdBriefly()
 }
 
 type variable struct {

@@ -8,9 +8,19 @@ import "reprise.dev/reprise/internal/shim/kernel"
 // hold takes the claim out of the process's descriptors, if there is a way.
 func (c *claim) hold() {
 	// A thread would keep root's rights after the service had dropped them. A poll slows the process's exit.
-	if root := kernel.User() == 0; root && c.holdByPoll() || c.holdByThread() || !root && c.holdByPoll() {
+	if root := kernel.User() == 0; root && c.holdByPoll() || c.holdByThread(false) || !root && c.holdByPoll() {
 		kernel.Close(c.fd)
 	}
+}
+
+// holdBriefly is hold for a process that may be a short command, whose parent waits for its exit.
+// Root's gets a thread too, if that can give up root's rights.
+func (c *claim) holdBriefly() {
+	if kernel.User() == 0 && kernel.Survives(sysSetgroups, sysSetresgid, sysSetresuid, sysCapset) && c.holdByThread(true) {
+		kernel.Close(c.fd)
+		return
+	}
+	c.hold()
 }
 
 // holdByPoll submits an asynchronous poll of the eventfd, which never becomes readable.
@@ -33,33 +43,66 @@ func (c *claim) holdByPoll() bool {
 
 // A holder is a sleeping thread with a descriptor table of its own.
 type holder struct {
-	thread kernel.Thread
-	fd     int64
-	ready  uint64 // not 0 once it has closed its copies of the other descriptors
+	thread     kernel.Thread
+	fd         int64
+	dropRights bool
+	state      uint64
 }
 
-func (c *claim) holdByThread() bool {
-	const size = 128 << 10
+// The states of a holder.
+const (
+	holderStarting = iota
+	holderReady    // it has closed its copies of the other descriptors
+	holderEnding   // it could not give up its rights
+)
+
+func (c *claim) holdByThread(dropRights bool) bool {
+	const size, poll = 128 << 10, 20 // bytes, and µs
 	if !kernel.Survives(kernel.SysCloseRange) || !kernel.MapZeros(holderAt, size) {
 		return false
 	}
 	h := kernel.At[holder](holderAt)
-	h.fd = c.fd
+	h.fd, h.dropRights = c.fd, dropRights
 	mask := kernel.SetSignalMask(^uint64(0))
 	started := h.thread.Start(holdClaim)
 	kernel.SetSignalMask(mask)
-	for started && kernel.Load(&h.ready) == 0 {
-		kernel.Await(&h.ready, 0)
+	for started && kernel.Load(&h.state) == holderStarting {
+		kernel.Await(&h.state, holderStarting)
 	}
-	return started
+	if kernel.Load(&h.state) == holderReady {
+		return true
+	}
+	for started && h.thread.Running() {
+		kernel.Sleep(poll)
+	}
+	kernel.Call3(kernel.SysMunmap, holderAt, size, 0)
+	return false
 }
 
 func holdClaim() {
 	h := kernel.At[holder](holderAt)
-	closeOthers(h.fd)
-	kernel.Swap(&h.ready, 0, 1)
-	kernel.Wake(&h.ready)
-	for {
-		kernel.Await(&h.ready, 1)
+	state := uint64(holderEnding)
+	if !h.dropRights || becomeNobody() {
+		closeOthers(h.fd)
+		state = holderReady
 	}
+	kernel.Swap(&h.state, holderStarting, state)
+	kernel.Wake(&h.state)
+	for state == holderReady {
+		kernel.Await(&h.state, holderReady)
+	}
+}
+
+const sysSetgroups, sysSetresuid, sysSetresgid, sysCapset = 116, 117, 119, 126
+
+// becomeNobody leaves the calling thread, and no other, with no rights. Its new user could trace the
+// whole process, so that is not the usual "nobody", but an id above all that systems hand out.
+func becomeNobody() bool {
+	const unassigned, getDumpable, capabilitiesV3 = 1<<32 - 3, 3, 0x20080522
+	header, none := [2]uint32{capabilitiesV3}, [6]uint32{}
+	dumpable := kernel.Call3(kernel.SysPrctl, getDumpable, 0, 0)
+	dropped := kernel.Call3(sysSetgroups, 0, 0, 0) == 0 && kernel.Call3(sysSetresgid, unassigned, unassigned, unassigned) == 0 &&
+		kernel.Call3(sysSetresuid, unassigned, unassigned, unassigned) == 0 && kernel.Call3(sysCapset, kernel.Addr(&header), kernel.Addr(&none), 0) == 0
+	kernel.Call3(kernel.SysPrctl, kernel.SetDumpable, uintptr(dumpable), 0) // a change of user clears that for the whole process
+	return dropped
 }

@@ -23,6 +23,14 @@ func (d *driver) keep(fd int64) int64 {
 	return fd
 }
 
+// keepTracker is keep for the descriptors that track written pages, if there are any.
+func (d *driver) keepTracker() {
+	if k := &d.checkpoints; k.tracked {
+		faults, pagemap := k.tracker.Descriptors()
+		k.tracker.Renumber(d.keep(faults), d.keep(pagemap))
+	}
+}
+
 // drop closes a descriptor that keep returned. It ignores an error, and 0, which stands for none.
 func (d *driver) drop(fd int64) {
 	if fd <= 0 {

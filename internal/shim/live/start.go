@@ -47,6 +47,7 @@ func (d *driver) open(setup *port.Setup) int64 {
 		sendStartNotice(d.folder)
 		d.nameBinary()
 		d.checkpoints.open(setup)
+		d.keepTracker()
 		d.openBudget()
 		d.clock.read()
 		return 0

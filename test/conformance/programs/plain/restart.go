@@ -53,6 +53,19 @@ func init() {
 	}
 }
 
+// With LOW set, any program first lists the descriptors that a service might pick for dup2, and exits.
+func init() {
+	if os.Getenv("LOW") == "" {
+		return
+	}
+	for fd := range 200 {
+		if syscall.Fstat(fd, new(syscall.Stat_t)) == nil {
+			fmt.Println(fd)
+		}
+	}
+	os.Exit(0)
+}
+
 // closesDescriptors runs until its input ends.
 func closesDescriptors(context.Context) {
 	fmt.Println("closed")
