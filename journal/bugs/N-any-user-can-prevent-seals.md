@@ -8,3 +8,4 @@ State: partly fixed
 **Tried.** Without the flag nothing can tell the two apart: the stranger may run the service's own binary, with its environment. To believe neither is K3 again, a false seal, which is worse; so all are believed by default. Also, a write lock that a stranger holds just as an unrecorded service starts prevents that service's claim, and the hole then ends when the stranger lets go.
 **Test.** `TestOnlyTheListedUsersCanMakeAHole` in `test/conformance`; `TestAWriteLockOnTheClaimsDoesNotStopTheAgent` in `internal/hostdir`; for the default, `TestKnownIssueAStrangerMakesAHole` in `test/conformance`
 **Cost.** Reasoned: the agent reads `/proc` once for each new unrecorded process; with the flag, at each check while there is a claim with no ring. `ulimit -m` shows a very large number in place of "unlimited".
+**Checked.** Both tests of the fix fail on 0.2.0. The code was read for ways in which a stranger could hide a listed user's service, and none was found; no further attack was run.

@@ -8,3 +8,4 @@ State: partly fixed
 **Tried.** What is left is a process that can do none of these: it cannot see the folder (or sees it read-only, and not on tmpfs), and has a `/dev/shm` of its own or none. So is a [successor](N-graceful-restart.md), which is not told the folder's path. Such a process changes nothing that outlasts it and that the agent can see, so the agent finds the same state whether or not it ran. The only answers that are always right are to call each of the agent's absences a hole, which loses every restart's events, and to keep the service from running until an agent is there. A System V semaphore belongs to one IPC namespace, and a watching child ends with the service's cgroup, so both fail in the same containers.
 **Test.** `TestAServiceThatLeavesNoRingWhileTheAgentIsDownIsAHole` and `TestAServiceThatCannotReachTheFolderWhileTheAgentIsDownIsAHole` in `test/conformance`; for what is left, `TestKnownIssueAnUnrecordedProcessComesAndGoesWhileTheAgentIsDown` in `internal/collect`
 **Cost.** Reasoned: a file with no contents stays in `/dev/shm` for each such user, until the machine restarts. The host folder has a new file, `touched`, and its page two more words; a folder of 0.2 is taken over as it is.
+**Checked.** `TestAServiceThatCannotReachTheFolderWhileTheAgentIsDownIsAHole` fails on 0.2.0 in both its parts. With a full host folder and 70 unrecorded jobs while the agent was down, sealing resumed 12 times of 12.

@@ -137,7 +137,7 @@ func TestRecordingTakesNoLowDescriptor(t *testing.T) {
 	plain.build(t)
 	r := record(t, usual)
 	low := func(b binary) []string {
-		return strings.Fields(r.shell(`LOW=1 exec "$0"`, b.path(t)).expect(t, 0).stdout)
+		return strings.Fields(r.shell(`LIST_BELOW=200 exec "$0"`, b.path(t)).expect(t, 0).stdout)
 	}
 	stock, recorded := low(plain.stock), low(plain.shimmed)
 	if slices.ContainsFunc(recorded, func(fd string) bool { return !slices.Contains(stock, fd) }) {
@@ -146,6 +146,17 @@ func TestRecordingTakesNoLowDescriptor(t *testing.T) {
 	if w := r.finish(); len(w.Holes) > 0 || len(w.Processes) != 1 {
 		t.Errorf("it was not recorded: the holes are %v", w.Holes)
 	}
+}
+
+func TestCloseRangePassesOverTheDriversDescriptors(t *testing.T) {
+	t.Parallel()
+	plain.build(t)
+	r := record(t, usual)
+	left := strings.Fields(r.shell(`CLOSE_RANGE=1 LIST_BELOW=1024 exec "$0"`, plain.shimmed.path(t)).expect(t, 0).stdout)
+	if standard, own := 3, 7; len(left) < standard+own { // its folder, ring and claim, an epoll set and three sources of events
+		t.Errorf("only descriptors %v are left", left)
+	}
+	wantHole(t, r.finish(), "close_range")
 }
 
 func TestTheSuccessorOfAnUnrecordedServiceIsAHoleWithNoEnvironment(t *testing.T) {

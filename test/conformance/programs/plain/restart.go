@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strconv"
 	"syscall"
 
 	. "example.com/programs/program"
@@ -53,12 +54,12 @@ func init() {
 	}
 }
 
-// With LOW set, any program first lists the descriptors that a service might pick for dup2, and exits.
+// With LIST_BELOW set, any program just lists its open descriptors below that number.
 func init() {
-	if os.Getenv("LOW") == "" {
+	if os.Getenv("LIST_BELOW") == "" {
 		return
 	}
-	for fd := range 200 {
+	for fd := range Must(strconv.Atoi(os.Getenv("LIST_BELOW"))) {
 		if syscall.Fstat(fd, new(syscall.Stat_t)) == nil {
 			fmt.Println(fd)
 		}
