@@ -1,9 +1,10 @@
 # N: a root service waits 80 ms for each helper that was built for recording
 
-State: fixed
+State: partly fixed
 
 **How it showed.** Under an agent, a service ran a command that does nothing in 85 ms, against 8 ms for a stock build of it. No release had this.
 **Cause.** Since [N-graceful-restart](N-graceful-restart.md) every such descendant takes a claim. Root's was held by an asynchronous poll ([K3](K3-service-without-rights.md)), and an exit waits for the kernel to free that.
-**Fix.** Root's descendant uses a sleeping thread, as other users' do, and that thread first gives up its user, groups and capabilities. Where it cannot (a user namespace without that id, no `CAP_SETUID`, seccomp), the poll is used, and the exit is still slow.
-**Test.** `TestRootsDescendantHoldsItsClaimWithNoPollAndNoRights` in `test/conformance`
+**Fix.** Root's descendant uses a sleeping thread, as other users' do, and that thread first gives up its user, groups and capabilities.
+**Tried.** Where it cannot (a user namespace without that id, no `CAP_SETUID`, seccomp), the poll is used, and the exit is still slow. A thread there would keep rights that the process may drop, and a successor that closes a plain descriptor would be left out of sealed windows; both are worse.
+**Test.** `TestRootsDescendantHoldsItsClaimWithNoPollAndNoRights` in `test/conformance`; for what is left, `TestKnownIssueRootsHelperThatCannotChangeItsUserExitsSlowly` there
 **Cost.** Measured on a busy machine: 7.5 ms against 6.9 for the stock build. One thread of such a process has the user id 4294967293, which must be given to nobody; a debugger needs `CAP_SYS_PTRACE` to attach to that thread (reasoned).

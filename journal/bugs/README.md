@@ -24,6 +24,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [K9: a read-only shared mapping goes stale](K9-mapped-file.md)
 - [N: any local user can keep a host's time from being sealed](N-any-user-can-prevent-seals.md)
 - [N: strangers who send equal bytes were paired](N-equal-contents-are-no-proof.md)
+- [N: a root service waits 80 ms for each helper that was built for recording](N-helper-of-root-exits-slowly.md)
 - [N: a cause that passes through an outside peer can be stored after its effect](N-order-through-an-outside-peer.md)
 - [N-overflowed-tags-invert-order: after a pause, reads are stored before their writes](N-overflowed-tags-invert-order.md)
 - [N-tags-dropped-within-a-machine: a read names a write that was refused](N-tags-dropped-within-a-machine.md)
@@ -156,7 +157,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a recorded binary crashes at start under a low limit on open files](N-few-descriptors.md)
 - [N: a node with another fleet's certificate starts, and waits for ever](N-foreign-certificate-starts.md)
 - [N: a service that restarts through a child leaves the record silently](N-graceful-restart.md)
-- [N: a root service waits 80 ms for each helper that was built for recording](N-helper-of-root-exits-slowly.md)
 - [N-ipv6-packet-passes-for-loopback: another machine can pass for a peer on this one](N-ipv6-packet-passes-for-loopback.md)
 - [N: a host that dies just after reporting a loss leaves time open for ever](N-last-loss-stays-open.md)
 - [Late logs of a removed or replaced host leave its seals standing](N-late-logs-leave-seals-standing.md)
