@@ -12,3 +12,4 @@ The same now holds for `clone3` (`UseCgroupFD`), which is still a hole, and for 
 Measured with 512 MB on a busy machine: a stall of 2.2 ms against 1.8 in stock Go, and in another run 3.8 against 1.4, which misses the promise.
 On a quiet machine it was 1.4, 1.4 and 1.5 ms against 1.3. So the rest is the child waiting for a core, which in stock Go holds up only the thread that started it.
 **Checked.** Over 1,000 children of a 48 MB heap, with sessions, groups, credentials, capabilities, `Chroot`, namespaces, `PidFD`, `Pdeathsig`, up to 33 extra files and failing starts, from locked goroutines too. Each window without a hole replayed exactly. Terminals and `Ptrace` were not tried, and `clone3` only with a time namespace.
+With a load of 350 on 32 cores, the stall was over 2 ms more than stock Go's in one run of five, on 0.2.0 and on this code alike.
