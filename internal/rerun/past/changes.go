@@ -18,6 +18,9 @@ type Change struct {
 	Keeps  int64  // how many of a file's first bytes it is taken to leave alone
 }
 
+// IsLink reports whether a call makes a hard or a symbolic link, as package os does it.
+func IsLink(op abi.Op) bool { return op == unix.SYS_LINKAT || op == unix.SYS_SYMLINKAT }
+
 // noteChange keeps r if it may have changed a file or a name. The opening is that of its descriptor, if any.
 func (st *student) noteChange(r *abi.Record, o *Opening) {
 	if r.Kind != abi.Syscall || r.Result < 0 || r.Time < st.change {
@@ -25,7 +28,8 @@ func (st *student) noteChange(r *abi.Record, o *Opening) {
 	}
 	c, id := Change{Seq: r.Seq, Time: r.Time}, o.FileID()
 	switch r.Op {
-	case unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_UNLINK, unix.SYS_UNLINKAT, unix.SYS_RMDIR, unix.SYS_MKDIR, unix.SYS_MKDIRAT:
+	case unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_UNLINK, unix.SYS_UNLINKAT, unix.SYS_RMDIR, unix.SYS_MKDIR, unix.SYS_MKDIRAT,
+		unix.SYS_LINKAT, unix.SYS_SYMLINKAT:
 		c.Digest = r.Digest
 		st.nameChanges = append(st.nameChanges, c)
 		return
@@ -56,7 +60,7 @@ func (l *Life) FileChanges(id abi.FileID, event uint64) []Change {
 	return changesFrom(l.fileChanges[id], event)
 }
 
-// NameChanges are the calls that rename, remove or make a folder, from an event on, in order.
+// NameChanges are the calls that rename, remove, link or make a folder, from an event on, in order.
 func (l *Life) NameChanges(event uint64) []Change { return changesFrom(l.nameChanges, event) }
 
 // AnswersUpTo are what the kernel said to one question, in order, up to and including an event.

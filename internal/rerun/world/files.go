@@ -26,6 +26,9 @@ type disk struct {
 	live     map[string][]liveChange // see liveNames
 	changed  bool                    // since the life left its log
 	stale    bool                    // an earlier life may have left other files than it did live
+
+	madeInRerun map[uint32]bool   // those of made that succeeded after the life left its log
+	firstUses   map[string]uint64 // see noteUse
 }
 
 type file struct {
@@ -44,6 +47,8 @@ type file struct {
 	altered     bool   // and did so after it left its log
 	lost        bool   // an earlier life left it in a state that cannot be rebuilt
 	replaced    bool   // it is lost since the live run replaced or removed it, so not even a stat of it is known
+	unsure      bool   // it is replaced, and may not exist at all
+	asLive      bool   // an earlier life changed its name in the rerun by the same calls as it did live
 	inherited   bool   // from an earlier life
 	uses        []use
 }
@@ -132,7 +137,7 @@ func ofTheKernel(name string) bool {
 // openFile applies an open that succeeds.
 func (p *process) openFile(q *Question, recorded *past.Opening) *handle {
 	f, flags := p.identify(p.pathOf(q, 0, 0), recorded.FileID()), q.Args[2]
-	p.disk.made[q.Digest] = true
+	p.noteMade(q)
 	switch {
 	case ofTheKernel(f.name) || f.known() || f.folder:
 	case f.inherited:
@@ -160,13 +165,18 @@ func (f *file) truncate(size int64) {
 func (p *process) changePath(q *Question, succeeds bool) bool {
 	switch q.Op {
 	case unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_UNLINKAT, unix.SYS_MKDIRAT:
+	case unix.SYS_LINKAT, unix.SYS_SYMLINKAT:
+		if succeeds {
+			p.noteLink(q)
+		}
+		return true
 	default:
 		return false
 	}
 	if !succeeds {
 		return true
 	}
-	p.disk.made[q.Digest] = true
+	p.noteMade(q)
 	f := p.fileAt(p.pathOf(q, 0, 0))
 	left := &file{name: f.name, gone: q.Op != unix.SYS_MKDIRAT, folder: q.Op == unix.SYS_MKDIRAT}
 	if p.disk.files[f.name] = left; q.Op == unix.SYS_RENAMEAT || q.Op == unix.SYS_RENAMEAT2 {
@@ -204,11 +214,15 @@ func isPathCall(q *Question) bool {
 // pathCall answers q if it is about a path.
 func (p *process) pathCall(q *Question, r *abi.Record) bool {
 	asked := q.Op
-	if q = atForm(q); !isPathCall(q) {
+	if q = atForm(q); past.IsLink(q.Op) {
+		p.recall(q, r)
+		return p.changePath(q, r.Result == 0)
+	} else if !isPathCall(q) {
 		return false
 	}
 	name := p.pathOf(q, 0, 0)
-	if parent := p.disk.files[path.Dir(name)]; parent.known() && p.disk.files[name] == nil {
+	p.noteUse(name)
+	if p.disk.files[name] == nil && (p.disk.files[path.Dir(name)].known() || p.disk.movedAbove(name).known()) {
 		p.fileAt(name).gone = true
 	}
 	f := p.disk.files[name]

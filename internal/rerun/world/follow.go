@@ -127,6 +127,7 @@ func (p *process) apply(r *abi.Record, q *Question) []byte {
 	}
 	if q != nil && isPathCall(atForm(q)) {
 		p.noteLookup(atForm(q), r)
+		p.noteUse(p.pathOf(atForm(q), 0, 0))
 	}
 	switch ok := r.Result >= 0; {
 	case r.Op == unix.SYS_SOCKET && ok:

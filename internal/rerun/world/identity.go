@@ -20,7 +20,10 @@ const unnamed = "a file that was open before the window"
 const statSize, inodeAt, modeAt, sizeAt = 144, 8, 24, 48
 
 func newDisk() *disk {
-	return &disk{files: map[string]*file{}, held: map[abi.FileID]*file{}, made: map[uint32]bool{}, missing: map[string][]lookup{}, listings: map[string][]lookup{}}
+	return &disk{
+		files: map[string]*file{}, held: map[abi.FileID]*file{}, made: map[uint32]bool{}, missing: map[string][]lookup{}, listings: map[string][]lookup{},
+		madeInRerun: map[uint32]bool{}, firstUses: map[string]uint64{},
+	}
 }
 
 // all yields every file, in no order, and some twice.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -18,7 +19,28 @@ import (
 
 // IsPathCall reports whether r answers a call that looks up, makes, renames or removes a name.
 func IsPathCall(r *abi.Record) bool {
-	return r.Kind == abi.Syscall && isPathCall(atForm(&Question{Record: *r}))
+	return r.Kind == abi.Syscall && (past.IsLink(r.Op) || isPathCall(atForm(&Question{Record: *r})))
+}
+
+// linkFolderArg is the argument of linkat or symlinkat that says which folder the new name is in.
+func linkFolderArg(q *Question) int {
+	if q.Op == unix.SYS_SYMLINKAT {
+		return 1
+	}
+	return 2
+}
+
+// noteMade notes that a call on a path has succeeded.
+func (p *process) noteMade(q *Question) {
+	if p.disk.made[q.Digest] = true; p.left {
+		p.disk.madeInRerun[q.Digest] = true
+	}
+}
+
+// noteLink applies a link that has been made. Only the recording can say what the new name holds.
+func (p *process) noteLink(q *Question) {
+	p.noteMade(q)
+	delete(p.disk.files, p.pathOf(q, 1, linkFolderArg(q)))
 }
 
 // A presence says whether a name exists.
@@ -43,13 +65,16 @@ func (p *process) liveNames() map[string][]liveChange {
 		return p.disk.live
 	}
 	p.disk.live = map[string][]liveChange{}
-	state, opened := map[string]presence{}, map[int32]string{}
+	state, opened, newFolders := map[string]presence{}, map[int32]string{}, map[string]bool{}
 	for _, c := range p.PathCalls {
 		q := atForm(&Question{Record: c.Record, Args: c.Args, Inputs: c.Inputs})
 		pathOf := func(i, folderArg int) string { return joinPath(opened[int32(q.Args[folderArg])], q.Input(i)) }
 		change := func(name string, before, after presence) {
 			if before == unknown {
 				before = state[name]
+			}
+			if before == unknown && newFolders[path.Dir(name)] {
+				before = absent
 			}
 			if state[name] = after; c.Seq >= p.leftAt {
 				p.disk.live[name] = append(p.disk.live[name], liveChange{c.Seq, c.Digest, before})
@@ -61,16 +86,22 @@ func (p *process) liveNames() map[string][]liveChange {
 			opened[int32(c.Result)] = name
 		}
 		switch {
+		case past.IsLink(q.Op):
+			if name = pathOf(1, linkFolderArg(q)); c.Result == 0 && !ofTheKernel(name) {
+				change(name, absent, present)
+			}
 		case c.Result == failure(unix.ENOENT) && !renames:
 			state[name] = absent
 		case c.Result < 0 || ofTheKernel(name):
 		case renames:
 			change(name, present, absent)
 			change(pathOf(1, 2), unknown, present)
+			delete(newFolders, pathOf(1, 2))
 		case q.Op == unix.SYS_UNLINKAT:
 			change(name, present, absent)
 		case q.Op == unix.SYS_MKDIRAT, q.Op == unix.SYS_OPENAT && flags&unix.O_EXCL != 0:
 			change(name, absent, present)
+			newFolders[name] = q.Op == unix.SYS_MKDIRAT && c.Seq >= p.leftAt
 		case q.Op == unix.SYS_OPENAT && flags&(unix.O_CREAT|unix.O_TRUNC) != 0 && c.Sent == 0 && (flags&unix.O_TRUNC != 0 || state[name] != present):
 			change(name, unknown, present)
 		default:
@@ -92,15 +123,15 @@ func joinPath(folder string, input []byte) string {
 // changedOnlyLive returns the live run's first change to a name, if that was before an event and the rerun has not changed the name itself.
 func (p *process) changedOnlyLive(name string, before uint64) (liveChange, bool) {
 	changes, f := p.liveNames()[name], p.disk.files[name]
-	if len(changes) == 0 || changes[0].seq >= before || f != nil && f.altered || p.disk.made[changes[0].digest] {
+	if len(changes) == 0 || changes[0].seq >= before || f != nil && f.altered || p.disk.madeInRerun[changes[0].digest] {
 		return liveChange{}, false
 	}
 	return changes[0], true
 }
 
-// neverChangedLive reports whether the live run is known to have left alone a name and the folders above it.
-func (p *process) neverChangedLive(name string) bool {
-	for ; p.PathsKnown && len(p.liveNames()[name]) == 0; name = path.Dir(name) {
+// unchangedLive reports whether, before an event, the live run is known to have left alone a name and the folders above it.
+func (p *process) unchangedLive(name string, before uint64) bool {
+	for ; p.PathsKnown && (len(p.liveNames()[name]) == 0 || p.liveNames()[name][0].seq >= before); name = path.Dir(name) {
 		if name == path.Dir(name) {
 			return true
 		}
@@ -129,15 +160,16 @@ func (p *process) undoLiveName(q *Question, name string, recorded abi.Record) (a
 func (p *process) inheritNames() {
 	before, files := p.before, p.disk.files
 	for name, changes := range before.liveNames() {
-		f := files[name]
+		f, madeAll := files[name], !slices.ContainsFunc(changes, func(c liveChange) bool { return !before.disk.madeInRerun[c.digest] })
 		switch {
 		case f.known():
-		case !slices.ContainsFunc(changes, func(c liveChange) bool { return !before.disk.made[c.digest] }):
+			f.asLive = madeAll
+		case madeAll:
 			continue
 		case f == nil && changes[0].before == absent:
 			f = &file{name: name, gone: true}
 		default:
-			f = &file{name: name, size: -1, under: never, lost: true, replaced: true}
+			f = &file{name: name, size: -1, under: never, lost: true, replaced: true, unsure: changes[0].before != present && (f == nil || f.unsure)}
 		}
 		f.touched, f.altered, f.inherited, files[name] = true, true, true, f
 	}
@@ -195,7 +227,11 @@ func (h *handle) entries() (all [][]byte, ok bool) {
 	p := h.owner
 	differs := map[string][]byte{} // from the recording; nil for a name that is gone
 	for name, f := range p.disk.files {
-		if path.Dir(name) == h.name && name != h.name && (h.known() || f.altered) {
+		switch {
+		case path.Dir(name) != h.name || name == h.name:
+		case f.unsure && !f.known():
+			p.assume(h.name, "it was listed as in the recording, with or without a file that only the live run had written, and may have made")
+		case h.known() || f.altered:
 			if differs[path.Base(name)] = nil; !f.gone {
 				differs[path.Base(name)] = f.entry()
 			}
@@ -285,17 +321,87 @@ func (p *process) doubtSharedFolders() {
 	}
 }
 
-// changesNamesIn reports whether p, after it left its log, changed a folder live or in the rerun. Two processes may
-// have different working folders, so a relative path is taken to be any that ends like it.
-func (p *process) changesNamesIn(folder string) bool {
-	inside := func(name string) bool {
-		own := path.Dir(name)
-		return own == folder || !(path.IsAbs(own) && path.IsAbs(folder)) && path.Base(own) == path.Base(folder)
+// mayBeSame reports whether two paths may name one file. Working folders are not recorded, so a relative path is taken to be any that ends like it.
+func mayBeSame(a, b string) bool {
+	endsLike := func(whole, end string) bool {
+		for strings.HasPrefix(end, "../") {
+			end = end[len("../"):]
+		}
+		return !path.IsAbs(end) && strings.HasSuffix("/"+whole, "/"+end)
 	}
+	return a == b || endsLike(a, b) || endsLike(b, a)
+}
+
+// mayHaveChangedLive reports whether p, after it left its log, may have changed live a name that another process uses, or a folder above it.
+func (p *process) mayHaveChangedLive(name string) bool {
+	if !p.PathsKnown {
+		return true
+	}
+	for ; name != path.Dir(name); name = path.Dir(name) {
+		for own := range p.liveNames() {
+			if mayBeSame(own, name) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// changesNamesIn reports whether p, after it left its log, changed a folder live or in the rerun.
+func (p *process) changesNamesIn(folder string) bool {
+	inside := func(name string) bool { return mayBeSame(path.Dir(name), folder) }
 	for name, f := range p.disk.files {
 		if f.altered && f.known() && inside(name) {
 			return true
 		}
 	}
 	return slices.ContainsFunc(slices.Collect(maps.Keys(p.liveNames())), inside)
+}
+
+// movedAbove returns the nearest folder above a name, if an earlier life removed or moved it only live, or only in the rerun.
+func (d *disk) movedAbove(name string) *file {
+	for d.files[name] == nil || !d.files[name].inherited {
+		if name == path.Dir(name) {
+			return nil
+		}
+		name = path.Dir(name)
+	}
+	if f := d.files[name]; f.altered && (f.gone && !f.asLive || f.replaced && f.lost) {
+		return f
+	}
+	return nil
+}
+
+// noteUse keeps the first lookup of each name whose answer may depend on a change that only one run made.
+func (p *process) noteUse(name string) {
+	if _, seen := p.disk.firstUses[name]; !seen && (p.left || p.disk.stale) && !ofTheKernel(name) {
+		p.disk.firstUses[name] = p.seq
+	}
+}
+
+// doubtSpellings lists the names that p used by a relative path and changed by an absolute one, or the other way round.
+// The working folder is not recorded, so the model takes the two paths for two files.
+func (p *process) doubtSpellings() {
+	changed := map[string][]string{} // by the last element
+	note := func(name string) {
+		for _, name := range []string{name, path.Dir(name)} {
+			if base := path.Base(name); !slices.Contains(changed[base], name) {
+				changed[base] = append(changed[base], name)
+			}
+		}
+	}
+	for name := range p.liveNames() {
+		note(name)
+	}
+	for name, f := range p.disk.files {
+		if f.altered {
+			note(name)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(p.disk.firstUses)) {
+		respelt := func(other string) bool { return path.IsAbs(name) != path.IsAbs(other) && mayBeSame(name, other) }
+		if slices.ContainsFunc(changed[path.Base(name)], respelt) {
+			p.doubt(p.disk.firstUses[name], name, "it was taken to differ from a path that ends like it, which the process changed; only one of the two is absolute")
+		}
+	}
 }

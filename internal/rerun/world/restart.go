@@ -103,8 +103,11 @@ func (p *process) inheritedFile(q *Question, o *past.Opening) *file {
 	if q = atForm(q); !isPathCall(q) {
 		return nil
 	}
-	if f := cmp.Or(p.disk.files[p.pathOf(q, 0, 0)], p.disk.held[o.FileID()]); f != nil && f.inherited {
+	name := p.pathOf(q, 0, 0)
+	if f := cmp.Or(p.disk.files[name], p.disk.held[o.FileID()]); f != nil && f.inherited {
 		return f
+	} else if !f.known() {
+		return p.disk.movedAbove(name)
 	}
 	return nil
 }

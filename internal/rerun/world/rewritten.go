@@ -113,7 +113,7 @@ func (p *process) withoutLiveChanges(q *Question, name string, recorded abi.Reco
 			after = previous.Seq
 		}
 	}
-	if p.renamedLive(after, answers[first].Seq) && !p.neverChangedLive(name) {
+	if p.renamedLive(after, answers[first].Seq) && !p.unchangedLive(name, answer.Seq) {
 		p.assume(name, namedLive)
 	}
 	return answer
@@ -169,6 +169,8 @@ func (p *process) doubtMissingFiles() {
 			first := unmade
 			if theirs := other.disk.files[name]; theirs != nil && theirs.touched {
 				first = 0
+			} else if !other.mayHaveChangedLive(name) {
+				continue
 			}
 			for _, l := range p.disk.missing[name] {
 				if first >= 0 && !l.found && l.time >= changes[first].Time {

@@ -142,6 +142,7 @@ func (w *World) conclude() *Outcome {
 		p.doubtSharedFiles()
 		p.doubtMissingFiles()
 		p.doubtSharedFolders()
+		p.doubtSpellings()
 		if p.mourn(); p.left {
 			o.Departures = append(o.Departures, p.departure)
 		}
