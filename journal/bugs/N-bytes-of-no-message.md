@@ -7,3 +7,4 @@ State: fixed
 **Fix.** Hooks in crypto/tls, in net/http's HPACK and at gRPC's headers show a replay the plain bytes of connections that carry RPCs. A search counts the text in each form of a connection's bytes, and in its messages. If the bytes hold it more often, it names the event as not searched.
 **Test.** `TestSearchesSeeAllThatWasSaid` in `internal/instrument`
 **Cost.** Live, one call into the port that does nothing for each TLS record, and two for each field of an HTTP/2 header. A search scans those bytes once more. Reasoned. Binaries that 0.2 built lack the hooks.
+**Checked.** Seven ordinary searches of Larkspur, over TLS and gRPC, with 50 to 22,000 results, named nothing as not searched. A search for the name of a gRPC method finds nothing, and names the connections that carried it. `TestRPCHooks` leaves out only the new parts, which belong to no message.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The client makes at least 12 rounds, so that a whole burst is a quarter of the stretch at most. The limit is unchanged, and the test logs both counts.
 **Test.** `TestRerunCarriesOn` in `test/conformance`
 **Cost.** The program runs for longer on a busy machine.
+**Checked.** The limit, the share that is compared and the pause between rounds are the same, and more rounds only make the comparison finer. On a quiet machine the client made over 12 already. At a load of 300 to 400, runs gave 0.88 to 1.25 against a limit of 0.5.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** A Poll stores how long after its deadline it came, and a rerun makes a stall of 2 ms or more. Stalls are timed from the last answer. A silence ends at the next checkpoint. Windows of 0.2 have no lateness, so there only unread messages show a pause.
 **Test.** `TestRerunKeepsThePausesOfAProcessThatOnlyHasTimers` in `test/conformance`; `TestAWaitThatOutlastsItsDeadlineIsAStall` and `TestAProcessThatIsIdleUntilItsNextCheckpointIsNotPaused` in `internal/rerun/past`
 **Cost.** See [N-rerun-timers-drift](N-rerun-timers-drift.md).
+**Checked.** The conformance test passed 20 of 20 times at a load of 300. The fix was read, and no other pause was staged.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The ends are paired by their addresses, or behind NAT by the listener that was dialled. A read there is stored as assumed once the change has reached the other process. The bytes are still not carried from one to the other.
 **Test.** `TestAReadFromARecordedProcessWithoutTagsIsListed` in `internal/rerun/world`, and `TestRerunUsesConnectionsThatWereIdleSinceTheCheckpoint` in `test/conformance`
 **Cost.** Behind NAT, that listener's outside clients are listed too. Reasoned.
+**Checked.** Reruns of real Unix connections that never got tags listed those reads. Connections whose tags came late made `TestRerunCarriesOn/unix` fail 4 times in 91; those windows rerun now that such connections are carried.
