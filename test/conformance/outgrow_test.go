@@ -35,7 +35,12 @@ func TestOutgrowingAndRecordingAgain(t *testing.T) {
 		reprise(t, "replay", w.Dir()).expect(t, 3, "outgrew one core")
 		for i, again := range replay(t, rewritten(t, w, dropEpochsWithHoles).Dir()) {
 			if again.Verified == 0 || !strings.Contains(read(t, r.in(again.Name+".out")), butLastLine(again.stdout)) {
-				t.Errorf("process %d matched %d checkpoints, or printed what it did not live", i, again.Verified)
+				t.Errorf("process %d matched %d checkpoints, or printed what it did not live; the holes are %+v", i, again.Verified, w.Holes)
+				for _, p := range w.Processes {
+					for _, s := range p.Segments {
+						t.Logf("%s has events %d to %d in epoch %d", p.Name, s.First, s.Last, s.Epoch)
+					}
+				}
 			}
 		}
 	})
