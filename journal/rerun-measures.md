@@ -30,4 +30,5 @@ All replicas must print the same hash at each index, no term may have two leader
 | The same, with snapshots in folders | **31 of 40** | 0 of 100; 29 ended early |
 
 That found [folders that were listed as they were live](bugs/N-rerun-lists-live-folders.md). A rerun ends early where a restarted process opens a file whose bytes are not known, and its label says so.
+With [later fixes to folders](bugs/N-rerun-shows-live-names-silently.md), snapshots gave no violation in 40 reruns, of which 13 ended early.
 So with bbolt the measure shows only that nothing is invented: a rerun cannot follow such a cluster through a restart.

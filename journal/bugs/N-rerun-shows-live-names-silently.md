@@ -1,11 +1,12 @@
 # N: a rerun still shows some names that only the live run made, and lists nothing
 
-State: fixed
+State: partly fixed
 
 **How it showed.** A program changed a folder only if a call succeeded, and a rerun made that call time out. Of 168 ways to change the folder and look at it, in the same life or the next, 23 showed the live run's state with nothing assumed.
 They were: a file from `os.WriteFile`, listed by the next life; a name that had been made and removed before the change too; a hard or symbolic link; a file under a folder that was renamed; and a folder that was changed by its absolute path and read by a relative one.
 **Cause.** In turn: the next life took a file that might have been there for one that was. A call from before the change counted as one of the rerun. Links were not counted as changes. Only a path's own name was looked up. The working folder is not recorded.
 **Fix.** Links, names that are used again and files under a moved folder are undone like other changes. The first and the last cannot be decided from the record, and are stored as assumed. None of the 168 is now wrong with nothing listed.
-Still not known to the model: two paths that meet through a symbolic link, "." as against an absolute path, and `link` or `mknod` made by other calls than package os makes.
-**Test.** `TestAListingLacksANameOfTheLiveRunOrSaysSo`, `TestANameThatIsUsedAgainLiveIsNotListed` and `TestTheNextLifeFindsNothingInAFolderOfTheLiveRun` in `internal/rerun/world`
+What remains: two paths that meet through a symbolic link or a bind mount, "." as against an absolute path, and names from `mknod` or the old calls `link` and `symlink`.
+A log has no identity for a folder, so it cannot tell the first two from different folders, and doubting every other folder would list nearly every rerun. Next: record the device and inode of the folder at each call on a path.
+**Test.** `TestAListingLacksANameOfTheLiveRunOrSaysSo`, `TestANameThatIsUsedAgainLiveIsNotListed` and `TestTheNextLifeFindsNothingInAFolderOfTheLiveRun`, and for what remains `TestKnownIssueTwoPathsToOneFolderAreTakenToDiffer`, in `internal/rerun/world`
 **Cost.** A rerun ends early where the next life looks under a folder that only the live run moved away. It no longer does at a file in a folder that only the live run made. Measured on those programs.

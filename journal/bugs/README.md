@@ -27,6 +27,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a root service waits 80 ms for each helper that was built for recording](N-helper-of-root-exits-slowly.md)
 - [N: a cause that passes through an outside peer can be stored after its effect](N-order-through-an-outside-peer.md)
 - [N-overflowed-tags-invert-order: after a pause, reads are stored before their writes](N-overflowed-tags-invert-order.md)
+- [N: a rerun still shows some names that only the live run made, and lists nothing](N-rerun-shows-live-names-silently.md)
 - [N-tags-dropped-within-a-machine: a read names a write that was refused](N-tags-dropped-within-a-machine.md)
 - [N-tags-over-16-bytes: tags can take more than 16 bytes a message](N-tags-over-16-bytes.md)
 - [N: a service that cannot reach the host folder at all is missed if its whole life falls while the agent is down](N-unrecorded-while-the-agent-is-down.md)
@@ -193,7 +194,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: on a connection with no tags, a rerun reads a request before it is sent, and lists nothing](N-rerun-of-an-untagged-connection.md)
 - [N-rerun-overruns-flow-control: a rerun resets a gRPC stream from an outside client](N-rerun-overruns-flow-control.md)
 - [N: a rerun reads what only the live run wrote](N-rerun-reads-a-later-file.md)
-- [N: a rerun still shows some names that only the live run made, and lists nothing](N-rerun-shows-live-names-silently.md)
 - [N-rerun-stops-at-late-tags: a rerun stops a connection whose tags began late](N-rerun-stops-at-late-tags.md)
 - [N: clock_gettime does not follow simulated time in a rerun](N-rerun-stops-the-kernels-clock.md)
 - [N: a rerun swaps two messages that the change did not touch, and does not say so](N-rerun-swaps-messages-silently.md)
