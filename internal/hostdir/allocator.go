@@ -21,15 +21,17 @@ const (
 	allocatorWorkers = 8
 	// requestTimeout is how long a connection may hold a worker without sending its request.
 	requestTimeout = 2 * time.Second
-	// agentReserve is the memory that an agent with a limit keeps for its own work.
+	// agentReserve is the memory that an agent with a limit keeps for its own work, or a quarter of a small limit.
 	agentReserve = 64 << 20
+	// These are kept free in the host folder and in the machine's memory, or a share of them if they are small.
+	folderReserve, ringReserve, machineReserve = 64 << 20, 256 << 20, 1 << 30
 )
 
-// An allocator grants each abi.Allocation, unless the agent would come near its own memory limit.
+// An allocator grants each abi.Allocation for a file in the host folder, unless that would nearly use up
+// the folder, the machine's memory or the agent's own limit.
 type allocator struct {
 	listener *net.UnixListener
-	device   uint64 // of the host folder
-	workers  sync.WaitGroup
+	path     string // of the host folder
 
 	mu      sync.Mutex
 	pending int64 // the bytes that are being allocated
@@ -41,9 +43,8 @@ func startAllocator(path string) (*allocator, error) {
 		return nil, err
 	}
 	defer folder.Close()
-	var stat unix.Stat_t
 	file := filepath.Join(path, abi.AllocatorFile)
-	if err := errors.Join(unix.Fstat(int(folder.Fd()), &stat), ignoreMissing(os.Remove(file))); err != nil {
+	if err := ignoreMissing(os.Remove(file)); err != nil {
 		return nil, err
 	}
 	// The folder's own path may be too long for an address.
@@ -55,16 +56,24 @@ func startAllocator(path string) (*allocator, error) {
 	if err := os.Chmod(file, 0o660); err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
-	a := &allocator{listener: listener, device: stat.Dev}
+	a := &allocator{listener: listener, path: path}
 	for range allocatorWorkers {
-		a.workers.Go(a.serve)
+		go a.serve()
 	}
 	return a, nil
 }
 
+// close does not wait for the workers, nor long for the listener. A caller can send a descriptor that
+// takes for ever to close, such as a socket that lingers, and the last to let go of it waits.
 func (a *allocator) close() error {
-	defer a.workers.Wait()
-	return a.listener.Close()
+	closed := make(chan error, 1)
+	go func() { closed <- a.listener.Close() }()
+	select {
+	case err := <-closed:
+		return err
+	case <-time.After(requestTimeout):
+		return nil
+	}
 }
 
 func (a *allocator) serve() {
@@ -105,14 +114,7 @@ func (a *allocator) answer(conn *net.UnixConn) bool {
 }
 
 func (a *allocator) grant(fd int, request *abi.Allocation) bool {
-	var stat unix.Stat_t
-	var fs unix.Statfs_t
-	if request.Count > uint64(len(request.Spans)) || unix.Fstat(fd, &stat) != nil ||
-		stat.Dev != a.device || stat.Mode&unix.S_IFMT != unix.S_IFREG || unix.Fstatfs(fd, &fs) != nil {
-		return false
-	}
-	// A ring is allocated ahead of need, which must not use up a small folder.
-	if request.Ring != 0 && fs.Bavail < fs.Blocks/2 {
+	if request.Count > uint64(len(request.Spans)) || !a.inFolder(fd) {
 		return false
 	}
 	spans := request.Spans[:request.Count]
@@ -124,7 +126,7 @@ func (a *allocator) grant(fd int, request *abi.Allocation) bool {
 		size += int64(s.End - s.Start)
 	}
 	defer a.addPending(-size)
-	if needed := a.addPending(size) + agentReserve; kernel.MemoryBudget(needed).Spare < needed {
+	if !hasRoom(fd, a.addPending(size), request.Ring != 0) {
 		return false
 	}
 	for _, s := range spans {
@@ -137,6 +139,60 @@ func (a *allocator) grant(fd int, request *abi.Allocation) bool {
 	}
 	_, err := unix.Pwrite(fd, binary.LittleEndian.AppendUint64(nil, request.Ring), int64(unsafe.Offsetof(abi.Ring{}.Allocated)))
 	return err == nil
+}
+
+// inFolder reports whether fd is a regular file of a process or a binary. The agent's rights would
+// otherwise take any file on that device past its owner's quota, or one that the agent can never remove.
+func (a *allocator) inFolder(fd int) bool {
+	for range 2 { // a ring is renamed once
+		// The file may have been opened under another mount, so only its own name tells.
+		link, err := os.Readlink(fmt.Sprintf("/proc/self/fd/%d", fd))
+		if err != nil {
+			return false
+		}
+		for _, folder := range []string{processesFolder, binariesFolder} {
+			var named, sent unix.Stat_t
+			if unix.Lstat(filepath.Join(a.path, folder, filepath.Base(link)), &named) == nil && unix.Fstat(fd, &sent) == nil &&
+				named.Dev == sent.Dev && named.Ino == sent.Ino {
+				return sent.Mode&unix.S_IFMT == unix.S_IFREG && sent.Mode&(unix.S_ISUID|unix.S_ISGID) == 0
+			}
+		}
+	}
+	return false
+}
+
+// hasRoom reports whether so many bytes can be allocated on the file system of fd.
+func hasRoom(fd int, size int64, ring bool) bool {
+	var fs unix.Statfs_t
+	if unix.Fstatfs(fd, &fs) != nil {
+		return false
+	}
+	whole := int64(fs.Blocks) * fs.Bsize // 0 for a tmpfs with no limit
+	reserve := min(whole/16, folderReserve)
+	if ring { // it is allocated ahead of need, which must not use up a small folder
+		reserve = min(whole/2, ringReserve)
+	}
+	if whole != 0 && int64(fs.Bavail)*fs.Bsize < size+reserve {
+		return false
+	}
+	if total, available := machineMemory(); total != 0 && available < size+min(total/32, machineReserve) {
+		return false
+	}
+	return fitsBudget(size, kernel.MemoryBudget(size+agentReserve))
+}
+
+func fitsBudget(size int64, b kernel.Budget) bool {
+	return b.Spare >= size+min(agentReserve, b.Limit/4)
+}
+
+// machineMemory is in bytes, or zeros if it cannot be read.
+func machineMemory() (total, available int64) {
+	text, _ := os.ReadFile("/proc/meminfo") // the scan then fails
+	var free int64
+	if _, err := fmt.Sscanf(string(text), "MemTotal: %d kB\nMemFree: %d kB\nMemAvailable: %d kB", &total, &free, &available); err != nil {
+		return 0, 0
+	}
+	return total << 10, available << 10
 }
 
 func (a *allocator) addPending(size int64) int64 {

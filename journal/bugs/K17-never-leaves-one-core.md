@@ -7,14 +7,18 @@ State: partly fixed
 **Fix.** Three callers are enough. A goroutine that wakes another or writes to a socket is not taken for background work. A queue of eight that lasts ten times `outgrow_after`, and never empties, is enough without the full core.
 `mmap` and `LockOSThread` no longer keep the process on one thread, since their own fixes.
 The runtime also counts replies that waited for over 2 ms behind goroutines that compute (`guest/runtime/reprise_late.go`). It counts slices of computing, not the clock, so a crowded host, a collection or a backlog of short requests adds nothing.
-If one reply in a hundred is late in most quarters of a second, for `outgrow_after`, the process takes all cores. It returns once its load has halved. That covers two callers, pools with long jobs, and computing handlers below a full core.
-**Tried.** What is left is over 2 ms all the same: the seconds before the process leaves its core; late replies that come less than about twice a second; and short handlers that fill most of a core, but under 85%.
+If one reply in a hundred is late in most quarters of a second, for `outgrow_after`, and it uses 40% of a core, the process takes all cores. It returns once its load has halved, or is under 30%. That covers two callers, pools with long jobs, and computing handlers below a full core.
+A process with a full core leaves after a quarter of `outgrow_after`, and at least 0.75 s, if its queue has grown in every quarter of a second and has come to that much input.
+**Tried.** What is left is over 2 ms all the same: the seconds before the process leaves its core; late replies that come less than about twice a second, or at under 40% of a core; and short handlers that fill most of a core, but under 85%.
 Leaving at the first late reply would make a hole of every burst, for the whole fleet. No order of service helps, since of two handlers that overlap on one core, one must wait.
-**Test.** `TestVerdicts` and `TestLateReplies` in `internal/shim/strain`; `TestAFixedPoolOutgrowsItsCore`, `TestTwoCallersWhoseHandlersComputeGetTwoCores` and `TestBackgroundWorkThatWaitsForItselfStaysRecorded` in `test/conformance`.
+**Test.** `TestVerdicts`, `TestLateReplies` and `TestAQueueThatKeepsGrowingGetsAllCoresSooner` in `internal/shim/strain`; `TestAFixedPoolOutgrowsItsCore`, `TestTwoCallersWhoseHandlersComputeGetTwoCores` and `TestBackgroundWorkThatWaitsForItselfStaysRecorded` in `test/conformance`.
 `TestKnownIssueRareLateRepliesNeverGetMoreCores` in `internal/shim/strain` shows what is left.
-**Cost.** More holes. A service whose computing handlers often overlap is now in a hole for as long as that load lasts, unless `outgrow_after` is `0s`. So is one that fills its core with three callers, or whose traffic has queued for 30 s on a crowded host.
+**Cost.** More holes. A service whose computing handlers often overlap is now in a hole for as long as that load lasts, unless `outgrow_after` is `0s`. An overload of 1 s can now make a hole. So can one that fills its core with three callers, or whose traffic has queued for 30 s on a crowded host.
 **Checked.** The starved trigger fired for a process that kept up ([N-outgrows-without-cause](N-outgrows-without-cause.md)), which is now fixed. `TestAMomentWithoutTheCoreDoesNotCount` had lost half its horizon, and now also runs for 600 s with a short queue.
 **Checked.** `TestAMomentWithoutTheCoreDoesNotCount` had to change, since a long queue now rightly spreads after 30 s. It is as strict: with either queue it fails if each period is judged alone, and if the CPU time is ignored.
+**Checked.** An HTTP server with 400 calls a second of about 6 ms left its core after 0.8 and 1.1 s, against 3.8 s without the rule for growing queues. The machine was busy.
+**Checked.** Services at a tenth of a core fell into holes for their late replies ([N-light-load-makes-a-hole](N-light-load-makes-a-hole.md)), which is now fixed.
+`TestTwoCallersWhoseHandlersComputeGetTwoCores` is as strict as the test that it replaced: its program never ends under 0.2, and `TestLateReplies` has the same case with made-up times. The table is from before the rule for growing queues.
 **Checked.** `go run ./bench computing -runs 1 -phase 6s`, three times on a quiet 32-core AMD EPYC virtual machine, at the commit that added that benchmark, before it was rebased (26b5c8e). **It misses the promise in every run.**
 The desk gets 100 or 400 calls a second, each of nominally 5 ms. Three members of etcd get half of what the stock build took from 64 callers: 7,030, 6,659 and 5,492 puts a second. 0.2 was not measured with this benchmark.
 

@@ -22,6 +22,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [K17: a process never leaves its one core](K17-never-leaves-one-core.md)
 - [K21: a recorder that is restored with its memory can forget a host](K21-recorder-restored-with-its-memory.md)
 - [K9: a read-only shared mapping goes stale](K9-mapped-file.md)
+- [N-allocator-serves-any-request: a service can have the agent allocate any file, and keep it from stopping](N-allocator-serves-any-request.md)
 - [N: any local user can keep a host's time from being sealed](N-any-user-can-prevent-seals.md)
 - [N: strangers who send equal bytes were paired](N-equal-contents-are-no-proof.md)
 - [N: a root service waits 80 ms for each helper that was built for recording](N-helper-of-root-exits-slowly.md)
@@ -161,6 +162,8 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-ipv6-packet-passes-for-loopback: another machine can pass for a peer on this one](N-ipv6-packet-passes-for-loopback.md)
 - [N: a host that dies just after reporting a loss leaves time open for ever](N-last-loss-stays-open.md)
 - [Late logs of a removed or replaced host leave its seals standing](N-late-logs-leave-seals-standing.md)
+- [N-light-load-makes-a-hole: a service at a tenth of a core takes all cores](N-light-load-makes-a-hole.md)
+- [N-limit-loses-the-first-image: a service with a memory limit is never recorded](N-limit-loses-the-first-image.md)
 - [N-lost-tag-test-let-it-be-repeated: `TestAReadWhoseTagIsLostSaysSo` failed by chance](N-lost-tag-test-let-it-be-repeated.md)
 - [N-mapped-copy-follows-wrongly: three calls leave a copied or shared mapping wrong](N-mapped-copy-follows-wrongly.md)
 - [N: `export --mask` lets out a value from a line that looks like a log record](N-mask-ends-at-a-quoted-log-line.md)

@@ -28,6 +28,16 @@ func TestAProcessNearItsMemoryLimitTakesCheckpoints(t *testing.T) {
 	r.replays(r.finish(), "flood")
 }
 
+// The folder of an agent of 0.2 has no socket to ask at. The binary alone is over a fortieth of this limit.
+func TestAProcessWithALimitIsRecordedByAnAgentThatCannotAllocate(t *testing.T) {
+	t.Parallel()
+	stalls.build(t)
+	r, _ := startWithLimit(t, stalls.shimmed, "grow", 100<<20, 0, "OLD_AGENT=1")
+	r.awaitCheckpoints(2)
+	r.end("grow", syscall.SIGTERM)
+	r.replays(r.finish(), "grow")
+}
+
 // A page is charged to whoever allocates it. While the agent is stopped, that can only be the process.
 func TestAProcessAllocatesOnlyASmallShareOfItsMemoryLimit(t *testing.T) {
 	t.Parallel()
@@ -35,16 +45,21 @@ func TestAProcessAllocatesOnlyASmallShareOfItsMemoryLimit(t *testing.T) {
 	const limit = 256 << 20
 	r, _ := startWithLimit(t, stalls.shimmed, "flood", limit, 0)
 	r.awaitCheckpoints(1)
+	// No copier starts while many images wait for the agent, so that takes them all first.
+	service := r.processes["flood"].Process
+	must(t, service.Signal(unix.SIGSTOP))
+	r.awaitVitals(func(abi.Vitals) bool { return len(r.files("*.image")) == 0 })
 	defer r.stopAgent()()
-	before, copiers := r.allocated(), r.ring().Stalls[abi.ByCopier].Count
+	must(t, service.Signal(unix.SIGCONT))
 
-	// The second copier to start shows that the first has ended.
-	r.awaitVitals(func(v abi.Vitals) bool {
-		return v.Stalls[abi.ByCopier].Count >= copiers+2 || v.Delayed == abi.Backlogged
-	})
+	// The start of one copier shows that the last has ended. The first may have had pages from the agent.
+	copiers := r.ring().Stalls[abi.ByCopier].Count
+	r.awaitVitals(func(v abi.Vitals) bool { return v.Stalls[abi.ByCopier].Count >= copiers+1 })
+	before := r.allocated(publishedRings) + r.allocated("*.image")
+	r.awaitVitals(func(v abi.Vitals) bool { return v.Stalls[abi.ByCopier].Count >= copiers+2 })
 	must(t, os.WriteFile(r.in("work/flood"), nil, 0o600))
 	r.awaitText("flood", "flooded")
-	if taken := r.allocated() - before; taken > limit/16 {
+	if taken := r.allocated("*") - before; taken > limit/16 {
 		t.Errorf("it allocated %d MB in the host folder, with a limit of %d MB", taken>>20, limit>>20)
 	}
 	r.end("flood", syscall.SIGTERM)
@@ -98,9 +113,9 @@ func (r *recording) stopAgent() (resume func()) {
 	return func() { must(r.t, r.recorder.Process.Signal(unix.SIGCONT)) }
 }
 
-// allocated is the memory that the rings and images take.
-func (r *recording) allocated() (bytes int64) {
-	for _, name := range r.files("*") {
+// allocated is the memory that some rings or images take.
+func (r *recording) allocated(pattern string) (bytes int64) {
+	for _, name := range r.files(pattern) {
 		var stat unix.Stat_t
 		if unix.Stat(name, &stat) == nil { // a draft may be gone by now
 			bytes += 512 * stat.Blocks

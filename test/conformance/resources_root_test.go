@@ -50,6 +50,7 @@ func startWithLimit(t *testing.T, program binary, name string, limit, usage int6
 	write(fmt.Sprintln(limit), "memory.max", "memory/memory.limit_in_bytes")
 	set(usage, 0)
 	const script = `#!/bin/sh
+[ -z "$OLD_AGENT" ] || rm "$REPRISE_HOST/allocator"
 exec unshare --mount sh -c 'mount --bind ../cgroup /sys/fs/cgroup && exec "$@"' sh "$PROGRAM" "$@"`
 	must(t, os.WriteFile(r.in("limited.txt"), []byte(script), 0o600))
 	// A file that we wrote may still be open in another test's fork, and could not then be run.

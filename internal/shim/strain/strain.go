@@ -7,9 +7,13 @@
 // limit, so a long queue that lasts ten times as long and never empties is enough, however little CPU
 // the thread gets.
 //
+// A quarter of the time is enough if the queue grows in every period, and has come to a whole period's
+// input. The queue of a burst shrinks, and that of a fixed set of callers stays as it is.
+//
 // Handlers that compute hold each other up long before they fill a core. So it is also enough that, in
-// most periods and for as long, one reply in a hundred has waited over 2 ms behind the process's own
-// computing. All times are in µs.
+// most periods and for the whole time, one reply in a hundred has waited over 2 ms behind the process's own
+// computing. But handlers of a few ms overlap that often under any load, so the process must also have
+// used a good part of a core, or have had work for two thirds of ten times as long. All times are in µs.
 package strain
 
 const (
@@ -22,12 +26,17 @@ const (
 	longestQueue = 64  // so that a moment's burst cannot make the average
 	leastReads   = 4   // in a period
 	fullCore     = 85  // percent
+	busyCore     = 40  // percent; late replies count from here up
+	lightCore    = 30  // and a process that left for those returns below this
+	leastGrowth  = 16  // of a queue, from one period to the next
 	lateShare    = 100 // a period counts if there is a late reply for every so many reads
 
 	// A process must fit for so many times as long as it took to outgrow, lest it go to and fro.
 	caution = 3
 	// A process without a full core must queue for so many times as long.
 	starvedPatience = 10
+	// A process whose queue keeps growing must do so for this fraction as long.
+	growingHaste = 4
 )
 
 // A Gauge follows one process. The zero value is ready, for a process on one thread.
@@ -46,6 +55,11 @@ type Gauge struct {
 	backedUp int64 // for how long every period has had a long queue
 	tooMuch  int64 // the bytes a second at which it outgrew
 
+	backlog     int64 // like queued, but with no limit
+	lastBacklog int64 // its average in the last period
+	growing     int64 // for how long that has risen in every period, on a full core
+	idle        bool  // since the last look
+
 	late    int64 // replies, in the period
 	delays  delays
 	lateCPU int64 // if not 0, late replies made it outgrow, while it used so many percent of a core
@@ -56,6 +70,7 @@ type delays struct {
 	score      int64 // the time of those periods, less half that of the others
 	began, cpu int64 // the end of the first, and the CPU time then
 	bytes      int64 // read since
+	idle       int64 // the time without work since
 }
 
 // Late notes replies that have waited for over 2 ms behind goroutines that compute.
@@ -86,13 +101,17 @@ func (g *Gauge) Read(bytes int64) { g.reads, g.bytes = g.reads+1, g.bytes+bytes 
 
 // Idle notes that the thread has nothing to do. On a crowded host input piles up while the thread waits
 // for a core, but a process that then works it all off is keeping up.
-func (g *Gauge) Idle() { g.backedUp = 0 }
+func (g *Gauge) Idle() { g.backedUp, g.growing, g.idle = 0, 0, true }
 
 // Look notes how many goroutines have been waiting since the last look. If it reports true, the
 // caller must read the CPU time and call Judge. That is never while the process is at ease.
 func (g *Gauge) Look(now, waiting int64) (judge bool) {
 	g.queued += min(2*waiting, longestQueue) * min(now-g.looked, period)
-	g.looked = now
+	g.backlog += 2 * waiting * min(now-g.looked, period)
+	if g.idle {
+		g.delays.idle += now - g.looked
+	}
+	g.looked, g.idle = now, false
 	elapsed := now - g.began
 	if elapsed < period {
 		return false
@@ -123,16 +142,29 @@ func (g *Gauge) Judge(cpu, patience int64) {
 	if g.backedUp += elapsed; g.Spread || !g.queues(elapsed) || g.queued < longQueue*elapsed {
 		g.backedUp = 0
 	}
+	backlog := g.backlog / elapsed
+	if g.growing += elapsed; g.Spread || g.held == 0 || backlog < g.lastBacklog+leastGrowth {
+		g.growing = 0
+	}
+	swamped := g.growing >= max(patience/growingHaste, 3*period) && backlog >= 2*g.reads
 	input := g.bytes * 1e6 / elapsed
 	g.began, g.cpu, g.queued, g.reads, g.bytes, g.late = g.looked, cpu, 0, 0, 0, 0
+	g.backlog, g.lastBacklog = 0, backlog
 	switch d := g.delays; {
-	case g.held > patience:
+	case g.held > patience || swamped:
 		*g = Gauge{Spread: !g.Spread, began: g.looked, looked: g.looked, tooMuch: g.heldRead * 1000 / (g.held / 1000)}
 	case g.backedUp > starvedPatience*patience:
 		*g = Gauge{Spread: true, began: g.looked, looked: g.looked, tooMuch: input}
 	case d.score > patience+period && g.looked > d.began:
 		lasted := g.looked - d.began
-		*g = Gauge{Spread: true, began: g.looked, looked: g.looked, tooMuch: d.bytes * 1000 / (lasted / 1000), lateCPU: max((cpu-d.cpu)*100/lasted, 1)}
+		share := (cpu - d.cpu) * 100 / lasted
+		if share < busyCore && 3*d.idle > lasted {
+			g.delays = delays{} // or a long light load would hide a heavy one that follows it
+			return
+		} else if share < busyCore && lasted <= starvedPatience*patience {
+			return
+		}
+		*g = Gauge{Spread: true, began: g.looked, looked: g.looked, tooMuch: d.bytes * 1000 / (lasted / 1000), lateCPU: max(share, 1)}
 	}
 }
 
@@ -142,10 +174,10 @@ func (g *Gauge) eased(used, elapsed int64) bool {
 	if g.lateCPU == 0 {
 		return !fillsACore(used, elapsed) || 2*g.bytes*1e6/elapsed < g.tooMuch
 	}
-	// The same load would make replies late again, however small a part of a core it takes. It may be a
+	// The same load would make replies late again, though it does not fill a core. It may be a
 	// few requests in each period, so it is judged over the whole stretch.
 	lasted := g.held + elapsed
-	return 2*(g.heldCPU+used)*100/lasted < g.lateCPU || 2*(g.heldRead+g.bytes)*1000/(lasted/1000) < g.tooMuch
+	return (g.heldCPU+used)*100/lasted < max(g.lateCPU/2, lightCore) || 2*(g.heldRead+g.bytes)*1000/(lasted/1000) < g.tooMuch
 }
 
 func fillsACore(cpu, elapsed int64) bool { return cpu*100 >= fullCore*elapsed }

@@ -208,8 +208,9 @@ func largeParent() {
 
 func largeParentOnAllCores() {
 	heap := newLargeHeap()
-	// The process may return to one core, and take a checkpoint, at any time. So it goes on until one round has all cores.
-	for round := 0; ; round++ {
+	// The process may return to one core, and take a checkpoint, at any time. So only rounds on all cores count.
+	// A copy always makes the writes fault, so no number of rounds can hide one.
+	for round, clean := 0, 0; clean < 5; round++ {
 		Assert(round < 200, "each child was given a copy of the page tables")
 		for runtime.GOMAXPROCS(0) == 1 {
 			time.Sleep(time.Millisecond)
@@ -217,8 +218,10 @@ func largeParentOnAllCores() {
 		heap.writesFault()
 		spread := runtime.GOMAXPROCS(0) > 1
 		startChildren()
-		if spread && runtime.GOMAXPROCS(0) > 1 && !heap.writesFault() {
-			return
+		if faults := heap.writesFault(); spread && runtime.GOMAXPROCS(0) > 1 {
+			if clean++; faults {
+				clean = 0
+			}
 		}
 	}
 }
