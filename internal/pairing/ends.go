@@ -94,6 +94,7 @@ func (p *process) survey() {
 	for r := range p.Records {
 		t.take(r)
 		p.crossings.take(r)
+		p.remotes.take(r, t)
 		p.spliced = p.spliced || r.Op == sysSplice
 	}
 	p.ends = t.ends

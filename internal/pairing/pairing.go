@@ -45,6 +45,8 @@ type Findings struct {
 	Pairs  []Pair
 	// Enters is the first event that was stamped before the window's start and has risen to it, or 0.
 	Enters uint64
+
+	Remotes Remotes
 }
 
 // A Raise says that event Seq, and every later one, is stamped no earlier than Time.
@@ -71,13 +73,14 @@ type process struct {
 	datagrams []datagram // those that it read with no tag
 	spliced   bool       // it moved bytes to descriptors that its log does not name
 	crossings crossings
+	remotes   Remotes
 }
 
 // Find returns the Findings for each log. The logs may begin before the window's start, and run past the cut.
 func Find(logs []Log, start, cut int64) []Findings {
 	all := make([]*process, len(logs))
 	parallel.For(len(logs), func(i int) {
-		all[i] = &process{Log: logs[i]}
+		all[i] = &process{Log: logs[i], remotes: Remotes{}}
 		all[i].survey()
 	})
 	connections := connect(all)
@@ -86,11 +89,12 @@ func Find(logs []Log, start, cut int64) []Findings {
 	}
 	linkDatagrams(all)
 	restamp(all, sharedClocks(all))
+	noteEnds(all, connections)
 
 	found := make(map[*process]*Findings, len(all))
 	findings := make([]Findings, len(all))
 	for i, p := range all {
-		found[p] = &findings[i]
+		found[p], findings[i].Remotes = &findings[i], p.remotes
 		for _, r := range p.raises {
 			findings[i].Raises = append(findings[i].Raises, r.Raise)
 			if findings[i].Enters == 0 && r.recorded < start && start <= r.Time {

@@ -45,6 +45,7 @@ func (m *Manifest) order(chunk func(format.Hash) ([]byte, error)) {
 		found = m.find(chunk, m.isOrdered)
 	}
 	m.Ordered, m.earlier = !m.InPart(), nil
+	m.dropPairedPeers(found)
 	for _, p := range m.Processes {
 		if m.InPart() {
 			p.adoptEnds(found[p.ID], m.To)
@@ -85,6 +86,27 @@ func (m *Manifest) find(chunk func(format.Hash) ([]byte, error), chosen func(*Se
 		found[processes[i].ID] = f
 	}
 	return found
+}
+
+// dropPairedPeers takes out of Outside the addresses whose every connection has its other end in the window.
+// The summaries list them because some of their bytes had no tags.
+func (m *Manifest) dropPairedPeers(findings map[format.ProcessID]pairing.Findings) {
+	if len(m.Absent) > 0 || m.InPart() { // the summaries may list peers of logs that were not read
+		return
+	}
+	recorded := map[string]bool{}
+	for _, found := range findings {
+		for address, paired := range found.Remotes {
+			text := address.String()
+			if address.Port() == 0 {
+				text = address.Addr().String()
+			}
+			if before, seen := recorded[text]; before || !seen {
+				recorded[text] = paired
+			}
+		}
+	}
+	m.Outside = slices.DeleteFunc(slices.Clone(m.Outside), func(peer string) bool { return recorded[peer] })
 }
 
 // adopt divides findings among p's parts, and corrects the times that the tables give.

@@ -13,6 +13,11 @@ func TestDeliveriesAreOrderedBehindAFirewall(t *testing.T) {
 	if got := us.relationOfCall(w, "web"); got != "before, with no tag" {
 		t.Errorf("why says %s of a call and its receipt", got)
 	}
-	us.ok("check", w.path)
+	type coverage struct {
+		Outside []string `json:"outside_peers"`
+	}
+	if got := one[coverage](us, us.ok("check", w.path)); len(got.Outside) > 0 {
+		t.Errorf("every peer is recorded, and the outside peers are %q", got.Outside)
+	}
 	us.ok("replay", w.path)
 }

@@ -1,0 +1,56 @@
+package pairing
+
+import (
+	"net/netip"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// Remotes says of each address with which a process had traffic whether all of that was with the other
+// logs' processes. As in a summary, an address has the port 0 unless it was dialled.
+type Remotes map[netip.AddrPort]bool
+
+func withoutPort(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr(), 0) }
+
+// doubt notes traffic that is not known to be a recorded process's, nor to have been dialled or not.
+func (all Remotes) doubt(a netip.AddrPort) {
+	if a.IsValid() {
+		all[a], all[withoutPort(a)] = false, false
+	}
+}
+
+// take notes the traffic that belongs to no end of a connection. It comes after the tracker's.
+func (all Remotes) take(r *abi.Record, t *tracker) {
+	const sysAccept = 43
+	switch {
+	case r.Kind != abi.Syscall && r.Kind != abi.Read, r.Result < 0:
+	case r.Op == sysAccept, r.Op == sysAccept4 && r.Conn == 0, r.Op == sysGetpeername && t.open[r.FD] == nil:
+		all.doubt(returnedAddress(r))
+	case (r.Op == sysRecvfrom || r.Op == sysRecvmsg) && r.Flags&abi.Tagged == 0:
+		_, rest, _ := abi.NextPiece(r.Data)
+		source, _, _ := abi.NextPiece(rest)
+		all[withoutPort(parseAddress(source))] = false
+	}
+}
+
+// noteEnds adds each end to its process's remotes.
+func noteEnds(all []*process, connections []*connection) {
+	paired := map[*end]bool{}
+	for _, c := range connections {
+		paired[c.ends[0]], paired[c.ends[1]] = !c.refuted, !c.refuted
+	}
+	for _, p := range all {
+		for _, e := range p.ends {
+			remote := e.remote
+			if !e.dialled {
+				remote = withoutPort(remote)
+			}
+			switch recorded, seen := p.remotes[remote]; {
+			case e.conn == 0:
+				p.remotes.doubt(e.remote)
+			case recorded || !seen:
+				p.remotes[remote] = paired[e]
+			}
+		}
+	}
+}
