@@ -73,16 +73,17 @@ func (a *agent) recorderAddresses(ctx context.Context) (addresses []netip.AddrPo
 	return addresses, failures
 }
 
-// sendStartNotice does what a starting service would.
+// sendStartNotice does what a starting service would, but asks one recorder at a time.
 func sendStartNotice(ctx context.Context, recorders []netip.AddrPort, message []byte) error {
-	dialer := net.Dialer{Timeout: abi.StartNoticeDial * time.Second}
+	const toConnect, toAnswer = time.Second, 4 * time.Second
+	dialer := net.Dialer{Timeout: toConnect}
 	for _, address := range recorders {
 		conn, err := dialer.DialContext(ctx, "tcp", address.String())
 		if err != nil {
 			continue
 		}
 		var answer [1]byte
-		_ = conn.SetDeadline(time.Now().Add(abi.StartNoticeAnswer * time.Second)) // any failure leaves no answer
+		_ = conn.SetDeadline(time.Now().Add(toAnswer)) // any failure leaves no answer
 		_, _ = conn.Write(message)
 		_, _ = io.ReadFull(conn, answer[:])
 		_ = conn.Close()

@@ -75,7 +75,7 @@ func (p *publisher) markClones(r roster.Roster) roster.Roster {
 	for _, in := range r.Incarnations {
 		if since := p.clones.since[roster.Key(in.Host, in.ID)]; since != 0 && in.Cloned == 0 {
 			p.log.Warn("a running machine was cloned or rolled back; restart every copy of it", "host", in.Host)
-			in.Cloned = since
+			in.Cloned = max(since, in.Since) // summaries may give any time
 			marked = append(marked, in)
 		}
 	}

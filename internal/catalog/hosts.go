@@ -89,6 +89,9 @@ func (p *publisher) removeHosts(ctx context.Context, now int64) error {
 			decided = p.endTwin(decided, m.Host, now)
 		}
 	}
+	if hold := p.settings.RemoveAfter.Microseconds(); hold > 0 {
+		decided = decided.ReleaseDeparted(now-hold, now)
+	}
 	if decided.Height() == before.Height() {
 		return nil
 	}

@@ -4,10 +4,14 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math"
+	"net"
 
 	"reprise.dev/reprise/internal/fleettime"
+	"reprise.dev/reprise/internal/recorder/api"
 	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/roster"
+	"reprise.dev/reprise/internal/seal"
 )
 
 // withStartNotices returns a listener's settings that also take start notices. The handshake goes on only
@@ -23,12 +27,13 @@ func (r *recorder) withStartNotices(secure *tls.Config) *tls.Config {
 		if err != nil {
 			return nil, err
 		}
-		return answering, r.noteStart(hello.Context(), host, farewell)
+		address, _, _ := net.SplitHostPort(hello.Conn.RemoteAddr().String()) // a TCP address always has both
+		return answering, r.noteStart(hello.Context(), host, address, farewell)
 	}
 	return listening
 }
 
-func (r *recorder) noteStart(ctx context.Context, host string, farewell int64) error {
+func (r *recorder) noteStart(ctx context.Context, host, address string, farewell int64) error {
 	ctx, cancel := context.WithTimeout(ctx, rosterTimeout)
 	defer cancel()
 	now, err := r.cluster.AgreedNow(ctx)
@@ -38,7 +43,26 @@ func (r *recorder) noteStart(ctx context.Context, host string, farewell int64) e
 	if farewell > now+fleettime.MaxAhead.Microseconds() {
 		return errors.New("the farewell is in the future")
 	}
+	// Anyone who has seen a notice can send it again, so one is void once its agent has been back.
+	m := r.lastManifest()
 	r.Log.Warn("a service is starting on a host whose agent has stopped; start that agent", "host", host)
-	_, err = r.awaitChange(ctx, func(ro roster.Roster) roster.Roster { return ro.Started(host, farewell, now) })
+	_, err = r.awaitChange(ctx, func(ro roster.Roster) roster.Roster {
+		switch old, replaced := ro.ReplacedAt(host, address, farewell); {
+		case replaced && m.Chains[roster.Key(host, old.ID)] <= farewell:
+			return ro.StartedAt(host, address, farewell, now)
+		case !replaced && m.Stored[host] <= farewell:
+			return ro.Started(host, farewell, now)
+		}
+		return ro
+	})
 	return err
+}
+
+// lastManifest returns the last manifest on this disk, or an empty one.
+func (r *recorder) lastManifest() (m seal.Manifest) {
+	last, err := r.disk.List(&api.ListRequest{Topic: client.TopicManifests, To: math.MaxInt64, Last: 1})
+	if err == nil && len(last.Labels) > 0 {
+		m, _ = seal.ParseManifest(last.Labels[0].Summary)
+	}
+	return m
 }

@@ -10,6 +10,7 @@ import (
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
@@ -46,5 +47,24 @@ func TestOnlyAHostsOwnStartNoticeIsTaken(t *testing.T) {
 	})
 	if fenced := join(t, c, "other").Fenced(); len(fenced) != 1 {
 		t.Errorf("the absent hosts are %q", fenced)
+	}
+}
+
+// The agent was back before its host had left, so the roster has no sign of its farewell.
+func TestAStartNoticeIsVoidOnceItsAgentHasBeenBack(t *testing.T) {
+	f, c := start(t)
+	joined, _ := join(t, c, "web").Latest("web")
+	m := seal.Manifest{Cluster: "us", Stored: map[string]int64{"web": joined.Since + 1}}
+	manifest := client.Note(client.TopicManifests, joined.Since, m.Encode())
+	publisher := f.Dial(config.RoleRecorder).Cluster("us")
+	must.Eventually(t, "storing a manifest", func() error { return publisher.Put(t.Context(), manifest) })
+	awaitWhole(t, c, []client.Item{manifest})
+
+	conn := must.Get(net.Dial("tcp", f.Config.Clusters[0].Recorders[0].Address))
+	defer conn.Close()
+	must.Get(conn.Write(must.Get(client.StartNotice(must.Get(f.Config.Keys.AgentTLS("web")), "us", joined.Since))))
+	must.Get(conn.Read(make([]byte, 1)))
+	if r := join(t, c, "other"); len(r.Fenced())+len(r.Removals) > 0 {
+		t.Errorf("the roster is %+v", r)
 	}
 }

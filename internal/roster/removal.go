@@ -47,12 +47,45 @@ func (r Roster) Started(host string, farewell, now int64) Roster {
 	return r.Fence(host, farewell).Merge(Roster{Removals: []Removal{{Host: host, After: farewell, Left: true, Void: true}}})
 }
 
+// ReplacedAt returns the incarnation that had an address at the time of a farewell, if another machine has
+// since run under its host's name.
+func (r Roster) ReplacedAt(host, address string, farewell int64) (old Incarnation, found bool) {
+	prefix, err := ParseAddress(address)
+	if err != nil {
+		return old, false
+	}
+	other := false
+	for _, in := range r.IncarnationsOf(host) {
+		switch has := slices.ContainsFunc(r.AddressesOf(in), func(a Address) bool { return a.Prefix == prefix }); {
+		case !has:
+			other = other || in.Until == 0
+		case in.Since <= farewell && in.Since > old.Since:
+			old, found = in, true
+		case in.Since > farewell && in.Until == 0: // the machine is awaited already
+			return old, false
+		}
+	}
+	return old, found && other
+}
+
+// StartedAt is Started for a machine that ReplacedAt finds. The other machine's promises do not cover it, so
+// it becomes an incarnation that is fenced from the start. It may be called repeatedly.
+func (r Roster) StartedAt(host, address string, farewell, now int64) Roster {
+	if _, found := r.ReplacedAt(host, address, farewell); !found {
+		return r
+	}
+	if latest, _ := r.Latest(host); latest.Declared || slices.ContainsFunc(r.RemovalsOf(latest), func(removal Removal) bool { return !removal.Void }) {
+		return r.Started(host, latest.Since, now) // the other machine has gone too
+	}
+	since := max(now, r.Through) + 1
+	absent := Incarnation{Host: host, ID: uint64(since), Since: since, Fenced: since}
+	return r.Merge(Roster{Incarnations: []Incarnation{absent}}).addAddresses(Applicant{Host: host, Incarnation: absent.ID, Address: address}, now)
+}
+
 // RemovalsOf returns the removals of a membership, in order. There are several if two recorders decided
 // at once, or if the host was heard from after the first. The result must not be changed.
 func (r Roster) RemovalsOf(m Member) []Removal {
-	next, _ := slices.BinarySearchFunc(r.Members, Member{Host: m.Host, Since: m.Since + 1}, func(a, b Member) int {
-		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Since, b.Since))
-	})
+	next, _ := slices.BinarySearchFunc(r.Members, Member{Host: m.Host, Since: m.Since + 1}, compareMembers)
 	back := int64(math.MaxInt64)
 	if next < len(r.Members) && r.Members[next].Host == m.Host {
 		back = r.Members[next].Since
@@ -110,6 +143,10 @@ func (r Removal) changes() int64 {
 		return 2
 	}
 	return 1
+}
+
+func compareMembers(a, b Member) int {
+	return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Since, b.Since))
 }
 
 func compareRemovals(a, b Removal) int {

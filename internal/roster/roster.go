@@ -23,7 +23,7 @@ type Roster struct {
 	Incarnations []Incarnation `json:"incarnations,omitempty"` // by host, then id
 	Removals     []Removal     `json:"removals,omitempty"`     // by host, then time
 	Declarations []Declaration `json:"declarations,omitempty"` // by host, then time
-	Addresses    []Address     `json:"addresses,omitempty"`    // by host, then time
+	Addresses    Addresses     `json:"addresses,omitempty"`    // by host, then time
 }
 
 // A Member is one stretch of time for which a host must account: after Since, through Until.

@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestAWrongClockGivesWayOnlyToAMajority`, `TestACutOffClusterDoesNotGuessATimeFarFromItsLastCut` and `TestACutOffClusterOnEmptyDisksDoesNotBelieveItsWallClocks` in `internal/fleettime`, `TestStampsThatFallBelowTheLogDoNotDamageIt` in `internal/collect`
 
 **Cost.** Availability: a new fleet records only once a majority of all its recorders are up. A cluster whose recorders were all off for over 40 s or emptied, and which hears no such majority, waits for the link (reasoned).
+
+**Checked.** `TestAWildClockThatStartsFirstFoundsNothing` keeps its three cases for recorders with a last cut, and fails if too few may found a time. New fleets of one, two and three clusters, started in either order, sealed once all were up.

@@ -14,3 +14,5 @@ A clone of a running machine keeps its incarnation, and any number that its agen
 **Test.** `TestEachMachineOfOneNameIsAwaited`, `TestASilentMachineIsNotTakenAsReplacedByAnotherOfItsName` and `TestAClonedIncarnationIsAHoleUntilItIsReplaced` in `internal/seal`, `TestACloneOfARunningMachineIsNoticed` and `TestACloneWhoseAgentWasRestartedIsNoticed` in `internal/catalog`, `TestIncarnationsReplaceEachOtherUnlessBothRun` in `internal/roster`, `TestTwoMachinesOfOneNameAreBothOnTheRoster` in `internal/agent`, `TestACopyOfAFolderIsAnotherIncarnation` in `internal/hostdir`; open: `TestKnownIssueASilentMachineIsTakenAsReplacedByACopyOfItsDisk` in `internal/seal`
 
 **Cost.** Sealed time: a dead machine that is replaced under its name, with a new disk and a new address, makes time partial until `hosts remove` or `remove_after`. A cloned one breaks time until every copy restarts. Format: about 12 bytes a summary, which recorders and clients of 0.2 refuse, so upgrade those before the agents; the roster grows by about 70 bytes for each boot of each host (reasoned).
+
+**Checked.** An agent that was stopped, killed or given an empty disk was not taken for a clone. A dead machine that was replaced was awaited until `hosts remove`. A false clone [could break any earlier time](N-a-false-clone-breaks-all-time.md). No test showed that a recorder stores a clone that it finds; `TestARecorderStoresTheCloneThatItFinds` does. The old test of what is open now passes, as `TestASilentMachineIsNotTakenAsReplacedByAnotherOfItsName`, and its successor asks the same of a copied disk.

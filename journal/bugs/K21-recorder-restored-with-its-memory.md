@@ -8,3 +8,4 @@ State: partly fixed
 **Tried.** What is left is the few seconds until a witness is heard, and a host that no running agent and no other cluster has seen. In one run that happens. In the other the host never existed, and the second recorder's machine was paused from the instant of the snapshot to that of the restore. The two recorders hold the same bytes and hear the same in both, and a pause with one recorder dead must not stop sealing ([the alternatives](../hardening.md)). Only the hypervisor can tell them apart, by its generation id, which is not read. Empty `--run-dir` and restart the recorder before a restored machine is reconnected.
 **Test.** `TestAHostThatTheRecordersForgetIsPutBackByAnother` in `internal/agent`; open: `TestKnownIssueARecorderRestoredWithItsMemoryForgetsNoHost` in `internal/recorder`
 **Cost.** Each agent reads the roster once when a host of its cluster leaves. An agent that lies can invent up to 64 absent hosts, from when its own host last joined (reasoned).
+**Checked.** The test fails without the witness. A witness [could invent any number of hosts](N-one-certificate-fills-the-roster.md).

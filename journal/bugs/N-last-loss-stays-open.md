@@ -7,3 +7,4 @@ State: fixed
 **Fix.** Once the host is removed, the loss in such a summary counts. Its reports do not, since it may be on one disk only.
 **Test.** `TestARemovedHostWhoseLastSummaryIsALossLeavesNothingOpen` in `internal/seal`
 **Cost.** None.
+**Checked.** The test fails without the fix.

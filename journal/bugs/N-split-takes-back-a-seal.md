@@ -7,3 +7,4 @@ State: fixed
 **Fix.** A manifest lists the long steps that its cluster's cuts have made. If the first one since the cluster was last seen is as large as its lead, the hole begins there. Otherwise it begins where it did, since the clocks may have been wrong all along.
 **Test.** `TestClustersThatDisagreeTakeBackNothingFromBeforeTheLeap` in `internal/seal`; `TestTheFleetChanges` in `test/simulation`
 **Cost.** Format: a manifest grows by about 50 bytes for each outage of over 15 s (reasoned). Older manifests are read as before.
+**Checked.** The test fails without the fix.

@@ -22,12 +22,14 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [K17: a process never leaves its one core](K17-never-leaves-one-core.md)
 - [K21: a recorder that is restored with its memory can forget a host](K21-recorder-restored-with-its-memory.md)
 - [K9: a read-only shared mapping goes stale](K9-mapped-file.md)
+- [N: an unrecorded machine at a departed host's address stops sealing](N-a-departed-hosts-address.md)
 - [N-allocator-serves-any-request: a service can have the agent allocate any file, and keep it from stopping](N-allocator-serves-any-request.md)
 - [N: any local user can keep a host's time from being sealed](N-any-user-can-prevent-seals.md)
 - [N: strangers who send equal bytes were paired](N-equal-contents-are-no-proof.md)
 - [N: a root service waits 80 ms for each helper that was built for recording](N-helper-of-root-exits-slowly.md)
 - [N: a cause that passes through an outside peer can be stored after its effect](N-order-through-an-outside-peer.md)
 - [N-overflowed-tags-invert-order: after a pause, reads are stored before their writes](N-overflowed-tags-invert-order.md)
+- [N: recorded peers are listed as outside peers](N-recorded-peers-listed-as-outside.md)
 - [N: a rerun still shows some names that only the live run made, and lists nothing](N-rerun-shows-live-names-silently.md)
 - [N-tags-dropped-within-a-machine: a read names a write that was refused](N-tags-dropped-within-a-machine.md)
 - [N-tags-over-16-bytes: tags can take more than 16 bytes a message](N-tags-over-16-bytes.md)
@@ -130,8 +132,10 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [L8: a service's own mappings crash it or are overwritten](L8-own-mappings.md)
 - [L9: a service with its own epoll misses requests](L9-own-epoll-misses-requests.md)
 - [N: a cut-off cluster that restarts 100 s ahead delays sealing by 108 s](N-a-believed-lead-delays-sealing.md)
+- [N: a host that poses as its own clone breaks all earlier time](N-a-false-clone-breaks-all-time.md)
 - [N: `--host-dir /tmp` takes every other user's right to write there](N-agent-locks-others-out-of-tmp.md)
 - [N: the Kubernetes agent cannot start, and misses tainted nodes](N-agent-manifest-cannot-start.md)
+- [N: an old start notice voids stored seals](N-an-old-start-notice.md)
 - [N-blocked-goroutines: 300,000 blocked goroutines cost 21.7 ms a round trip](N-blocked-goroutines.md)
 - [N-blocking-read-fails: a socket that was made to block gives `EAGAIN`](N-blocking-read-fails.md)
 - [N-blocking-read-has-no-sender: a blocking read of a socket is concurrent with its write, and is not searched](N-blocking-read-has-no-sender.md)
@@ -210,12 +214,14 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a second delay is not made if its message comes on a new connection](N-second-delay-on-a-new-connection.md)
 - [N: a seed of the simulation depended on the real date](N-seeds-depend-on-the-date.md)
 - [N: a recorded service that closes every descriptor hangs](N-service-closes-the-shims-descriptors.md)
+- [N: a service on a machine that was replaced under its name is left out](N-service-on-a-replaced-machine.md)
 - [N-short-tag-reflected: a short tag is valid in both directions](N-short-tag-reflected.md)
 - [N-short-tags-can-be-guessed: a local user can guess at a distant peer's tags](N-short-tags-can-be-guessed.md)
 - [N-signals-for-one-thread: SIGPIPE from a blocking write, and a tgkill of a locked goroutine, are lost](N-signals-for-one-thread.md)
 - [N-small-window-makes-a-hole: bulk writes to a small window make a hole](N-small-window-makes-a-hole.md)
 - [N: a cluster that restarts with its clocks ahead takes back earlier seals](N-split-takes-back-a-seal.md)
 - [N-standby-is-another-thread: signals are lost while a standby runs Go](N-standby-is-another-thread.md)
+- [N: a start notice holds up a service for 5 s for each recorder](N-start-notice-holds-up-a-service.md)
 - [N: a stranger at the recorders' addresses makes a starting agent exit](N-stranger-stops-a-starting-agent.md)
 - [N-tag-test-one-write-short: `TestTagsOverLoopbackAreShort` could fail by chance](N-tag-test-one-write-short.md)
 - [N-tampering-tests-start-too-early: TestDifferenceOnlyInMemoryIsCaught fails now and then](N-tampering-tests-start-too-early.md)

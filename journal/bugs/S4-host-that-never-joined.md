@@ -8,3 +8,4 @@ State: partly fixed
 **Tried.** What is left is a machine that nobody declared, and that has reached no recorder. In one run its service is built for recording, and in the other it is a stock build. The first has no key and no address from any agent, and may add no bytes to a connection, so every other machine sees the same in both, and the second must be sealed. Only on a machine that also has an agent could such a process be found, by its sockets in `/proc`; that is not done. The note on disk is by the wall clock, so it is out by as much as that clock was stepped in between.
 **Test.** `TestADeclaredHostIsAbsentUntilItJoins` and `TestTimeInWhichAHostRanBeforeItJoinedIsPartial` in `internal/seal`; `TestADeclaredHostJoinsWithNoHole`, `TestAHostThatRestartsBeforeItJoinsSaysThatItRanServices` and `TestAHostThatStartsWhileCutOffRecordsItsServices` in `internal/agent`; `TestTrafficFromARemovedHostIsNotSealed` in `test/fleet`; `TestALateAgentLearnsSinceWhenAServiceHasRun` in `test/conformance`; for what is left, `TestKnownIssueAHostThatNeverJoinedIsLeftOut` in `test/fleet`
 **Cost.** The time from a declaration to the host's join is partial for good, as is a declared host's time while it is off. Declarations are lost if all of a cluster's recorders lose their disks. Time that was shown as sealed can become partial, from up to a second before the service began, or 5 s after a restart. `status` reads 30 s of summaries more (reasoned).
+**Checked.** `hosts` was right in `pull`, `check` and `status` as hosts came and went. `outside_peers` [was not](N-recorded-peers-listed-as-outside.md). The tests of declarations and of the note on disk fail without their fixes.

@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestASpoolThatAnEarlierBootStampedFarAheadIsNotShipped` and `TestASpoolOfAnEarlierBootIsShippedAsSuch` in `internal/agent`, `TestAnUnfollowedWriteIsReportedUntilItsTime` and `TestAWriteOverTenMinutesAheadIsReported` in `internal/collect`, `TestTheCausesOfAnUnfollowedWriteAreInNoWindow` and `TestAWriteThatIsHoursAheadBlocksOnlyASpoolOfAnEarlierBoot` in `internal/seal`
 
 **Cost.** That spool is a hole. A forged tag can cost 10 minutes of sealed time, and the inherited spool of the process that it names. A reader's summaries repeat up to 32 such writes until their time, and keep the nearest. Format: one flag in a summary (reasoned).
+
+**Checked.** The tests fail without the check of unfollowed writes, its limit, or the mark on an inherited spool.

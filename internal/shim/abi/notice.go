@@ -1,8 +1,8 @@
 package abi
 
 // StartNoticeFile is in the folder of a host whose agent has stopped with no service running, and so
-// leaves the roster. It holds a StartNotice. A process that finds it sends the message to each recorder
-// in turn, until one answers with StartNoticeTaken. The host is then awaited again.
+// leaves the roster. It holds a StartNotice. A process that finds it sends the message to every recorder,
+// and waits until one answers with StartNoticeTaken. The host is then awaited again.
 //
 // A process looks for the file AFTER it has left its trace in the folder, and the agent looks for traces
 // AFTER it has written the file. So one of them sends the notice.
@@ -11,11 +11,8 @@ const StartNoticeFile = "start-notice"
 // StartNoticeTaken is the first byte of the answer of a recorder that has stored the notice.
 const StartNoticeTaken = 22
 
-// How long a process waits for each recorder to accept its connection, and then to answer, in seconds.
-const (
-	StartNoticeDial   = 1
-	StartNoticeAnswer = 4
-)
+// StartNoticeWait is how long a process waits for that answer in all, in seconds.
+const StartNoticeWait = 2
 
 // A StartNotice is a message that the agent has signed, and where to send it by TCP.
 type StartNotice struct {
