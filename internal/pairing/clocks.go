@@ -20,6 +20,7 @@ type crossings struct {
 	// leaves has the event before each way out too, because a way out may read the clock only after its call.
 	leaves, returns []reading
 	last            reading
+	lastMono        int64 // as recorded
 }
 
 // A reading is an event and its monotonic time.
@@ -28,11 +29,33 @@ type reading struct {
 	mono int64
 }
 
+// leastPause is the shortest pause that read looks for, in µs. Agents correct their clocks by less.
+const leastPause = 10_000
+
+// read returns the monotonic time at which an event was stamped. A process that is paused after it has read the
+// clock stamps its event later, after all that its agent has promised meanwhile. A step of the host's clock, or a
+// peer's tag, looks the same, until the next reading shows that there was no pause.
+func (c *crossings) read(r *abi.Record) reading {
+	fresh := r.Mono > c.lastMono
+	for i := len(c.leaves) - 1; fresh && i >= 0 && c.leaves[i].mono > r.Mono; i-- {
+		c.leaves[i].mono = r.Mono
+	}
+	if fresh {
+		c.last.mono = min(c.last.mono, r.Mono)
+	}
+	now := reading{stampOf(r), max(r.Mono, c.last.mono)}
+	if lifted := r.Time - c.last.time - (r.Mono - c.lastMono); c.last.seq+1 == r.Seq && c.last.time != 0 && lifted > leastPause {
+		now.mono += lifted
+	}
+	c.lastMono = r.Mono
+	return now
+}
+
 func (c *crossings) take(r *abi.Record) {
 	if r.Kind == abi.Checkpoint {
 		c.clock = r.Stream
 	}
-	now := reading{stampOf(r), r.Mono}
+	now := c.read(r)
 	leaves, returns := format.Outside(r)
 	leaves = leaves || r.Kind == abi.Write && r.Conn == 0 // a datagram whose tag is lost may never be linked
 	if c.clock != 0 && (leaves || r.Kind == abi.Exit) {
@@ -44,7 +67,7 @@ func (c *crossings) take(r *abi.Record) {
 		}
 	}
 	if c.clock != 0 && returns {
-		c.returns = append(c.returns, now)
+		c.returns = append(c.returns, reading{now.stamp, r.Mono})
 	}
 	c.last = now
 }

@@ -92,6 +92,7 @@ func (p *process) survey() {
 		}
 	})
 	for r := range p.Records {
+		p.begins = cmp.Or(p.begins, stampOf(r))
 		t.take(r)
 		p.crossings.take(r)
 		p.remotes.take(r, t)

@@ -34,7 +34,7 @@ type Log struct {
 	Host    string
 	// Whole says that the process had no more events up to the cut.
 	Whole bool
-	// Records yields them in order, and is called up to five times. It may skip events up to a checkpoint.
+	// Records yields them in order, and is called up to six times. It may skip events up to a checkpoint.
 	Records iter.Seq[*abi.Record]
 }
 
@@ -69,6 +69,7 @@ type Pair struct {
 type process struct {
 	Log
 	node
+	begins    stamp // its first event
 	ends      []*end
 	datagrams []datagram // those that it read with no tag
 	spliced   bool       // it moved bytes to descriptors that its log does not name
@@ -88,7 +89,7 @@ func Find(logs []Log, start, cut int64) []Findings {
 		c.addEdges(cut)
 	}
 	linkDatagrams(all)
-	restamp(all, sharedClocks(all))
+	restamp(all, sharedClocks(all), start)
 	noteEnds(all, connections)
 
 	found := make(map[*process]*Findings, len(all))

@@ -24,7 +24,8 @@ type edge struct {
 type edgeKind uint8
 
 const (
-	probable edgeKind = iota // as from a hang-up to the end of its stream
+	possible edgeKind = iota // from all that is stamped before an event whose causes are in no log
+	probable                 // as from a hang-up to the end of its stream
 	clocked                  // a return from the outside, after a sharedClock's earlier events
 	linked                   // an untagged read, after its write
 	tagged
@@ -48,7 +49,7 @@ type raise struct {
 }
 
 // restamp works out every process's raises.
-func restamp(all []*process, clocks []*node) {
+func restamp(all []*process, clocks []*node, start int64) {
 	nodes, byID := clocks, map[uint64]*node{}
 	for _, p := range all {
 		nodes, byID[p.Process] = append(nodes, &p.node), &p.node
@@ -73,7 +74,48 @@ func restamp(all []*process, clocks []*node) {
 	for i, p := range all {
 		p.edges = append(p.edges, orphans[i]...)
 	}
-	sweep(nodes)
+	sweep(append(nodes, unloggedCauses(all, start)))
+}
+
+// unloggedCauses orders the events of a run-up whose causes lie before the logs: the checkpoint at which a log
+// begins, and a read of a write from before its writer's log. Any event with an earlier stamp may have led to
+// these, so they must rise with each. It returns a node that has a copy of every event which may rise.
+func unloggedCauses(all []*process, start int64) *node {
+	n, until := new(node), int64(0)
+	begins := map[uint64]stamp{}
+	for _, p := range all {
+		begins[p.Process] = p.begins
+	}
+	added := make([][]edge, len(all))
+	parallel.For(len(all), func(i int) {
+		for r := range all[i].Records {
+			before := int64(0)
+			if b, logged := begins[r.Peer]; r.Kind == abi.Checkpoint && r.Seq == all[i].begins.seq {
+				before = min(r.Time, start)
+			} else if r.Kind != abi.Read || r.Flags&abi.Tagged == 0 {
+				continue
+			} else if !logged {
+				before = min(r.Time, start-MaxSkew)
+			} else if r.Sent < b.seq {
+				before = min(r.Time, b.time)
+			}
+			if before > 0 {
+				added[i] = append(added[i], edge{stamp: stampOf(r), from: n, sent: uint64(before - 1), kind: possible})
+			}
+		}
+	})
+	for _, e := range slices.Concat(added...) {
+		until = max(until, int64(e.sent))
+	}
+	for i, p := range all {
+		for _, e := range p.edges {
+			if e.time <= until { // a copy's number is its recorded stamp
+				n.edges = append(n.edges, edge{stamp: stamp{seq: uint64(e.time)}, from: &p.node, sent: e.seq, kind: gathered})
+			}
+		}
+		p.edges = append(p.edges, added[i]...)
+	}
+	return n
 }
 
 // addTaggedEdges adds an edge for each tagged read, those before the log's start included. It returns, with no

@@ -133,6 +133,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [L9: a service with its own epoll misses requests](L9-own-epoll-misses-requests.md)
 - [N: a cut-off cluster that restarts 100 s ahead delays sealing by 108 s](N-a-believed-lead-delays-sealing.md)
 - [N: a host that poses as its own clone breaks all earlier time](N-a-false-clone-breaks-all-time.md)
+- [N: a paused process moves its machine's events up to 5 s later](N-a-pause-raises-the-whole-machine.md)
 - [N: `--host-dir /tmp` takes every other user's right to write there](N-agent-locks-others-out-of-tmp.md)
 - [N: the Kubernetes agent cannot start, and misses tainted nodes](N-agent-manifest-cannot-start.md)
 - [N: an old start notice voids stored seals](N-an-old-start-notice.md)
@@ -209,6 +210,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a `reset` fault drops datagrams](N-reset-drops-datagrams.md)
 - [N: an event that is restamped past a cut can be in neither of two adjacent windows](N-restamped-event-in-no-window.md)
 - [N: two pulls of one span, or a window and its parts, could hold different events](N-restamping-differs-between-pulls.md)
+- [N: restamping puts an effect before its cause in a run-up](N-restamping-inverts-a-run-up.md)
 - [Seed 1070219: a run-up held an effect that was stamped before its cause](N-run-up-before-the-horizon.md)
 - [N: a recorder with an old config seals time without a new cluster](N-seal-without-a-cluster.md)
 - [N: a second delay is not made if its message comes on a new connection](N-second-delay-on-a-new-connection.md)

@@ -1,0 +1,66 @@
+package pairing
+
+import (
+	"slices"
+	"testing"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+const second = 1_000_000
+
+// logOf numbers records from first, after a checkpoint at a time on a clock that all logs share.
+func logOf(process, first uint64, begins int64, records ...*abi.Record) Log {
+	records = slices.Insert(records, 0, &abi.Record{Kind: abi.Checkpoint, Stream: 1, Time: begins, Mono: begins})
+	for i, r := range records {
+		r.Seq = first + uint64(i)
+	}
+	return Log{Process: process, Host: "host", Records: slices.Values(records)}
+}
+
+func printed(time, mono int64) *abi.Record {
+	return &abi.Record{Kind: abi.Output, Time: time, Mono: mono}
+}
+
+func signalled(time, mono int64) *abi.Record {
+	return &abi.Record{Kind: abi.Signal, Time: time, Mono: mono}
+}
+
+func raisedTo(f Findings, seq uint64) (time int64) {
+	for _, r := range f.Raises {
+		if r.Seq <= seq {
+			time = r.Time
+		}
+	}
+	return time
+}
+
+// A process reads the clock, is paused, and then stamps its event after all that its agent has promised.
+func TestAnEventStampedAfterAPauseDoesNotRaiseWhatHappenedMeanwhile(t *testing.T) {
+	other := logOf(2, 1, second, signalled(4*second, 4*second))
+	for _, event := range []func(time, mono int64) *abi.Record{printed, signalled} {
+		paused := logOf(1, 1, second, event(6*second, 2*second), printed(7*second, 7*second))
+		if found := Find([]Log{paused, other}, 0, 10*second); len(found[1].Raises) > 0 {
+			t.Errorf("an event during the pause is raised: %v", found[1].Raises)
+		}
+	}
+	stepped := logOf(1, 1, second, printed(6*second, 2*second), signalled(6*second+8, 2*second+8))
+	if got := raisedTo(Find([]Log{stepped, other}, 0, 10*second)[1], 2); got <= 6*second {
+		t.Errorf("the host's clock was stepped with no pause, and a later event is raised only to %d", got)
+	}
+}
+
+// Process 2 rises by 3 ms, and then writes to 3, whose log begins only later. That passes the message on to 4.
+func TestARaisePassesThroughAProcessWhoseLogBeginsLater(t *testing.T) {
+	const at, raised = 2 * second, 2*second + 3000
+	found := Find([]Log{
+		logOf(1, 1, second, printed(raised, at)),
+		logOf(2, 1, second, signalled(at+100, at+100), &abi.Record{Kind: abi.Write, Flags: abi.Tagged, Conn: 7, Peer: 3, Time: at + 200, Mono: at + 200}),
+		logOf(3, 50, at+900),
+		logOf(4, 1, second, &abi.Record{Kind: abi.Read, Flags: abi.Tagged, Conn: 8, Peer: 3, Sent: 40, Time: at + 500, Mono: at + 500}),
+	}, 10*second, 20*second)
+	cause := raisedTo(found[1], 3)
+	if checkpoint, read := raisedTo(found[2], 50), raisedTo(found[3], 2); cause <= raised || checkpoint <= cause || read <= cause {
+		t.Errorf("the write is at %d, its reader's checkpoint at %d, and the read that follows from it at %d", cause, checkpoint, read)
+	}
+}
