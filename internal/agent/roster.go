@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -186,5 +187,6 @@ func (a *agent) readPeers() []string {
 	defer f.Close()
 	text, _ := io.ReadAll(f) // any whole line is of use
 	lines := strings.Split(string(text), "\n")
-	return lines[:len(lines)-1]
+	// A name that damage has made invalid could not be sent, and so would prevent every join.
+	return slices.DeleteFunc(lines[:len(lines)-1], func(name string) bool { return !utf8.ValidString(name) })
 }
