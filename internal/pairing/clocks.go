@@ -36,12 +36,15 @@ const leastPause = 10_000
 // clock stamps its event later, after all that its agent has promised meanwhile. A step of the host's clock, or a
 // peer's tag, looks the same, until the next reading shows that there was no pause.
 func (c *crossings) read(r *abi.Record) reading {
-	fresh := r.Mono > c.lastMono
-	for i := len(c.leaves) - 1; fresh && i >= 0 && c.leaves[i].mono > r.Mono; i-- {
-		c.leaves[i].mono = r.Mono
-	}
-	if fresh {
-		c.last.mono = min(c.last.mono, r.Mono)
+	if r.Mono > c.lastMono {
+		latest := r.Mono
+		if gained := c.last.mono - c.lastMono; gained > 2*(r.Mono-c.lastMono) {
+			latest = c.lastMono // too little time has passed for a pause to explain the gain
+		}
+		for i := len(c.leaves) - 1; i >= 0 && c.leaves[i].mono > latest; i-- {
+			c.leaves[i].mono = latest
+		}
+		c.last.mono = min(c.last.mono, latest)
 	}
 	now := reading{stampOf(r), max(r.Mono, c.last.mono)}
 	if lifted := r.Time - c.last.time - (r.Mono - c.lastMono); c.last.seq+1 == r.Seq && c.last.time != 0 && lifted > leastPause {

@@ -64,3 +64,17 @@ func TestARaisePassesThroughAProcessWhoseLogBeginsLater(t *testing.T) {
 		t.Errorf("the write is at %d, its reader's checkpoint at %d, and the read that follows from it at %d", cause, checkpoint, read)
 	}
 }
+
+// A tag lifts a read's stamp, and the answer goes to an outside client. That calls another process before the first has read the clock again.
+func TestAStampThatATagLiftedIsNotTakenForAPause(t *testing.T) {
+	const at, lifted = 2 * second, 2*second + 50_000
+	found := Find([]Log{
+		logOf(1, 1, second,
+			&abi.Record{Kind: abi.Read, Flags: abi.Tagged, Conn: 7, Peer: 3, Sent: 40, Time: lifted, Mono: at},
+			&abi.Record{Kind: abi.Write, Conn: 8, Result: 1, Time: lifted + 1, Mono: at + 300}),
+		logOf(2, 1, second, &abi.Record{Kind: abi.Read, Conn: 9, Result: 1, Time: at + 200, Mono: at + 200}),
+	}, 0, 10*second)
+	if got := raisedTo(found[1], 2); got <= lifted {
+		t.Errorf("the read is at %d, and its effect is raised to %d", lifted, got)
+	}
+}

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** An event whose stamp has gained over 10 ms on its reading is taken to be that much later, but no later than the process's next reading. So a step of the clock, or a peer's tag, changes nothing.
 **Test.** `TestAnEventStampedAfterAPauseDoesNotRaiseWhatHappenedMeanwhile` in `internal/pairing`. The storm's window was pulled again, and had its events in place.
 **Cost.** If the pause came between a write and its stamp, an effect of that write through the outside can be stored before it, as for any call that is in progress. Reasoned.
+**Checked.** By reading, and by running a staged log. A peer's tag [did change the order](N-a-tags-lift-is-taken-for-a-pause.md), which is fixed.

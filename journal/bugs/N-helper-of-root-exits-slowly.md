@@ -8,3 +8,4 @@ State: partly fixed
 **Tried.** Where it cannot (a user namespace without that id, no `CAP_SETUID`, seccomp), the poll is used, and the exit is still slow. A thread there would keep rights that the process may drop, and a successor that closes a plain descriptor would be left out of sealed windows; both are worse.
 **Test.** `TestRootsDescendantHoldsItsClaimWithNoPollAndNoRights` in `test/conformance`; for what is left, `TestKnownIssueRootsHelperThatCannotChangeItsUserExitsSlowly` there
 **Cost.** Measured on a busy machine: 7.5 ms against 6.9 for the stock build. One thread of such a process has the user id 4294967293, which must be given to nobody; a debugger needs `CAP_SYS_PTRACE` to attach to that thread (reasoned).
+**Checked.** By reading only, for what the thread's change of user does to the rest of the process: signals, `exec`, the parent's death signal, whether it can be dumped, and a change that fails halfway. Nothing was found.

@@ -134,6 +134,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a cut-off cluster that restarts 100 s ahead delays sealing by 108 s](N-a-believed-lead-delays-sealing.md)
 - [N: a host that poses as its own clone breaks all earlier time](N-a-false-clone-breaks-all-time.md)
 - [N: a paused process moves its machine's events up to 5 s later](N-a-pause-raises-the-whole-machine.md)
+- [N: an effect through an outside client is stored before a read that a tag lifted](N-a-tags-lift-is-taken-for-a-pause.md)
 - [N: `--host-dir /tmp` takes every other user's right to write there](N-agent-locks-others-out-of-tmp.md)
 - [N: the Kubernetes agent cannot start, and misses tainted nodes](N-agent-manifest-cannot-start.md)
 - [N: an old start notice voids stored seals](N-an-old-start-notice.md)
@@ -173,6 +174,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-lost-tag-test-let-it-be-repeated: `TestAReadWhoseTagIsLostSaysSo` failed by chance](N-lost-tag-test-let-it-be-repeated.md)
 - [N-mapped-copy-follows-wrongly: three calls leave a copied or shared mapping wrong](N-mapped-copy-follows-wrongly.md)
 - [N: `export --mask` lets out a value from a line that looks like a log record](N-mask-ends-at-a-quoted-log-line.md)
+- [N: `export --mask` shows the later lines of a value that has quotes inside it](N-mask-ends-at-an-inner-quote.md)
 - [N: `export --mask` withholds all output after one ordinary line](N-mask-hides-all-later-output.md)
 - [N: `export --mask` misses camel case, and some values of several lines](N-mask-misses-longer-names.md)
 - [N-metadata-with-no-message: gRPC metadata is missed, or listed at a later reply](N-metadata-with-no-message.md)

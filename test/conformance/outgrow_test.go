@@ -26,7 +26,10 @@ func TestOutgrowingAndRecordingAgain(t *testing.T) {
 		p.launch(r.stage, "")
 		r.awaitChanges(8, func(ring *abi.Ring) int64 { return ring.LostSince })
 		r.endDrill()
-		r.awaitChanges(4, func(ring *abi.Ring) int64 { return ring.Checkpoints })
+		// The first round ends every process's last hole. Only what follows the latest of those is replayed.
+		for range 2 {
+			r.awaitChanges(4, func(ring *abi.Ring) int64 { return ring.Checkpoints })
+		}
 		for _, c := range r.processes {
 			_, _ = c.Process.Kill(), c.Wait() // it may have missed its peer, and gone
 		}

@@ -1,9 +1,6 @@
 package mask
 
-import (
-	"strings"
-	"unicode"
-)
+import "strings"
 
 // An extent follows the quotes and brackets of a record, to tell whether the value of a masked name may go on.
 type extent struct {
@@ -14,7 +11,9 @@ type extent struct {
 	depthAround int  // depth where that string began
 	quote       byte // the one that opened after the name and is still open, or 0
 	undecided   bool // the last byte was a quote, which either ends the enclosing string or begins another
-	afterWord   bool // the last byte was a quote after a letter or a digit, which may begin no string, as in 5" pipe
+	afterDigit  bool // the last byte was a quote after a digit, which may begin no string, as in 5" pipe
+	strayBefore bool // one such came before the name; otherwise one after it may close a string inside the value
+	doubted     bool // a quote that was taken to end the enclosing string may have begun the value
 
 	escaped   bool
 	named     bool // nothing has been read since the name, so a quote closes the name
@@ -44,13 +43,14 @@ func (e *extent) readByte(c byte) {
 	copy(e.tail[:], e.tail[1:])
 	e.tail[len(e.tail)-1] = c
 	switch followsString := strings.IndexByte(" \t\r\n,:}])", c) >= 0; {
-	case followsString && (e.undecided || e.afterWord):
+	case followsString && (e.undecided || e.afterDigit):
 		e.enclosed, e.quote, e.quoted = false, 0, false
+		e.doubted, e.strayBefore = e.doubted || e.undecided && e.awaited, e.afterDigit && !e.begun
 	case e.undecided:
 		e.quote, e.quoted = '"', e.awaited
 	}
 	named := e.named
-	e.undecided, e.afterWord, e.named, e.delimited = false, false, false, e.delimited && c <= ' '
+	e.undecided, e.afterDigit, e.named, e.delimited = false, false, false, e.delimited && c <= ' '
 
 	switch {
 	case e.escaped:
@@ -83,8 +83,8 @@ func (e *extent) readByte(c byte) {
 // readQuote takes a double quote that is not escaped. The quote that seems to enclose the name may be
 // a stray one, so one that stands where a value would begin closes it only if the next byte agrees.
 func (e *extent) readQuote() {
-	before := rune(e.tail[len(e.tail)-2])
-	e.afterWord = !e.enclosed && (unicode.IsLetter(before) || unicode.IsDigit(before))
+	before := e.tail[len(e.tail)-2]
+	e.afterDigit = !e.enclosed && (!e.begun || e.strayBefore) && '0' <= before && before <= '9'
 	switch {
 	case !e.begun && e.enclosed:
 		e.enclosed, e.depth = false, e.depthAround
@@ -104,4 +104,4 @@ func (e *extent) endsWith(marker string) bool {
 }
 
 func (e *extent) open() bool     { return e.begun && (e.quote != 0 || e.enclosed || e.depth > 0) }
-func (e *extent) complete() bool { return !e.open() && !e.dangling }
+func (e *extent) complete() bool { return !e.open() && !e.dangling && !e.doubted }

@@ -49,3 +49,27 @@ func TestAValueOutlastsACheckpointWhileItsLinesAreIndented(t *testing.T) {
 		t.Errorf("the resumed stream is trusted, and shows %q", resumed.Output("  SECRET\n"))
 	}
 }
+
+func TestAValueWithDoubtfulQuotesIsHiddenToItsEnd(t *testing.T) {
+	for _, start := range []string{
+		`password="say "hi" to`,
+		`password="{"a1": "b",`,
+		`password = r"`,
+		`password=b" a`,
+		`password: [L" a]`,
+		"password: \x1b[31m\"",
+		"x=\x1b[31m\" password",
+		`a 5"x pipe password="`,
+		`error "bad password="`,
+		`error "bad password=":a`,
+	} {
+		stream := New([]string{"password"}).Stream()
+		got := stream.Output(start + "\n")
+		for range 3 {
+			got += stream.Output("SECRET\n")
+		}
+		if strings.Contains(got, "SECRET") {
+			t.Errorf("after %q: %q", start, got)
+		}
+	}
+}

@@ -39,7 +39,7 @@ func (m Mask) Resume() *Stream { return &Stream{mask: m, state: state{hiding: le
 // Outlasts reports whether s is inside a masked value of which another stream, that has been given the
 // same latest writes, does not know the start.
 func (s *Stream) Outlasts(other *Stream) bool {
-	return s.hiding && (!other.hiding || s.value.open() && s.value != other.value)
+	return s.hiding && (!other.hiding || (s.value.open() || s.value.doubted) && s.value != other.value)
 }
 
 // overlap is how much of an unfinished line is searched again with the next write: enough for a name whose every byte is escaped.
