@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"context"
 	"fmt"
 	"runtime"
 	"slices"
@@ -75,5 +76,23 @@ func (h *fatalHook) run(f func()) (returned bool) {
 		return true
 	case <-time.After(stopTimeout):
 		return false
+	}
+}
+
+// await makes a call to etcd in a goroutine of its own, and waits for it until ctx ends. A call to an
+// embedded server ignores its context while it waits for a lock, which the fatalHook may have left held.
+func await[T any](ctx context.Context, call func() (*T, error)) (*T, error) {
+	var response *T
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		response, err = call()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return response, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
 }

@@ -109,7 +109,7 @@ func (s *server) led() bool {
 func (s *server) inQuorum(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	_, err := s.client.Get(ctx, "quorum")
+	_, err := await(ctx, func() (*clientv3.GetResponse, error) { return s.client.Get(ctx, "quorum") })
 	return err
 }
 

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/raft/v3/raftpb"
@@ -18,6 +19,7 @@ import (
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/recorder/api"
+	"reprise.dev/reprise/internal/roster"
 )
 
 // newMember returns one of so many recorders' members. Nothing listens at the others' addresses.
@@ -122,4 +124,34 @@ func TestALogThatMayBeRolledBackElectsNobodyWhileAllAreUp(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// A commit that fails ends its goroutine with this lock held. The recorder waits for its callers before it exits.
+func TestCallsEndThoughAFailedCommitLeftEtcdLocked(t *testing.T) {
+	m := newMember(t, 1)
+	must.Do(t, m.act(t.Context(), found, nil, nil))
+	s := m.server.Load()
+	must.Eventually(t, "serving", func() error { return s.inQuorum(t.Context()) })
+	lock := s.Server.Backend().ReadTx().(sync.Locker)
+	lock.Lock()
+	defer lock.Unlock()
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	results := make(chan error, 2)
+	go func() { results <- s.inQuorum(ctx) }()
+	go func() {
+		_, err := Update(ctx, s.client, "us", func(r roster.Roster) roster.Roster { return r })
+		results <- err
+	}()
+	for range cap(results) {
+		select {
+		case err := <-results:
+			if err == nil {
+				t.Error("a call succeeded, so the lock was not in its way")
+			}
+		case <-time.After(time.Minute):
+			t.Fatal("a call has outlasted its context")
+		}
+	}
 }

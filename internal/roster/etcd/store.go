@@ -32,7 +32,7 @@ func Connect(endpoints []string, recorder *tls.Config) (*clientv3.Client, error)
 func Update(ctx context.Context, kv clientv3.KV, cluster string, change func(roster.Roster) roster.Roster) (roster.Roster, error) {
 	key := "/reprise/" + cluster + "/roster"
 	for {
-		got, err := kv.Get(ctx, key)
+		got, err := await(ctx, func() (*clientv3.GetResponse, error) { return kv.Get(ctx, key) })
 		if err != nil {
 			return roster.Roster{}, fmt.Errorf("reading the roster from etcd: %w", err)
 		}
@@ -47,7 +47,7 @@ func Update(ctx context.Context, kv clientv3.KV, cluster string, change func(ros
 			return after, nil
 		}
 		unchanged := clientv3.Compare(clientv3.ModRevision(key), "=", revision)
-		done, err := kv.Txn(ctx).If(unchanged).Then(clientv3.OpPut(key, encoded)).Commit()
+		done, err := await(ctx, kv.Txn(ctx).If(unchanged).Then(clientv3.OpPut(key, encoded)).Commit)
 		if err != nil {
 			return roster.Roster{}, fmt.Errorf("writing the roster to etcd: %w", err)
 		}
