@@ -9,6 +9,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [K18: a first listen waits 1.5 s](K18-wait-before-a-first-listen.md)
 - [N: the embedded etcd still dials a recorder whose certificate is revoked](N-etcd-dials-a-revoked-recorder.md)
 - [N: an agent that lies can make earlier time partial](N-false-claim-to-have-run-early.md)
+- [N: a recorder panics when it meets a limit on file size](N-file-size-limit-crashes-a-recorder.md)
 - [N-main-goroutine-leaves-first-thread: a locked main goroutine's changes are not the first thread's](N-main-goroutine-leaves-first-thread.md)
 - [N-mapped-copy-is-not-a-file: the copy of a mapped file differs from a mapping in two ways](N-mapped-copy-is-not-a-file.md)
 - [N: a whole pull holds 60 bytes for each message](N-pairing-holds-every-message.md)
