@@ -62,3 +62,4 @@ Each bug has a page too, in [bugs/](bugs/README.md).
 - [hardening.md](hardening.md): a majority that forgets, forged tags, and a replay's memory.
 - [attacks.md](attacks.md): what a stranger, a neighbour, a host and a client could do, and could not.
 - [reading.md](reading.md): what reading every line found that no test had, and what stays hand-written.
+- [go-suite.md](go-suite.md): Go's own tests, recorded and replayed.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** Reads and writes of etcd run in a goroutine of their own, and the caller returns when its context ends. Changes of etcd's membership take other locks, and are as they were.
 **Test.** `TestCallsEndThoughAFailedCommitLeftEtcdLocked` in `internal/roster/etcd`
 **Cost.** Reasoned: one goroutine for each call. A call that meets the held lock stays in memory until the process ends.
+**Checked.** By reading only. A transaction that is given up may still be applied, as after any error from etcd, and its callers read the roster again.
