@@ -26,10 +26,15 @@ func answer(event *abi.Record, payload []byte, next *abi.Record, scratch *[]byte
 	switch {
 	case next.Op == abi.OpPreempt, next.Kind == abi.Checkpoint:
 		r.Checks = next.Checks
-	case next.Kind == 0, !format.IsAnswer(next):
+	case endsLog(next):
 		r.Checks = 1 // the log ends here, and a busy goroutine would never ask another question
 	default:
 		r.Checks = 0
 	}
 	return r
+}
+
+// endsLog reports whether a record, or the lack of one, says nothing of what the process asked next.
+func endsLog(next *abi.Record) bool {
+	return next.Kind == 0 || next.Kind != abi.Checkpoint && !format.IsAnswer(next)
 }

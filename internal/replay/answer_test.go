@@ -26,3 +26,22 @@ func TestAnAnswerCountsTheChecksThatFollowIt(t *testing.T) {
 		}
 	}
 }
+
+// An idle process that passed a check on its way to a wait was preempted there, and so seemed not to be waiting.
+func TestAProcessThatRunsOnIsNotPreemptedWhereItsLogEnds(t *testing.T) {
+	for name, c := range map[string]struct {
+		next abi.Record
+		want uint64
+	}{
+		"the cut":      {abi.Record{}, runOnChecks},
+		"a kill":       {abi.Record{Kind: abi.Exit, Result: -9}, runOnChecks},
+		"a preemption": {abi.Record{Kind: abi.Poll, Op: abi.OpPreempt, Checks: 1}, 1},
+		"a checkpoint": {abi.Record{Kind: abi.Checkpoint, Checks: 9}, 9},
+		"a read":       {abi.Record{Kind: abi.Read}, 0},
+	} {
+		r := answer(&abi.Record{Kind: abi.Clock}, nil, &c.next, nil)
+		if (&Stop{RunOn: true}).lengthen(&r, &c.next); r.Checks != c.want {
+			t.Errorf("before %s: %d checks, want %d", name, r.Checks, c.want)
+		}
+	}
+}

@@ -199,6 +199,7 @@ func (l *lane) queue(s *step, next *abi.Record, w *worker) {
 	}
 	l.ask(&s.Record)
 	r := answer(&s.Record, s.bytes, next, &w.scratch)
+	l.stop.lengthen(&r, next)
 	switch r.Kind {
 	case abi.Write, abi.Output:
 		s.show = true

@@ -14,6 +14,8 @@ type Stop struct {
 	Segment *window.Segment
 	Through uint64 // the last event to replay
 	Hold    bool   // leave the process running there
+	// RunOn lets a process whose log ends there go on to its own next question, with no preemption first.
+	RunOn bool
 	// Asks chooses the events whose questions are wanted, and Keeps the writes whose bytes are.
 	Asks, Keeps func(*abi.Record) bool
 
@@ -57,6 +59,16 @@ func (l *lane) ask(answer *abi.Record) {
 	if l.stop != nil && l.stop.Asks(answer) {
 		l.puppet.Queue(&abi.Record{Op: abi.OpAsk, Seq: answer.Seq - 1})
 		l.owed, l.stop.asked = l.owed+1, append(l.stop.asked, answer.Seq)
+	}
+}
+
+// runOnChecks is more preemption checks than a live process makes in one slice.
+const runOnChecks = 1 << 15
+
+// lengthen puts off the preemption that follows the last answer of a log, if the stop asks for that.
+func (s *Stop) lengthen(answer, next *abi.Record) {
+	if s != nil && s.RunOn && endsLog(next) {
+		answer.Checks = runOnChecks
 	}
 }
 

@@ -154,6 +154,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: -cover -coverpkg=all does not build](N-cover-all-does-not-build.md)
 - [N-cpuprofile-replies-meet-checkpoints: `TestExact/cpuprofile` failed by chance](N-cpuprofile-replies-meet-checkpoints.md)
 - [N: TestRerunCarriesOn/crowd could fail by chance on a busy machine](N-crowd-test-had-few-rounds.md)
+- [N: a cured crash still resets a connection that it had not accepted](N-cured-crash-still-resets-a-backlog.md)
 - [N: with a damaged cache, a player shows another message's payload](N-damaged-inputs-are-half-used.md)
 - [N: another user can lock a node's data folder, and read audit entries there](N-data-folder-open-to-other-users.md)
 - [N-data-from-before-an-upgrade: pull writes a window of 0.1's data that no version can read](N-data-from-before-an-upgrade.md)
@@ -210,6 +211,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-rerun-stops-at-late-tags: a rerun stops a connection whose tags began late](N-rerun-stops-at-late-tags.md)
 - [N: clock_gettime does not follow simulated time in a rerun](N-rerun-stops-the-kernels-clock.md)
 - [N: a rerun swaps two messages that the change did not touch, and does not say so](N-rerun-swaps-messages-silently.md)
+- [N: a rerun takes an idle process for a paused one](N-rerun-takes-an-idle-process-for-paused.md)
 - [N: timers run ahead in a rerun, and jobs go to other workers](N-rerun-timers-drift.md)
 - [N: a rerun wakes a process whose pause began in the window's last second](N-rerun-wakes-a-late-pause.md)
 - [N: a `reset` fault drops datagrams](N-reset-drops-datagrams.md)

@@ -240,6 +240,19 @@ func TestARecordedConnectHoldsOnlyWhileItsListenerIsAsRecorded(t *testing.T) {
 	}
 }
 
+func TestAConnectionThatDiedInABacklogIsMadeAgainIfItsListenerLives(t *testing.T) {
+	for _, crashed := range []bool{false, true} {
+		server := lifeOf("server", "h", listening("127.0.0.1:80"))
+		server.Ends, server.LastAt = crashed, 2*ms
+		_, ps := changed(lifeOf("client", "h", opening(3, abi.Stream)), server)
+		ps[1].leave(0, "")
+		ps[0].replays(t, connecting(3, "127.0.0.1:80"), abi.Record{Time: ms, Result: failure(unix.EINPROGRESS)})
+		if ps[0].left != crashed {
+			t.Errorf("the server crashed just after the dial: %v; the client left its log: %v", crashed, ps[0].left)
+		}
+	}
+}
+
 func TestALocalAddressStaysOnItsHost(t *testing.T) {
 	_, ps := changed(lifeOf("far", "h1", listening("127.0.0.1:80")), lifeOf("near", "h2", listening("127.0.0.1:80")), lifeOf("app", "h2"))
 	near, app := ps[1], ps[2]

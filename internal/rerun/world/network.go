@@ -248,6 +248,9 @@ func (s *socket) find(address []byte, kind abi.DescriptorType) (found *socket, o
 	return all[i], true
 }
 
+// longestBacklog is how long a connection is taken to wait to be accepted, in µs.
+const longestBacklog = 1_000_000
+
 // objectToDial says why a recorded connect would now end otherwise, if it would.
 func (s *socket) objectToDial(address []byte, r *abi.Record) string {
 	if s.kind != abi.Stream || !s.owner.world.changed {
@@ -263,6 +266,8 @@ func (s *socket) objectToDial(address []byte, r *abi.Record) string {
 		return "a connection that it had made was refused"
 	case !failed && listener != nil && s.peer != nil && s.peer.owner != listener.owner && s.peer.owner.left && (s.peer.owner.dead || s.peer.owner.awaited != nil):
 		return "a connection that it had made went to another process"
+	case !failed && s.peer == nil && listener != nil && listener.owner.left && listener.recorded != nil && !listener.recorded.OpenAt(r.Time+longestBacklog):
+		return "a connection that its listener had not lived to accept was accepted"
 	}
 	return ""
 }
