@@ -253,6 +253,20 @@ func TestAConnectionThatDiedInABacklogIsMadeAgainIfItsListenerLives(t *testing.T
 	}
 }
 
+// An untagged connection has no known other end either. If it were made again, its request would be served twice.
+func TestAnUntaggedConnectionThatWasAcceptedIsNotMadeAgain(t *testing.T) {
+	listener, accepted := listening("127.0.0.1:80"), opening(9, abi.Stream)
+	accepted.Listener, accepted.OpenedAt = listener, ms
+	server := lifeOf("server", "h", listener, accepted)
+	server.Ends, server.LastAt = true, 2*ms
+	_, ps := changed(lifeOf("client", "h", opening(3, abi.Stream)), server)
+	ps[1].leave(0, "")
+	ps[0].replays(t, connecting(3, "127.0.0.1:80"), abi.Record{Time: ms, Result: failure(unix.EINPROGRESS)})
+	if ps[0].left {
+		t.Error("the client dialled again")
+	}
+}
+
 func TestALocalAddressStaysOnItsHost(t *testing.T) {
 	_, ps := changed(lifeOf("far", "h1", listening("127.0.0.1:80")), lifeOf("near", "h2", listening("127.0.0.1:80")), lifeOf("app", "h2"))
 	near, app := ps[1], ps[2]

@@ -251,6 +251,13 @@ func (s *socket) find(address []byte, kind abi.DescriptorType) (found *socket, o
 // longestBacklog is how long a connection is taken to wait to be accepted, in µs.
 const longestBacklog = 1_000_000
 
+// diedInBacklog reports whether a listener closed soon after a dial with no known other end, and accepted nothing that could be that end.
+func diedInBacklog(listener *past.Opening, dialled int64) bool {
+	return !listener.OpenAt(dialled+longestBacklog) && !slices.ContainsFunc(listener.Life.Openings, func(o *past.Opening) bool {
+		return o.Listener == listener && o.Peer == nil && o.OpenedAt > dialled-longestBacklog
+	})
+}
+
 // objectToDial says why a recorded connect would now end otherwise, if it would.
 func (s *socket) objectToDial(address []byte, r *abi.Record) string {
 	if s.kind != abi.Stream || !s.owner.world.changed {
@@ -266,7 +273,7 @@ func (s *socket) objectToDial(address []byte, r *abi.Record) string {
 		return "a connection that it had made was refused"
 	case !failed && listener != nil && s.peer != nil && s.peer.owner != listener.owner && s.peer.owner.left && (s.peer.owner.dead || s.peer.owner.awaited != nil):
 		return "a connection that it had made went to another process"
-	case !failed && s.peer == nil && listener != nil && listener.owner.left && listener.recorded != nil && !listener.recorded.OpenAt(r.Time+longestBacklog):
+	case !failed && s.peer == nil && listener != nil && listener.owner.left && listener.recorded != nil && diedInBacklog(listener.recorded, r.Time):
 		return "a connection that its listener had not lived to accept was accepted"
 	}
 	return ""
