@@ -12,6 +12,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a recorder panics when it meets a limit on file size](N-file-size-limit-crashes-a-recorder.md)
 - [N-main-goroutine-leaves-first-thread: a locked main goroutine's changes are not the first thread's](N-main-goroutine-leaves-first-thread.md)
 - [N-mapped-copy-is-not-a-file: the copy of a mapped file differs from a mapping in two ways](N-mapped-copy-is-not-a-file.md)
+- [N: a partial window can hold an effect before its cause](N-order-through-an-absent-host.md)
 - [N: a whole pull holds 60 bytes for each message](N-pairing-holds-every-message.md)
 - [N: a cluster's roster only grows](N-roster-only-grows.md)
 - [N-slow-output-file: a slow file behind stdout or stderr stops every goroutine](N-slow-output-file.md)
@@ -27,6 +28,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: an effect through an outside client is stored before a read that a tag lifted](N-a-tags-lift-is-taken-for-a-pause.md)
 - [N-allocator-serves-any-request: a service can have the agent allocate any file, and keep it from stopping](N-allocator-serves-any-request.md)
 - [N: any local user can keep a host's time from being sealed](N-any-user-can-prevent-seals.md)
+- [N: a cured crash still resets a connection that it had not accepted](N-cured-crash-still-resets-a-backlog.md)
 - [N: a flipped bit in an agent's `peers` file keeps its host from ever joining](N-damaged-peers-file-prevents-joining.md)
 - [N: strangers who send equal bytes were paired](N-equal-contents-are-no-proof.md)
 - [N: a root service waits 80 ms for each helper that was built for recording](N-helper-of-root-exits-slowly.md)
@@ -154,7 +156,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: -cover -coverpkg=all does not build](N-cover-all-does-not-build.md)
 - [N-cpuprofile-replies-meet-checkpoints: `TestExact/cpuprofile` failed by chance](N-cpuprofile-replies-meet-checkpoints.md)
 - [N: TestRerunCarriesOn/crowd could fail by chance on a busy machine](N-crowd-test-had-few-rounds.md)
-- [N: a cured crash still resets a connection that it had not accepted](N-cured-crash-still-resets-a-backlog.md)
 - [N: with a damaged cache, a player shows another message's payload](N-damaged-inputs-are-half-used.md)
 - [N: another user can lock a node's data folder, and read audit entries there](N-data-folder-open-to-other-users.md)
 - [N-data-from-before-an-upgrade: pull writes a window of 0.1's data that no version can read](N-data-from-before-an-upgrade.md)
