@@ -235,6 +235,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a stranger at the recorders' addresses makes a starting agent exit](N-stranger-stops-a-starting-agent.md)
 - [N-tag-test-one-write-short: `TestTagsOverLoopbackAreShort` could fail by chance](N-tag-test-one-write-short.md)
 - [N-tampering-tests-start-too-early: TestDifferenceOnlyInMemoryIsCaught fails now and then](N-tampering-tests-start-too-early.md)
+- [N: a test expected a claim to end with its process's exit](N-test-expected-a-claim-to-end-at-once.md)
 - [N-test-took-a-stamp-for-a-print: "printed less in replay" on a busy machine](N-test-took-a-stamp-for-a-print.md)
 - [N: three more tests failed by chance](N-tests-that-failed-by-chance.md)
 - [N-thread-self-after-outgrowing: a file of /proc/thread-self cannot be read once a process returns to one core](N-thread-self-after-outgrowing.md)

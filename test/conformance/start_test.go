@@ -194,7 +194,21 @@ func TestAServiceThatLeavesNoRingWhileTheAgentIsDownIsAHole(t *testing.T) {
 	c := command(t, plain.shimmed.path(t), "-for", "1ms", "timers")
 	c.Env = []string{abi.EnvHost + "=" + path}
 	run(t, c).expect(t, 0, "not recording")
+	awaitNoClaim(t, path)
 	if d := openHost(t, path); !sighted(t, d) || sighted(t, d) {
 		t.Error("the next agent did not learn of the service just once")
+	}
+}
+
+// awaitNoClaim waits until the kernel has released the claims of processes that have ended, which it may do after their exit.
+func awaitNoClaim(t *testing.T, path string) {
+	for start := time.Now(); ; time.Sleep(time.Millisecond) {
+		since, err := hostdir.RunningSince(path)
+		if must(t, err); since == 0 {
+			return
+		}
+		if time.Since(start) > patience {
+			t.Fatal("a claim has outlasted its process")
+		}
 	}
 }
