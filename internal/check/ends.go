@@ -24,7 +24,8 @@ type ends struct {
 	deliveries []delivery
 
 	// A client may send before it knows who is at the other end, and so the connection's number.
-	// Such sends wait here, by descriptor, for the first event that does know.
+	// Such sends wait here, by descriptor, for the first event that does know. Those on a closed socket
+	// do not, since all such sockets have the descriptor -1.
 	early map[int32][]abi.Record
 }
 
@@ -106,7 +107,7 @@ func (e *ends) add(r *abi.Record) {
 		})
 	case r.Kind == abi.Send && r.Conn != 0:
 		e.addSend(r)
-	case r.Kind == abi.Send && r.Flags&abi.Reply == 0 && len(e.early[r.FD]) < maxEarly:
+	case r.Kind == abi.Send && r.Flags&abi.Reply == 0 && r.FD >= 0 && len(e.early[r.FD]) < maxEarly:
 		e.early[r.FD] = append(e.early[r.FD], *r)
 	case r.Kind == abi.Deliver && r.Conn != 0:
 		e.deliveries = append(e.deliveries, delivery{moment: momentOf(r), message: messageOf(r), peer: format.ProcessID(r.Peer)})

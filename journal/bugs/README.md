@@ -146,6 +146,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-blocking-read-fails: a socket that was made to block gives `EAGAIN`](N-blocking-read-fails.md)
 - [N-blocking-read-has-no-sender: a blocking read of a socket is concurrent with its write, and is not searched](N-blocking-read-has-no-sender.md)
 - [N-bytes-of-no-message: text that net/http reads or writes outside a message is missed silently](N-bytes-of-no-message.md)
+- [N: `check` calls a sound window damaged after a send on a closed socket](N-check-pairs-a-send-on-a-closed-socket.md)
 - [N-checkpoint-exceeds-cgroup: a checkpoint's copy gets the service killed for memory](N-checkpoint-exceeds-cgroup.md)
 - [N-children-leak-threads: each child that is started during a slow call leaves a thread for ever](N-children-leak-threads.md)
 - [A host that left cleanly makes a hole, or voids seals, when it returns](N-clean-return-costs-sealed-time.md)
