@@ -14,7 +14,7 @@ What was tried against 0.3's fixes by someone who had not written them, on a sta
 | | Calling on open connections after being revoked. | Refused by all three recorders within 8 s. |
 | A client's certificate | Storing the same kinds of item. A seal with a recorder's signature of another, and with none. Asking for all time to be sealed. | Refused. The recorder signed only what it found sealed itself, and left out a hole and the future. |
 | | Flooding pins and declarations. | By reading, [pinning](bugs/N-one-client-ends-pinning.md) and the roster could be stopped for good; fixed. |
-| A revoked recorder | Listening at its old address. | [etcd still dials it](bugs/N-etcd-dials-a-revoked-recorder.md); open. |
+| A revoked recorder | Listening at its old address. | [etcd still dialled it](bugs/N-etcd-dials-a-revoked-recorder.md); fixed in 0.4. |
 | A hostile window | Reading the debugger's filter for a way out. | [None was found](bugs/K25-delve-outside-the-sandbox.md). |
 
 Not tried: forging tags, a kernel with Yama, and a host folder that is shared by several users.

@@ -35,6 +35,14 @@ func (r Revoked) Check(c *tls.ConnectionState) error {
 	return nil
 }
 
+// MayNameARecorder reports whether some entry could match a recorder's certificate, or one that issued it.
+func (r Revoked) MayNameARecorder() bool {
+	return slices.ContainsFunc(r, func(entry string) bool {
+		role, _, _ := strings.Cut(entry, ":")
+		return !slices.Contains([]Role{RoleAgent, RoleClient, RoleInjector}, Role(role))
+	})
+}
+
 func names(entry string, cert *x509.Certificate) bool {
 	if serial, ok := parseSerial(entry); ok {
 		return cert.SerialNumber != nil && serial.Cmp(cert.SerialNumber) == 0

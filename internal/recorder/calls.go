@@ -37,15 +37,14 @@ func (r *recorder) Put(ctx context.Context, request *api.PutRequest) (*api.PutRe
 			return nil, forbidden(caller, fmt.Sprintf("store item %x in the topic %.40q", it.Label.Id, it.Label.Topic))
 		}
 	}
-	put := r.disk.Put
-	if callerOf(ctx).Role == config.RoleClient { // it can store only pins
-		r.pinning.Lock()
-		defer r.pinning.Unlock()
-		var err error
-		if put, err = r.admitPin(callerOf(ctx).Name, request.Items); err != nil {
+	if caller := callerOf(ctx); caller.Role == config.RoleClient { // it can store only pins
+		if err := r.putPin(ctx, caller.Name, request.Items); err != nil {
 			return nil, err
 		}
-	} else if len(request.Items) == 1 && retention.Owns(request.Items[0].Label.Topic) {
+		return &api.PutResponse{Disk: r.disk.ID()}, nil
+	}
+	put := r.disk.Put
+	if len(request.Items) == 1 && retention.Owns(request.Items[0].Label.Topic) {
 		put = r.disk.PutVital
 	}
 	if err := put(request.Items...); err != nil {
@@ -123,6 +122,9 @@ func (r *recorder) Has(_ context.Context, request *api.HasRequest) (*api.HasResp
 }
 
 func (r *recorder) List(_ context.Context, request *api.ListRequest) (*api.ListResponse, error) {
+	if request.Topic == topicPendingPins {
+		return r.listPendingPins(), nil
+	}
 	current, damaged := r.current(), r.disk.Damaged()
 	if request.Topic == client.TopicRosters {
 		current = r.memory.isWhole()

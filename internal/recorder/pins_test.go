@@ -1,15 +1,22 @@
 package recorder_test
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/must"
+	"reprise.dev/reprise/internal/recorder/api"
 	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/recorder/recordertest"
 	"reprise.dev/reprise/internal/retention"
@@ -56,4 +63,65 @@ func TestAClientCannotPinAllTime(t *testing.T) {
 		must.Get(retention.Remove(ctx, c, name))
 	}
 	must.Do(t, retention.Add(ctx, c, "a third instant", 3*hour, 3*hour))
+}
+
+// A pausingFS calls pause before it writes some text to a new file.
+type pausingFS struct {
+	vfs.FS
+	text  string
+	pause func()
+}
+
+type pausingFile struct {
+	vfs.File
+	fs pausingFS
+}
+
+func (p pausingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := p.FS.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	return pausingFile{file, p}, nil
+}
+
+func (p pausingFile) WriteAt(b []byte, offset int64) (int, error) {
+	if bytes.Contains(b, []byte(p.fs.text)) {
+		p.fs.pause()
+	}
+	return p.File.WriteAt(b, offset)
+}
+
+// One recorder has accepted a pin, and has yet to write it, as the client sends another a different one.
+func TestAClientCannotPinTheLimitWithEachRecorder(t *testing.T) {
+	t.Parallel()
+	f := recordertest.New(t, "us")
+	writing, resumed := make(chan struct{}), make(chan struct{})
+	resume := sync.OnceFunc(func() { close(resumed) })
+	defer resume()
+	f.FS = map[string]vfs.FS{"us-1": pausingFS{vfs.Default, `"name":"first"`, sync.OnceFunc(func() {
+		close(writing)
+		<-resumed
+	})}}
+	f.StartAll()
+	c := f.Dial(config.RoleClient).Cluster("us")
+	pinAt := func(place int, name string) error {
+		from := int64(100*(place+1)) * time.Hour.Microseconds()
+		text := must.Get(json.Marshal(retention.Pin{Name: name, From: from, To: from + 70*time.Hour.Microseconds(), State: retention.Held, Turn: 1}))
+		_, err := c.Recorders[place].Put(t.Context(), &api.PutRequest{Items: []*api.Item{must.Get(c.Wrap(client.Note(retention.TopicPins, 1, text)))}})
+		return err
+	}
+
+	first := make(chan error, 1)
+	go func() { first <- pinAt(0, "first") }()
+	select {
+	case <-writing:
+	case err := <-first:
+		t.Fatalf("the first pin gave %v", err)
+	}
+	if err := pinAt(1, "second"); connect.CodeOf(err) != connect.CodeInvalidArgument {
+		t.Errorf("the second pin gave %v", err)
+	}
+	resume()
+	must.Do(t, <-first)
 }

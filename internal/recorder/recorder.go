@@ -80,9 +80,10 @@ type recorder struct {
 	kv      func() (clientv3.KV, error)
 	changes chan *rosterChange
 
-	seals     sealQueue
-	pinning   sync.Mutex          // held from the check of a pin until it is stored
-	pinCounts map[string]pinCount // by client; under pinning
+	seals       sealQueue
+	pendingPins sync.Map // has the *api.Label of each pin, from before its check until it is stored
+	counting    sync.Mutex
+	pinCounts   map[string]pinCount // by client; under counting
 
 	pulls    pulls
 	caughtUp atomic.Int32 // with how many peers, since it started
@@ -140,7 +141,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	case len(cluster.Etcd) == 0:
 		r.embedEtcd(cluster)
 	default:
-		operators, err := etcd.Connect(cluster.Etcd, secure)
+		operators, err := etcd.Connect(cluster.Etcd, secure, o.Config.Revoked)
 		if err != nil {
 			return err
 		}
@@ -221,7 +222,7 @@ func (r *recorder) meet(fleet *client.Fleet) (others []*client.Recorder) {
 }
 
 func (r *recorder) embedEtcd(cluster *config.Cluster) {
-	c := etcd.Config{Name: r.Name, Cluster: cluster, Keys: r.Config.Keys, Dir: filepath.Join(r.Dir, "etcd"), Whole: r.memory.isWhole, Room: r.disk.HasWorkingRoom, Log: r.Log}
+	c := etcd.Config{Name: r.Name, Cluster: cluster, Keys: r.Config.Keys, Revoked: r.Config.Revoked, Dir: filepath.Join(r.Dir, "etcd"), Whole: r.memory.isWhole, Room: r.disk.HasWorkingRoom, Log: r.Log}
 	for _, peer := range r.peers {
 		c.Peers = append(c.Peers, peer)
 	}

@@ -1,11 +1,18 @@
 package recorder_test
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
+	"log"
 	"math"
+	"net/http"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/must"
@@ -48,4 +55,38 @@ func TestAStolenCertificateCanBeShutOut(t *testing.T) {
 	if _, err := config.Load(f.Path); err == nil {
 		t.Error("an entry that revokes nothing was accepted")
 	}
+}
+
+func TestEtcdTellsARevokedRecorderNothing(t *testing.T) {
+	t.Parallel()
+	f := recordertest.New(t, "us")
+	f.Config.Revoked = config.Revoked{"serial:1"} // which is nobody's, so etcd must work
+	f.StartAll()
+	f.StopAll()
+
+	var dials, calls atomic.Int32
+	secure := must.Get(f.Config.Keys.ServerTLS())
+	secure.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if slices.Contains(hello.SupportedVersions, tls.VersionTLS12) { // only etcd offers it
+			dials.Add(1)
+		}
+		return nil, nil
+	}
+	thief := &http.Server{ReadHeaderTimeout: time.Minute, ErrorLog: log.New(io.Discard, "", 0)}
+	thief.Handler = http.HandlerFunc(func(http.ResponseWriter, *http.Request) { calls.Add(1) })
+	listener := must.Get(tls.Listen("tcp", f.Config.Clusters[0].Recorders[1].Address, secure))
+	go func() { _ = thief.Serve(listener) }()
+	defer thief.Close()
+
+	f.Config.Revoked = config.Revoked{"recorder"}
+	f.Start("us-1")
+	must.Eventually(t, "dialling", func() error {
+		if calls.Load() > 0 {
+			t.Fatal("the holder of a revoked certificate was called")
+		}
+		if dials.Load() < 30 { // each of etcd's few diallers has then given up several times
+			return errors.New("etcd has not dialled enough")
+		}
+		return nil
+	})
 }

@@ -1,9 +1,9 @@
 # N: the embedded etcd still dials a recorder whose certificate is revoked
 
-State: open
+State: fixed
 
-**How it showed.** With a recorder's certificate in `revoked`, its holder listened at that recorder's address. Its calls were refused and no data was copied to or from it, but the others' etcd opened Raft streams to it. So it keeps a say in the roster.
-**Cause.** etcd makes its own connections to its peers, and checks only the authority and the name.
-**Tried.** etcd's `TLSInfo` has no hook for that check, and reads a revocation list only for incoming connections. Removing a member when the recorder's own calls meet a revoked certificate does not stop a holder who answers etcd alone. Next, have etcd dial through the recorder. Until then, also move that recorder to `retiring`, which removes its member, and then out of the config.
-**Test.** `TestKnownIssueEtcdDialsARevokedRecorder` in `internal/recorder`
-**Cost.** None.
+**How it showed.** With a recorder's certificate in `revoked`, its holder listened at that recorder's address. Its calls were refused and no data was copied to or from it, but the others' etcd opened Raft streams to it. So it kept a say in the roster.
+**Cause.** etcd makes its own connections to its peers, and checks only the authority and the name. It has no hook for another check.
+**Fix.** While `revoked` has an entry that could name a recorder, etcd is not given the authority. The member makes a handshake with each recorder, and gives etcd only the certificates that are valid and not revoked. The client of an operator's etcd now checks the list too.
+**Test.** `TestEtcdTellsARevokedRecorderNothing` in `internal/recorder`, which was the known issue's test, and now counts etcd's handshakes instead of waiting a minute; `TestEtcdTrustsAPeerOnceItHasAGoodCertificate` in `internal/roster/etcd`
+**Cost.** Reasoned, and only with such an entry: a handshake with each recorder every 2 s. Where recorders have certificates of their own, a member restarts when it first sees one that was not there as it started, so the roster may have no leader for a few seconds.

@@ -7,9 +7,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 
 - [K18: recording holds up a service's start](K18-start-up-waits.md)
 - [K18: a first listen waits 1.5 s](K18-wait-before-a-first-listen.md)
-- [N: the embedded etcd still dials a recorder whose certificate is revoked](N-etcd-dials-a-revoked-recorder.md)
 - [N: an agent that lies can make earlier time partial](N-false-claim-to-have-run-early.md)
-- [N: a recorder panics when it meets a limit on file size](N-file-size-limit-crashes-a-recorder.md)
 - [N-main-goroutine-leaves-first-thread: a locked main goroutine's changes are not the first thread's](N-main-goroutine-leaves-first-thread.md)
 - [N-mapped-copy-is-not-a-file: the copy of a mapped file differs from a mapping in two ways](N-mapped-copy-is-not-a-file.md)
 - [N: a partial window can hold an effect before its cause](N-order-through-an-absent-host.md)
@@ -164,10 +162,12 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: behind a firewall, `diff` calls every request of a rerun new](N-diff-behind-a-firewall.md)
 - [N: `doctor --host` passes with another fleet's `hash.key`](N-doctor-overlooks-the-hash-key.md)
 - [N: an `error` fault still runs a two-way stream's handler](N-error-runs-stream-handler.md)
+- [N: the embedded etcd still dials a recorder whose certificate is revoked](N-etcd-dials-a-revoked-recorder.md)
 - [N: every recorded process draws the same random numbers](N-every-process-draws-the-same-numbers.md)
 - [N: a recorder panics when a sync fails](N-failed-sync-panics.md)
 - [A farewell is counted twice, or not at all](N-farewell-counted-twice-or-never.md)
 - [N: a recorded binary crashes at start under a low limit on open files](N-few-descriptors.md)
+- [N: a recorder panics when it meets a limit on file size](N-file-size-limit-crashes-a-recorder.md)
 - [N: a node with another fleet's certificate starts, and waits for ever](N-foreign-certificate-starts.md)
 - [N: a service that restarts through a child leaves the record silently](N-graceful-restart.md)
 - [N-ipv6-packet-passes-for-loopback: another machine can pass for a peer on this one](N-ipv6-packet-passes-for-loopback.md)
@@ -192,6 +192,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: one host can make a cluster's summaries unreadable](N-padded-labels.md)
 - [N: the page's test hoped for its race](N-page-test-hoped-for-its-race.md)
 - [Seed 402144: a partial window did not say that it lacked a host of a fenced cluster](N-partial-window-hides-a-new-host.md)
+- [N: a client can pin the limit once with each recorder](N-pins-race-past-the-limit.md)
 - [N: a setuid or setcap service that reaches the host folder by another path is left out](N-privileged-binary-by-another-path.md)
 - [N: `pull` is refused when every recorder's disk is full](N-pull-refused-on-full-disks.md)
 - [Pull and check took a window's closure from the seal](N-pull-trusted-the-seal.md)

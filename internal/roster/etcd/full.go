@@ -2,7 +2,10 @@ package etcd
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -10,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap/zapcore"
 )
 
@@ -17,8 +21,25 @@ import (
 // the goroutine that was ended may have held a lock.
 const stopTimeout = 3 * time.Second
 
-// diskErrors are those of a disk that is full, or failing.
-var diskErrors = []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS, syscall.EUCLEAN}
+// diskErrors are those of a disk that is full or failing, and of a process that lacks the right or the
+// resources to use it.
+var diskErrors = []syscall.Errno{
+	syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG,
+	syscall.EIO, syscall.EROFS, syscall.EUCLEAN, syscall.EBADMSG, syscall.ESTALE,
+	syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EACCES, syscall.EPERM,
+}
+
+// probeDisk fails if no file as long as one of etcd's logs can be written beside its folder. A member that
+// started then would stop again at once, and each attempt changes the cluster's membership.
+func (m *Member) probeDisk() error {
+	path := filepath.Clean(m.Dir) + ".probe"
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteAt([]byte{0}, wal.SegmentSizeBytes-1)
+	return errors.Join(err, f.Close(), os.Remove(path))
+}
 
 // A fatalHook is called for etcd's fatal messages and panics. If the cause is the disk, it ends
 // only the goroutine that wrote, which acknowledges nothing more. The member is then stopped, and

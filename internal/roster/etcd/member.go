@@ -42,6 +42,7 @@ type Config struct {
 	Name    string // the recorder's
 	Cluster *config.Cluster
 	Keys    config.Keys
+	Revoked config.Revoked
 	Dir     string
 	Peers   []api.RecorderClient // the cluster's other recorders
 	Whole   func() bool          // whether the recorder's disk is known not to have been rolled back
@@ -58,6 +59,7 @@ type Member struct {
 	established atomic.Bool            // its data is from a cluster that worked
 	doubtful    bool                   // its data was on a disk that was not known to be whole
 	admitting   sync.Mutex
+	accepted    sync.Map // by address, the DER of the last certificate there that was valid and not revoked
 }
 
 type server struct {
@@ -66,6 +68,7 @@ type server struct {
 	client *clientv3.Client
 	token  string
 	hook   *fatalHook
+	pinned []string // the DER of the certificates that it trusts, or nil if it trusts the authority
 }
 
 // NewMember returns a member, which takes part while Run runs.
@@ -133,11 +136,18 @@ func (m *Member) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // Run keeps the member in its cluster until ctx ends.
 func (m *Member) Run(ctx context.Context) {
 	defer m.stop()
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { m.watchCertificates(ctx) })
 	var last situation
 	for since := time.Now(); ctx.Err() == nil; {
 		if s := m.server.Load(); s != nil && s.hook.fired() {
 			m.stop() // its files may still be locked, so they are never used again
 			m.Log.Warn("etcd has stopped because the disk is full or failing, and will start again when it can", "cause", s.hook.cause, "error", m.wipe())
+		}
+		if s := m.server.Load(); s != nil && m.lacksCertificate(s) {
+			m.Log.Info("etcd restarts, to trust a recorder's certificate that it has not seen before")
+			m.stop()
 		}
 		if s := m.server.Load(); s != nil && s.led() && !m.established.Load() && s.inQuorum(ctx) == nil {
 			m.established.Store(config.WriteFile(m.marker(), nil) == nil)
@@ -198,15 +208,21 @@ func (m *Member) survey(ctx context.Context) ([]State, []string) {
 
 func (m *Member) act(ctx context.Context, a action, peers []State, nonces []string) error {
 	m.stop()
-	var members []string
-	for _, r := range m.Cluster.Recorders {
-		members = append(members, new(peerURL(r)).String())
-	}
 	switch a {
 	case giveUp:
 		return nil
 	case forget:
 		return m.wipe()
+	}
+	if err := m.probeDisk(); err != nil {
+		return err
+	}
+	m.fetchCertificates(ctx)
+	var members []string
+	for _, r := range m.Cluster.Recorders {
+		members = append(members, new(peerURL(r)).String())
+	}
+	switch a {
 	case resume:
 		err := raiseTerm(m.Dir)
 		if err == nil {
@@ -267,6 +283,13 @@ func (m *Member) start(clusterState, token string, urls []string) error {
 	}
 	c.InitialCluster = strings.Join(members, ",")
 	authority, certificate, key := m.Keys.TLSFiles(config.RoleRecorder)
+	var err error
+	pinned := m.pinnedCertificates()
+	if pinned != nil {
+		if authority, err = m.writeCertificates(pinned); err != nil {
+			return err
+		}
+	}
 	c.PeerTLSInfo = transport.TLSInfo{TrustedCAFile: authority, CertFile: certificate, KeyFile: key, ServerName: config.ServerName}
 
 	c.TickMs, c.ElectionMs = 150, 1500
@@ -282,7 +305,6 @@ func (m *Member) start(clusterState, token string, urls []string) error {
 		zap.WithFatalHook(hook), zap.WithPanicHook(hook))
 	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(log)
 	var e *embed.Etcd
-	var err error
 	returned := hook.run(func() {
 		defer func() {
 			if p := recover(); p != nil {
@@ -297,7 +319,7 @@ func (m *Member) start(clusterState, token string, urls []string) error {
 	if err != nil {
 		return fmt.Errorf("starting etcd: %w", err)
 	}
-	m.server.Store(&server{Etcd: e, peers: etcdhttp.NewPeerHandler(log, e.Server), client: v3client.New(e.Server), token: token, hook: hook})
+	m.server.Store(&server{Etcd: e, peers: etcdhttp.NewPeerHandler(log, e.Server), client: v3client.New(e.Server), token: token, hook: hook, pinned: pinned})
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync"
 	"syscall"
@@ -67,6 +68,20 @@ func TestAMemberNeverStartsAnEmptyLogUnderAnOldID(t *testing.T) {
 func TestAFullDiskStopsTheMemberAndNotTheRecorder(t *testing.T) { outlast(t, syscall.ENOSPC) }
 
 func TestAFailedSyncStopsTheMemberAndNotTheRecorder(t *testing.T) { outlast(t, syscall.EIO) }
+
+func TestALimitOnFileSizeStopsTheMemberAndNotTheRecorder(t *testing.T) { outlast(t, syscall.EFBIG) }
+
+func TestALackOfDescriptorsStopsTheMemberAndNotTheRecorder(t *testing.T) { outlast(t, syscall.EMFILE) }
+
+// peerIn has no Admit, so a call to it panics.
+func TestAMemberThatCannotWriteDoesNotAskToJoin(t *testing.T) {
+	m := newMember(t, 3)
+	m.Peers = []api.RecorderClient{peerIn{state: serving}, peerIn{state: serving}}
+	must.Do(t, os.Symlink("/dev/full", m.Dir+".probe"))
+	if err := m.act(t.Context(), rejoin, []State{serving, serving}, nil); !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("joining gave %v", err)
+	}
+}
 
 // outlast has etcd's log fail to be written, and waits for the member to serve again.
 func outlast(t *testing.T, failure syscall.Errno) {

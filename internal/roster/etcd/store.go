@@ -17,14 +17,16 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
+	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/roster"
 )
 
 // Connect returns a client of the operator's etcd. That must accept the recorders' certificate,
 // and have one that is good for its own address, from the fleet's authority.
-func Connect(endpoints []string, recorder *tls.Config) (*clientv3.Client, error) {
+func Connect(endpoints []string, recorder *tls.Config, revoked config.Revoked) (*clientv3.Client, error) {
 	secure := recorder.Clone()
 	secure.ServerName = ""
+	secure.VerifyConnection = func(c tls.ConnectionState) error { return revoked.Check(&c) }
 	return clientv3.New(clientv3.Config{Endpoints: endpoints, TLS: secure, Logger: zap.NewNop()})
 }
 
