@@ -82,7 +82,16 @@ func writeAheadLog(ctx context.Context) {
 	})
 	Check(f.Close())
 	Assert(bytes.Equal(Must(os.ReadFile("wal")), written), "the log reads back differently")
-	Assert(2*overlapped > syncs, "other goroutines ran during only %d of %d syncs", overlapped, syncs)
+	Assert(2*overlapped > syncs || syncsAtOnce(), "other goroutines ran during only %d of %d syncs", overlapped, syncs)
+}
+
+// syncsAtOnce reports whether a sync returns before any other thread could wake: the process
+// runs as stock Go, and its folder is on tmpfs. A recorded process hands every sync to a worker.
+func syncsAtOnce() bool {
+	const tmpfs = 0x01021994
+	var disk syscall.Statfs_t
+	Check(syscall.Statfs(".", &disk))
+	return disk.Type == tmpfs && os.Getenv("REPRISE_PROCESS") != "" // a recorded process does not see that variable
 }
 
 // blockingCalls makes system calls that return only once another goroutine has acted. If
