@@ -90,3 +90,28 @@ func TestEtcdTellsARevokedRecorderNothing(t *testing.T) {
 		return nil
 	})
 }
+
+// The thief's host is on the roster, and its client was calling before the certificate was revoked.
+func TestACertificateThatWasInUseCanBeShutOut(t *testing.T) {
+	f := startOne(t)
+	stolen := f.Dial(config.RoleAgent).Cluster("us")
+	join(t, stolen, "host")
+	notice := &api.Notice{Key: "listeners/host", Value: []byte("{}"), Expires: math.MaxInt64}
+	must.Eventually(t, "a first notice", func() error { return stolen.Post(t.Context(), notice) })
+
+	f.StopAll()
+	f.Config.Revoked = config.Revoked{"agent:host"}
+	must.Do(t, f.Config.Save(f.Path))
+	f.Config = must.Get(config.Load(f.Path))
+	f.StartAll()
+	must.Eventually(t, "a refusal", func() error {
+		err := stolen.Post(t.Context(), notice)
+		if err == nil {
+			t.Fatal("the certificate still works")
+		}
+		if errors.Is(err, client.ErrRefused) && strings.Contains(err.Error(), "revoked") {
+			return nil
+		}
+		return err // it has yet to reconnect
+	})
+}

@@ -98,11 +98,11 @@ func removeNotes(t *testing.T, path string) {
 // wantOneSighting requires that the next agent learns of a service that has ended, and the one after it does not.
 func wantOneSighting(t *testing.T, path string) {
 	t.Helper()
+	awaitNoClaim(t, path) // so only its note can show it
 	d := openHost(t, path)
-	if !sighted(t, d) {
-		t.Error("the next agent did not learn of the service")
+	if !sighted(t, d) || sighted(t, d) {
+		t.Error("the next agent did not learn of the service just once")
 	}
-	awaitNoSighting(t, d)
 	must(t, d.Close())
 	if d = openHost(t, path); sighted(t, d) {
 		t.Error("a later agent learnt of it again")

@@ -64,6 +64,7 @@ func TestAPrivilegedBinaryIsAHoleByAnyPathAndAfterItsEnd(t *testing.T) {
 	c := command(t, program, "-for", "1ms", "timers")
 	c.Env = []string{abi.EnvHost + "=" + elsewhere}
 	run(t, c).expect(t, 0, "not recording a setuid or setcap binary")
+	awaitNoClaim(t, host) // so only its note can show it
 	if !sighted(t, openHost(t, host)) {
 		t.Error("the next agent did not learn of the service")
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -140,10 +141,16 @@ func sighted(t *testing.T, d *hostdir.Dir) bool {
 	return d.Sighting() != before
 }
 
+// openHost opens a folder as its agent would. A new folder may have the inode number of one that another
+// test has just deleted, so it waits until the claims on that one have ended.
 func openHost(t *testing.T, path string) *hostdir.Dir {
+	_, missing := os.Lstat(path)
 	d, err := hostdir.Open(path, hostdir.Config{Name: path, Successors: true})
 	must(t, err)
 	t.Cleanup(func() { must(t, d.Close()) })
+	if missing != nil {
+		awaitNoClaim(t, path)
+	}
 	return d
 }
 
@@ -174,16 +181,35 @@ func handOver(t *testing.T, env ...string) {
 	}
 	must(t, endParent.Close())
 	must(t, parent.Wait())
-	await := func(want bool) {
-		for start := time.Now(); sighted(t, d) != want; time.Sleep(time.Millisecond) {
+	awaitNoRecordedClaim(t, d)
+	for check := range 2 {
+		if !sighted(t, d) {
+			t.Errorf("the parent has ended, and check %d did not take the child for a hole", check)
+		}
+	}
+	must(t, endChild.Close())
+	awaitNoSighting(t, d)
+}
+
+// awaitNoRecordedClaim waits until the kernel has released the claims of the processes that recorded to a folder.
+func awaitNoRecordedClaim(t *testing.T, d *hostdir.Dir) {
+	page := []byte(read(t, d.Path(), "host"))
+	fd, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
+	must(t, err)
+	defer unix.Close(fd)
+	start := time.Now()
+	for _, key := range (*abi.Host)(unsafe.Pointer(&page[0])).Claims {
+		for ; ; time.Sleep(time.Millisecond) {
+			lock := unix.Flock_t{Type: unix.F_WRLCK, Start: key.Start(), Len: abi.ClaimTags}
+			must(t, unix.FcntlFlock(uintptr(fd), unix.F_OFD_GETLK, &lock))
+			if lock.Type == unix.F_UNLCK {
+				break
+			}
 			if time.Since(start) > patience {
-				t.Fatalf("whether the child is a hole never became %v", want)
+				t.Fatal("a recorded process's claim has outlasted it")
 			}
 		}
 	}
-	await(true)
-	must(t, endChild.Close())
-	await(false)
 }
 
 func TestAServiceThatLeavesNoRingWhileTheAgentIsDownIsAHole(t *testing.T) {

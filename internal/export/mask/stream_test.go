@@ -55,3 +55,18 @@ func TestAStrayQuoteOrBracketInAnEarlierRecordHidesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestALogLineInsideAValueThatNeverClosesIsHidden(t *testing.T) {
+	for _, start := range []string{"note=[first", "{Note:{Text:first", `note "first`} {
+		lines := []string{"2027/01/05 12:00:01 " + start + "\n", "2027/01/05 12:00:02 SECRET\n"}
+		for _, writes := range [][]string{lines, {lines[0] + lines[1]}} {
+			stream, got := New([]string{"note"}).Stream(), ""
+			for _, write := range writes {
+				got += stream.Output(write)
+			}
+			if strings.Contains(got, "SECRET") {
+				t.Errorf("%q became %q", writes, got)
+			}
+		}
+	}
+}
