@@ -207,6 +207,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: an outside client can overrun HTTP/2's flow control in a rerun, and that is not listed](N-rerun-ignores-flow-control.md)
 - [N: a rerun lists the live run's files in a folder](N-rerun-lists-live-folders.md)
 - [N: a rerun misses the pause of a process to which nothing is sent](N-rerun-misses-a-pause.md)
+- [N: a rerun never preempts a goroutine that keeps making calls](N-rerun-never-preempts-a-goroutine-that-makes-calls.md)
 - [N: a rerun of a rerun gives two callers the same random numbers, or the same port](N-rerun-of-a-rerun-repeats-itself.md)
 - [N: on a connection with no tags, a rerun reads a request before it is sent, and lists nothing](N-rerun-of-an-untagged-connection.md)
 - [N-rerun-overruns-flow-control: a rerun resets a gRPC stream from an outside client](N-rerun-overruns-flow-control.md)
@@ -238,10 +239,12 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-tag-test-one-write-short: `TestTagsOverLoopbackAreShort` could fail by chance](N-tag-test-one-write-short.md)
 - [N-tampering-tests-start-too-early: TestDifferenceOnlyInMemoryIsCaught fails now and then](N-tampering-tests-start-too-early.md)
 - [N: a test expected a claim to end with its process's exit](N-test-expected-a-claim-to-end-at-once.md)
+- [N: a test's new host folder could inherit the claim of another test's process](N-test-inherits-a-claim.md)
 - [N-test-took-a-stamp-for-a-print: "printed less in replay" on a busy machine](N-test-took-a-stamp-for-a-print.md)
 - [N: three more tests failed by chance](N-tests-that-failed-by-chance.md)
 - [N-thread-self-after-outgrowing: a file of /proc/thread-self cannot be read once a process returns to one core](N-thread-self-after-outgrowing.md)
 - [Seed 400811: a pull refused time that had been shown as sealed](N-unknown-sender-takes-back-a-seal.md)
+- [N: `TestWithNoAgentProgramsWork/wal` fails when its folder is on tmpfs](N-wal-test-fails-on-tmpfs.md)
 - [N: after the whole fleet was down for hours, `windows` takes minutes](N-windows-hangs-after-a-long-outage.md)
 - [P1: sealed time is shown as open while the first cluster is away](P1-sealed-time-shown-as-open.md)
 - [P2: steps that an outside client ordered are listed in the wrong order, as fact](P2-order-through-a-client.md)

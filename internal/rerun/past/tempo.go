@@ -27,16 +27,16 @@ type Stall struct{ From, To int64 }
 // All times here are in µs.
 const (
 	// A process that has left its log is preempted after a fixed number of checks, and that is
-	// taken to last one slice, as it about does live.
+	// taken to last one slice, as it about does live. It is also preempted once its events have taken that long.
 	SliceChecks = 2048
-	sliceTime   = 300
+	SliceTime   = 300
 
 	beat        = 100_000 // how long one pace holds
 	longestStep = 500     // the rest of a longer one is a stall
 )
 
 // Computing is how long a process is taken to compute for so many preemption checks.
-func Computing(checks uint64) int64 { return int64(checks * sliceTime / SliceChecks) }
+func Computing(checks uint64) int64 { return int64(checks * SliceTime / SliceChecks) }
 
 // Pace is the time from one event to the next, at about a time.
 func (t *Tempo) Pace(at int64) int64 {
@@ -68,7 +68,7 @@ func (t *Tempo) step(since int64, r *abi.Record, until int64) {
 		return
 	}
 	took := effort{time: max(0, r.Time-since-Computing(r.Checks))}
-	if r.Op != abi.OpPreempt { // a rerun makes few of those, so their time goes to the other steps
+	if r.Op != abi.OpPreempt { // a rerun may make more or fewer of those, so their time goes to the other steps
 		took.steps = 1
 		t.usual.add(effort{min(took.time, longestStep), 1})
 	}

@@ -21,8 +21,8 @@ func (p *process) dueFor(q *Question) int64 {
 		}
 	}
 	switch q.Op {
-	case abi.OpPreempt:
-		return p.last.Time + max(p.pace, past.Computing(q.Checks))
+	case abi.OpPreempt: // the pace of the other events includes the poll's own time
+		return p.last.Time + max(1, past.Computing(q.Checks))
 	case abi.OpWait:
 	default:
 		return soonest
@@ -60,7 +60,7 @@ func (p *process) readClocks() error {
 		return nil
 	}
 	p.running = false
-	limit := p.world.until + 1
+	limit := min(p.world.until+1, p.sliceBegan+past.SliceTime)
 	if len(p.fates) > 0 {
 		limit = min(limit, p.fates[0].Time)
 	}
@@ -140,10 +140,21 @@ func (p *process) invent(now int64) error {
 			r.Digest = abi.Checksum(q.Input(0)[:r.Result])
 		}
 	}
-	return p.happen(&r, payload, past.SliceChecks)
+	return p.happen(&r, payload, p.checksAfter(&r))
 }
 
-func waits(q *Question) bool { return q.Op == abi.OpWait || q.Op == abi.OpPreempt }
+// checksAfter is how many preemption checks the process may make after an event. Each question starts
+// that count again, so a goroutine that asks often would otherwise keep the thread until it blocked.
+func (p *process) checksAfter(r *abi.Record) uint64 {
+	if !polls(r.Op) && r.Time >= p.sliceBegan+past.SliceTime {
+		return 1
+	}
+	return past.SliceChecks
+}
+
+func waits(q *Question) bool { return polls(q.Op) }
+
+func polls(op abi.Op) bool { return op == abi.OpWait || op == abi.OpPreempt }
 
 func preemptedAfter(q *Question) uint64 {
 	if q.Op == abi.OpPreempt {

@@ -35,6 +35,7 @@ type process struct {
 
 	left       bool
 	pace       int64 // after leaving: the time from its last event to its next, unless it waits
+	sliceBegan int64 // its latest poll, recorded or not
 	lookedAt   int64 // after leaving: when it last looked for input
 	running    bool  // it has had an answer, and its next question is not yet known
 	leftAt     uint64
@@ -231,6 +232,9 @@ func (p *process) pass(r *abi.Record) {
 	p.seq, p.last, p.dead, p.running = r.Seq+1, *r, r.Kind == abi.Exit, true
 	if p.left {
 		p.pace = p.Tempo.Pace(r.Time)
+	}
+	if polls(r.Op) || p.sliceBegan == 0 {
+		p.sliceBegan = r.Time
 	}
 	if format.IsAnswer(r) || p.toldAt == 0 {
 		p.toldAt = r.Mono
