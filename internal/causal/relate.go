@@ -24,7 +24,8 @@ type Logs interface {
 	// Hearing returns the first step by which a process hears of an event or of a later one of the
 	// same process. There is one, and it is not stamped before since.
 	Hearing(process uint64, of ID, since int64) Step
-	// Last returns the last step of a kind in each span that has one.
+	// Last returns the last step of a kind in each span that has one. A Leave that may have begun
+	// within a span counts, even if it is stamped after it.
 	Last(kind StepKind, spans []Span) []Step
 }
 

@@ -92,6 +92,9 @@ func (sc *scan) take(s *window.Segment, r *abi.Record) error {
 	sc.add(r)
 	if len(sc.links) > 0 && sc.links[0].Seq == r.Seq {
 		l := sc.links[0]
+		if n := len(sc.reads) - 1; n >= 0 && sc.reads[n].seq == r.Seq && sc.reads[n].kept { // the link overrides its tag
+			sc.reads = sc.reads[:n]
+		}
 		sc.reads = append(sc.reads, read{moment: momentOf(r), peer: format.ProcessID(l.Peer), sent: l.Sent, kept: true, delivery: format.IsDelivery(r)})
 		sc.links = sc.links[1:]
 	}

@@ -2,11 +2,7 @@
 
 package inspect_test
 
-import (
-	"testing"
-
-	"reprise.dev/reprise/internal/shim/abi"
-)
+import "testing"
 
 // N-order-through-an-outside-peer in journal/bugs.
 func TestKnownIssueStepsThroughAClientAreStoredOutOfOrderAcrossMachines(t *testing.T) {
@@ -63,19 +59,21 @@ func TestKnownIssueAStrangersEqualBytesMoveStamps(t *testing.T) {
 	}
 }
 
-// N-order-through-an-outside-peer in journal/bugs. Both of a's clocks are 3 ms ahead of b's, under one boot id.
+// N-order-through-an-outside-peer in journal/bugs. Neither clone's wall clock has been set since they parted.
 func TestKnownIssueClonesAreTakenToShareAClock(t *testing.T) {
+	askClones(t, 3000, [2]uint64{5, 5})
+}
+
+// N-order-through-an-absent-host in journal/bugs.
+func TestKnownIssueACauseThroughAnAbsentHostIsStoredOutOfOrder(t *testing.T) {
 	f := newSkewed(t)
-	a, b := f.start("a", 0, abi.Record{Stream: 7}), f.start("b", 0, abi.Record{Stream: 7})
-	first, next := a.accept(serverAddress, "10.7.7.7:1"), b.accept("10.0.0.3:80", "10.7.7.7:2")
-	f.now += 3000
-	first.read("step")
-	cause := a.print()
-	first.write("done")
-	f.now -= 3000
-	next.read("step")
-	effect := b.print()
-	if w := f.whole(); !w.event(effect).OrderUncertain {
-		w.wantOrder(cause, effect)
-	}
+	cause, effect := passThroughAnAbsentHost(f, [2]uint64{7, 8})
+	f.whole().wantOrder(cause, effect)
+}
+
+// N-tags-dropped-within-a-machine in journal/bugs. The write had room, so its reader did not keep the payload.
+func TestKnownIssueASureWriteThatIsCutShortIsMisnamed(t *testing.T) {
+	f := newSkewed(t)
+	write, read := misname(f, "he", 0)
+	f.whole().wantLink(write, read)
 }

@@ -184,6 +184,12 @@ func (l *logs) Last(kind causal.StepKind, spans []causal.Span) []causal.Step {
 	last := make([]causal.Step, len(spans))
 	parallel.For(len(spans), func(i int) {
 		span := spans[i]
+		if kind == causal.Leave {
+			held, err := l.in.heldCallsOf(l.in.Process(format.ProcessID(span.Process)), span.Through+1, span.Through, DefaultUncertainty.Microseconds())
+			if l.fail(err); len(held) > 0 {
+				span.Through = held[0].ended
+			}
+		}
 		for at := range l.parts(span, true) {
 			if kind == causal.Unlinked && at.Returns == 0 || kind == causal.Leave && at.Leaves == 0 && !at.isLast() || kind == causal.Return && !l.mayReturn(at, span.Since) {
 				continue

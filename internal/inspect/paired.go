@@ -8,6 +8,7 @@ import (
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/pairing"
 	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -45,16 +46,16 @@ func (in *Inspector) pairedIn(s *window.Segment) *paired {
 
 // writeOf returns the write that an event read from, if a tag or the window's tables name it.
 func (in *Inspector) writeOf(s *window.Segment, r *abi.Record) (write causal.ID, known bool) {
-	switch {
-	case r.Kind == abi.Read && r.Flags&abi.Tagged != 0:
-		return causal.ID{Process: r.Peer, Seq: r.Sent}, true
-	case r.Kind != abi.Read && !isBlockingRead(r):
-		return write, false
+	if r.Kind == abi.Read && r.Flags&abi.Tagged != 0 {
+		write, known = causal.ID{Process: r.Peer, Seq: r.Sent}, true
+	}
+	if known && r.Flags&abi.Kept == 0 || r.Kind != abi.Read && !isBlockingRead(r) {
+		return write, known
 	}
 	links := in.pairedIn(s).links
 	i := sort.Search(len(links), func(i int) bool { return links[i].Seq >= r.Seq })
 	if i == len(links) || links[i].Seq != r.Seq {
-		return write, false
+		return write, known
 	}
 	return causal.ID{Process: links[i].Peer, Seq: links[i].Sent}, true
 }
@@ -75,15 +76,15 @@ func (in *Inspector) connOf(s *window.Segment, r *abi.Record) uint64 {
 
 // readClocks returns, for each process, a number that is equal in those which read one monotonic clock, or 0.
 func (in *Inspector) readClocks() []uint64 {
-	clocks := make([]uint64, len(in.Processes))
 	if in.Derived != "" { // a rerun simulates each process's clock
-		return clocks
+		return make([]uint64, len(in.Processes))
 	}
+	clocks := make([]pairing.Clock, len(in.Processes))
 	parallel.For(len(clocks), func(i int) {
 		s := in.Processes[i].Segments[0]
 		if c := in.RecordsFrom(s, s.Checkpoint); c.Next() {
-			clocks[i] = c.Record.Stream
+			clocks[i] = pairing.ClockOf(s.Process.Host, &c.Record)
 		}
 	})
-	return clocks
+	return pairing.SharedClocks(clocks)
 }

@@ -23,8 +23,9 @@ type skewed struct {
 	t   *testing.T
 	now int64 // the true time
 
-	from  int64 // these are for the Span
-	holds func(format.ProcessID, uint64) bool
+	from   int64 // these are for the Span
+	holds  func(format.ProcessID, uint64) bool
+	absent []string
 }
 
 func newSkewed(t *testing.T) *skewed {
@@ -134,7 +135,7 @@ type stored struct {
 func (f *skewed) through(to int64) stored {
 	f.t.Helper()
 	f.Now = max(f.Now, to)
-	w := f.Finish(window.Plan(f.Summaries(), window.Span{From: f.from, To: to, Holds: f.holds}))
+	w := f.Finish(window.Plan(f.Summaries(), window.Span{From: f.from, To: to, Holds: f.holds, Absent: f.absent}))
 	if _, err := check.Window(f.t.Context(), w, nil); err != nil {
 		f.t.Fatal(err)
 	}

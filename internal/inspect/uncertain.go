@@ -1,10 +1,12 @@
 package inspect
 
 import (
+	"slices"
 	"sort"
 	"sync"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/pairing"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -53,8 +55,22 @@ func (in *Inspector) MarkOrder(e *Event) error {
 func (in *Inspector) findUncertain(from, through int64) (uncertainSpans, error) {
 	// Spans end on a multiple of grain, so that a busy process has few.
 	const grain = 10_000
-	uncertainty := DefaultUncertainty.Microseconds()
-	causes, err := in.latestCauses(from-uncertainty-grain, through, uncertainty)
+	uncertainty, err := in.uncertaintyIn(from, through)
+	if err != nil {
+		return nil, err
+	}
+	since := from - uncertainty - grain
+	if len(in.Absent) > 0 {
+		since = from - pairing.MaxSkew - grain
+	}
+	held, err := in.heldCalls(from, through+uncertainty, DefaultUncertainty.Microseconds())
+	if err != nil {
+		return nil, err
+	}
+	for _, call := range held {
+		since = min(since, call.began-uncertainty)
+	}
+	causes, err := in.latestCauses(since, through, uncertainty)
 	if err != nil {
 		return nil, err
 	}
@@ -67,16 +83,36 @@ func (in *Inspector) findUncertain(from, through int64) (uncertainSpans, error) 
 		Skip: func(p *window.Part) bool { return p.Returns == 0 && len(p.Heard) == 0 },
 	}
 	spans := uncertainSpans{}
-	for s, r := range scan.Records(from-uncertainty-grain, through) {
+	for s, r := range scan.Records(since, through) {
 		until := (r.Time+uncertainty)/grain*grain + grain
-		if write, known := in.writeOf(s, r); known {
+		switch write, known := in.writeOf(s, r); {
+		case known && in.isAbsent(write.Process):
+			// That host's clock may have been too far behind for its stamps to follow those of its causes.
+			until = (r.Time+pairing.MaxSkew)/grain*grain + grain
+		case known:
 			until = spans.until(format.ProcessID(write.Process), write.Seq)
-		} else if latest, known := causes[stamp(s, r).ID]; known {
-			until = latest + 1
+		default:
+			if latest, known := causes[stamp(s, r).ID]; known {
+				until = latest + 1
+			}
+			for _, call := range held {
+				if call.process != s.Process && call.began-uncertainty <= r.Time {
+					until = max(until, call.ended+1)
+				}
+			}
 		}
 		if p := s.Process.ID; until > max(r.Time, spans.until(p, r.Seq)) {
 			spans[p] = append(spans[p], uncertainSpan{r.Seq, until})
 		}
 	}
 	return spans, scan.Err
+}
+
+// isAbsent reports whether a process may be on a host that a partial window lacks.
+func (in *Inspector) isAbsent(id uint64) bool {
+	if len(in.Absent) == 0 {
+		return false
+	}
+	p := in.Process(format.ProcessID(id))
+	return p == nil || slices.Contains(in.Absent, p.Host)
 }

@@ -14,7 +14,7 @@ import (
 
 // DefaultUncertainty is how far apart two hosts' readings of the fleet's time are taken to be, at
 // most. Agents keep them much closer, but too small a bound could deny a cause, while too large a
-// one only says unknown more often.
+// one only says unknown more often. It is widened where the logs show clocks that disagree by more.
 const DefaultUncertainty = 250 * time.Millisecond
 
 // An Explanation says how one event stands to another, and shows why.
@@ -36,7 +36,18 @@ func (in *Inspector) Why(a, b Event, uncertainty time.Duration) (*Explanation, e
 	if len(in.Absent) > 0 || in.Whole() != nil { // then no time is known completely
 		l.whole = math.MaxInt64
 	}
-	answer := causal.History{Logs: l, From: l.whole, Through: in.To, Uncertainty: uncertainty.Microseconds()}.Relate(a.Stamp(), b.Stamp())
+	history := causal.History{Logs: l, From: l.whole, Through: in.To, Uncertainty: uncertainty.Microseconds()}
+	answer := history.Relate(a.Stamp(), b.Stamp())
+	if answer.Relation == causal.Concurrent && uncertainty == DefaultUncertainty {
+		for _, t := range []int64{a.Record.Time, b.Record.Time} {
+			wider, err := in.uncertaintyIn(t, t)
+			l.fail(err)
+			history.Uncertainty = max(history.Uncertainty, wider)
+		}
+		if history.Uncertainty > uncertainty.Microseconds() {
+			answer = history.Relate(a.Stamp(), b.Stamp())
+		}
+	}
 	if err := l.failure(); err != nil {
 		return nil, err
 	}

@@ -16,7 +16,10 @@ import (
 
 // crossings are the events of one process by which causes may leave the record or return to it.
 type crossings struct {
-	clock uint64 // as in a Checkpoint
+	first Clock  // that of the log's first checkpoint
+	clock uint64 // as SharedClocks numbers it
+	// pausesGain says that the shim is from before 0.4, so a pause can make a stamp gain on its reading.
+	pausesGain bool
 	// leaves has the event before each way out too, because a way out may read the clock only after its call.
 	leaves, returns []reading
 	last            reading
@@ -32,10 +35,13 @@ type reading struct {
 // leastPause is the shortest pause that read looks for, in µs. Agents correct their clocks by less.
 const leastPause = 10_000
 
-// read returns the monotonic time at which an event was stamped. A process that is paused after it has read the
+// read returns the monotonic time at which an event was stamped. Before 0.4, a process that is paused after it has read the
 // clock stamps its event later, after all that its agent has promised meanwhile. A step of the host's clock, or a
 // peer's tag, looks the same, until the next reading shows that there was no pause.
 func (c *crossings) read(r *abi.Record) reading {
+	if !c.pausesGain {
+		return reading{stampOf(r), r.Mono}
+	}
 	if r.Mono > c.lastMono {
 		latest := r.Mono
 		if gained := c.last.mono - c.lastMono; gained > 2*(r.Mono-c.lastMono) {
@@ -54,13 +60,16 @@ func (c *crossings) read(r *abi.Record) reading {
 	return now
 }
 
-func (c *crossings) take(r *abi.Record) {
-	if r.Kind == abi.Checkpoint {
-		c.clock = r.Stream
+func (c *crossings) take(r *abi.Record, log *Log) {
+	if r.Kind == abi.Checkpoint && c.first == (Clock{}) {
+		c.first, c.clock, c.pausesGain = ClockOf(log.Host, r), r.Stream, r.Offset != abi.StampsFollowReadings
 	}
 	now := c.read(r)
 	leaves, returns := format.Outside(r)
 	leaves = leaves || r.Kind == abi.Write && r.Conn == 0 // a datagram whose tag is lost may never be linked
+	if r.Flags&abi.Tagged != 0 && log.Absent != nil && log.Absent(r.Peer) {
+		leaves, returns = leaves || r.Kind == abi.Write, returns || r.Kind == abi.Read
+	}
 	if c.clock != 0 && (leaves || r.Kind == abi.Exit) {
 		if n := len(c.leaves); c.last.mono < now.mono && (n == 0 || c.leaves[n-1] != c.last) || !format.IsAnswer(r) {
 			c.leaves = append(c.leaves, c.last)
@@ -79,9 +88,9 @@ func (p *process) sharesKernel(q *process) bool {
 	return p.crossings.clock != 0 && p.crossings.clock == q.crossings.clock
 }
 
-// sharedClocks returns a sharedClock for each clock that several processes read: a node whose events are copies
+// clockNodes returns a sharedClock for each clock that several processes read: a node whose events are copies
 // of their ways out, in that clock's order. It gives each of their returns an edge from there.
-func sharedClocks(all []*process) []*node {
+func clockNodes(all []*process) []*node {
 	byClock := map[uint64][]*process{}
 	for _, p := range all {
 		byClock[p.crossings.clock] = append(byClock[p.crossings.clock], p)

@@ -164,6 +164,7 @@ type stream struct {
 	links  []edge // for each untagged read, to the write of its last byte
 	beyond stamp  // the first read of bytes past those that the writer's log has
 	total  uint64 // how many it has
+	since  uint64 // the event after which it has every write
 
 	confirmed    int  // writes whose digests matched
 	contradicted bool // one did not, so nothing from there on is linked
@@ -172,14 +173,16 @@ type stream struct {
 	summed uint64
 }
 
-// compare fills in the streams that have untagged reads.
+// compare fills in the streams that have untagged reads, or reads that may be misnamed.
 func compare(all []*process, candidates []*connection) {
 	writes, streams := map[*end]*[]write{}, map[*end][]*stream{}
 	writers, readers := map[*process]bool{}, map[*process]bool{}
 	each := func(f func(reader, writer *end, s *stream)) {
 		for _, c := range candidates {
 			for i, reader := range c.ends {
-				if writer := c.ends[1-i]; reader.untagged && reader.counted && writer.counted {
+				writer := c.ends[1-i]
+				mayMisname := c.evidence == sameNumber && reader.kept && writer.refused
+				if (reader.untagged || mayMisname) && reader.counted && writer.counted {
 					f(reader, writer, &c.streams[i])
 				}
 			}
@@ -198,7 +201,9 @@ func compare(all []*process, candidates []*connection) {
 			})
 		}
 	})
-	each(func(_, writer *end, s *stream) { s.writes, s.total = *writes[writer], writer.sent })
+	each(func(_, writer *end, s *stream) {
+		s.writes, s.total, s.since = *writes[writer], writer.sent, writer.opened.seq
+	})
 	parallel.For(len(all), func(i int) {
 		if readers[all[i]] {
 			all[i].revisit(func(e *end, r *abi.Record, offset uint64) {
@@ -215,14 +220,14 @@ func (s *stream) from(offset uint64) []write {
 	return s.writes[sort.Search(len(s.writes), func(i int) bool { return s.writes[i].end() > offset }):]
 }
 
-// take checks a read against the writes, and links it if it has no tag.
+// take checks a read against the writes, and links it if it has no tag or is misnamed.
 func (s *stream) take(r *abi.Record, offset uint64) {
 	if s.contradicted {
 		return
 	}
 	end, writes := offset+uint64(r.Result), s.from(offset)
 	payload, _, _ := abi.NextPiece(r.Data)
-	if r.Flags&abi.Tagged != 0 {
+	if r.Flags&abi.Tagged != 0 && !s.misnamed(r) {
 		if len(writes) > 0 && writes[0].offset <= offset && writes[0].seq != r.Sent {
 			s.contradict(&writes[0])
 		}
@@ -241,6 +246,16 @@ func (s *stream) take(r *abi.Record, offset uint64) {
 	if end > s.total && s.beyond == (stamp{}) {
 		s.beyond = stampOf(r)
 	}
+}
+
+// misnamed reports whether a read that kept its payload names a write that the kernel refused, or cut short before
+// those bytes. Its tag's correction was then lost, and the bytes came from a later write.
+func (s *stream) misnamed(r *abi.Record) bool {
+	i := sort.Search(len(s.writes), func(i int) bool { return s.writes[i].seq >= r.Sent })
+	if r.Flags&abi.Kept == 0 || r.Sent <= s.since || i == len(s.writes) {
+		return false
+	}
+	return s.writes[i].seq != r.Sent || r.Offset+uint64(r.Result) > uint64(s.writes[i].size)
 }
 
 // agrees adds the part of a payload that lies in a write to its digest, and reports false if that is complete and wrong.
@@ -281,14 +296,14 @@ func (c *connection) addEdges(cut int64) {
 	}
 	for i, reader := range c.ends {
 		s, writer, p := &c.streams[i], c.ends[1-i], reader.process
-		if s.confirmed > 0 || c.evidence == sameNumber {
-			for _, e := range s.links {
-				e.from, e.match = &writer.process.node, &c.match
-				if c.evidence == sameContents {
-					e.kind = probable
-				}
-				p.edges = append(p.edges, e)
+		// Until some write has been read whole, no digest confirms the offsets, so they give order and no link.
+		sure := c.evidence == sameNumber || c.evidence != sameContents && s.confirmed > 0
+		for _, e := range s.links {
+			e.from, e.match = &writer.process.node, &c.match
+			if !sure {
+				e.kind = probable
 			}
+			p.edges = append(p.edges, e)
 		}
 		// The reader's log may begin after its reads of writes that the writer's log has.
 		if earlier := s.from(max(reader.receivedBefore, 1) - 1); len(earlier) > 0 && earlier[0].offset < reader.receivedBefore && !s.contradicted {

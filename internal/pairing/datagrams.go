@@ -15,6 +15,8 @@ type datagram struct {
 	size   int64
 	digest uint32
 	peer   uint64 // of a write, if its tag had somewhere to go
+	// since is, for a write, the time before which its socket's writes are in no log; or 0.
+	since int64
 }
 
 // A datagramKey is what is equal at both ends. The sender may not know its own IP address.
@@ -43,7 +45,11 @@ func linkDatagrams(all []*process) {
 			return
 		}
 		all[i].revisit(nil, func(e *end, r *abi.Record, _ uint64) {
-			if d := (datagram{stampOf(r), e.local, r.Result, r.Digest, r.Peer}); e.conn == 0 && wanted[d.key()] {
+			d := datagram{stamp: stampOf(r), source: e.local, size: r.Result, digest: r.Digest, peer: r.Peer}
+			if e.inherited {
+				d.since = e.opened.time
+			}
+			if e.conn == 0 && wanted[d.key()] {
 				written[i] = append(written[i], d)
 			}
 		})
@@ -77,7 +83,8 @@ func linkDatagrams(all []*process) {
 				continue
 			}
 			e := edge{stamp: d.stamp, from: &o.process.node, sent: o.seq, sentAt: o.time, kind: probable}
-			if sameAddress || isWildcard && o.peer == p.Process {
+			// An equal datagram may have been written just before its writer's log begins.
+			if (sameAddress || isWildcard && o.peer == p.Process) && (o.since == 0 || d.time > o.since+MaxSkew) {
 				e.kind, e.match = linked, new(match)
 			}
 			p.edges = append(p.edges, e)

@@ -51,6 +51,8 @@ type end struct {
 	sent, received uint64      // in bytes
 	receivedBefore uint64      // by the time of opened
 	untagged       bool        // some read had no tag
+	kept           bool        // some read had a tag, and kept its payload
+	refused        bool        // some write found no room
 	unseenWrites   bool        // the log does not say when some bytes were written
 	samples        [2][]sample // of what the client sent, and of what the server sent
 }
@@ -77,6 +79,7 @@ func (p *process) survey() {
 	p.process = p.Process
 	t := newTracker(func(e *end, r *abi.Record, offset uint64) {
 		if r.Flags&abi.Tagged != 0 {
+			e.kept = e.kept || r.Flags&abi.Kept != 0
 			return
 		}
 		payload, rest, _ := abi.NextPiece(r.Data)
@@ -84,7 +87,7 @@ func (p *process) survey() {
 			e.sample(!e.dialled, sample{offset, uint32(len(payload)), abi.Checksum(payload)})
 		} else if r.Kind == abi.Read {
 			source, _, _ := abi.NextPiece(rest)
-			p.datagrams = append(p.datagrams, datagram{stampOf(r), cmp.Or(parseAddress(source), e.remote), r.Result, abi.Checksum(payload), 0})
+			p.datagrams = append(p.datagrams, datagram{stampOf(r), cmp.Or(parseAddress(source), e.remote), r.Result, abi.Checksum(payload), 0, 0})
 		}
 	}, func(e *end, r *abi.Record, offset uint64) {
 		if r.Peer == 0 && e.conn != 0 {
@@ -94,7 +97,7 @@ func (p *process) survey() {
 	for r := range p.Records {
 		p.begins = cmp.Or(p.begins, stampOf(r))
 		t.take(r)
-		p.crossings.take(r)
+		p.crossings.take(r, &p.Log)
 		p.remotes.take(r, t)
 		p.spliced = p.spliced || r.Op == sysSplice
 	}
@@ -222,6 +225,8 @@ func (t *tracker) move(e *end, r *abi.Record) {
 	reads := r.Op == sysRead || r.Op == sysReadv || r.Op == sysRecvfrom || r.Op == sysRecvmsg
 	writes := r.Op == sysWrite || r.Op == sysWritev || r.Op == sysSendto || r.Op == sysSendmsg || r.Op == sysSendfile
 	switch {
+	case writes && r.Result == -eagain:
+		e.refused = true
 	case !reads && !writes, r.Result == -eagain, r.Result == -eintr:
 	case r.Kind == abi.Pending:
 		e.unseenWrites = e.unseenWrites || writes

@@ -34,17 +34,3 @@ func TestKnownIssuePairingHoldsEveryMessage(t *testing.T) {
 		t.Errorf("it holds %d bytes for each message", most/messages)
 	}
 }
-
-// N-a-tags-lift-is-taken-for-a-pause: the answer has left, and its writer is held up for 30 ms before it reads the clock.
-func TestKnownIssueAWriterThatIsHeldUpLooksPaused(t *testing.T) {
-	const at, lifted = 2 * second, 2*second + 50_000
-	found := Find([]Log{
-		logOf(1, 1, second,
-			&abi.Record{Kind: abi.Read, Flags: abi.Tagged, Conn: 7, Peer: 3, Sent: 40, Time: lifted, Mono: at},
-			&abi.Record{Kind: abi.Write, Conn: 8, Result: 1, Time: lifted + 1, Mono: at + 30_000}),
-		logOf(2, 1, second, &abi.Record{Kind: abi.Read, Conn: 9, Result: 1, Time: at + 200, Mono: at + 200}),
-	}, 0, 10*second)
-	if got := raisedTo(found[1], 2); got <= lifted {
-		t.Errorf("the read is at %d, and its effect is raised to %d", lifted, got)
-	}
-}

@@ -34,6 +34,9 @@ type Log struct {
 	Host    string
 	// Whole says that the process had no more events up to the cut.
 	Whole bool
+	// Absent, if set, reports whether a peer may be on a host that the window lacks. Causes pass through
+	// such a peer as they do through an outside one.
+	Absent func(peer uint64) bool
 	// Records yields them in order, and is called up to six times. It may skip events up to a checkpoint.
 	Records iter.Seq[*abi.Record]
 }
@@ -55,7 +58,7 @@ type Raise struct {
 	Time int64
 }
 
-// A Link says that the last byte of the read Seq came from event Sent of process Peer.
+// A Link says that the last byte of the read Seq came from event Sent of process Peer. It overrides any tag.
 type Link struct{ Seq, Peer, Sent uint64 }
 
 // A Pair names the other end of a connection that lacked tags.
@@ -84,12 +87,19 @@ func Find(logs []Log, start, cut int64) []Findings {
 		all[i] = &process{Log: logs[i], remotes: Remotes{}}
 		all[i].survey()
 	})
+	clocks := make([]Clock, len(all))
+	for i, p := range all {
+		clocks[i] = p.crossings.first
+	}
+	for i, clock := range SharedClocks(clocks) {
+		all[i].crossings.clock = clock
+	}
 	connections := connect(all)
 	for _, c := range connections {
 		c.addEdges(cut)
 	}
 	linkDatagrams(all)
-	restamp(all, sharedClocks(all), start)
+	restamp(all, clockNodes(all), start)
 	noteEnds(all, connections)
 
 	found := make(map[*process]*Findings, len(all))

@@ -248,7 +248,8 @@ func breakCycle(n *node) *node {
 	}
 	weakest := n
 	for m := n.next().from; m != n; m = m.next().from {
-		if m.next().kind < weakest.next().kind {
+		// Of two that are as sure, the one that needs more skew to be true is the likelier mistake.
+		if a, b := m.next(), weakest.next(); cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(b.sentAt-b.time, a.sentAt-a.time)) < 0 {
 			weakest = m
 		}
 	}

@@ -78,3 +78,20 @@ func TestAStampThatATagLiftedIsNotTakenForAPause(t *testing.T) {
 		t.Errorf("the read is at %d, and its effect is raised to %d", lifted, got)
 	}
 }
+
+// The answer has left, and its writer is held up for 30 ms before it reads the clock.
+func TestAWriterThatIsHeldUpDoesNotLookPaused(t *testing.T) {
+	const at, lifted = 2 * second, 2*second + 50_000
+	logs := []Log{
+		logOf(1, 1, second,
+			&abi.Record{Kind: abi.Read, Flags: abi.Tagged, Conn: 7, Peer: 3, Sent: 40, Time: lifted, Mono: at},
+			&abi.Record{Kind: abi.Write, Conn: 8, Result: 1, Time: lifted + 1, Mono: at + 30_000}),
+		logOf(2, 1, second, &abi.Record{Kind: abi.Read, Conn: 9, Result: 1, Time: at + 200, Mono: at + 200}),
+	}
+	for _, l := range logs {
+		slices.Collect(l.Records)[0].Offset = abi.StampsFollowReadings
+	}
+	if got := raisedTo(Find(logs, 0, 10*second)[1], 2); got <= lifted {
+		t.Errorf("the read is at %d, and its effect is raised to %d", lifted, got)
+	}
+}

@@ -61,10 +61,18 @@ func (m *Manifest) find(chunk func(format.Hash) ([]byte, error), chosen func(*Se
 	processes := slices.SortedStableFunc(slices.Values(m.Processes), func(a, b *Process) int { return cmp.Compare(a.Host, b.Host) })
 	chunks := &cache{chunk: chunk, limit: orderCacheBytes}
 	logs := make([]pairing.Log, len(processes))
+	var absent func(uint64) bool
+	if len(m.Absent) > 0 {
+		present := map[uint64]bool{}
+		for _, p := range processes {
+			present[uint64(p.ID)] = !slices.Contains(m.Absent, p.Host)
+		}
+		absent = func(peer uint64) bool { return !present[peer] }
+	}
 	for i, p := range processes {
 		last := p.Segments[len(p.Segments)-1]
 		whole := p.Vanished == 0 && !slices.Contains(m.Absent, p.Host) && chosen(last)
-		logs[i] = pairing.Log{Process: uint64(p.ID), Host: p.Host, Whole: whole, Records: func(yield func(*abi.Record) bool) {
+		logs[i] = pairing.Log{Process: uint64(p.ID), Host: p.Host, Whole: whole, Absent: absent, Records: func(yield func(*abi.Record) bool) {
 			for _, s := range p.Segments {
 				if !chosen(s) {
 					continue
@@ -162,7 +170,7 @@ type Pair struct {
 // Corrected reports whether some table has raises, links or pairs.
 func (m *Manifest) Corrected() bool { return m.Version == correctedVersion }
 
-// A Link says that the last byte of an untagged read, Seq, came from event Sent of process Peer.
+// A Link says that the last byte of a read, Seq, came from event Sent of process Peer. It overrides any tag.
 type Link = pairing.Link
 
 // HasLinks reports whether Links may yield any.

@@ -1,10 +1,9 @@
 # N: an effect through an outside client is stored before a read that a tag lifted
 
-State: partly fixed
+State: fixed
 
-**How it showed.** In a staged log, a tag lifted a read's stamp by 50 ms, and the process answered an outside client at once. That client called another process of the machine before the first had read its clock again. The call was stored 50 ms before the read. No release had this.
-**Cause.** The fix for [a pause](N-a-pause-raises-the-whole-machine.md) took the read to be as late as the process's next reading, which a write may take only after its call.
-**Fix.** If the next reading is less than half the gain later, there was no such pause, and the event keeps its own reading.
-**Tried.** A writer that is held up in its call for over half of such a gain still looks paused. Next: have the shim mark a stamp that a tag lifted, or read the clock before each write.
-**Test.** `TestAStampThatATagLiftedIsNotTakenForAPause` in `internal/pairing`; `TestKnownIssueAWriterThatIsHeldUpLooksPaused` there shows what is left
-**Cost.** None.
+**How it showed.** In a staged log, a tag lifted a read's stamp by 50 ms, and the process answered an outside client at once. That client called another process of the machine before the first had read its clock again. The call was stored 50 ms before the read.
+**Cause.** The fix for [a pause](N-a-pause-raises-the-whole-machine.md) had to guess whether a stamp had gained on its reading by a pause or by a tag.
+**Fix.** A process that finds its agent's promise over 5 ms ahead of its reading reads the clock again, so a pause leaves no gain. Its checkpoints say so, and every reading in such a log is taken as it is. The guess remains only for logs of services that were built with 0.3.
+**Test.** `TestAPauseDoesNotMakeAStampGainOnItsReading` in `internal/shim/live`; `TestAWriterThatIsHeldUpDoesNotLookPaused` and, for 0.3's logs, `TestAStampThatATagLiftedIsNotTakenForAPause` in `internal/pairing`
+**Cost.** One more load of a shared word for each event. A checkpoint's record uses one more field, which 0.3 ignores (reasoned).

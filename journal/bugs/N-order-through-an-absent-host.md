@@ -1,9 +1,10 @@
 # N: a partial window can hold an effect before its cause
 
-State: open
+State: partly fixed
 
-**How it showed.** Seed 1512437, one of 3,000 fresh wrong-clock seeds at f363082. One host's clock had stood still for about 40 s, and that host was cut off and fenced. A window that accepted its absence held an event 17 ms before one of its causes. Sealed windows were right.
-**Cause.** Not confirmed. By the seed's story, the cause passed through the absent host's processes, which were too far behind to follow the tags that they read. That host had stored nothing that could say so.
-**Tried.** Nothing yet. Next: stage it in `internal/seal`. A read of a tag that is far behind could be reported, and then block even a partial window.
-**Test.** `TestKnownIssueAPartialWindowIsOutOfOrderThroughAHostThatIsBehind` in `test/simulation`
-**Cost.** None.
+**How it showed.** Seed 1512437, one of 3,000 fresh wrong-clock seeds at f363082. One host's clock had stood still for about 40 s, and that host was cut off and fenced. A window that accepted its absence held an event 17 ms before one of its causes, with no mark. Sealed windows were right.
+**Cause.** The cause passed through the absent host's processes, which were too far behind to follow the tags that they read. A tagged read was trusted to be after all its causes, even if the window lacked its writer. For the same reason, a corrected stamp was not passed on through an absent host.
+**Fix.** An absent host is now treated as an outside peer. Processes that share a clock are ordered by it wherever a cause may have passed through that host. Any other read from it, and what follows on that read, is `order_uncertain` for 5 s, which is the most that two stamps differ.
+**Tried.** Between machines the order itself can still be wrong, and is marked. Two runs, in which the absent host wrote to B just before or just after it read from A, leave A and B the same logs if their clocks' errors differ. Refusing the time after a tag that is far behind would refuse any read that a cut link delayed. Not built: a process that cannot follow a tag could pass its time on in a second field of its own tags, for readers to follow only if it is near their clocks.
+**Test.** `TestACauseThroughAnAbsentHostIsOrderedOrMarked` in `internal/inspect`, and the seed in `TestAHostGoesAstray`. The simulation accepts such an event only if it is marked, and is after every cause that did not pass through the absent host. For what remains, `TestKnownIssueACauseThroughAnAbsentHostIsStoredOutOfOrder` in `internal/inspect`
+**Cost.** More events of a partial window are marked (reasoned).

@@ -4,8 +4,8 @@ State: partly fixed
 
 **How it showed.** A client asked three clusters in turn, and waited for each answer. In three runs with no fault, 415 to 982 of 3,000 steps were stored just before one that caused them. This is what remains of [P2](P2-order-through-a-client.md), whose fix marks such events `order_uncertain` and leaves their order as it was.
 **Cause.** No tag passes through an outside peer, so the order is that of the hosts' readings of the fleet's time, which differ by more than a short round trip.
-**Fix.** Processes with the same boot id and time-namespace offsets read one monotonic clock, and each checkpoint now says which. When a window is written, whatever came to one of them from outside is stamped after every way out that this clock puts earlier. It is marked `order_uncertain` only for a way out on another clock, or for a call that was in progress just then. Agents' clocks, and the stand-in's faults of them, are unchanged. Clones of a running machine have one boot id, and are taken to share a clock.
+**Fix.** Processes with the same boot id and time-namespace offsets read one monotonic clock, and each checkpoint now says which. When a window is written, whatever came to one of them from outside is stamped after every way out that this clock puts earlier. It is marked `order_uncertain` only for a way out on another clock, or for a call that was in progress just then. Agents' clocks, and the stand-in's faults of them, are unchanged. Clones of a running machine have one boot id. They are told apart by the kernel's exact difference between its wall clock and its monotonic one, which changes whenever the wall clock is set, or by monotonic clocks that are over 10 s apart. [A faulty clock](N-faulty-clock-is-not-marked.md) widens the marks.
 **Tried.** Between machines, two runs in which the client asks A first or B first can leave the same logs if the clocks' errors differ, so no order that is computed from the logs is right for both. Holding each answer until the clocks' uncertainty has passed would order them, but that is far over the 2 ms that recording may add.
-**Test.** `TestProcessesThatShareAClockAreOrderedThroughTheOutside` in `internal/inspect`; `TestStepsThroughAClientAreStoredInOrderOnOneMachine` in `test/promises`; for what remains, `TestKnownIssueStepsThroughAClientAreStoredOutOfOrderAcrossMachines` in `internal/inspect`
+**Test.** `TestProcessesThatShareAClockAreOrderedThroughTheOutside` in `internal/inspect`; `TestClonesWhoseWallClocksWereSetDoNotShareAClock` there; `TestStepsThroughAClientAreStoredInOrderOnOneMachine` in `test/promises`; for what remains, `TestKnownIssueStepsThroughAClientAreStoredOutOfOrderAcrossMachines` in `internal/inspect`
 **Cost.** That of S2. In 20 s of Larkspur (12 processes, 250,000 events), `pull` took 0.9 s of CPU where it took 0.7 s, and the window grew by 300 bytes; 0.5% of the listed events are marked, where 68% were. With 72 processes and 1.7 million events it took 2.2 s of CPU where it took 1.2 s, and 20 MB more memory; 1.5% are marked (measured, on a busy machine).
-**Checked.** The test on one machine passed 20 times of 20 beside load. Machines that were resumed from one snapshot can be out of order and not marked, since nothing that a process can read tells their clocks apart: `TestKnownIssueClonesAreTakenToShareAClock`.
+**Checked.** The test on one machine passed 20 times of 20 beside load. Clones that are under 10 s apart, and whose wall clocks have not been set since they parted, can be out of order and not marked, since nothing that a process can read tells their clocks apart: `TestKnownIssueClonesAreTakenToShareAClock`.

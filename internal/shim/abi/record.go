@@ -42,6 +42,10 @@ type Record struct {
 // be pure noise, and an eighth of the log.
 const ClockGrain = 4
 
+// StampsFollowReadings says that a process which is paused between reading the clock and stamping an event
+// reads it again. So a pause never makes an event's Time gain on its Mono.
+const StampsFollowReadings = 1
+
 // Lateness is how long after its deadline a wait ended, in µs and at least 1; or 0 if it ended before.
 // A rerun needs it to fire timers when they fired, and to see a pause of a process to which nothing is sent.
 func Lateness(deadline, ended int64) uint64 {
@@ -61,6 +65,8 @@ const (
 	// Checkpoint marks the memory as it is on entering the next call. Result is its epoch.
 	// Checks is that of the next call, which lets a replay find the place without reading on.
 	// Data lists the open Descriptors. Stream is equal in processes that read the same monotonic clock, or 0 if unknown.
+	// So it is in clones of a running machine, which Sent tells apart: that is the kernel's exact difference between
+	// the wall clock and the monotonic one, in ns, or 0 if unknown. Offset is StampsFollowReadings, or 0 before 0.4.
 	Checkpoint
 	// Hole ends a gap. Events Sent through Seq, inclusive, cannot be replayed, and the first of
 	// them happened at time Result. Data is the cause, in words. A Checkpoint or an Exit follows.

@@ -186,6 +186,8 @@ const (
 	ClockProcess   = 2 // CPU time
 	ClockThread    = 3
 
+	ClockRealtimeCoarse, ClockMonotonicCoarse = 5, 6 // as of the last tick
+
 	PollIn       = 0x1
 	PollOut      = 0x4
 	PollErr      = 0x8

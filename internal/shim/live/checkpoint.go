@@ -250,6 +250,7 @@ func (d *driver) commitCheckpoint(c *port.Call, seq uint64, descriptors []byte) 
 	}
 	d.log.stamp(d.clock.fleet())
 	r := abi.Record{Kind: abi.Checkpoint, Result: d.log.time / host().Epoch, Stream: d.log.clockID}
+	r.Sent, r.Offset = d.clock.setting(), abi.StampsFollowReadings
 	if c.Op == abi.OpPreempt {
 		r.Checks = port.TheControl().Checks
 	}

@@ -69,6 +69,20 @@ func identifyClock(boot []byte) uint64 {
 	return tag.Hash(host().Secret, tag.ForFlow, uint64(abi.Checksum(offsets[:])), boot)
 }
 
+// setting is how the wall clock is set: its exact difference from the monotonic clock, in ns, or 0 if unknown.
+// That is the same for all of a kernel's processes until the clock is stepped. Coarse readings give it
+// exactly, since both are of one tick.
+func (c *clock) setting() uint64 {
+	for range 3 {
+		mono := kernel.Now(c.vdso, kernel.ClockMonotonicCoarse)
+		wall := kernel.Now(c.vdso, kernel.ClockRealtimeCoarse)
+		if kernel.Now(c.vdso, kernel.ClockMonotonicCoarse) == mono {
+			return uint64(wall - mono)
+		}
+	}
+	return 0
+}
+
 func cpuTime(of uintptr) int64 { return kernel.Now(0, of) / 1000 }
 
 // ran is how long the slice has lasted. A long one is held to the CPU time that it can have used,

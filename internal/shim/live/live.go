@@ -234,7 +234,7 @@ func (d *driver) record(x *exchange) {
 func (d *driver) commit(r *abi.Record, data []byte) {
 	r.Mono, r.Wall = d.clock.mono, d.clock.wall+d.clock.step
 	if d.begun {
-		d.log.commit(r, data, d.clock.fleet())
+		d.log.commit(r, data, &d.clock)
 	}
 }
 

@@ -143,10 +143,11 @@ func (l *log) room(size uint64) bool {
 	return true
 }
 
-// commit numbers and stamps r, no earlier than now, and appends it. It never waits: an event
+// commit numbers and stamps r, no earlier than c's last reading, and appends it. It never waits: an event
 // that does not fit still uses up its number, and begins a hole.
-func (l *log) commit(r *abi.Record, data []byte, now int64) {
-	size := uint64(abi.MaxOverhead + len(data))
+func (l *log) commit(r *abi.Record, data []byte, c *clock) {
+	const pause = 5000 // µs
+	size, now := uint64(abi.MaxOverhead+len(data)), c.fleet()
 	if !l.lost && !l.room(size) {
 		var cause kernel.Text
 		cause.Add("the ring overflowed")
@@ -156,6 +157,11 @@ func (l *log) commit(r *abi.Record, data []byte, now int64) {
 	l.seq++
 	for {
 		before := l.stamp(now)
+		if load(&ring().Floor)-now > pause { // see abi.StampsFollowReadings
+			c.read()
+			r.Mono, now = c.mono, c.fleet()
+			l.time = max(l.time, now)
+		}
 		if r.Time = l.time; l.lost {
 			return
 		}

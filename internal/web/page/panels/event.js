@@ -26,7 +26,7 @@ export function eventPanel(e, r, signal, {step, races = []}) {
         e.traceparent && [h('dt', 'Trace'), h('dd.mono', e.traceparent)],
         h('dt', 'Time'), h('dd', h('span.mono', timeOfDay(e.t)),
           Math.abs(skew) >= 1000 && h('span.soft', ` · its clock was ${length(Math.abs(skew))} ${skew > 0 ? 'fast' : 'slow'}`))),
-      e.order_uncertain && h('p.soft', 'It follows on something from outside the record, so a cause of it may be drawn up to 250 ms later.'),
+      e.order_uncertain && h('p.soft', 'It follows on something from outside the record, so a cause of it may be drawn later.'),
       e.unconfirmed && h('p.complaint', 'Its process was killed or stopped just then, so this may never have been written.'),
       h('.actions', Object.entries(links).map(([link, name]) => e[link] && button(name, here({e: e[link]}), 'small')))),
     h('nav.tabs', tab('What it said', null), tab('Inside the process', 1)),
