@@ -47,18 +47,6 @@ func TestKnownIssueADialFarAfterTheCutIsNotSeen(t *testing.T) {
 	}
 }
 
-// N-equal-contents-are-no-proof in journal/bugs. The client calls an outside server, 4 s after an outside client called the server.
-func TestKnownIssueAStrangersEqualBytesMoveStamps(t *testing.T) {
-	f := newSkewed(t)
-	client, server := f.start("client", 0), f.start("server", 0)
-	read := server.accept(serverAddress, "10.9.9.9:1234").read(longText)
-	f.now += 4 * second
-	client.dial(clientAddress, "10.96.0.1:80").write(longText)
-	if late := f.whole().event(read).Record.Time - read.Time; late != 0 {
-		t.Errorf("the read is stamped %d µs late", late)
-	}
-}
-
 // N-order-through-an-outside-peer in journal/bugs. Neither clone's wall clock has been set since they parted.
 func TestKnownIssueClonesAreTakenToShareAClock(t *testing.T) {
 	askClones(t, 3000, [2]uint64{5, 5})

@@ -152,3 +152,29 @@ func TestAReadOfPartOfTheOnlyWriteFollowsIt(t *testing.T) {
 	write, read := c.write(longText), s.read(longText[:5])
 	f.whole().wantOrder(write, read)
 }
+
+// The client calls an outside server, 4 s after an outside client called the server.
+func TestAStrangersEqualBytesMoveNoStamps(t *testing.T) {
+	f := newSkewed(t)
+	client, server := f.start("client", 0), f.start("server", 0)
+	read := server.accept(serverAddress, "10.9.9.9:1234").read(longText)
+	f.now += 4 * second
+	client.do(abi.Record{Kind: abi.Syscall, Op: syscall.SYS_SOCKET})
+	client.dial(clientAddress, "10.96.0.1:80").write(longText)
+	if late := f.whole().event(read).Record.Time - read.Time; late != 0 {
+		t.Errorf("the read is stamped %d µs late", late)
+	}
+}
+
+// The server's end of an earlier connection from the same port is open where its log begins, and the client's is not.
+func TestAPortThatIsUsedAgainIsNotPairedWithItsOldPeer(t *testing.T) {
+	data := make([]byte, abi.MaxDescriptor)
+	data = data[:abi.PutDescriptor(data, &abi.Descriptor{FD: 5, Type: abi.Stream, Traits: abi.IsCounted, Conn: 2}, sockaddr(serverAddress), sockaddr(clientAddress))]
+	f := newSkewed(t)
+	client, old := f.start("client", 0), socket{f.start("server", 0, abi.Record{Data: data}), 5, 2}
+	old.write("ready")
+	f.now += 3 * second
+	client.do(abi.Record{Kind: abi.Syscall, Op: syscall.SYS_SOCKET})
+	read := client.dial(clientAddress, "10.96.0.1:80").read("ready")
+	f.whole().wantNoLink(read)
+}

@@ -68,6 +68,11 @@ func propose(all []*process) (candidates []*connection) {
 	}
 	proposed, numbered := map[[2]*end]bool{}, map[*end]bool{}
 	add := func(client, server *end, why evidence) {
+		// Strangers can send equal bytes, and a port can be used again. Only the strongest evidence outweighs two clocks.
+		outweighs := why == sameNumber || why == sameAddresses && !server.inherited && !server.process.sharesKernel(client.process)
+		if !outweighs && !client.inherited && server.process.wasLongBefore(server.openedAt, client.process, client.openedAt) {
+			return
+		}
 		if ends := [2]*end{client, server}; !proposed[ends] && (why == sameNumber || overlap(client, server)) {
 			proposed[ends], candidates = true, append(candidates, &connection{ends: ends, evidence: why})
 		}

@@ -11,6 +11,7 @@ import (
 // A datagram is one that was read or written.
 type datagram struct {
 	stamp
+	at     instant
 	source netip.AddrPort
 	size   int64
 	digest uint32
@@ -45,7 +46,7 @@ func linkDatagrams(all []*process) {
 			return
 		}
 		all[i].revisit(nil, func(e *end, r *abi.Record, _ uint64) {
-			d := datagram{stamp: stampOf(r), source: e.local, size: r.Result, digest: r.Digest, peer: r.Peer}
+			d := datagram{stamp: stampOf(r), at: instantOf(r), source: e.local, size: r.Result, digest: r.Digest, peer: r.Peer}
 			if e.inherited {
 				d.since = e.opened.time
 			}
@@ -87,7 +88,9 @@ func linkDatagrams(all []*process) {
 			if (sameAddress || isWildcard && o.peer == p.Process) && (o.since == 0 || d.time > o.since+MaxSkew) {
 				e.kind, e.match = linked, new(match)
 			}
-			p.edges = append(p.edges, e)
+			if e.kind == linked && !p.sharesKernel(o.process) || !p.wasLongBefore(d.at, o.process, o.at) {
+				p.edges = append(p.edges, e)
+			}
 		}
 	}
 }

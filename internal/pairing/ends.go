@@ -43,6 +43,7 @@ type end struct {
 
 	// opened is the accept, the event before the connect, or that checkpoint.
 	opened, closed stamp
+	openedAt       instant
 	hungUp         stamp // the first shutdown, close or exit
 	failed         stamp // the first call that found the stream ended or broken
 	toldOfHangUp   bool  // that call's result is one that the peer's hang-up gives
@@ -66,6 +67,7 @@ type tracker struct {
 	open        map[int32]*end
 	byConn      map[uint64]*end
 	last        stamp
+	lastAt      instant
 	resumed     bool // events were skipped, so the next checkpoint says what is open
 	read, wrote transfer
 }
@@ -87,7 +89,9 @@ func (p *process) survey() {
 			e.sample(!e.dialled, sample{offset, uint32(len(payload)), abi.Checksum(payload)})
 		} else if r.Kind == abi.Read {
 			source, _, _ := abi.NextPiece(rest)
-			p.datagrams = append(p.datagrams, datagram{stampOf(r), cmp.Or(parseAddress(source), e.remote), r.Result, abi.Checksum(payload), 0, 0})
+			p.datagrams = append(p.datagrams, datagram{
+				stamp: stampOf(r), at: instantOf(r), source: cmp.Or(parseAddress(source), e.remote), size: r.Result, digest: abi.Checksum(payload),
+			})
 		}
 	}, func(e *end, r *abi.Record, offset uint64) {
 		if r.Peer == 0 && e.conn != 0 {
@@ -122,8 +126,8 @@ func (p *process) revisit(read, wrote transfer) {
 	}
 }
 
-func (t *tracker) add(fd int32, conn uint64, opened stamp) *end {
-	e := &end{index: len(t.ends), firstConn: conn, conn: conn, opened: opened, closed: never, counted: true}
+func (t *tracker) add(fd int32, conn uint64, opened stamp, at instant) *end {
+	e := &end{index: len(t.ends), firstConn: conn, conn: conn, opened: opened, openedAt: at, closed: never, counted: true}
 	t.ends, t.open[fd] = append(t.ends, e), e
 	if conn != 0 {
 		t.byConn[conn] = e
@@ -148,7 +152,7 @@ func (t *tracker) take(r *abi.Record) {
 	case abi.Read, abi.Write, abi.Syscall, abi.Pending, abi.Fault:
 		t.call(r)
 	}
-	t.last = stampOf(r)
+	t.last, t.lastAt = stampOf(r), instantOf(r)
 }
 
 // inherit takes the sockets that a checkpoint lists. Any others were closed in the events that were skipped.
@@ -167,7 +171,7 @@ func (t *tracker) inherit(checkpoint *abi.Record) {
 		}
 		e := t.byConn[d.Conn]
 		if e == nil {
-			e = t.add(d.FD, d.Conn, stampOf(checkpoint))
+			e = t.add(d.FD, d.Conn, stampOf(checkpoint), instantOf(checkpoint))
 			e.inherited, e.dialled, e.receivedBefore = true, d.Traits&abi.IsDialled != 0, d.Received
 			e.local, e.remote = parseAddress(local), parseAddress(remote)
 		}
@@ -183,12 +187,12 @@ func (t *tracker) call(r *abi.Record) {
 	}
 	switch {
 	case r.Op == sysConnect && done && r.Conn != 0 && (r.Result == 0 || r.Result == -einprogress):
-		t.add(r.FD, r.Conn, t.last).dialled = true
+		t.add(r.FD, r.Conn, t.last, t.lastAt).dialled = true
 	case r.Op == sysAccept4 && done && r.Conn != 0 && r.Result >= 0:
-		t.add(int32(r.Result), r.Conn, stampOf(r)).remote = returnedAddress(r)
+		t.add(int32(r.Result), r.Conn, stampOf(r), instantOf(r)).remote = returnedAddress(r)
 	case r.Op == sysGetsockname && done && r.Result == 0:
 		if e == nil {
-			e = t.add(r.FD, 0, stampOf(r))
+			e = t.add(r.FD, 0, stampOf(r), instantOf(r))
 		}
 		e.local = returnedAddress(r)
 	case e == nil:

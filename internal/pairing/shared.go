@@ -72,3 +72,17 @@ func (h *hostClock) agrees(other *hostClock) bool {
 		slices.ContainsFunc(h.settings, func(s uint64) bool { return slices.Contains(other.settings, s) })
 	return setAlike && max(h.offset-other.offset, other.offset-h.offset) <= 2*MaxSkew
 }
+
+// An instant is an event's time by each of its process's clocks.
+type instant struct{ stamp, mono, wall int64 }
+
+func instantOf(r *abi.Record) instant { return instant{r.Time, r.Mono, r.Mono + r.Wall} }
+
+// wasLongBefore reports whether an event of p was over UsualSkew before one of q: by the monotonic clock
+// if they share it, and otherwise by both their stamps and their wall clocks.
+func (p *process) wasLongBefore(a instant, q *process, b instant) bool {
+	if p.sharesKernel(q) {
+		return b.mono-a.mono > UsualSkew
+	}
+	return b.stamp-a.stamp > UsualSkew && b.wall-a.wall > UsualSkew
+}

@@ -26,7 +26,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: any local user can keep a host's time from being sealed](N-any-user-can-prevent-seals.md)
 - [N: a cured crash still resets a connection that it had not accepted](N-cured-crash-still-resets-a-backlog.md)
 - [N: a flipped bit in an agent's `peers` file keeps its host from ever joining](N-damaged-peers-file-prevents-joining.md)
-- [N: strangers who send equal bytes were paired](N-equal-contents-are-no-proof.md)
 - [N: a root service waits 80 ms for each helper that was built for recording](N-helper-of-root-exits-slowly.md)
 - [N: a partial window can hold an effect before its cause](N-order-through-an-absent-host.md)
 - [N: a cause that passes through an outside peer can be stored after its effect](N-order-through-an-outside-peer.md)
@@ -162,6 +161,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: behind a firewall, `diff` calls every request of a rerun new](N-diff-behind-a-firewall.md)
 - [N: `doctor --host` passes with another fleet's `hash.key`](N-doctor-overlooks-the-hash-key.md)
 - [N: an effect of a system call is stored before it, if its process was stopped in that call](N-effect-of-a-stopped-call.md)
+- [N: strangers who send equal bytes were paired](N-equal-contents-are-no-proof.md)
 - [N: an `error` fault still runs a two-way stream's handler](N-error-runs-stream-handler.md)
 - [N: the embedded etcd still dials a recorder whose certificate is revoked](N-etcd-dials-a-revoked-recorder.md)
 - [N: every recorded process draws the same random numbers](N-every-process-draws-the-same-numbers.md)
