@@ -26,18 +26,9 @@ func upTo(dice *rand.Rand, d time.Duration) time.Duration {
 	return time.Duration(dice.Int64N(int64(d)))
 }
 
-// signal signals the nodes that are running. One that has just died is left to its supervisor.
-func signal(s syscall.Signal, nodes ...node) {
-	for _, n := range nodes {
-		if n.Running {
-			_ = syscall.Kill(n.Pid, s)
-		}
-	}
-}
-
 // alive waits for a node to be running, which it soon is after any fault.
 func (f *fleet) alive(name string) (n node) {
-	if !within(time.Minute, func() bool { n = f.node(name); return n.Running && syscall.Kill(n.Pid, 0) == nil }) {
+	if !within(time.Minute, func() bool { n = f.node(name); return n.exists() }) {
 		f.Errorf("%s is not started again", name)
 	}
 	return n
@@ -52,7 +43,7 @@ func freeze(nodes ...node) {
 			for _, path := range threads {
 				stat, _ := os.ReadFile(path) // a thread that is gone writes nothing
 				if _, state, ok := strings.Cut(string(stat), ") "); ok && !strings.ContainsAny(state[:1], "TtZX") {
-					return false
+					return !n.exists()
 				}
 			}
 			return true
@@ -81,17 +72,17 @@ func (f *fleet) keepDead(d time.Duration, chosen func(node) bool) {
 }
 
 // checkpointer waits for a witness to fork, and returns the process that is writing its image.
-func checkpointer(n node) node { return awaitChild(n.Pid, nil) }
+func checkpointer(n node) node { return awaitChild(n, nil) }
 
 // awaitChild waits for a process to have a child that is not among some. If none comes, the result is not Running.
-func awaitChild(parent int, known []node) node {
+func awaitChild(parent node, known []node) node {
 	for end := time.Now().Add(2 * epoch); time.Now().Before(end); time.Sleep(500 * time.Microsecond) {
-		lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", parent))
+		lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", parent.Pid))
 		for _, path := range lists {
 			children, _ := os.ReadFile(path)
 			for _, child := range strings.Fields(string(children)) {
 				if pid, _ := strconv.Atoi(child); !slices.ContainsFunc(known, func(n node) bool { return n.Pid == pid }) {
-					return node{Pid: pid, Running: true}
+					return parent.child(pid)
 				}
 			}
 		}
@@ -218,7 +209,9 @@ func flipBit(dice *rand.Rand, path string) (undo func()) {
 func fillDisk(d time.Duration, nodes ...node) {
 	limit := func(size uint64) {
 		for _, n := range nodes {
-			_ = unix.Prlimit(n.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: size, Max: unix.RLIM_INFINITY}, nil) // it may have exited
+			if n.exists() {
+				_ = unix.Prlimit(n.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: size, Max: unix.RLIM_INFINITY}, nil) // it may have exited
+			}
 		}
 	}
 	limit(0)
@@ -233,6 +226,9 @@ func (f *fleet) meddle(d time.Duration, n node, calls, how string) {
 }
 
 func (f *fleet) trace(n node, calls, how string, flags ...string) (release func()) {
+	if !n.exists() {
+		return func() {}
+	}
 	cmd := exec.Command("strace", append(flags, "-f", "-o", os.DevNull, "-p", strconv.Itoa(n.Pid), "-e", "trace="+calls, "-e", "inject="+calls+":"+how)...)
 	if err := cmd.Start(); err != nil {
 		f.Error(err)
@@ -254,6 +250,9 @@ func (f *fleet) shiftTime(agent node, by time.Duration) {
 	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", agent.Pid), os.O_RDWR, 0)
 	must(f.T, err)
 	defer memory.Close()
+	if !agent.exists() {
+		f.Fatalf("NO FAULT: %s ended before its clock was shifted", agent.Name)
+	}
 	for region := range strings.Lines(string(regions)) {
 		var from, to int64
 		if _, err := fmt.Sscanf(region, "%x-%x rw-p", &from, &to); err != nil {

@@ -167,7 +167,7 @@ func TestFirstCheckpointIsKilled(t *testing.T) {
 			t.Fatal("NO FAULT: no first checkpoint's writer was ever found")
 		}
 		old, all := f.alive(victim), f.nodes(func(node) bool { return true })
-		supervisor := f.statusOf(old, "PPid")
+		supervisor := old.parent()
 		signal(syscall.SIGKILL, old)
 		if born := awaitChild(supervisor, all); born.Running {
 			began := now()

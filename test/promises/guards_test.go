@@ -100,18 +100,25 @@ func TestAgentFollowsNoLink(t *testing.T) {
 	f.auditAll(f.awaitSealing(), w, c)
 }
 
-var crash = regexp.MustCompile(`(?m)^(panic|fatal error|SIG[A-Z]+): .*`)
+var (
+	crash = regexp.MustCompile(`(?m)^(panic|fatal error|SIG[A-Z]+): .*`)
+	// Go exits with this code after a panic, whose text a full disk keeps out of the node's own log.
+	crashCode = regexp.MustCompile(`\S+ \(pid \d+\) exited with code 2\b`)
+)
 
-// checkCrashes wants no agent or recorder to have crashed, unless for a disk that failed it.
+// checkCrashes wants no node to have crashed, whatever was done to it.
 func (f *fleet) checkCrashes() {
-	for _, n := range f.nodes(func(n node) bool { return n.Kind != "service" }) {
+	for _, n := range f.nodes(func(node) bool { return true }) {
 		said, _ := os.ReadFile(n.Stderr) // one that is missing tells of no crash
 		for _, line := range crash.FindAllString(string(said), -1) {
-			if strings.Contains(line, "input/output error") || strings.Contains(line, "file too large") {
-				f.count("panics for a failed disk", 1)
-			} else {
-				f.Errorf("CRASH: %s: %.300s", n.Name, line)
-			}
+			f.Errorf("CRASH: %s: %.300s", n.Name, line)
+		}
+	}
+	for _, dir := range f.standIns {
+		said, err := os.ReadFile(filepath.Join(dir, "supervisor.log"))
+		must(f.T, err)
+		for _, line := range crashCode.FindAllString(string(said), -1) {
+			f.Errorf("CRASH: %s", line)
 		}
 	}
 }

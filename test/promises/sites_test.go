@@ -247,7 +247,7 @@ func (s *sites) powerOff(site string) {
 	s.note("power off", site)
 	nodes := s.nodes(func(n node) bool { return n.Cluster == site })
 	agent := s.node(s.agentOf(site + "-1"))
-	supervisor := node{Pid: s.statusOf(agent, "PPid"), Running: true}
+	supervisor := agent.parent()
 	freeze(append(nodes, supervisor)...)
 	signal(syscall.SIGKILL, append(nodes, supervisor)...)
 	within(time.Minute, func() bool { return run("ps", "--dir", s.folderOf(site)).code != 0 || !s.node(agent.Name).Running })
