@@ -1,9 +1,9 @@
-# N-mapped-copy-is-not-a-file: the copy of a mapped file differs from a mapping in two ways
+# N-mapped-copy-is-not-a-file: the copy of a mapped file differs from a mapping
 
-State: open
+State: fixed
 
-**How it showed.** Reading past the file's last page gives zeros, where stock Go faults. After a private mapping's descriptor is closed and the mapping is written to, `MADV_DONTNEED` does not bring the file's bytes back. Both replay as they happened.
-**Cause.** The copy is anonymous memory, readable throughout, and the file cannot be read again once its descriptor is closed.
-**Tried.** Nothing yet. Pages past the end could be kept inaccessible, and opened as the file grows, if the checkpoint's copier passed over them. The second needs a descriptor that the driver keeps.
-**Test.** `TestKnownIssueACopyBehavesAsAMappingOfItsFile` in `test/conformance`
-**Cost.** None.
+**How it showed.** Reading past the file's last page gave zeros, where stock Go faults. After a private mapping's descriptor was closed, it did not show later writes to the file, and `MADV_DONTNEED` did not bring the file's bytes back. A file that cannot be mapped, such as one of `/proc`, seemed to be.
+**Cause.** The copy is anonymous memory, which was readable throughout, and the file could not be mapped once its descriptor was closed.
+**Fix.** The driver makes the real mapping too, outside Go's memory, and moves it into the copy's place when that is needed (`live/mirrors.go`). So a private copy goes on following its file after the close. A copy's pages past the end are inaccessible, and are opened as the file grows. Reading one puts the real mapping there, in a hole, and repeats the instruction, so the kernel decides whether it faults.
+**Test.** `TestACopyBehavesAsAMappingOfItsFile` in `test/conformance`
+**Cost.** Twice the address space for such a mapping, and no memory. A private mapping that is made writable after its descriptor is closed is now a hole, as it was before the close (reasoned).

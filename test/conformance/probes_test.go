@@ -12,6 +12,8 @@ import (
 	"time"
 	"unsafe"
 
+	"golang.org/x/sys/unix"
+
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -67,6 +69,38 @@ func TestMappingsAreTheKernels(t *testing.T) {
 		probe{name: "mapped-closed", hole: "mapping"},
 		probe{name: "mapped-punched", hole: "mapping", lasting: true},
 	)
+}
+
+func TestACopyBehavesAsAMappingOfItsFile(t *testing.T) {
+	tryProbes(t,
+		probe{name: "mapped-past-end", hole: "mapping", lasting: true},
+		probe{name: "mapped-shrunk", hole: "mapping", lasting: true},
+		probe{name: "mapped-reverted", hole: "mapping", lasting: true},
+		probe{name: "mapped-unmappable", hole: "mapping"},
+		probe{name: "mapped-growing"},
+		probe{name: "mapped-private"},
+	)
+}
+
+func TestAMappingShowsStoresThatIgnoreTheLock(t *testing.T) {
+	all := []probe{{name: "mapped-stored", hole: "mapping", lasting: true}}
+	var fs unix.Statfs_t
+	if unix.Statfs("/var/tmp", &fs) == nil && (fs.Type == unix.EXT4_SUPER_MAGIC || fs.Type == unix.XFS_SUPER_MAGIC) {
+		all = append(all, probe{name: "mapped-stored-again", hole: "mapping", lasting: true}) // it needs a disk
+	}
+	tryProbes(t, all...)
+}
+
+func TestAMappingShowsAWriterWhereFanotifyIsForbidden(t *testing.T) {
+	t.Parallel()
+	probes.build(t)
+	forbid(t, unix.SYS_FANOTIFY_INIT, unix.SECCOMP_RET_ERRNO|uint32(unix.EPERM))
+	probe{name: "mapped-overwritten", hole: "mapping", lasting: true}.try(t, probes.stock.path(t), probes.shimmed.path(t))
+}
+
+func TestALockedMainGoroutineKeepsTheFirstThread(t *testing.T) {
+	tryProbes(t, probe{name: "first-thread"}, probe{name: "first-thread-blocked"},
+		probe{name: "first-thread-outgrown", hole: "outgrew", flags: []string{"--outgrow-after=-50ms"}})
 }
 
 func TestSignalsAreTheKernels(t *testing.T) {

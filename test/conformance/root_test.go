@@ -49,7 +49,6 @@ func TestLockedGoroutinesHaveTheirOwnIdentities(t *testing.T) {
 	tryProbes(t, probe{name: "impersonate"}, probe{name: "own-namespace"})
 }
 
-// Where fanotify is forbidden, the lock is all that there is to go by.
 func TestAMappingShowsAWriterThatIgnoresTheLock(t *testing.T) {
 	tryProbes(t, probe{name: "mapped-overwritten", hole: "mapping", lasting: true})
 }

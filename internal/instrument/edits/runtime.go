@@ -44,6 +44,7 @@ var oneThread = []Edit{
 	after("runtime/runtime2.go", "\tlockedm         muintptr", "; repriseLocks uint32; repriseCaller guintptr", "as LockOSThread"),
 	before(proc, "casgstatus(gp, _Grunning, _Gdead)", "repriseGoroutineEnds(gp); ", "that thread ends with its goroutine"),
 	before("runtime/coro.go", "gp.coroarg = c\n\tc.gp.set(gp)", "repriseNewCoroutine(gp); ", "and is shared with its coroutines"),
+	before(proc, "needUnlock = false", "repriseInitialized = true; ", "until then, the main goroutine is sure to be on the first thread"),
 	after(proc, "func lockOSThread() {", skip, "as LockOSThread"),
 	after(proc, "func unlockOSThread() {", skip, "as LockOSThread"),
 	after("runtime/lock_futex.go", "func notetsleepg(n *note, ns int64) bool {", "if repriseOn { return repriseAwaitNote(n, ns) };",
@@ -161,6 +162,8 @@ var memory = []Edit{
 	divert(sysLinux, "TEXT runtime·madvise(SB),NOSPLIT,$0", "repriseMadvise", "it would fail for locked pages, which a replay does not have"),
 	countRemap("sysMmap"), countRemap("sysMunmap"), countRemap("madvise"),
 	after(signalUnix, "func sigpanic() {", "repriseFaulted(getg());", "an image does not say which of the runtime's pages fault"),
+	after(signalUnix, "func sighandler(sig uint32, info *siginfo, ctxt unsafe.Pointer, gp *g) {", "if repriseRetries(sig, &sigctxt{info, ctxt}) { return };",
+		"only a file's real mapping can say what lies past its end"),
 	{File: "runtime/malloc.go", Why: "the heap stays within its part of the address space",
 		Old: "\t\t\tcase randomizeHeapBase:", New: "\t\t\tcase randomizeHeapBase && !repriseOn:"},
 }

@@ -29,6 +29,16 @@ func (s *Seat) Start() bool {
 	return started
 }
 
+// Vacate makes the process's first thread the seat's, and returns on a new thread that is its copy; or
+// reports false. The caller must be on that thread, with all signals blocked. The seat must never End.
+func (s *Seat) Vacate() bool {
+	*s = Seat{id: uint64(Call3(SysGetpid, 0, 0, 0))}
+	if vacateSeat(s) < 0 {
+		s.id = 0
+	}
+	return s.id != 0
+}
+
 // Running reports whether the thread has started and not yet ended.
 func (s *Seat) Running() bool { return Load(&s.id) != 0 }
 
@@ -66,3 +76,6 @@ func enterSeat(s *Seat)
 
 //go:noescape
 func leaveSeat(s *Seat)
+
+//go:noescape
+func vacateSeat(s *Seat) int64

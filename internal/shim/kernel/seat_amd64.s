@@ -22,6 +22,19 @@ TEXT ·startSeat(SB),NOSPLIT|NOFRAME,$0-16
 	MOVQ	AX, ret+8(FP)
 	RET
 
+// vacateSeat leaves the stack to the new thread, which also inherits the TLS.
+TEXT ·vacateSeat(SB),NOSPLIT|NOFRAME,$0-16
+	MOVQ	s+0(FP), BX
+	MOVL	$const_SysClone, AX
+	MOVL	$0x50f00, DI // share memory, files, signal handlers and the process id
+	XORL	SI, SI
+	SYSCALL
+	TESTQ	AX, AX
+	JLE	2(PC)
+	JMP	serveSeat<>(SB)
+	MOVQ	AX, ret+8(FP)
+	RET
+
 // serveSeat is the loop of a seat's thread, with the Seat in BX. It does not use the stack.
 TEXT serveSeat<>(SB),NOSPLIT|NOFRAME,$0
 wait:

@@ -26,6 +26,7 @@ const (
 	workersAt = abi.DriverBase + 1<<40
 	flowsAt   = abi.DriverBase + 2<<40
 	socketsAt = flowsAt + 1<<32
+	asideAt   = abi.DriverBase + 8<<40 // the real mappings of which the service has copies
 )
 
 type driver struct {
@@ -122,8 +123,18 @@ func Answer(c *port.Call) {
 	case c.Op == port.OpRelease:
 		d.threads.release(c.Thread, c.Args[0] != 0)
 		return
-	case c.Op == port.OpWatchWriters:
-		d.watchWriters(int64(c.Args[0]))
+	case c.Op == port.OpLeaveFirst:
+		d.handBack()
+		d.leaveFirstThread()
+		return
+	case c.Op == port.OpMirror:
+		c.Result = d.mirror(&c.Args)
+		return
+	case c.Op == port.OpDropMirror:
+		d.dropMirror(c.Args[0], c.Args[1])
+		return
+	case c.Op == port.OpReplaceMirror:
+		c.Result = d.replaceMirror(c.Args[0], c.Args[1])
 		return
 	case c.Op == port.OpLose:
 		var cause kernel.Text
@@ -184,7 +195,9 @@ func (d *driver) ask(x *exchange) {
 		d.exit(x)
 	default:
 		began := d.clock.mono
+		d.beforeChange(c)
 		d.syscallOnItsThread(x)
+		d.afterChange(c, r.Kind == abi.Pending)
 		d.overran(abi.ByCall, began)
 		if r.Kind == abi.Read {
 			d.load.Read(r.Result)

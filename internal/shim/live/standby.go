@@ -12,13 +12,14 @@ import (
 // sees only a Pending answer, so a false alarm on a busy machine costs two events and no hole.
 //
 // The process's first thread takes its place back when its call returns, since /proc/self and signals
-// go by that thread.
+// go by that thread. If the main goroutine has that thread, "first" here means the one that replaced it.
 type standby struct {
 	relay   kernel.Relay
 	asleep  uint64 // 1 while the standby must be woken for the next call
 	retired uint64 // 1 once it must end
 	ready   bool   // it has been started, and has neither taken over nor been retired
 
+	home    int64 // the thread that has replaced the first, or 0
 	away    bool  // the first thread is blocked, or waits to have its place back
 	awayJob int64 // its call, or -1 once that is collected
 	forGood bool  // it has missed too many changes of identity to return
@@ -51,7 +52,7 @@ func (d *driver) guard(x *exchange) bool {
 	switch {
 	case !x.call.MayPark || !d.begun:
 		return false
-	case x.seat != 0:
+	case x.seat != 0, x.call.Aside:
 		return d.offload(x)
 	case x.call.Direct:
 		x.record.Kind, x.record.Result = abi.Pending, port.OwnThread
@@ -125,8 +126,7 @@ func standBy() {
 		phase := kernel.Load(&s.relay.Phase)
 		if phase == last && phase%4 == 2 && kernel.Swap(&s.relay.Phase, phase, phase+2) {
 			s.thread.Release()
-			stack := [3]uintptr{port.SignalStack, 0, port.SignalStackSize}
-			kernel.Call3(kernel.SysSigaltstack, kernel.Addr(&stack), 0, 0)
+			useSignalStack()
 			kernel.SetSignalMask(mask)
 			s.relay.TakeOver(d.setup.TLS)
 		}
@@ -168,11 +168,11 @@ func (d *driver) handBack() {
 
 // threadCall answers gettid or tgkill, in which a standby stands for the first thread.
 func (d *driver) threadCall(x *exchange) {
-	if st := &d.stage; d.standby.away && x.seat == 0 {
-		switch first := uintptr(kernel.Call3(kernel.SysGetpid, 0, 0, 0)); {
+	if st := &d.stage; (d.standby.away || d.standby.home != 0) && x.seat == 0 {
+		switch {
 		case x.call.Op == sysGettid && x.call.Lock == port.LockedToFirst:
 			st.Nr = kernel.SysGetpid
-		case st.Nr == kernel.SysTgkill && st.Args[1] == first && !d.outgrown:
+		case st.Nr == kernel.SysTgkill && st.Args[1] == uintptr(d.standby.first()) && !d.outgrown:
 			st.Args[1] = uintptr(kernel.Call3(sysGettid, 0, 0, 0))
 		}
 	}
@@ -181,6 +181,20 @@ func (d *driver) threadCall(x *exchange) {
 
 const sysGettid = 186
 
+// first is the id of the thread that runs Go when no standby does.
+func (s *standby) first() int64 {
+	if s.home != 0 {
+		return s.home
+	}
+	return kernel.Call3(kernel.SysGetpid, 0, 0, 0)
+}
+
+// useSignalStack is for a thread that takes over running Go.
+func useSignalStack() {
+	stack := [3]uintptr{port.SignalStack, 0, port.SignalStackSize}
+	kernel.Call3(kernel.SysSigaltstack, kernel.Addr(&stack), 0, 0)
+}
+
 // goCPU is the CPU time of the threads that have run Go in turn, in µs. Each has its own clock.
 func (s *standby) goCPU() int64 {
 	if !s.away {
@@ -188,7 +202,7 @@ func (s *standby) goCPU() int64 {
 	}
 	const ofThread = 6 // the low bits of the clock that measures another thread
 	s.countCPU()
-	return s.spent + cpuTime(uintptr(^kernel.Call3(kernel.SysGetpid, 0, 0, 0)<<3|ofThread))
+	return s.spent + cpuTime(uintptr(^s.first()<<3|ofThread))
 }
 
 func (s *standby) countCPU() {

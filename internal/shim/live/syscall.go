@@ -18,6 +18,8 @@ type file struct {
 	compared  bool  // standard is known
 	standard  uint8 // 1 or 2, if this is another descriptor for stdout or stderr
 	described bool  // the driver's description of it is from after the last call on it
+	mapped    mapped
+	changing  uint16 // how many calls that change its file have yet to be collected
 }
 
 // A manner says whether reading or writing a descriptor may take long.
@@ -296,7 +298,7 @@ func (d *driver) unmodelled(x *exchange) {
 	case c.Op == kernel.SysExecve:
 		cause.Add("the process replaced its program (execve)")
 	case c.Op == kernel.SysMmap:
-		cause.Add("the process made a mapping that cannot be followed (mmap)")
+		cause.Add(unfollowedMapping)
 	default:
 		cause.Add("system call ")
 		if name := abi.CallName(c.Op); name != "" {

@@ -14,6 +14,8 @@ type privateThreads struct {
 	count int // those that have ever been used
 	all   [maxPrivateThreads]privateThread
 
+	lookedAt int64 // for the first thread's signals, by the monotonic clock
+
 	// The latest calls that were made for all threads. One that was blocked makes them before its next call.
 	broadcasts int
 	broadcast  [16]port.Stage
@@ -26,6 +28,7 @@ const maxPrivateThreads = 10_000 // as many as Go allows itself
 const (
 	forChildren        = 1 + iota
 	forEarlierChildren // it has missed a change of identity
+	forMain            // the process's first thread, once Go has left it. It never ends, since /proc/self goes by it.
 )
 
 type privateThread struct {
@@ -33,6 +36,7 @@ type privateThread struct {
 	owner  uintptr // a goroutine, or 0
 	parent bool    // it has started a child, to which its end would send Pdeathsig
 	spare  bool    // it has no owner, and has been kept for that reason
+	used   bool    // it is forMain, and that goroutine has made a call there
 	heard  int     // how many broadcasts it has made
 }
 
@@ -87,6 +91,9 @@ func (d *driver) syscallOnItsThread(x *exchange) {
 		return
 	}
 	t := p.of(c.Thread)
+	if t == nil && c.Lock == port.LockedToFirst {
+		t = d.firstThreadFor(x)
+	}
 	if t == nil && needsThread(x) {
 		t = p.assign(c.Thread)
 	}
@@ -96,6 +103,66 @@ func (d *driver) syscallOnItsThread(x *exchange) {
 	}
 	t.parent = t.parent || clones(c)
 	d.syscallOn(t, x)
+}
+
+// firstThreadFor returns the process's first thread, if a call of the locked main goroutine belongs there.
+// Until one has depended on its thread, the others are made where Go runs, which is quicker.
+func (d *driver) firstThreadFor(x *exchange) *privateThread {
+	c := x.call
+	if needsThread(x) && !clones(c) {
+		d.leaveFirstThread()
+	}
+	t := d.threads.of(forMain)
+	if t == nil {
+		return nil
+	}
+	t.used = t.used || needsThread(x) || c.Op == kernel.SysPrctl || c.Op == kernel.SysExecve || c.Op == kernel.SysExecveat ||
+		opens(x, "/proc/thread-self")
+	if !t.used {
+		return nil
+	}
+	return t
+}
+
+// leaveFirstThread returns on a new thread, which runs Go from then on, and keeps the first for the main
+// goroutine. It does nothing if the first is in another goroutine's call, or if Go has many threads.
+func (d *driver) leaveFirstThread() {
+	p, s := &d.threads, &d.standby
+	if s.home != 0 || s.away || d.outgrown || p.count == len(p.all) {
+		return
+	}
+	t := &p.all[p.count]
+	d.poller.collectSignals() // those that were sent to this thread
+	mask, spent := kernel.SetSignalMask(^uint64(0)), cpuTime(kernel.ClockThread)
+	if t.seat.Vacate() {
+		useSignalStack()
+		s.home, s.spent = kernel.Call3(sysGettid, 0, 0, 0), s.spent+spent
+		t.owner, t.heard, p.count = forMain, p.broadcasts, p.count+1
+	}
+	kernel.SetSignalMask(mask)
+}
+
+// firstThreadPeriod is the time between looks for signals that another process has sent to the first thread
+// alone, in µs. Only that thread can read them, and nothing tells the others.
+const firstThreadPeriod = 50_000
+
+func (d *driver) untilFirstThread() int64 {
+	if d.standby.home == 0 {
+		return forever
+	}
+	return d.threads.lookedAt + firstThreadPeriod - d.clock.mono
+}
+
+func (d *driver) collectFirstThreadsSignals() {
+	if d.untilFirstThread() > 0 {
+		return
+	}
+	d.threads.lookedAt = d.clock.mono
+	if t := d.threads.of(forMain); !t.seat.Busy() {
+		d.threads.enter(t)
+		d.poller.collectSignals()
+		t.seat.Leave()
+	}
 }
 
 func clones(c *port.Call) bool { return c.Op == kernel.SysClone || c.Op == kernel.SysClone3 }

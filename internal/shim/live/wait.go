@@ -129,12 +129,14 @@ func (d *driver) wait(x *exchange) {
 				break
 			}
 		}
-		events := p.sleep(max(0, min(d.untilBusy(end), d.untilCheckpoint(), d.untilResend(), d.untilWarning())))
+		events := p.sleep(max(0, min(d.untilBusy(end), d.untilCheckpoint(), d.untilResend(), d.untilWarning(), d.untilFirstThread())))
 		d.clock.read()
 		d.heedPlan()
 		for _, e := range events {
 			d.notice(e)
 		}
+		d.lookForWriters()
+		d.collectFirstThreadsSignals()
 		d.workers.finish(p, d.clock.mono)
 		d.release()
 		d.resend()
@@ -175,7 +177,7 @@ func (d *driver) notice(e kernel.EpollEvent) {
 	case fromSignals:
 		d.poller.collectSignals()
 	case fromWriters:
-		d.writers.read(&d.poller)
+		d.writers.read()
 	case fromWorkers:
 		d.workers.rung = true
 	case fromChannel:

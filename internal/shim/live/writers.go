@@ -3,14 +3,35 @@ package live
 import (
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/port"
 )
 
 // The runtime keeps a copy in place of a read-only mapping of a file that the process has locked. A
-// lock is only advice, so the driver has fanotify report writes to such files, and tells the runtime of
-// one that another process makes. The kernel queues the report before that write returns, so the
-// runtime hears of it no later than of any message which the writer sends afterwards.
+// lock is only advice, so the driver tells the runtime, at the next poll, of a change that another
+// process makes. It has two sources. Fanotify reports writes, and says whose they are. The file's
+// time of modification also shows stores through a mapping, and is there where fanotify is forbidden;
+// but a change that falls within one of this process's own is taken for that.
 type writers struct {
-	group int64 // fanotify's descriptor; 0 until it is needed, and negative if it cannot be had
+	group       int64   // fanotify's descriptor; 0 until it is needed, and negative if it cannot be had
+	overwritten bool    // the runtime has yet to be told
+	copied      uintptr // how many bytes of copies there are
+	era         uint32  // rises when a file is added
+	count, next int
+	files       [1024]watchedFile
+}
+
+// A watchedFile is that of one copy.
+type watchedFile struct {
+	start, end    uintptr
+	fd            uintptr // the service's, which it may close
+	device, inode uint64
+	modified      kernel.Timespec
+}
+
+// A mapped says whether a descriptor is of a watchedFile.
+type mapped struct {
+	era uint32 // of the answer
+	is  bool
 }
 
 const (
@@ -19,20 +40,160 @@ const (
 	markAdd, markFlush = 0x1, 0x80
 )
 
-// watchWriters begins to watch the file of a descriptor, or if that is negative, stops watching all files.
-func (d *driver) watchWriters(fd int64) {
+// watchWriters begins to watch the file behind a copy.
+func (d *driver) watchWriters(start, size, fd uintptr) {
 	const modify = 0x2
 	w := &d.writers
-	if w.group == 0 && fd >= 0 {
+	if w.group == 0 {
 		d.openWriters()
 	}
-	switch {
-	case w.group <= 0:
-	case fd < 0:
-		kernel.Call(sysFanotifyMark, uintptr(w.group), markFlush, 0, 0, 0, 0)
-	default:
-		kernel.Call(sysFanotifyMark, uintptr(w.group), markAdd, modify, uintptr(fd), 0, 0)
+	if w.copied += size; w.group > 0 {
+		kernel.Call(sysFanotifyMark, uintptr(w.group), markAdd, modify, fd, 0, 0)
 	}
+	var stat kernel.Stat
+	if w.count < len(w.files) && timesAreLocal(fd) && kernel.Call3(kernel.SysFstat, fd, kernel.Addr(&stat), 0) == 0 {
+		w.files[w.count] = watchedFile{start, start + size, fd, stat.Dev, stat.Inode, stat.Modified}
+		w.count, w.era = w.count+1, w.era+1
+	}
+}
+
+// timesAreLocal reports whether a file's time changes only during a write. A server sets it again later.
+func timesAreLocal(fd uintptr) bool {
+	var fs [15]int64
+	kernel.Call3(kernel.SysFstatfs, fd, kernel.Addr(&fs), 0)
+	switch fs[0] {
+	case 0xef53, 0x58465342, 0x9123683e, 0xf2f52010, 0x01021994, 0x794c7630: // ext4, XFS, Btrfs, F2FS, tmpfs, overlay
+		return true
+	}
+	return false
+}
+
+// unwatch is told that part of a copy is gone.
+func (w *writers) unwatch(start, end uintptr) {
+	for i := w.count - 1; i >= 0; i-- {
+		switch f := &w.files[i]; {
+		case start <= f.start && f.end <= end:
+			w.count--
+			*f = w.files[w.count]
+		case start <= f.start && f.start < end:
+			f.start = end
+		case start < f.end && f.end <= end:
+			f.end = start
+		}
+	}
+	if w.copied -= end - start; w.copied == 0 && w.group > 0 {
+		kernel.Call(sysFanotifyMark, uintptr(w.group), markFlush, 0, 0, 0, 0)
+	}
+}
+
+// lookForWriters is part of each poll. With many copies, it takes a few files in turn.
+func (d *driver) lookForWriters() {
+	const perPoll = 16
+	w, p := &d.writers, &d.poller
+	for range min(w.count, perPoll) {
+		w.next = (w.next + 1) % w.count
+		d.check(&w.files[w.next])
+	}
+	if w.overwritten && !p.full() {
+		w.overwritten, p.wakeups[p.count] = false, abi.Overwritten
+		p.count++
+	}
+}
+
+// check notes a change to a file, unless a call of this process may be making it.
+func (d *driver) check(f *watchedFile) {
+	if !f.changed() {
+		return
+	}
+	var stat kernel.Stat
+	for fd := range uintptr(d.highest) + 1 {
+		if d.files[fd].changing > 0 && f.is(fd, &stat) {
+			return
+		}
+	}
+	d.writers.overwritten = true
+}
+
+// changed reports whether the file has been modified since it was last asked.
+func (f *watchedFile) changed() bool {
+	var stat kernel.Stat
+	if !f.is(f.fd, &stat) || stat.Modified == f.modified {
+		return false
+	}
+	f.modified = stat.Modified
+	return true
+}
+
+func (f *watchedFile) is(fd uintptr, stat *kernel.Stat) bool {
+	return kernel.Call3(kernel.SysFstat, fd, kernel.Addr(stat), 0) == 0 && f.matches(stat)
+}
+
+func (f *watchedFile) matches(stat *kernel.Stat) bool {
+	return stat.Dev == f.device && stat.Inode == f.inode
+}
+
+// changedBy returns the entry of the descriptor that a call writes to, if the runtime follows such calls.
+func (d *driver) changedBy(c *port.Call) *file {
+	switch c.Op {
+	case kernel.SysWrite, kernel.SysWritev, kernel.SysPwrite, kernel.SysPwritev, kernel.SysFtruncate, kernel.SysFallocate:
+		if fd := c.Args[0]; fd < maxFiles && d.files[fd].socket == 0 {
+			return &d.files[fd]
+		}
+	}
+	return nil
+}
+
+// beforeChange comes before each system call, so that a write of this process hides no earlier one.
+func (d *driver) beforeChange(c *port.Call) {
+	var stat kernel.Stat
+	if f := d.changedBy(c); f == nil || !d.isMapped(c.Args[0], &stat) {
+		return
+	}
+	for i := range d.writers.count {
+		if f := &d.writers.files[i]; f.matches(&stat) && f.modified != stat.Modified {
+			d.check(f)
+		}
+	}
+}
+
+// afterChange comes after each system call, and accepts the time that it has given a file.
+func (d *driver) afterChange(c *port.Call, pending bool) {
+	w, f := &d.writers, d.changedBy(c)
+	if f == nil {
+		if op := c.Op; op == 132 || op == 235 || op == 261 || op == 280 { // utime and its kin
+			for i := range w.count {
+				w.files[i].changed()
+			}
+		}
+		return
+	}
+	if c.Flags&abi.Collect != 0 && f.changing > 0 {
+		f.changing--
+	}
+	var stat kernel.Stat
+	if pending {
+		f.changing++
+		d.highest = max(d.highest, int32(c.Args[0]))
+	} else if d.isMapped(c.Args[0], &stat) {
+		for i := range w.count {
+			if w.files[i].matches(&stat) {
+				w.files[i].modified = stat.Modified
+			}
+		}
+	}
+}
+
+// isMapped reports whether a descriptor's file is watched, and if so fills in stat. For others it asks the kernel once.
+func (d *driver) isMapped(fd uintptr, stat *kernel.Stat) bool {
+	w, m := &d.writers, &d.files[fd].mapped
+	if w.count == 0 || m.era == w.era && !m.is || kernel.Call3(kernel.SysFstat, fd, kernel.Addr(stat), 0) != 0 {
+		return false
+	}
+	*m = mapped{era: w.era}
+	for i := range w.count {
+		m.is = m.is || w.files[i].matches(stat)
+	}
+	return m.is
 }
 
 func (d *driver) openWriters() {
@@ -50,7 +211,7 @@ func (d *driver) openWriters() {
 }
 
 // read takes the kernel's reports. That of a full queue has no process, and so counts as another's.
-func (w *writers) read(p *poller) {
+func (w *writers) read() {
 	type report struct {
 		size   uint32
 		_      [3]uint32
@@ -62,8 +223,7 @@ func (w *writers) read(p *poller) {
 	for at := int64(0); at < n; {
 		r := kernel.At[report](kernel.Addr(&buffer) + uintptr(at))
 		if int64(r.pid) != self {
-			p.wakeups[p.count] = abi.Overwritten
-			p.count++
+			w.overwritten = true
 			return
 		}
 		at += int64(r.size)

@@ -18,6 +18,8 @@ type Call struct {
 	Kind    abi.Kind  // of the answer
 	More    bool      // of the answer: it is one part of a long call, and the asker must ask for the next
 	Direct  bool      // the asker can make the call on its own thread; see OwnThread
+	Aside   bool      // the call may not block the process's first thread, which an init function can yet lock
+	Flushes bool      // it is a readahead in name only, and starts to write the range back; no fault applies to it
 	Lock    Lock
 	Args    [6]uintptr
 
@@ -57,11 +59,14 @@ func (c *Call) Message() *Message { return kernel.At[Message](kernel.Addr(c)) }
 
 // The questions that only tell a driver something. They are never recorded.
 const (
-	OpOpen         abi.Op = 2048 + iota // a Setup; the result is 0 if the process can be recorded
-	OpBegin                             // the runtime is ready: record from here on
-	OpLose                              // a cause and its length: what the process does next cannot be replayed
-	OpRelease                           // Thread has unlocked its thread; or has ended, if the argument is not 0
-	OpWatchWriters                      // fd: report writes to its file by other processes as Overwritten; or -1, to stop for all files
+	OpOpen          abi.Op = 2048 + iota // a Setup; the result is 0 if the process can be recorded
+	OpBegin                              // the runtime is ready: record from here on
+	OpLose                               // a cause and its length: what the process does next cannot be replayed
+	OpRelease                            // Thread has unlocked its thread; or has ended, if the argument is not 0
+	OpMirror                             // mmap's arguments, for a copy: keep the real mapping aside, and report others' writes to the file as Overwritten
+	OpDropMirror                         // an address and a length: that part of a copy is being unmapped
+	OpReplaceMirror                      // the same: begin a hole, and move the real mapping there
+	OpLeaveFirst                         // the main goroutine is to have the process's first thread to itself
 )
 
 // Waiting is the argument of OpWait and OpPreempt that tells how many goroutines want the one

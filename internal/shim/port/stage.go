@@ -23,6 +23,10 @@ type Stage struct {
 // Load copies a call onto the stage, all but its payload.
 func (st *Stage) Load(c *Call, s *Shape) {
 	st.Nr, st.Args, st.shift = uintptr(c.Op), c.Args, 0
+	if c.Flushes {
+		const syncFileRange, startWriting = 277, 2 // without waiting, it takes no error from the file's next fsync
+		st.Nr, st.Args[3] = syncFileRange, startWriting
+	}
 	if s.Traits&message != 0 {
 		st.Msg = *kernel.At[kernel.Msghdr](c.Args[1])
 		st.Msg.Iov, st.Msg.IovLen = kernel.Addr(&st.iov), 1

@@ -26,6 +26,7 @@ type repriseMapped struct {
 	// A mirror is a read-only copy of a file; see reprise_mirrors.go.
 	mirror     bool
 	fd, offset uintptr
+	fileSize   uintptr
 	inode      repriseInode
 }
 
@@ -84,7 +85,7 @@ func repriseMapping(r *repriseRequest) (result int64) {
 	}
 	repriseUnlockMappings()
 	if unread.mirror {
-		repriseLoad(unread.fd, unread.inode, unread.offset, unread.offset+unread.end-unread.start)
+		unread.fill()
 	}
 	return result
 }
@@ -102,14 +103,11 @@ func repriseUnlockMappings() {
 		inexact = inexact || !m.exact()
 		mirrors += bool2int(m.mirror)
 	}
-	if mirrors == 0 && repriseMirrors > 0 {
-		repriseNote(port.OpWatchWriters, ^uintptr(0))
-	}
 	repriseInexact, repriseMirrors = uint64(bool2int(inexact)), mirrors
 	unlock(&repriseMappingsLock)
 }
 
-// repriseMap answers mmap. If it makes a mirror, it also returns the part that the file fills.
+// repriseMap answers mmap. If it makes a mirror, it also returns that, to be filled.
 func repriseMap(r *repriseRequest) (result int64, unread repriseMapped) {
 	const harmless = kernel.MapNoReserve | kernel.MapPopulate | kernel.MapStack
 	hint, size, prot, flags := r.Args[0], alignUp(r.Args[1], shim.PageSize), r.Args[2], r.Args[3]
@@ -119,25 +117,28 @@ func repriseMap(r *repriseRequest) (result int64, unread repriseMapped) {
 	exact := (kind == kernel.MapShared || kind == kernel.MapPrivate) && (prot == 0 || repriseReadable(prot)) &&
 		size != 0 && size <= shim.MirrorStride && r.Args[5]%shim.PageSize == 0
 
-	var filled uintptr
 	switch {
 	case !exact:
 	case fixed:
 		m.start, exact = hint, !ofFile && hint%shim.PageSize == 0 && repriseCovered(hint, hint+size) && repriseOwnArea(hint, hint+size)
 	case ofFile:
-		filled, exact = m.beMirror(r)
+		exact = m.beMirror(r)
 		m.start = repriseFreePlace(size)
 	default:
 		m.start = repriseFreePlace(size)
 	}
-	if m.end = m.start + size; exact && m.mapZeros(flags&harmless) {
+	m.end = m.start + size
+	exact = exact && (!m.mirror || m.tell(port.OpMirror) == 0)
+	if exact && m.mapZeros(flags&harmless) {
 		repriseList(m)
 		extent := &repriseMemory[shim.Mappings]
 		extent.End = max(extent.End, uint64(m.end))
-		m.end = min(m.end, m.start+filled)
 		return int64(m.start), m
 	} else if exact {
 		port.TheControl().Refused = true
+		if m.mirror {
+			m.tell(port.OpDropMirror)
+		}
 	}
 
 	if !fixed && shim.HeapBase <= hint && hint < shim.DriverBase+1<<44 {
@@ -163,7 +164,8 @@ func (m *repriseMapped) mapZeros(flags uintptr) bool {
 	}
 	// Once a mapping has been written, the kernel can merge its parts again after each store.
 	*(*byte)(unsafe.Pointer(m.start)) = 0
-	return repriseMprotect(m.start, m.end, kernel.ProtRead)
+	madvise(unsafe.Pointer(m.start), shim.PageSize, _MADV_DONTNEED)
+	return repriseMprotect(m.start, m.end, kernel.ProtRead) && m.guardEnd()
 }
 
 func repriseMprotect(start, end, prot uintptr) bool {
@@ -217,7 +219,9 @@ func repriseProtect(r *repriseRequest, start, end uintptr) int64 {
 	}
 	for i := range parts {
 		if m := &parts[i]; result == 0 {
-			m.prot, m.used = uint8(prot), m.used || prot != 0
+			if m.prot, m.used = uint8(prot), m.used || prot != 0; !m.guardEnd() {
+				m.replace()
+			}
 		} else {
 			m.foreign = true // the call may have changed some pages before it failed
 		}
@@ -229,7 +233,7 @@ func repriseProtect(r *repriseRequest, start, end uintptr) int64 {
 func repriseDiscard(r *repriseRequest, start, end uintptr) int64 {
 	// The kernel would fill these pages again with what they hold, from the file or from shared memory.
 	for _, m := range repriseMappings {
-		if m.start < end && start < m.end && !m.foreign && (m.shared || m.inode != repriseInode{}) {
+		if m.start < end && start < m.end && !m.foreign && (m.shared || m.mirror) {
 			if r.Args[2] != kernel.MadvDontNeed {
 				return -kernel.EINVAL
 			}
@@ -363,6 +367,11 @@ func repriseList(m repriseMapped) { repriseInsertMapping(repriseUnlist(m.start, 
 func repriseUnlist(start, end uintptr) int {
 	first := repriseSplitAt(start)
 	last := repriseSplitAt(end)
+	for i := first; i < last; i++ {
+		if m := &repriseMappings[i]; m.mirror {
+			m.tell(port.OpDropMirror)
+		}
+	}
 	repriseMappings = repriseMappings[:first+copy(repriseMappings[first:], repriseMappings[last:])]
 	return first
 }
@@ -374,6 +383,7 @@ func repriseRestoreMappings() {
 	for _, m := range repriseMappings {
 		kernel.Call3(kernel.SysMunmap, from, m.start-from, 0)
 		repriseMprotect(m.start, m.end, uintptr(m.prot))
+		m.guardEnd()
 		from = m.end
 	}
 	kernel.Call3(kernel.SysMunmap, from, uintptr(repriseMemory[shim.Mappings].End)-from, 0)

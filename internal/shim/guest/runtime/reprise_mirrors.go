@@ -15,9 +15,13 @@ import (
 // shared mapping gets one only while the process holds the file's lock, which is the sign that nobody
 // else writes. Before the lock is given up, or after any change that is not followed here, another
 // process's included, the real mapping takes the mirror's place. The process is then in a hole until it unmaps that.
+// A mirror's pages past the end of the file are inaccessible, and reading one has the same effect.
 
 // repriseMaxMirror bounds the file behind a new mirror, since all of it is in every checkpoint.
 const repriseMaxMirror = 256 << 20
+
+// repriseClosed stands for the descriptor of a private mirror, once the service has closed that.
+const repriseClosed = 1<<31 - 1
 
 var (
 	repriseMirrorStores uint64 // counts them, so that a load can tell whether one overtook it
@@ -25,35 +29,94 @@ var (
 	repriseFlagsEra     uint32 // rises when a descriptor may have been given O_APPEND
 )
 
-// beMirror makes m a mirror if a call of mmap allows it, and returns how much of it the file fills.
-func (m *repriseMapped) beMirror(r *repriseRequest) (filled uintptr, ok bool) {
+// beMirror makes m a mirror if a call of mmap allows it, and reports whether it does.
+func (m *repriseMapped) beMirror(r *repriseRequest) bool {
 	const accessMode, pathOnly = 3, 0x200000
 	fd, offset := r.Args[4], r.Args[5]
 	if !r.MayPark || m.prot != kernel.ProtRead || m.shared && repriseFileOf(fd).locked != repriseLockEra+1 {
-		return 0, false
+		return false
 	}
 	var stat kernel.Stat
 	if repriseRawSyscall(kernel.SysFstat, fd, uintptr(unsafe.Pointer(&stat)), 0, 0, 0, 0) != 0 ||
 		stat.Mode&kernel.ModeFormat != kernel.ModeRegular || stat.Size > repriseMaxMirror {
-		return 0, false
+		return false
 	}
 	flags := repriseRawSyscall(kernel.SysFcntl, fd, kernel.FGetFlags, 0, 0, 0, 0)
 	if flags&accessMode == kernel.OWriteOnly || flags&(pathOnly|kernel.ODirect) != 0 || repriseInexact != 0 {
-		return 0, false // in the last case, another mapping may be writing to the file
+		return false // in the last case, another mapping may be writing to the file
 	}
-	repriseNote(port.OpWatchWriters, fd)
-	m.mirror, m.fd, m.offset, m.inode = true, fd, offset, repriseInode{stat.Dev, stat.Inode}
-	return max(uintptr(stat.Size), offset) - offset, true
+	m.mirror, m.fd, m.offset, m.inode, m.fileSize = true, fd, offset, repriseInode{stat.Dev, stat.Inode}, uintptr(stat.Size)
+	return true
+}
+
+// tell asks one of the questions about a mirror.
+func (m *repriseMapped) tell(op shim.Op) int64 {
+	flags := uintptr(kernel.MapPrivate)
+	if m.shared {
+		flags = kernel.MapShared
+	}
+	return repriseAsk(&port.Call{Op: op, Args: [6]uintptr{m.start, m.end - m.start, kernel.ProtRead, flags, m.fd, m.offset}})
+}
+
+// fill reads the file into a new mirror. Another process's store changes the file's time only if the page
+// has been written back since its last one, so that comes first.
+func (m *repriseMapped) fill() {
+	const readahead = 187
+	size := min(max(m.fileSize, m.offset)-m.offset, m.end-m.start)
+	if m.shared && size > 0 {
+		r := repriseRequest{Call: port.Call{Op: readahead, MayPark: true, Flushes: true, Args: [6]uintptr{m.fd, m.offset, size}}}
+		r.await()
+	}
+	repriseLoad(m.fd, m.inode, m.offset, m.offset+size)
+}
+
+// limit is the address of a mirror's first page past the end of its file, or its own end.
+func (m *repriseMapped) limit() uintptr {
+	return m.start + min(max(alignUp(m.fileSize, shim.PageSize), m.offset)-m.offset, m.end-m.start)
+}
+
+// resize gives a mirror the pages that a file of some size has, and reports whether it could.
+func (m *repriseMapped) resize(size uintptr) bool {
+	before := m.limit()
+	m.fileSize = size
+	switch after := m.limit(); {
+	case after > before:
+		return repriseMprotect(before, after, kernel.ProtRead)
+	case after < before:
+		madvise(unsafe.Pointer(after), before-after, _MADV_DONTNEED) // a checkpoint reads every page that exists
+		return repriseMprotect(after, before, 0)
+	}
+	return true
+}
+
+// guardEnd makes a mirror's pages past the end inaccessible, after all have been made readable.
+func (m *repriseMapped) guardEnd() bool {
+	return !m.mirror || m.limit() == m.end || repriseMprotect(m.limit(), m.end, 0)
+}
+
+// repriseRetries is told of each signal that Go handles, and reports whether it came from reading a
+// mirror past its end. The read is then made again on the real mapping, and faults only if that does.
+func repriseRetries(signal uint32, c *sigctxt) bool {
+	const writeOrFetch = 0x2 | 0x10
+	at := uintptr(c.sigaddr())
+	if !repriseOn || signal != _SIGSEGV || c.sigFromUser() || !repriseOwnArea(at, at+1) || c.regs().err&writeOrFetch != 0 {
+		return false
+	}
+	lock(&repriseMappingsLock)
+	i := repriseAfter(at)
+	mirrored := i < len(repriseMappings) && repriseMappings[i].start <= at && repriseMappings[i].mirror
+	if mirrored {
+		repriseMappings[i].replace()
+	}
+	repriseUnlockMappings()
+	return mirrored
 }
 
 // replace puts the real mapping in the place of a mirror.
 func (m *repriseMapped) replace() {
-	flags := uintptr(kernel.MapFixed | kernel.MapPrivate)
-	if m.shared {
-		flags = kernel.MapFixed | kernel.MapShared
-	}
 	repriseRemaps++
-	if repriseRawSyscall(kernel.SysMmap, m.start, m.end-m.start, kernel.ProtRead, flags, m.fd, m.offset) < 0 {
+	repriseInexact = 1
+	if m.tell(port.OpReplaceMirror) < 0 {
 		// The service was told that it has this mapping, and a stale copy would give it wrong answers.
 		throw("reprise: a file that was mapped as a copy cannot be mapped")
 	}
@@ -103,7 +166,7 @@ func repriseBeforeCall(r *repriseRequest) {
 		case m.shared:
 			m.replace()
 		default:
-			m.mirror = false // mmap(2) does not say whether a private mapping shows later writes
+			m.fd = repriseClosed
 		}
 	}
 	repriseUnlockMappings()
@@ -121,7 +184,7 @@ func repriseAfterCall(r *repriseRequest) {
 	case kernel.SysSplice, kernel.SysCopyFileRange:
 		fd = a[2]
 	case kernel.SysFallocate:
-		changes = a[1]&^keepSize != 0
+		changes, followed = a[1] != keepSize, a[1] == 0 && r.MayPark
 	case kernel.SysIoctl:
 		changes = a[1] == reflink || a[1] == reflinkRange
 	case kernel.SysOpen:
@@ -156,6 +219,14 @@ func repriseAfterCall(r *repriseRequest) {
 	case r.Op == kernel.SysFtruncate:
 		lock(&repriseMappingsLock)
 		repriseStore(inode, a[1], ^uintptr(0), nil)
+		repriseUnlockMappings()
+	case r.Op == kernel.SysFallocate:
+		lock(&repriseMappingsLock)
+		for i := range repriseMappings {
+			if m := &repriseMappings[i]; m.mirror && m.inode == inode && !m.resize(max(m.fileSize, a[2]+a[3])) {
+				m.replace()
+			}
+		}
 		repriseUnlockMappings()
 	case r.Op == kernel.SysPwritev:
 		repriseLoad(repriseReaderOf(inode), inode, a[3], a[3]+written)
@@ -194,7 +265,7 @@ func repriseReaderOf(inode repriseInode) (fd uintptr) {
 	lock(&repriseMappingsLock)
 	for i := range repriseMappings {
 		if m := &repriseMappings[i]; m.mirror && m.inode == inode {
-			fd = m.fd
+			fd = min(fd, m.fd) // one that is open, if there is any
 		}
 	}
 	unlock(&repriseMappingsLock)
@@ -233,23 +304,28 @@ func repriseLoad(fd uintptr, inode repriseInode, from, to uintptr) {
 	}
 }
 
-// repriseStore gives the mirrors of a file its bytes between two offsets; or zeros from the first on,
+// repriseStore gives the mirrors of a file its bytes between two offsets; or ends the file at the first,
 // if there is no source. The table is locked.
 func repriseStore(inode repriseInode, from, to uintptr, source unsafe.Pointer) {
 	repriseMirrorStores++
 	for i := range repriseMappings {
 		m := &repriseMappings[i]
-		first, last := max(from, m.offset), min(to, m.offset+m.end-m.start)
-		if !m.mirror || m.inode != inode || first >= last {
+		if !m.mirror || m.inode != inode || from == to && source != nil {
+			continue
+		}
+		size := max(m.fileSize, to)
+		if source == nil {
+			size = from
+		}
+		if !m.resize(size) {
+			m.replace()
+			continue
+		}
+		first, last := max(from, m.offset), min(to, m.offset+m.limit()-m.start)
+		if first >= last {
 			continue
 		}
 		at := m.start + first - m.offset
-		if source == nil {
-			whole := alignUp(at, shim.PageSize)
-			madvise(unsafe.Pointer(whole), m.end-whole, _MADV_DONTNEED)
-			repriseMprotect(whole, m.end, kernel.ProtRead) // locked pages were replaced by writable ones
-			last = first + whole - at
-		}
 		start, end := alignDown(at, shim.PageSize), alignUp(at+last-first, shim.PageSize)
 		if !repriseMprotect(start, end, kernel.ProtRead|kernel.ProtWrite) {
 			m.replace()

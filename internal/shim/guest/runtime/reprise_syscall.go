@@ -127,6 +127,7 @@ func (r *repriseRequest) run(nr uintptr, gp *g) int64 {
 	r.Op, r.Asker = shim.Op(nr), uintptr(unsafe.Pointer(gp))
 	owner, lock := repriseThreadOf(gp)
 	r.Thread, r.Lock = uintptr(unsafe.Pointer(owner)), lock
+	r.Aside = !repriseInitialized && gp.goid != 1
 	a1, a2 := r.Args[0], r.Args[1]
 	f := repriseFileOf(a1)
 

@@ -11,7 +11,24 @@ import (
 // LockOSThread only marks its goroutine. The driver gives that goroutine's system calls a thread of
 // their own, once the kernel could tell the difference.
 
-func repriseLockThread() { getg().repriseLocks++ }
+// repriseInitialized is set once every init function has run.
+var repriseInitialized bool
+
+func repriseLockThread() {
+	gp := getg()
+	if gp.repriseLocks++; gp.goid != 1 || repriseInitialized {
+		return
+	}
+	// Go promises this goroutine the first thread. The others move now, before a call of theirs can block it.
+	repriseGrowth.claims.Add(1)
+	for !repriseAlone || repriseGrowth.outgrown {
+		timeSleep(1e5)
+	}
+	repriseReadClock()   // a poll that follows no event would be replayed as a preemption
+	repriseTakeSignals() // its poll tells the driver that the process is on one thread
+	repriseNote(port.OpLeaveFirst, 0)
+	repriseGrowth.claims.Add(-1)
+}
 
 func repriseUnlockThread() {
 	gp := getg()

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"runtime/debug"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -24,6 +26,12 @@ func init() {
 	probes["mapped-unlocked"] = mappedUnlocked
 	probes["mapped-overwritten"] = mappedOverwritten
 	probes["mapped-stored"] = mappedStored
+	probes["mapped-stored-again"] = func() { storeAgain("table", false) }
+	probes["mapped-stored-in-memory"] = func() { storeAgain(fmt.Sprint("/dev/shm/probe-", os.Getpid()), true) }
+	probes["mapped-growing"] = mappedGrowing
+	probes["mapped-shrunk"] = mappedShrunk
+	probes["mapped-private"] = mappedPrivate
+	probes["mapped-unmappable"] = mappedUnmappable
 	probes["mapped-appended"] = mappedAppended
 	probes["mapped-locked-pages"] = mappedLockedPages
 	probes["shared-removed"] = sharedRemoved
@@ -182,6 +190,59 @@ func mappedPastEnd() {
 	say(faults(func() { kept = append(kept, both[page]) }))
 }
 
+// mappedGrowing reads each page as soon as some call has made it part of the file.
+func mappedGrowing() {
+	fd, price := lockAndMap()
+	Check(unix.Munmap(price))
+	all := Must(unix.Mmap(fd, 0, megabyte, unix.PROT_READ, unix.MAP_SHARED))
+	for i, grow := range []func(at int64){
+		func(at int64) { Must(unix.Pwrite(fd, []byte("a"), at)) },
+		func(at int64) { Check(unix.Ftruncate(fd, at+1)) },
+		func(at int64) { Check(unix.Fallocate(fd, 0, at, 1)) },
+		func(at int64) { Must(unix.Pwritev(fd, [][]byte{[]byte("b")}, at)) },
+		func(at int64) { Must(unix.Seek(fd, at, 0)); Must(unix.Write(fd, []byte("c"))) },
+		func(at int64) { Must(unix.Pwrite(fd, make([]byte, megabyte/2), at)) }, // long enough to be a job
+	} {
+		at := 2 * page * (i + 1)
+		grow(int64(at))
+		say(all[at-page], all[at], all[at+page-1])
+	}
+	Check(os.Chtimes("table", time.Unix(1, 0), time.Unix(1, 0)))
+	Check(unix.Ftruncate(fd, 2*page+1))
+	pause()
+	Check(unix.Ftruncate(fd, 9*page))
+	say(all[2*page], all[8*page])
+	Check(unix.Munmap(all))
+	Check(unix.Close(fd))
+	say(unix.Flock(Must(unix.Open("table", unix.O_RDONLY, 0)), unix.LOCK_EX|unix.LOCK_NB))
+}
+
+func mappedShrunk() {
+	fd, price := lockAndMap()
+	Check(unix.Ftruncate(fd, 0))
+	Check(unix.Mprotect(price, unix.PROT_READ))
+	pause()
+	say(faults(func() { kept = append(kept, price[0]) }))
+	Must(unix.Pwrite(fd, []byte("250"), 0))
+	say(string(price))
+}
+
+// mappedPrivate writes to a file after it has closed the descriptor of a private mapping, which shows that.
+func mappedPrivate() {
+	Check(os.WriteFile("table", []byte("100"), 0o600))
+	fd := Must(unix.Open("table", unix.O_RDONLY, 0))
+	private := Must(unix.Mmap(fd, 0, 3, unix.PROT_READ, unix.MAP_PRIVATE))
+	Check(unix.Close(fd))
+	pause()
+	Must(unix.Pwrite(Must(unix.Open("table", unix.O_WRONLY, 0)), []byte("25"), 0))
+	say(string(private))
+}
+
+func mappedUnmappable() {
+	_, err := unix.Mmap(Must(unix.Open("/proc/self/status", unix.O_RDONLY, 0)), 0, page, unix.PROT_READ, unix.MAP_PRIVATE)
+	say(err)
+}
+
 func mappedReverted() {
 	Check(os.WriteFile("table", []byte("100"), 0o600))
 	fd := Must(unix.Open("table", unix.O_RDONLY, 0))
@@ -204,6 +265,7 @@ func mappedUnlocked() {
 // mappedOverwritten has another process write, in spite of the lock.
 func mappedOverwritten() {
 	_, price := lockAndMap()
+	awaitTick("table")
 	Check(exec.Command("sh", "-c", "printf 250 1<> table").Run())
 	say(string(price))
 	pause()
@@ -216,9 +278,51 @@ func mappedStored() {
 		return
 	}
 	_, price := lockAndMap()
+	awaitTick("table")
 	child := exec.Command(Must(os.Executable()), os.Args[1:]...)
 	child.Env = []string{"STORE=1"}
 	Check(child.Run())
+	say(string(price))
+}
+
+// awaitTick waits until a change would give a file a later time. Before Linux 6.13 that takes a tick.
+func awaitTick(path string) {
+	var now unix.Timespec
+	for modified := Must(os.Stat(path)).ModTime().UnixNano(); now.Nano() <= modified; time.Sleep(time.Millisecond) {
+		Check(unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &now))
+	}
+}
+
+// storeAgain has another process store to a page that it had stored to before the file was mapped here.
+// That changes the file's time only if the page has been written back since, which tmpfs never does.
+func storeAgain(path string, inMemory bool) {
+	if path := os.Getenv("STORE"); path != "" {
+		price := Must(unix.Mmap(Must(unix.Open(path, unix.O_RDWR, 0)), 0, 3, readWrite, unix.MAP_SHARED))
+		for _, next := range []string{"200", "250"} {
+			copy(price, next)
+			Must(os.Stdout.WriteString("."))
+			_, _ = os.Stdin.Read(make([]byte, 1))
+		}
+		return
+	}
+	if !inMemory {
+		folder := Must(os.MkdirTemp("/var/tmp", "probe"))
+		defer os.Remove(folder)
+		path = folder + "/" + path
+	}
+	Check(os.WriteFile(path, []byte("100"), 0o600))
+	defer os.Remove(path)
+	child := exec.Command(Must(os.Executable()), os.Args[1:]...)
+	child.Env = []string{"STORE=" + path}
+	orders, stored := Must(child.StdinPipe()), Must(child.StdoutPipe())
+	Check(child.Start())
+	Must(stored.Read(make([]byte, 1)))
+	fd := Must(unix.Open(path, unix.O_RDONLY, 0))
+	Check(unix.Flock(fd, unix.LOCK_SH))
+	price := Must(unix.Mmap(fd, 0, 3, unix.PROT_READ, unix.MAP_SHARED))
+	awaitTick(path)
+	Check(orders.Close())
+	Check(child.Wait())
 	say(string(price))
 }
 

@@ -5,10 +5,12 @@ import (
 	"iter"
 	"os"
 	"os/exec"
+	"os/signal"
 	"runtime"
 	"strings"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -26,10 +28,47 @@ func init() {
 	if os.Args[1] == "first-thread" {
 		runtime.LockOSThread() // only in init is the main goroutine sure to be on the first thread
 	}
-	probes["first-thread"] = func() {
-		Check(unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
-		say(unix.Gettid() == os.Getpid())
+	if strings.HasPrefix(os.Args[1], "first-thread-") {
+		lockLate()
 	}
+	probes["first-thread"], probes["first-thread-blocked"], probes["first-thread-outgrown"] = firstThread, firstThread, firstThread
+}
+
+// lockLate locks the first thread while another goroutine is blocked in an open, and perhaps Go has all cores.
+func lockLate() {
+	Check(unix.Mkfifo("fifo", 0o600))
+	opening := make(chan bool)
+	go func() {
+		close(opening)
+		Must(unix.Open("fifo", unix.O_RDONLY, 0))
+	}()
+	<-opening
+	for os.Args[1] == "first-thread-outgrown" && runtime.GOMAXPROCS(0) < min(runtime.NumCPU(), 2) {
+		time.Sleep(time.Millisecond)
+	}
+	runtime.LockOSThread()
+}
+
+func firstThread() {
+	name := []byte("renamed\x00")
+	Check(unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
+	Check(unix.Prctl(unix.PR_SET_NAME, uintptr(unsafe.Pointer(&name[0])), 0, 0, 0))
+	pause()
+	say(unix.Gettid() == os.Getpid(), noNewPrivileges(), string(Must(os.ReadFile("/proc/self/comm"))))
+	done := make(chan bool)
+	go func() {
+		say(unix.Gettid() == os.Getpid(), faults(func() { *(*int)(nil) = 1 }))
+		close(done)
+	}()
+	<-done
+
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, unix.SIGUSR1)
+	Check(unix.Tgkill(os.Getpid(), unix.Gettid(), unix.SIGUSR1))
+	say(<-signals, string(Must(exec.Command("grep", "NoNewPrivs", "/proc/self/status").Output())))
+	runtime.UnlockOSThread()
+	pause()
+	say(len(Must(os.ReadDir("/proc/self/fd"))) > 0)
 }
 
 // locked starts a goroutine that is locked to its thread, and returns a way to run things there.
