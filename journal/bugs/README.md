@@ -137,6 +137,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: `--host-dir /tmp` takes every other user's right to write there](N-agent-locks-others-out-of-tmp.md)
 - [N: the Kubernetes agent cannot start, and misses tainted nodes](N-agent-manifest-cannot-start.md)
 - [N: an old start notice voids stored seals](N-an-old-start-notice.md)
+- [N-batch-moves-one-datagram: sendmmsg and recvmmsg move only their first datagram](N-batch-moves-one-datagram.md)
 - [N-blocked-goroutines: 300,000 blocked goroutines cost 21.7 ms a round trip](N-blocked-goroutines.md)
 - [N-blocking-read-fails: a socket that was made to block gives `EAGAIN`](N-blocking-read-fails.md)
 - [N-blocking-read-has-no-sender: a blocking read of a socket is concurrent with its write, and is not searched](N-blocking-read-has-no-sender.md)
@@ -168,6 +169,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: with a faulty clock, an effect is stored before its cause and not marked](N-faulty-clock-is-not-marked.md)
 - [N: a recorded binary crashes at start under a low limit on open files](N-few-descriptors.md)
 - [N: a recorder panics when it meets a limit on file size](N-file-size-limit-crashes-a-recorder.md)
+- [N-first-exchange-on-a-unix-stream: the first request and reply on a Unix stream have no tags](N-first-exchange-on-a-unix-stream.md)
 - [N: a node with another fleet's certificate starts, and waits for ever](N-foreign-certificate-starts.md)
 - [N: a service that restarts through a child leaves the record silently](N-graceful-restart.md)
 - [N-ipv6-packet-passes-for-loopback: another machine can pass for a peer on this one](N-ipv6-packet-passes-for-loopback.md)
@@ -200,6 +202,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: `pull` is refused when every recorder's disk is full](N-pull-refused-on-full-disks.md)
 - [Pull and check took a window's closure from the seal](N-pull-trusted-the-seal.md)
 - [N: `races` calls a pair a race where the first may have caused the second](N-races-says-more-than-it-knows.md)
+- [N-raw-read-fails-with-input-waiting: a direct read gets EAGAIN from a socket that has input](N-raw-read-fails-with-input-waiting.md)
 - [N-read-names-the-wrong-write: a read takes another write's tag](N-read-names-the-wrong-write.md)
 - [N-read-passes-a-short-write: a read takes more bytes than its write had](N-read-passes-a-short-write.md)
 - [N: a recorder hangs after a failed sync, and neither serves nor exits](N-recorder-hangs-after-a-failed-sync.md)

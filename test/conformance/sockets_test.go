@@ -45,6 +45,8 @@ func TestSocketsAnswerAsInStockGo(t *testing.T) {
 		"madeblocking":  `then "second"`,
 		"options":       "user timeout 5000",
 		"listeners":     "listeners: 1",
+		"rawread":       "wrong 0",
+		"batches":       "moved 3 0 3 c\nmoved 3 0 3 c\n",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -67,6 +69,24 @@ func TestSocketsAnswerAsInStockGo(t *testing.T) {
 			r.checksAndReplays(r.finish())
 		})
 	}
+}
+
+func TestTheFirstExchangeOnAUnixStreamHasTags(t *testing.T) {
+	t.Parallel()
+	sockets.build(t)
+	r := record(t, unhurried)
+	r.start("both", sockets.shimmed.path(t), "unixcalls")
+	r.wait(0)
+	w, linked := r.finish(), 0
+	for e := range events(t, w, w.Processes[0]) {
+		if e.Kind == abi.Read && e.Flags&abi.Tagged != 0 && e.Flags&abi.Unlinked == 0 && e.Sent != 0 {
+			linked++
+		}
+	}
+	if linked != 6 {
+		t.Errorf("%d of 6 reads name their writes", linked)
+	}
+	r.checksAndReplays(w)
 }
 
 // checksAndReplays is replays for programs that may end before their second checkpoint.

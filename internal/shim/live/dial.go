@@ -24,6 +24,7 @@ func (d *driver) connect(x *exchange, s *socket) {
 	switch listed = listed && d.openChannel(); {
 	case listed && s.family == kernel.FamilyUnix:
 		s.nameOwnEnd()
+		s.dialled = true // the Hello must say so, or the listener has no flow to give it to
 		d.introduce(s, &entry)
 	case listed:
 		// Only connect chooses our port, and the server may write before we can tell it which that is.

@@ -17,6 +17,7 @@ type repriseFile struct {
 	carrier shim.Flags    // Carrier, or none
 	dry     uint32        // if a read would fail, until its next Wakeup: 1 + repriseBlockingEra at the time
 	used    uint8         // how it has been used since it was opened
+	failure uint8         // an error that ended the last recvmmsg early, and that the next must report
 	locked  uint32        // if flock has locked it: 1 + repriseLockEra at the time
 	inPlace uint32        // if it is known to lack O_APPEND: 1 + repriseFlagsEra at the time
 	inode   repriseInode  // once a mirror has needed to know
@@ -68,6 +69,19 @@ func repriseUnwatch(fd uintptr) (errno uintptr) {
 	f := repriseFileOf(fd)
 	f.watcher, f.dry = 0, 0
 	return uintptr(-repriseNote(shim.OpUnwatch, fd))
+}
+
+// repriseIsDry reports whether package poll may wait for a descriptor without trying a read first. Input may have
+// come since the last look for it, so a read whose deadline could pass before the next is made all the same.
+//
+//go:linkname repriseIsDry
+func repriseIsDry(fd int) bool {
+	f := repriseFileOf(uintptr(fd))
+	if !repriseAlone || f.dry != repriseBlockingEra+1 {
+		return false
+	}
+	pd := (*pollDesc)(f.watcher.pointer())
+	return pd != nil && (pd.rd == 0 || pd.rd-repriseNow > 2*port.Slice*1000)
 }
 
 func (f *repriseFile) wake(w shim.Wakeup, woken *gList) {
@@ -134,10 +148,7 @@ func (r *repriseRequest) run(nr uintptr, gp *g) int64 {
 	switch nr {
 	case kernel.SysRead:
 		f.used |= repriseWasRead
-		if f.dry == repriseBlockingEra+1 {
-			return -kernel.EAGAIN
-		}
-		r.Flags = f.carrier
+		r.Flags, f.dry = f.carrier, 0
 		if f.watcher != 0 {
 			gp.repriseServing, gp.repriseGauge.computed = int32(a1), 0
 		}
@@ -280,7 +291,7 @@ func (r *repriseRequest) dispatch(f *repriseFile) int64 {
 	case kernel.SysMmap, kernel.SysMunmap, kernel.SysMadvise, kernel.SysMprotect, kernel.SysMremap, kernel.SysPkeyMprotect:
 		return repriseMapping(r)
 	case kernel.SysRecvmmsg, kernel.SysSendmmsg:
-		return r.firstMessage()
+		return r.eachMessage(f)
 	case kernel.SysClone, kernel.SysClone3:
 		return repriseClone(r)
 	}
@@ -315,24 +326,60 @@ func (f *repriseFile) noteLock(operation uintptr, result int64) {
 	}
 }
 
-// firstMessage answers a call for many datagrams with one, as the kernel is free to.
-func (r *repriseRequest) firstMessage() int64 {
-	const waitForOne = 0x10000
-	if r.Args[2] == 0 {
-		return 0
+// eachMessage answers recvmmsg or sendmmsg with one call for each datagram, and ends where the kernel would.
+func (r *repriseRequest) eachMessage(f *repriseFile) int64 {
+	const waitForOne, most, perTurn = 0x10000, 1024, 32
+	type message struct {
+		kernel.Msghdr
+		size uint32
 	}
-	if r.Op == kernel.SysRecvmmsg {
-		r.Op = kernel.SysRecvmsg
-	} else {
-		r.Op = kernel.SysSendmsg
+	receives, count, flags := r.Op == kernel.SysRecvmmsg, int64(uint32(r.Args[2])), r.Args[3]
+	if r.Op = kernel.SysRecvmsg; !receives {
+		r.Op, r.Args[4], count = kernel.SysSendmsg, 0, min(count, most)
+	} else if failure := f.failure; failure != 0 {
+		f.failure = 0
+		return -int64(failure)
 	}
-	r.Args[2] = r.Args[3] &^ waitForOne
-	if result := r.await(); result < 0 {
-		return result
+	r.Args[2] = flags &^ waitForOne
+	for done, began := int64(0), nanotime(); done < count; done++ {
+		r.Flags = 0
+		if result := r.await(); result < 0 && done == 0 {
+			return result
+		} else if result < 0 {
+			if receives && result != -kernel.EAGAIN {
+				f.failure = uint8(-result)
+			}
+			return done
+		}
+		r.follow()
+		m := (*message)(unsafe.Pointer(r.Args[1]))
+		m.size = uint32(r.Result)
+		if !receives && !repriseSentWhole(&m.Msghdr, r.Result) {
+			return done + 1
+		}
+		if left := (*timespec)(unsafe.Pointer(r.Args[4])); left != nil {
+			now := nanotime()
+			left.setNsec(max(0, left.tv_sec*1e9+left.tv_nsec-(now-began)))
+			if began = now; *left == (timespec{}) {
+				return done + 1
+			}
+		}
+		if r.Args[1] += unsafe.Sizeof(message{}); receives && flags&waitForOne != 0 {
+			r.Args[2] |= kernel.MsgDontWait
+		}
+		if r.MayPark && done%perTurn == perTurn-1 {
+			Gosched()
+		}
 	}
-	r.follow()
-	*(*uint32)(unsafe.Pointer(r.Args[1] + unsafe.Sizeof(kernel.Msghdr{}))) = uint32(r.Result)
-	return 1
+	return count
+}
+
+// repriseSentWhole reports whether a send took all of a message. On a stream it may not have.
+func repriseSentWhole(m *kernel.Msghdr, sent int64) bool {
+	for _, part := range unsafe.Slice((*[2]int64)(unsafe.Pointer(m.Iov)), m.IovLen) {
+		sent -= part[1]
+	}
+	return sent == 0
 }
 
 // repriseRawSyscall is for the runtime's own calls, which may come from a signal handler.

@@ -28,6 +28,7 @@ func main() {
 		"childstream": childStream, "childdatagram": childDatagram, "childlistener": childListener,
 		"listenerfile": listenerFile, "ownepoll": ownEpoll, "options": options, "listeners": listeners,
 		"madeblocking": madeBlocking, "firstlisten": firstListen, "firstbind": firstBind,
+		"rawread": rawRead, "batches": batches, "unixcalls": unixCalls,
 		"bigwrite": func() { bigWrite(false) }, "lowwater": func() { bigWrite(true) },
 	} {
 		programs[name] = func(context.Context) { f() }
