@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
+	"runtime"
 	"strings"
+	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -94,6 +97,7 @@ func TestRootsDescendantHoldsItsClaimWithNoPollAndNoRights(t *testing.T) {
 	t.Parallel()
 	plain.build(t)
 	allUsers := strings.Contains(read(t, "/proc/self/uid_map"), "4294967295") // a user namespace may lack the thread's
+	oneUser := regexp.MustCompile(`^ *\d+ +\d+ +1\n$`).MatchString(read(t, "/proc/self/uid_map"))
 	for name, forbidden := range map[string]bool{"as usual": false, "where a thread cannot change its user": true} {
 		t.Run(name, func(t *testing.T) {
 			d := openHost(t, filepath.Join(t.TempDir(), "host"))
@@ -108,7 +112,7 @@ func TestRootsDescendantHoldsItsClaimWithNoPollAndNoRights(t *testing.T) {
 				t.Error("it is running, and has no claim")
 			}
 			proc := fmt.Sprint("/proc/", c.Process.Pid)
-			if polls := strings.Contains(read(t, proc+"/maps"), "[aio]"); polls != cannotDrop {
+			if polls := strings.Contains(read(t, proc+"/maps"), "[aio]"); polls != (cannotDrop && !oneUser) {
 				t.Errorf("whether it has an asynchronous poll is %v", polls)
 			}
 			threads, err := filepath.Glob(proc + "/task/*")
@@ -119,6 +123,42 @@ func TestRootsDescendantHoldsItsClaimWithNoPollAndNoRights(t *testing.T) {
 				status, _ := os.ReadFile(thread + "/status") // one that could not give up its rights may have just ended
 				rights := strings.Contains(string(status), "Uid:\t0") || !strings.Contains(string(status), "CapPrm:\t0000000000000000")
 				if !cannotDrop && rights != (err == nil) {
+					t.Errorf("a thread's stdout: %v; its status:\n%s", err, status)
+				}
+			}
+			end()
+			awaitNoSighting(t, d)
+		})
+	}
+}
+
+// Such a process can give up nothing but its capabilities, so a thread without those keeps no rights from it.
+func TestRootsDescendantThatCanBeNoOtherUserNeedsNoPoll(t *testing.T) {
+	t.Parallel()
+	plain.build(t)
+	for _, name := range []string{"without the capabilities", "in a namespace of one user"} {
+		t.Run(name, func(t *testing.T) {
+			d := openHost(t, filepath.Join(t.TempDir(), "host"))
+			c := command(t, plain.shimmed.path(t), "closer")
+			c.Env = []string{fmt.Sprintf("%s=%016x%016x", abi.EnvParent, uint64(abi.PathKey([]byte(d.Path()))), 1)}
+			if name == "without the capabilities" {
+				runtime.LockOSThread() // the thread ends with the test
+				must(t, unix.Prctl(unix.PR_CAPBSET_DROP, unix.CAP_SETUID, 0, 0, 0))
+				must(t, unix.Prctl(unix.PR_CAPBSET_DROP, unix.CAP_SETGID, 0, 0, 0))
+			} else {
+				one := []syscall.SysProcIDMap{{Size: 1}}
+				c.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWUSER, UidMappings: one, GidMappings: one}
+			}
+			end := startUntilEnded(t, c)
+			proc := fmt.Sprint("/proc/", c.Process.Pid)
+			if claims, polls := sighted(t, d), strings.Contains(read(t, proc+"/maps"), "[aio]"); !claims || polls {
+				t.Errorf("whether it has a claim is %v, and an asynchronous poll %v", claims, polls)
+			}
+			threads, err := filepath.Glob(proc + "/task/*")
+			must(t, err)
+			for _, thread := range threads {
+				_, err := os.Lstat(thread + "/fd/1") // only the thread that holds the claim has no stdout
+				if status := read(t, thread+"/status"); strings.Contains(status, "CapPrm:\t0000000000000000") != (err != nil) {
 					t.Errorf("a thread's stdout: %v; its status:\n%s", err, status)
 				}
 			}

@@ -16,7 +16,7 @@ func (c *claim) hold() {
 // holdBriefly is hold for a process that may be a short command, whose parent waits for its exit.
 // Root's gets a thread too, if that can give up root's rights.
 func (c *claim) holdBriefly() {
-	if kernel.User() == 0 && kernel.Survives(sysSetgroups, sysSetresgid, sysSetresuid, sysCapset) && c.holdByThread(true) {
+	if kernel.User() == 0 && kernel.Survives(sysSetgroups, sysSetresgid, sysSetresuid, sysGetresgid, sysGetresuid, sysCapget, sysCapset) && c.holdByThread(true) {
 		kernel.Close(c.fd)
 		return
 	}
@@ -93,16 +93,46 @@ func holdClaim() {
 	}
 }
 
-const sysSetgroups, sysSetresuid, sysSetresgid, sysCapset = 116, 117, 119, 126
+const sysSetgroups, sysSetresuid, sysGetresuid, sysSetresgid, sysGetresgid, sysCapget, sysCapset = 116, 117, 118, 119, 120, 125, 126
 
-// becomeNobody leaves the calling thread, and no other, with no rights. Its new user could trace the
+const capabilitiesV3 = 0x20080522
+
+// becomeNobody leaves the calling thread, and no other, with no rights that the process could give up. Its new user could trace the
 // whole process, so that is not the usual "nobody", but an id above all that systems hand out.
 func becomeNobody() bool {
-	const unassigned, getDumpable, capabilitiesV3 = 1<<32 - 3, 3, 0x20080522
+	const unassigned, getDumpable = 1<<32 - 3, 3
 	header, none := [2]uint32{capabilitiesV3}, [6]uint32{}
 	dumpable := kernel.Call3(kernel.SysPrctl, getDumpable, 0, 0)
-	dropped := kernel.Call3(sysSetgroups, 0, 0, 0) == 0 && kernel.Call3(sysSetresgid, unassigned, unassigned, unassigned) == 0 &&
-		kernel.Call3(sysSetresuid, unassigned, unassigned, unassigned) == 0 && kernel.Call3(sysCapset, kernel.Addr(&header), kernel.Addr(&none), 0) == 0
+	noGroups := kernel.Call3(sysSetgroups, 0, 0, 0) == 0
+	dropped := (identityIsFixed() || noGroups && kernel.Call3(sysSetresgid, unassigned, unassigned, unassigned) == 0 &&
+		kernel.Call3(sysSetresuid, unassigned, unassigned, unassigned) == 0) && kernel.Call3(sysCapset, kernel.Addr(&header), kernel.Addr(&none), 0) == 0
 	kernel.Call3(kernel.SysPrctl, kernel.SetDumpable, uintptr(dumpable), 0) // a change of user clears that for the whole process
 	return dropped
+}
+
+// identityIsFixed reports whether the process can never have another user or group, as in a container
+// that has dropped those capabilities, or in a user namespace of one id.
+func identityIsFixed() bool {
+	const setGroupOrUser, permitted = 1<<6 | 1<<7, 1
+	header, sets := [2]uint32{capabilitiesV3}, [6]uint32{}
+	if !hasOneID(sysGetresuid) || !hasOneID(sysGetresgid) || kernel.Call3(sysCapget, kernel.Addr(&header), kernel.Addr(&sets), 0) != 0 {
+		return false
+	}
+	return sets[permitted]&setGroupOrUser == 0 || mapsOneID("/proc/self/uid_map") && mapsOneID("/proc/self/gid_map")
+}
+
+// hasOneID reports whether the real, effective and saved ids that a call returns are the same.
+func hasOneID(call uintptr) bool {
+	var ids [3]uint32
+	return kernel.Call3(call, kernel.Addr(&ids[0]), kernel.Addr(&ids[1]), kernel.Addr(&ids[2])) == 0 && ids[0] == ids[1] && ids[1] == ids[2]
+}
+
+// mapsOneID reports whether a map has one line, whose range is of one id. Each line has three columns of ten.
+func mapsOneID(path string) bool {
+	const line = 33
+	var text [2 * line]byte
+	fd := kernel.Open(0, path, 0)
+	n := kernel.Read(fd, text[:])
+	kernel.Close(fd)
+	return n == line && string(text[line-3:line]) == " 1\n"
 }
