@@ -31,4 +31,5 @@ All replicas must print the same hash at each index, no term may have two leader
 
 That found [folders that were listed as they were live](bugs/N-rerun-lists-live-folders.md). A rerun ends early where a restarted process opens a file whose bytes are not known, and its label says so.
 With [later fixes to folders](bugs/N-rerun-shows-live-names-silently.md), snapshots gave no violation in 40 reruns, of which 13 ended early.
+Since [the next life gets what the last had read](bugs/N-rerun-ends-at-a-file-it-had-read.md), none of 40 ends early, on another recording, and none has a violation.
 So with bbolt the measure shows only that nothing is invented: a rerun cannot follow such a cluster through a restart.

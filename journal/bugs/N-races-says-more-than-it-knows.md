@@ -7,4 +7,4 @@ State: fixed
 **Fix.** A race is marked unsure if `why` cannot rule out a way from the first delivery to the second's send. Only the first 200 are checked, and the rest are unsure. A closed socket is known by its connection. The command says when it has left out a request from outside.
 **Test.** `TestARaceIsUnsureIfACauseMayHavePassedOutside`, `TestItemsOfOneStreamDoNotRaceOnceItsSocketHasClosed` and `TestPairsThatAreLeftOutAreNamed` in `internal/inspect`
 **Cost.** One `why` for each of up to 200 races. In a service with outside clients, most close races are now unsure. Reasoned.
-**Checked.** Larkspur's true race is still first. But all 41 races of that shipment were unsure, that one too, since `why` allows 250 ms between clocks and there are outside clients.
+**Checked.** Larkspur's true race is still first. But all 41 races of that shipment were unsure, that one too, since `why` allows 250 ms between clocks and there are outside clients. [That is fixed](N-races-unsure-on-one-machine.md) where the processes share a machine.

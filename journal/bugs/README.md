@@ -22,7 +22,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: an unrecorded machine at a departed host's address stops sealing](N-a-departed-hosts-address.md)
 - [N-allocator-serves-any-request: a service can have the agent allocate any file, and keep it from stopping](N-allocator-serves-any-request.md)
 - [N: any local user can keep a host's time from being sealed](N-any-user-can-prevent-seals.md)
-- [N: a cured crash still resets a connection that it had not accepted](N-cured-crash-still-resets-a-backlog.md)
 - [N: a flipped bit in an agent's `peers` file keeps its host from ever joining](N-damaged-peers-file-prevents-joining.md)
 - [N: a root service waits 80 ms for each helper that was built for recording](N-helper-of-root-exits-slowly.md)
 - [N: a partial window can hold an effect before its cause](N-order-through-an-absent-host.md)
@@ -153,6 +152,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: -cover -coverpkg=all does not build](N-cover-all-does-not-build.md)
 - [N-cpuprofile-replies-meet-checkpoints: `TestExact/cpuprofile` failed by chance](N-cpuprofile-replies-meet-checkpoints.md)
 - [N: TestRerunCarriesOn/crowd could fail by chance on a busy machine](N-crowd-test-had-few-rounds.md)
+- [N: a cured crash still resets a connection that it had not accepted](N-cured-crash-still-resets-a-backlog.md)
 - [N: with a damaged cache, a player shows another message's payload](N-damaged-inputs-are-half-used.md)
 - [N: another user can lock a node's data folder, and read audit entries there](N-data-folder-open-to-other-users.md)
 - [N-data-from-before-an-upgrade: pull writes a window of 0.1's data that no version can read](N-data-from-before-an-upgrade.md)
@@ -202,6 +202,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: `pull` is refused when every recorder's disk is full](N-pull-refused-on-full-disks.md)
 - [Pull and check took a window's closure from the seal](N-pull-trusted-the-seal.md)
 - [N: `races` calls a pair a race where the first may have caused the second](N-races-says-more-than-it-knows.md)
+- [N: `races` calls every race unsure, though one clock rules out a cause](N-races-unsure-on-one-machine.md)
 - [N-raw-read-fails-with-input-waiting: a direct read gets EAGAIN from a socket that has input](N-raw-read-fails-with-input-waiting.md)
 - [N-read-names-the-wrong-write: a read takes another write's tag](N-read-names-the-wrong-write.md)
 - [N-read-passes-a-short-write: a read takes more bytes than its write had](N-read-passes-a-short-write.md)
@@ -210,6 +211,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-reply-to-a-duplicate-has-no-tag: the reply to a duplicated datagram had no tag](N-reply-to-a-duplicate-has-no-tag.md)
 - [N: a rerun lists names as assumed that no change can have touched](N-rerun-assumes-unrelated-names.md)
 - [N: a request that the change did not touch gets other random numbers, and nothing says so](N-rerun-deals-other-numbers.md)
+- [N: a rerun ends at a restart, for want of a file whose bytes it knows](N-rerun-ends-at-a-file-it-had-read.md)
 - [N: an outside client can overrun HTTP/2's flow control in a rerun, and that is not listed](N-rerun-ignores-flow-control.md)
 - [N: a rerun lists the live run's files in a folder](N-rerun-lists-live-folders.md)
 - [N: a rerun misses the pause of a process to which nothing is sent](N-rerun-misses-a-pause.md)
@@ -218,6 +220,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: on a connection with no tags, a rerun reads a request before it is sent, and lists nothing](N-rerun-of-an-untagged-connection.md)
 - [N-rerun-overruns-flow-control: a rerun resets a gRPC stream from an outside client](N-rerun-overruns-flow-control.md)
 - [N: a rerun reads what only the live run wrote](N-rerun-reads-a-later-file.md)
+- [N: in a rerun of the stand-in, a new connection across clusters takes a round trip that it did not take live](N-rerun-slows-handshakes.md)
 - [N-rerun-stops-at-late-tags: a rerun stops a connection whose tags began late](N-rerun-stops-at-late-tags.md)
 - [N: clock_gettime does not follow simulated time in a rerun](N-rerun-stops-the-kernels-clock.md)
 - [N: a rerun swaps two messages that the change did not touch, and does not say so](N-rerun-swaps-messages-silently.md)

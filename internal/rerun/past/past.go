@@ -103,6 +103,7 @@ type Opening struct {
 	Peer       *Opening // the other end, if that is in a Life too
 	DialSeq    uint64
 	Refused    bool       // it was dialled, and never connected
+	Connected  int64      // when it saw its handshake end, or 0
 	DialDigest uint32     // of its connect
 	DialErr    unix.Errno // why it never connected, or 0 if it was never told
 

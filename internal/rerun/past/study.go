@@ -318,6 +318,9 @@ func (st *student) syscall(r *abi.Record) {
 		st.opening(r).Local = addressIn(r.Data)
 	case r.Op == unix.SYS_GETPEERNAME && ok:
 		o := st.opening(r)
+		if o.Refused {
+			o.Connected = r.Time
+		}
 		o.Remote, o.Refused = addressIn(r.Data), false
 	case r.Op == unix.SYS_GETRANDOM:
 		if o := st.open[r.FD]; o != nil && o.Type == abi.Stream {

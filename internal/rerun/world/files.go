@@ -27,8 +27,9 @@ type disk struct {
 	changed  bool                    // since the life left its log
 	stale    bool                    // an earlier life may have left other files than it did live
 
-	madeInRerun map[uint32]bool   // those of made that succeeded after the life left its log
-	firstUses   map[string]uint64 // see noteUse
+	madeInRerun  map[uint32]bool            // those of made that succeeded after the life left its log
+	firstUses    map[string]uint64          // see noteUse
+	liveOpenings map[string][]*past.Opening // by name, those that the live run made after the life left its log; see liveNames
 }
 
 type file struct {
@@ -49,6 +50,7 @@ type file struct {
 	replaced    bool   // it is lost since the live run replaced or removed it, so not even a stat of it is known
 	unsure      bool   // it is replaced, and may not exist at all
 	asLive      bool   // an earlier life changed its name in the rerun by the same calls as it did live
+	remembered  bool   // only the live run replaced or removed it, and it holds what that run had last found in it
 	inherited   bool   // from an earlier life
 	uses        []use
 }
@@ -139,6 +141,8 @@ func (p *process) openFile(q *Question, recorded *past.Opening) *handle {
 	f, flags := p.identify(p.pathOf(q, 0, 0), recorded.FileID()), q.Args[2]
 	p.noteMade(q)
 	switch {
+	case f.remembered && flags&unix.O_TRUNC == 0:
+		p.assume(f.name, takenAsBefore)
 	case ofTheKernel(f.name) || f.known() || f.folder:
 	case f.inherited:
 		p.assume(f.name, "what it held before an earlier life appended to it was taken from the recording")
@@ -350,7 +354,7 @@ func (h *handle) follow(r *abi.Record, q *Question) {
 		h.observe(stat)
 	case r.Op == unix.SYS_GETDENTS64:
 		if p := h.owner; h.listed == 0 && p.world.changed && !ofTheKernel(h.name) {
-			p.disk.listings[h.name] = append(p.disk.listings[h.name], lookup{seq: p.seq, time: p.last.Time})
+			p.disk.listings[h.name] = append(p.disk.listings[h.name], lookup{seq: p.seq, time: p.last.Time, listing: h.recorded})
 		}
 		if h.listed++; !h.owner.left && h.owner.disk.stale && !h.owner.PathsKnown {
 			h.owner.assume(h.name, "it was listed as in the recording, though the process had made other files")

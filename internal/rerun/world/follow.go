@@ -171,6 +171,9 @@ func (s *socket) follow(r *abi.Record, q *Question) []byte {
 	p := s.owner
 	payload, _, _ := abi.NextPiece(r.Data)
 	s.broken = s.broken || r.Result == failure(unix.ECONNRESET) || r.Result == failure(unix.EPIPE)
+	if s.peer == nil && s.kind == abi.Stream && s.reportsEnd(r) {
+		s.doubtRecordedEnd()
+	}
 	if r.Kind == abi.Write {
 		s.provokeReset(r.Time)
 	}

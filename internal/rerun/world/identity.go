@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise.dev/reprise/internal/rerun/past"
 	"reprise.dev/reprise/internal/rerun/sparse"
 	"reprise.dev/reprise/internal/shim/abi"
 )
@@ -22,7 +23,7 @@ const statSize, inodeAt, modeAt, sizeAt = 144, 8, 24, 48
 func newDisk() *disk {
 	return &disk{
 		files: map[string]*file{}, held: map[abi.FileID]*file{}, made: map[uint32]bool{}, missing: map[string][]lookup{}, listings: map[string][]lookup{},
-		madeInRerun: map[uint32]bool{}, firstUses: map[string]uint64{},
+		madeInRerun: map[uint32]bool{}, firstUses: map[string]uint64{}, liveOpenings: map[string][]*past.Opening{},
 	}
 }
 

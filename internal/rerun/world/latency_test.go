@@ -53,3 +53,33 @@ func TestAStallSlowsOnlyWhatIsSentDuringIt(t *testing.T) {
 		}
 	}
 }
+
+// Bytes take 20 ms from one cluster to the other. In the stand-in a handshake takes no such time, and on a real network it does.
+func TestAHandshakeAcrossClustersTakesAsLongAsItDidLive(t *testing.T) {
+	for _, c := range []struct {
+		name, at       string
+		recorded, want int64
+	}{
+		{"the stand-in", "127.0.0.1:80", 500, 500},
+		{"the stand-in, with no recorded dial", "127.0.0.1:80", 0, 2 * nearby},
+		{"the stand-in on several machines", "10.0.0.1:80", 800, 800},
+		{"a real network", "10.0.0.1:80", 41 * ms, 40 * ms},
+		{"a real network, with no recorded dial", "10.0.0.1:80", 0, 40 * ms},
+	} {
+		from, to := opening(4, abi.Stream), opening(4, abi.Stream)
+		if from.Peer, to.Peer = to, from; c.recorded != 0 {
+			from.Opened, from.OpenedAt, from.Connected = 5, ms, ms+c.recorded
+		}
+		client, server := lifeOf("client", "a", from), lifeOf("server", "b", listening(c.at), to)
+		client.Process.Cluster, server.Process.Cluster = "us", "eu"
+		client.Writes = map[uint64]*past.Write{9: {Time: 50 * ms, From: from, To: to, ReadAt: 70 * ms}}
+		_, ps := changed(client, server)
+		s := ps[0].dialled(100*ms, c.at)
+		if got := s.connectAt - 100*ms; got != c.want {
+			t.Errorf("%s: the handshake takes %d µs, want %d", c.name, got, c.want)
+		}
+		if got := s.latencyTo(s.peer, s.connectAt); got != 20*ms {
+			t.Errorf("%s: its bytes take %d µs", c.name, got)
+		}
+	}
+}

@@ -54,9 +54,11 @@ const (
 
 // A liveChange is a call by which the live run made, replaced or removed a name.
 type liveChange struct {
-	seq    uint64
-	digest uint32
-	before presence
+	seq           uint64
+	time          int64
+	digest        uint32
+	before, after presence
+	emptyFolder   bool // it removed one
 }
 
 // liveNames returns, by path, the changes that the live run made after p left its log, in order.
@@ -69,6 +71,7 @@ func (p *process) liveNames() map[string][]liveChange {
 	for _, c := range p.PathCalls {
 		q := atForm(&Question{Record: c.Record, Args: c.Args, Inputs: c.Inputs})
 		pathOf := func(i, folderArg int) string { return joinPath(opened[int32(q.Args[folderArg])], q.Input(i)) }
+		emptyFolder := c.Op == unix.SYS_RMDIR || c.Op == unix.SYS_UNLINKAT && c.Args[2]&unix.AT_REMOVEDIR != 0
 		change := func(name string, before, after presence) {
 			if before == unknown {
 				before = state[name]
@@ -77,13 +80,16 @@ func (p *process) liveNames() map[string][]liveChange {
 				before = absent
 			}
 			if state[name] = after; c.Seq >= p.leftAt {
-				p.disk.live[name] = append(p.disk.live[name], liveChange{c.Seq, c.Digest, before})
+				p.disk.live[name] = append(p.disk.live[name], liveChange{c.Seq, c.Time, c.Digest, before, after, emptyFolder})
 			}
 		}
 		name, flags := pathOf(0, 0), q.Args[2]
 		renames := q.Op == unix.SYS_RENAMEAT || q.Op == unix.SYS_RENAMEAT2
 		if q.Op == unix.SYS_OPENAT && c.Result >= 0 {
 			opened[int32(c.Result)] = name
+			if o := p.opened[c.Seq]; o != nil && c.Seq >= p.leftAt {
+				p.disk.liveOpenings[name] = append(p.disk.liveOpenings[name], o)
+			}
 		}
 		switch {
 		case past.IsLink(q.Op):
@@ -168,6 +174,13 @@ func (p *process) inheritNames() {
 			continue
 		case f == nil && changes[0].before == absent:
 			f = &file{name: name, gone: true}
+		case (f == nil || !f.touched) && changes[0].emptyFolder: // so it held just the names that the live run took out of it
+			f = &file{name: name, folder: true, remembered: true}
+		case (f == nil || !f.touched) && before.readWhole(name, changes[0].seq) != nil:
+			o := before.readWhole(name, changes[0].seq)
+			f = &file{name: name, size: o.Size, remembered: true}
+			b, _ := o.Known.Read(0, o.Size)
+			f.written.Write(0, b)
 		default:
 			f = &file{name: name, size: -1, under: never, lost: true, replaced: true, unsure: changes[0].before != present && (f == nil || f.unsure)}
 		}
@@ -178,6 +191,25 @@ func (p *process) inheritNames() {
 			files[folder] = &file{name: folder, size: -1, under: never, folder: true, inherited: true}
 		}
 	}
+}
+
+// readWhole returns the live run's last opening of a name before an event, if that came after p left its log and read every byte
+// of a file that p did not write to live. Otherwise it returns nil.
+func (p *process) readWhole(name string, before uint64) *past.Opening {
+	var last *past.Opening
+	for _, o := range p.disk.liveOpenings[name] {
+		if o.Opened < before {
+			last = o
+		}
+	}
+	if last == nil || last.File == 0 || last.Written || p.disk.held[last.File] != nil {
+		return nil
+	}
+	changes := p.FileChanges(last.File, p.leftAt) // a later file may have the same identity
+	if b, _ := last.Known.Read(0, last.Size); int64(len(b)) != last.Size || len(changes) > 0 && changes[0].Seq < max(before, last.Closed) {
+		return nil
+	}
+	return last
 }
 
 // The layout of what getdents gives: an inode, an offset, the entry's size, its type, and then its name.

@@ -16,6 +16,7 @@ type network struct {
 	bound      map[uint16][]*socket     // every socket that has listened on a port, or on a path (port 0)
 	hosts      map[netip.Addr]string    // which host has an address
 	latencies  map[route][]int64        // sorted
+	handshakes map[route][]int64        // sorted; how long the recorded dials from one cluster to another took
 	trips      map[[2]string]past.Trips // from one host to another
 	refused    map[string]bool          // addresses that have been dialled in step, in vain
 	oneMachine bool                     // a recorded connection crossed from one host to another by a local address, as in the stand-in
@@ -28,7 +29,7 @@ func (w *World) buildNetwork() {
 	*n = network{
 		sockets: map[*past.Opening]*socket{}, bound: map[uint16][]*socket{},
 		hosts: map[netip.Addr]string{}, latencies: map[route][]int64{}, refused: map[string]bool{},
-		trips: map[[2]string]past.Trips{}, taken: map[uint16]bool{},
+		trips: map[[2]string]past.Trips{}, taken: map[uint16]bool{}, handshakes: map[route][]int64{},
 	}
 	for _, p := range w.processes {
 		for _, o := range p.Openings {
@@ -59,6 +60,9 @@ func (w *World) buildNetwork() {
 		}
 	}
 	for _, samples := range n.latencies {
+		slices.Sort(samples)
+	}
+	for _, samples := range n.handshakes {
 		slices.Sort(samples)
 	}
 	for _, trips := range n.trips {
@@ -110,6 +114,10 @@ func (n *network) connect(s *socket) {
 		return
 	}
 	n.oneMachine = n.oneMachine || o.Dialled() && isLocal(o.Remote) && o.Life.Process.Host != o.Peer.Life.Process.Host
+	if o.Opened != 0 && o.Connected != 0 {
+		clusters := routes(o.Life, o.Peer.Life)[1]
+		n.handshakes[clusters] = append(n.handshakes[clusters], o.Connected-o.OpenedAt)
+	}
 
 	for _, f := range s.inbox {
 		if f.seq == 0 && s.kind == abi.Stream {
@@ -248,16 +256,6 @@ func (s *socket) find(address []byte, kind abi.DescriptorType) (found *socket, o
 	return all[i], true
 }
 
-// longestBacklog is how long a connection is taken to wait to be accepted, in µs.
-const longestBacklog = 1_000_000
-
-// diedInBacklog reports whether a listener closed soon after a dial with no known other end, and accepted nothing that could be that end.
-func diedInBacklog(listener *past.Opening, dialled int64) bool {
-	return !listener.OpenAt(dialled+longestBacklog) && !slices.ContainsFunc(listener.Life.Openings, func(o *past.Opening) bool {
-		return o.Listener == listener && o.Peer == nil && o.OpenedAt > dialled-longestBacklog
-	})
-}
-
 // objectToDial says why a recorded connect would now end otherwise, if it would.
 func (s *socket) objectToDial(address []byte, r *abi.Record) string {
 	if s.kind != abi.Stream || !s.owner.world.changed {
@@ -273,7 +271,7 @@ func (s *socket) objectToDial(address []byte, r *abi.Record) string {
 		return "a connection that it had made was refused"
 	case !failed && listener != nil && s.peer != nil && s.peer.owner != listener.owner && s.peer.owner.left && (s.peer.owner.dead || s.peer.owner.awaited != nil):
 		return "a connection that it had made went to another process"
-	case !failed && s.peer == nil && listener != nil && listener.owner.left && listener.recorded != nil && diedInBacklog(listener.recorded, r.Time):
+	case s.peer == nil && listener != nil && s.diedInBacklog(all, r.Time):
 		return "a connection that its listener had not lived to accept was accepted"
 	}
 	return ""
@@ -293,7 +291,7 @@ func (s *socket) ring(c call, recorded bool) {
 }
 
 func (s *socket) awaitRecordedHandshake(began int64) {
-	if s.connectAt = began + 2*nearby; s.recorded.Refused {
+	if s.connectAt = max(began+2*nearby, s.recorded.Connected); s.recorded.Refused {
 		s.connectErr = unix.ECONNREFUSED
 		s.owner.world.network.refused[past.Address(s.remote)] = true
 	}
@@ -344,7 +342,7 @@ func (s *socket) dial(q *Question, now int64) int64 {
 			server.local = past.Sockaddr(listener.family, to)
 		}
 		server.remote, s.peer = s.addressAt(server), server
-		latency = s.latencyTo(server, now)
+		latency = s.handshakeLatency(server, now)
 		listener.ring(call{now + latency, server}, false)
 	case ours:
 		s.connectErr = unix.ECONNREFUSED

@@ -142,6 +142,8 @@ type lookup struct {
 	seq   uint64
 	time  int64
 	found bool
+
+	listing *past.Opening // if it lists a folder: the recorded one that it was answered from, or nil
 }
 
 // noteLookup keeps a recorded answer about a name, if it is the first that fails or differs from the last.
@@ -149,7 +151,7 @@ func (p *process) noteLookup(q *Question, r *abi.Record) {
 	name, found := p.pathOf(q, 0, 0), r.Result != failure(unix.ENOENT)
 	earlier := p.disk.missing[name]
 	if wasFound := len(earlier) == 0 || earlier[len(earlier)-1].found; found != wasFound && !ofTheKernel(name) {
-		p.disk.missing[name] = append(earlier, lookup{p.seq, r.Time, found})
+		p.disk.missing[name] = append(earlier, lookup{seq: p.seq, time: r.Time, found: found})
 	}
 }
 

@@ -138,6 +138,7 @@ func New(lives []*past.Life, actors []Actor, delays []Delay) *World {
 func (w *World) conclude() *Outcome {
 	o := &w.outcome
 	var doubts []*Doubt
+	w.doubtAliases()
 	for _, p := range w.processes {
 		p.doubtSharedFiles()
 		p.doubtMissingFiles()

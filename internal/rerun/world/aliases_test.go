@@ -1,0 +1,127 @@
+package world
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/rerun/past"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window/windowtest"
+)
+
+// The name "current" is a symbolic link to "snapshots", from before the window.
+func TestTwoPathsToOneFolderAreNotSilentlyTakenToDiffer(t *testing.T) {
+	w, p, now := afterLiveChanges(t, false, listsNew, onPath(unix.SYS_MKDIRAT, toChange, "current/new"))
+	if got := p.lists(now); slices.Contains(got, "new") && !w.assumes("") {
+		t.Errorf("the folder holds %v, and nothing is assumed", got)
+	}
+}
+
+func TestAListingIsAssumedOnlyIfAnotherPathCouldChangeIt(t *testing.T) {
+	for _, c := range []struct {
+		name             string
+		op               abi.Op
+		path             string
+		inRerun, assumed bool
+	}{
+		{"made live", unix.SYS_MKDIRAT, "current/new", false, true},
+		{"removed live", unix.SYS_UNLINKAT, "current/oldest", false, true},
+		{"made in the rerun", unix.SYS_MKDIRAT, "current/newest", true, true},
+		{"made live, and not in the listing", unix.SYS_MKDIRAT, "logs/today", false, false},
+		{"removed live, further down", unix.SYS_UNLINKAT, "snapshots/old/part", false, false},
+	} {
+		for _, restarts := range []bool{false, true} {
+			q := onPath(c.op, toChange, c.path)
+			live := []*Question{q}
+			if c.inRerun {
+				live = nil
+			}
+			w, p, now := afterLiveChanges(t, restarts, listsNew, live...)
+			if c.inRerun {
+				w.processes[0].model(now, q)
+			}
+			if p.leave(now, ""); len(p.lists(now)) == 0 || w.assumes("a link or a mount") != c.assumed {
+				t.Errorf("%s, restarted: %v; the rerun assumes %v", c.name, restarts, w.outcome.Assumed)
+			}
+		}
+	}
+}
+
+func TestALookupIsAssumedIfAnotherPathCouldChangeIt(t *testing.T) {
+	for name, assumed := range map[string]bool{"snapshots/new": true, "snapshots/new/done": true, "snapshots/old": false} {
+		stat := onPath(unix.SYS_NEWFSTATAT, toStat, name)
+		w, p, now := afterLiveChanges(t, false, func(l fileLog) { l.change(stat) }, onPath(unix.SYS_MKDIRAT, toChange, "current/new"))
+		if p.model(now, stat); w.assumes("") != assumed {
+			t.Errorf("%s: the rerun assumes %v", name, w.outcome.Assumed)
+		}
+	}
+}
+
+// Only live, a process makes a name. Another lists that name by a path of its own, as in a second container.
+func TestTheInodesOfTwoFoldersTellThemApart(t *testing.T) {
+	listsWithInode := func(l fileLog, inode uint64) {
+		entries := slices.Concat(folderEntry(".", unix.DT_DIR), folderEntry("new", unix.DT_DIR))
+		binary.LittleEndian.PutUint64(entries, inode)
+		l.open(toList, 0, 0)
+		l.call(unix.SYS_GETDENTS64, abi.Record{FD: 3, Result: int64(len(entries)), Data: pieces(entries)})
+		l.call(unix.SYS_GETDENTS64, abi.Record{FD: 3})
+	}
+	for inode, same := range map[uint64]bool{7: true, 8: false} {
+		b := windowtest.New(t)
+		maker, lister := fileLog{b.Start("a", 1)}, fileLog{b.Start("b", 1)}
+		change := maker.Add(abi.Record{Kind: abi.Clock, Op: abi.OpClock})
+		call := maker.change(onPath(unix.SYS_MKDIRAT, toChange, "/out/new"))
+		listsWithInode(maker, 7)
+		listsWithInode(lister, inode)
+		w, ps := studied(t, b, change)
+		ps[0].PathCalls, ps[0].PathsKnown, ps[1].PathsKnown = []past.PathCall{call}, true, true
+		for i, folder := range []string{"/out", "/in"} {
+			ps[i].model(b.Now, question(unix.SYS_GETDENTS64, ps[i].model(b.Now, onPath(unix.SYS_OPENAT, toList, folder)).Result, ""))
+		}
+		if w.assumes("a link or a mount") != same {
+			t.Errorf("one folder: %v; the rerun assumes %v", same, w.outcome.Assumed)
+		}
+	}
+}
+
+// Only live, a process reads a file and removes it, as Raft does with an old snapshot. Then it is restarted.
+func TestTheNextLifeReadsWhatOnlyTheLiveRunReadAndRemoved(t *testing.T) {
+	const name, text = "/dev/shm/state", "index 7"
+	for _, read := range []string{text, text[:3]} {
+		b := windowtest.New(t)
+		log, open := fileLog{b.Start("a", 1)}, onPath(unix.SYS_OPENAT, toRead, name)
+		change := log.Add(abi.Record{Kind: abi.Clock, Op: abi.OpClock})
+		opened := log.call(open.Op, abi.Record{FD: -1, Digest: toRead, Result: 3, Offset: 7, Sent: uint64(len(text))})
+		log.read(read)
+		log.call(unix.SYS_CLOSE, abi.Record{FD: 3})
+		calls := []past.PathCall{{Record: opened, Args: open.Args, Inputs: open.Inputs}, log.change(onPath(unix.SYS_UNLINKAT, toRemove, name))}
+		log.Add(abi.Record{Kind: abi.Exit})
+		b.Start("a", 1)
+		w, ps := studied(t, b, change)
+		ps[0].PathCalls, ps[0].PathsKnown, ps[1].PathsKnown = calls, true, true
+		ps[0].pass(&abi.Record{Kind: abi.Exit})
+		ps[1].succeed(b.Now)
+		ps[1].leave(b.Now, "")
+		if ends := ps[1].endsRun(open, b.Now); ends != (read != text) {
+			t.Errorf("it had read %q; the rerun ends: %v", read, ends)
+		} else if !ends && (ps[1].reads(ps[1].model(b.Now, open).Result) != text || !w.assumes("last seen")) {
+			t.Errorf("the next life reads something else, or the rerun assumes only %v", w.outcome.Assumed)
+		}
+	}
+}
+
+// Only live, a process empties a folder and removes it. Then it is restarted.
+func TestTheNextLifeFindsAFolderThatOnlyTheLiveRunRemoved(t *testing.T) {
+	_, p, now := afterLiveChanges(t, true, func(fileLog) {},
+		onPath(unix.SYS_UNLINKAT, toRemove, "snapshots/old"), withFlags(onPath(unix.SYS_UNLINKAT, toChange, "snapshots"), unix.AT_REMOVEDIR))
+	p.leave(now, "")
+	if stat := onPath(unix.SYS_NEWFSTATAT, toStat, "snapshots"); p.endsRun(stat, now) || !slices.Equal(p.lists(now), []string{"old"}) {
+		t.Error("the rerun ends at the folder, or that lacks its file")
+	}
+	if !p.endsRun(onPath(unix.SYS_OPENAT, toRead, "snapshots/old"), now) {
+		t.Error("the rerun goes on where the next life opens a file whose bytes are not known")
+	}
+}
