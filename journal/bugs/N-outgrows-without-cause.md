@@ -8,3 +8,4 @@ And the trigger for a starved thread ([K17](K17-never-leaves-one-core.md)) avera
 **Fix.** The gauge adds up the clocks of the threads that have run Go. The count towards the starved trigger begins again whenever the thread has nothing to do.
 **Test.** `TestASlowCallIsNotTakenForAFullCore` in `test/conformance`; `TestAProcessThatKeepsUpOnACrowdedHostStays` in `internal/shim/strain`
 **Cost.** One system call at each change of thread. A process whose queue really never empties for 30 s still makes a hole, even if the cause is a crowded host. Reasoned.
+**Checked.** That test still fails on a machine that cannot serve its load. Held to 8 shared cores at a load average of 600, it left 35,107 requests of 43,026 unanswered. Two gateways outgrew their cores, and `pull` refused the span and said so. That is the cost above, and the test is unchanged.
