@@ -190,7 +190,7 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 	a.tendPage(dir)
 	close(a.opened)
 	defer together(ctx,
-		a.stayOnRoster,
+		a.stayOnRoster, a.relayNotices,
 		func(ctx context.Context) { every(ctx, config.LinksPoll, func() { a.tendPage(dir) }) },
 		func(ctx context.Context) { a.spreadListeners(ctx, dir) },
 		func(ctx context.Context) { a.spreadFaults(ctx, dir) },

@@ -37,7 +37,7 @@ func (a *agent) leaveStartNotice(ctx context.Context, farewell int64) error {
 	if err != nil {
 		return err
 	}
-	recorders, lookUpErr := a.recorderAddresses(ctx)
+	recorders, lookUpErr := a.recorderAddresses(ctx, a.Cluster)
 	err = hostdir.PutStartNotice(a.HostDir, recorders, message)
 	if err != nil || len(recorders) == 0 || hostdir.HasStarted(a.HostDir) { // no service will send it, so the host must not leave
 		err = errors.Join(err, sendStartNotice(ctx, recorders, message))
@@ -54,9 +54,9 @@ func (a *agent) dropStartNotice() {
 	}
 }
 
-// recorderAddresses looks up the cluster's recorders, which a starting service cannot do.
-func (a *agent) recorderAddresses(ctx context.Context) (addresses []netip.AddrPort, failures error) {
-	cluster, _, err := a.Config.Cluster(a.Cluster)
+// recorderAddresses looks up a cluster's recorders, which a starting service cannot do.
+func (a *agent) recorderAddresses(ctx context.Context, name string) (addresses []netip.AddrPort, failures error) {
+	cluster, _, err := a.Config.Cluster(name)
 	if err != nil {
 		return nil, err
 	}

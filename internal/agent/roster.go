@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"io"
 	"path/filepath"
 	"slices"
@@ -154,16 +156,25 @@ func (a *agent) stayOnRoster(ctx context.Context) {
 func hostOf(key string) string { return key[:max(0, strings.LastIndexByte(key, ' '))] }
 
 // The agent keeps the names on the roster in a file, from which a cluster that has lost all its
-// recorders' disks learns whom to wait for.
+// recorders' disks learns whom to wait for. Each line is a name, a tab and the name's CRC-32. Up to 0.3
+// a line had only the name.
+
+// peersHeading is an empty line, which is no host's name. With the tabs, it makes the two forms differ in more than one byte.
+const peersHeading = "\n"
 
 func (a *agent) peersFile() string { return filepath.Join(a.Dir, "peers") }
 
 func (a *agent) writePeers(present []string) error {
 	var text strings.Builder
+	text.WriteString(peersHeading)
 	for _, key := range present {
-		text.WriteString(hostOf(key) + "\n")
+		text.WriteString(peerLine(hostOf(key)) + "\n")
 	}
 	return a.writeFile(a.peersFile(), text.String())
+}
+
+func peerLine(name string) string {
+	return fmt.Sprintf("%s\t%08x", name, crc32.ChecksumIEEE([]byte(name)))
 }
 
 // writeFile replaces a file of the data folder as a whole.
@@ -187,6 +198,14 @@ func (a *agent) readPeers() []string {
 	defer f.Close()
 	text, _ := io.ReadAll(f) // any whole line is of use
 	lines := strings.Split(string(text), "\n")
-	// A name that damage has made invalid could not be sent, and so would prevent every join.
-	return slices.DeleteFunc(lines[:len(lines)-1], func(name string) bool { return !utf8.ValidString(name) })
+	checked := strings.HasPrefix(string(text), peersHeading) || strings.Contains(string(text), "\t")
+	var names []string
+	for _, line := range lines[:len(lines)-1] {
+		// A name that damage has made invalid could not be sent, and so would prevent every join.
+		name, _, _ := strings.Cut(line, "\t")
+		if utf8.ValidString(name) && (!checked || line == peerLine(name)) {
+			names = append(names, name)
+		}
+	}
+	return names
 }

@@ -212,6 +212,9 @@ func (f *flush) commit(ctx context.Context, s *format.Summary) error {
 			s.Reports = append(s.Reports, f.report(id))
 		}
 	}
+	if err := f.checkDialled(); err != nil {
+		return err
+	}
 	s.Peers = f.listPeers()
 	f.coverUnknownStamps(s)
 	s.Unconfirmed, s.Unfollowed = f.doubted != 0, f.unfollowed

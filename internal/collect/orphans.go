@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/netip"
 	"time"
 
 	"reprise.dev/reprise/internal/format"
@@ -46,6 +47,25 @@ func (f *flush) readTime() error {
 	}
 	f.sighting = f.dir.Sighting()
 	f.orphan = f.orphanCause(f.sighting, f.saved.Sighting)
+	return nil
+}
+
+// checkDialled looks for an orphan among the peers that the host's processes have dialled.
+func (f *flush) checkDialled() error {
+	var dialled []netip.AddrPort
+	for key, p := range f.traffic.peers {
+		if key.port != 0 && p.Answered && p.Outside {
+			dialled = append(dialled, netip.AddrPortFrom(key.prefix.Addr(), key.port))
+		}
+	}
+	if len(dialled) == 0 {
+		return nil
+	}
+	if err := f.dir.CheckDialled(dialled); err != nil {
+		return err
+	}
+	f.sighting = f.dir.Sighting()
+	f.orphan = cmp.Or(f.orphanCause(f.sighting, f.saved.Sighting), f.orphan)
 	return nil
 }
 

@@ -63,6 +63,8 @@ type claims struct {
 	checkedAt time.Time
 	owed      bool // a note was in a file that has been replaced
 
+	strays map[int64]bool // the tags of those that have had traffic with this host
+
 	// The orphan that was last looked for in /proc, so that a lasting one is looked for just once.
 	namedTag int64
 	named    claimant
@@ -201,6 +203,9 @@ func (d *Dir) CheckClaims(scope Scope) error {
 	if err := d.readNotes(); err != nil {
 		return err
 	}
+	if err := d.checkStrays(); err != nil {
+		return err
+	}
 	orphans, err := d.ringless(scope)
 	if err != nil {
 		return err
@@ -237,12 +242,17 @@ func (d *Dir) sightOrphan(scope Scope, tag int64) error {
 		d.sight(int64(c.named.pid), int64(c.named.user))
 		return nil
 	}
+	d.sightByLock(tag)
+	return nil
+}
+
+// sightByLock makes a sighting of a process of which only its locks are known.
+func (d *Dir) sightByLock(tag int64) {
 	var pid int64
-	if lock, _ := findLock(c.file, abi.PidLock(tag), 1); lock != nil { // the pid is only for the message
+	if lock, _ := findLock(d.claims.file, abi.PidLock(tag), 1); lock != nil { // the pid is only for the message
 		pid = lock.Len
 	}
 	d.sight(pid, unknownUser)
-	return nil
 }
 
 // ringless returns the tags of the processes that have a claim and no ring.

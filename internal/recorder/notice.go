@@ -45,7 +45,7 @@ func (r *recorder) noteStart(ctx context.Context, host, address string, farewell
 	}
 	// Anyone who has seen a notice can send it again, so one is void once its agent has been back.
 	m := r.lastManifest()
-	r.Log.Warn("a service is starting on a host whose agent has stopped; start that agent", "host", host)
+	r.Log.Warn("a service runs on a host whose agent has stopped or cannot reach the recorders; start or reconnect that agent", "host", host)
 	_, err = r.awaitChange(ctx, func(ro roster.Roster) roster.Roster {
 		switch old, replaced := ro.ReplacedAt(host, address, farewell); {
 		case replaced && m.Chains[roster.Key(host, old.ID)] <= farewell:

@@ -29,17 +29,26 @@ func (r Roster) Remove(host string, after int64, left bool) Roster {
 	return r.Merge(Roster{Removals: []Removal{{Host: host, After: max(after, latest.Since), Left: left}}})
 }
 
+// relayLag is how long, in µs, a host that has never joined is taken to have had traffic before another
+// passed on its start notice. Its agent says exactly once it joins.
+const relayLag = 2_000_000
+
 // Started notes that a service is starting on a host whose agent said farewell at a time, and has not been
 // back. The host is absent from now, until its agent joins or it is removed. It may be called repeatedly.
+// A farewell of 0 says that the agent has never joined.
 func (r Roster) Started(host string, farewell, now int64) Roster {
 	latest, known := r.Latest(host)
 	rejoined := slices.ContainsFunc(r.Members, func(m Member) bool { return m.Host == host && !m.Declared && m.Since > farewell })
 	switch {
-	case !known || rejoined:
+	case !known && farewell != 0 || rejoined:
 		return r
-	case slices.ContainsFunc(r.RemovalsOf(latest), func(removal Removal) bool { return !removal.Void }):
+	case !known || slices.ContainsFunc(r.RemovalsOf(latest), func(removal Removal) bool { return !removal.Void }):
 		since := max(now, r.Through, latest.Until, r.lastRemoval(host)) + 1
-		return r.Merge(Roster{Members: []Member{{Host: host, Since: since, Until: since, Declared: true}}})
+		absent := Member{Host: host, Since: since, Until: since, Declared: true}
+		if farewell == 0 {
+			absent.Early = max(1, since-relayLag)
+		}
+		return r.Merge(Roster{Members: []Member{absent}})
 	case latest.Declared:
 		return r
 	}

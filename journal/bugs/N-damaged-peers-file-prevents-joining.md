@@ -1,10 +1,9 @@
 # N: a flipped bit in an agent's `peers` file keeps its host from ever joining
 
-State: partly fixed
+State: fixed
 
-**How it showed.** After a harsh storm (seed 155788928), one host stayed absent and nothing was sealed again. Its agent said "string field contains invalid UTF-8".
-**Cause.** Every request to join lists the names in that file, and could not be encoded. The file is written afresh only once the host is on the roster.
-**Fix.** A name that is not valid UTF-8 is left out. One that is damaged and still valid is sent as before: it is used only if the roster does not know the sender, and then makes the fleet await a host too many, until that is removed.
-**Tried.** Nothing for that. Next: a checksum on each line.
-**Test.** `TestADamagedNameInThePeersFileIsNotSent` in `internal/agent`; `TestKnownIssueADamagedPeersNameThatIsValidIsSent` there shows what is left
-**Cost.** None.
+**How it showed.** After a harsh storm (seed 155788928), one host stayed absent and nothing was sealed again. Its agent said "string field contains invalid UTF-8". A damaged name that was still valid made a fleet that had lost its roster await a host that did not exist.
+**Cause.** Every request to join lists the names in that file, which had no checksum. The file is written afresh only once the host is on the roster.
+**Fix.** Each line has a CRC-32, and a line that fails it is left out. The other hosts' files name that host too.
+**Test.** `TestNoFlippedBitInThePeersFileMakesANewName` and `TestADamagedNameInThePeersFileIsNotSent` in `internal/agent`
+**Cost.** Format: a file of 0.3 is read as before, and replaced once the host is on the roster. An agent of 0.3 that is given the new form sends names with a tab, which recorders ignore (reasoned).

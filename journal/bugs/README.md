@@ -22,7 +22,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: an unrecorded machine at a departed host's address stops sealing](N-a-departed-hosts-address.md)
 - [N-allocator-serves-any-request: a service can have the agent allocate any file, and keep it from stopping](N-allocator-serves-any-request.md)
 - [N: any local user can keep a host's time from being sealed](N-any-user-can-prevent-seals.md)
-- [N: a flipped bit in an agent's `peers` file keeps its host from ever joining](N-damaged-peers-file-prevents-joining.md)
 - [N: a root service waits 80 ms for each helper that was built for recording](N-helper-of-root-exits-slowly.md)
 - [N: a partial window can hold an effect before its cause](N-order-through-an-absent-host.md)
 - [N: a cause that passes through an outside peer can be stored after its effect](N-order-through-an-outside-peer.md)
@@ -154,6 +153,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: TestRerunCarriesOn/crowd could fail by chance on a busy machine](N-crowd-test-had-few-rounds.md)
 - [N: a cured crash still resets a connection that it had not accepted](N-cured-crash-still-resets-a-backlog.md)
 - [N: with a damaged cache, a player shows another message's payload](N-damaged-inputs-are-half-used.md)
+- [N: a flipped bit in an agent's `peers` file keeps its host from ever joining](N-damaged-peers-file-prevents-joining.md)
 - [N: another user can lock a node's data folder, and read audit entries there](N-data-folder-open-to-other-users.md)
 - [N-data-from-before-an-upgrade: pull writes a window of 0.1's data that no version can read](N-data-from-before-an-upgrade.md)
 - [N-deadlock-in-pull: a deadlock inside iter.Pull hangs, where stock Go dies](N-deadlock-in-pull.md)

@@ -4,8 +4,19 @@ State: partly fixed
 
 **How it showed.** Windows were sealed for 58 s without the services of a host that could reach its peers and not its recorders, and stayed sealed after it had joined.
 **Cause.** The roster held only hosts that had joined. To its peers, an unrecorded service is the same as any outside client.
-**Fix.** `reprise hosts add` declares a host before it boots, and time is then partial until its agent joins. `up` needs no declaration: it starts no service before that host's agent is ready. Every window and `status` list the hosts that are covered and the outside peers that were seen, so an undeclared host's traffic is named by its address. A host that joins late says since when its services have run (`Member.Early`); that time becomes partial, and its stored seals are void. The agent notes that time on its disk, so it outlasts a restart of the machine.
-**Tried.** What is left is a machine that nobody declared, and that has reached no recorder. In one run its service is built for recording, and in the other it is a stock build. The first has no key and no address from any agent, and may add no bytes to a connection, so every other machine sees the same in both, and the second must be sealed. Only on a machine that also has an agent could such a process be found, by its sockets in `/proc`; that is not done. The note on disk is by the wall clock, so it is out by as much as that clock was stepped in between.
-**Test.** `TestADeclaredHostIsAbsentUntilItJoins` and `TestTimeInWhichAHostRanBeforeItJoinedIsPartial` in `internal/seal`; `TestADeclaredHostJoinsWithNoHole`, `TestAHostThatRestartsBeforeItJoinsSaysThatItRanServices` and `TestAHostThatStartsWhileCutOffRecordsItsServices` in `internal/agent`; `TestTrafficFromARemovedHostIsNotSealed` in `test/fleet`; `TestALateAgentLearnsSinceWhenAServiceHasRun` in `test/conformance`; for what is left, `TestKnownIssueAHostThatNeverJoinedIsLeftOut` in `test/fleet`
-**Cost.** The time from a declaration to the host's join is partial for good, as is a declared host's time while it is off. Declarations are lost if all of a cluster's recorders lose their disks. Time that was shown as sealed can become partial, from up to a second before the service began, or 5 s after a restart. `status` reads 30 s of summaries more (reasoned).
+**Fix.** Five things show such a host:
+
+- `reprise hosts add` declares it before it boots, and time is then partial until its agent joins. `up` needs no declaration: it starts no service before that host's agent is ready.
+- An agent that runs services and cannot join sends a signed start notice to the nearby machines that it has traffic with, at the first companion port. Any agent there passes it on to the recorders. The host is then `expected`, and time is partial from 2 s before.
+- A service whose host folder has no agent claims each local address that it dials or serves. An agent in the same network namespace whose process is at the other end makes a hole that names the service's pid, until that ends.
+- A host that joins late says since when its services have run (`Member.Early`); that time becomes partial, and its stored seals are void. The agent notes that time on its disk, by the wall clock, so it outlasts a restart of the machine.
+- Every window and `status` list the hosts that are covered and the outside peers that were seen.
+
+**Tried.** What is left cannot be fixed without a key on that machine, or a path to it.
+*No agent, on another machine or in another network namespace.* In one run such a service calls a recorded one. In the other a stranger runs the same binary there, or sends the same packets. The service has no key, so every node receives the same in both, and a stranger must not be able to stop sealing. Its address is among the window's `outside_peers`.
+*No traffic.* A machine that reaches neither a recorder nor an agent looks like no machine. That includes one whose peers are all at public addresses of other networks, or behind a firewall that blocks the companion ports.
+Narrower gaps could still be closed, at a cost on the ordinary path. In one network namespace, a service is missed if it is killed within 0.1 s of its first call, or ends within one `cut_every` of first being called; if it serves only a Unix socket; if it uses sockets without package `net`; or beyond its first 256 claims. Each needs the recorded process to look at every new connection.
+**Test.** `TestANewHostThatReachesOnlyItsPeersIsAwaited`, `TestAServiceWithNoAgentThatTalksToARecordedOneIsAHole` and `TestTrafficFromARemovedHostIsNotSealed` in `test/fleet`; `TestOnlyTheFleetsOwnDatagramsAreRelayed` in `internal/agent`; `TestADeclaredHostIsAbsentUntilItJoins` and `TestTimeInWhichAHostRanBeforeItJoinedIsPartial` in `internal/seal`; `TestADeclaredHostJoinsWithNoHole`, `TestAHostThatRestartsBeforeItJoinsSaysThatItRanServices` and `TestAHostThatStartsWhileCutOffRecordsItsServices` in `internal/agent`; `TestALateAgentLearnsSinceWhenAServiceHasRun` in `test/conformance`; for what is left, `TestKnownIssueAHostThatNeverJoinedIsLeftOut` in `internal/seal`
+**Cost.** All reasoned. The time from a declaration to the host's join is partial for good, as is a declared host's time while it is off. Declarations are lost if all of a cluster's recorders lose their disks. Time that was shown as sealed can become partial, from up to a second before the service began, or 5 s after a restart. `status` reads 30 s of summaries more.
+Protocol, since 0.4: in a fleet of several machines, one agent on each listens at the first of the `companion_ports`. An agent that has services and cannot join sends up to 512 encrypted datagrams a second. A recorder of 0.3 ignores the notice of a host that it has never known. A service with no agent takes one descriptor, and delays its exit until 0.5 s after it last dialled a new local address.
 **Checked.** `hosts` was right in `pull`, `check` and `status` as hosts came and went. `outside_peers` [was not](N-recorded-peers-listed-as-outside.md). The tests of declarations and of the note on disk fail without their fixes.

@@ -41,13 +41,6 @@ func startStray(t *testing.T, hostDir func(*fleet) string) (f *fleet, took time.
 
 func withNoAgent(f *fleet) string { return f.path("no-agent") }
 
-// S4 in journal/bugs.
-func TestKnownIssueAHostThatNeverJoinedIsLeftOut(t *testing.T) {
-	t.Parallel()
-	f, _, _ := startStray(t, withNoAgent)
-	f.exits(3, next(time.Second).pull(f.path("window"), "--wait", "30s")...)
-}
-
 // K18 in journal/bugs.
 func TestKnownIssueAServiceWaitsForAnAgentThatNeverComes(t *testing.T) {
 	t.Parallel()

@@ -59,6 +59,10 @@ func (k ClaimKey) Start() int64 { return int64(k>>31) << 29 }
 // Watch is the offset of the agent's lock.
 func (k ClaimKey) Watch() int64 { return k.Start() + ClaimTags }
 
+// Unmarked is also claimed by an unrecorded process that has left no ring. While no agent runs, a recorded
+// process that reads without a tag looks for such claims, and for successors, and leaves a note for them.
+func (k ClaimKey) Unmarked() ClaimKey { return ClaimKey(Mix(Mix(3, uint64(k)), 0)) }
+
 // ClaimTag is what a claim says of a process's id.
 func ClaimTag(process uint64) int64 { return int64(process % ClaimTags) }
 

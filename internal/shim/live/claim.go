@@ -37,10 +37,8 @@ func storeInLimit(resource uintptr, value uint64) bool {
 
 // checks returns a number that changes after each of the agent's checks, or 0 if no agent is running.
 func (c *claim) checks(keys [2]abi.ClaimKey) int64 {
-	const getLock, write, unlocked = 36, 1, 2
 	for _, key := range keys {
-		lock := kernel.ReadLock{Type: write, Start: key.Watch(), Length: 1}
-		if kernel.Call3(kernel.SysFcntl, uintptr(c.fd), getLock, kernel.Addr(&lock)) == 0 && lock.Type != unlocked {
+		if lock := c.search(key.Watch(), 1); lock != (kernel.ReadLock{}) {
 			return lock.Length
 		}
 	}
@@ -93,7 +91,7 @@ func Decline(setup *port.Setup, why string) {
 	l.chooseID()
 	folder := kernel.Call3(kernel.SysOpen, setup.Host, kernel.OPath|kernel.OCloexec, 0) // this needs no rights on it
 	marked := folder >= 0 && trusted(folder) && l.mark(folder, setup, why)
-	claimUnrecorded(setup.Host, folder, l.process, marked)
+	setup.Stray = claimUnrecorded(setup.Host, folder, l.process, marked)
 	if folder >= 0 && trusted(folder) {
 		sendStartNotice(folder)
 	}
@@ -110,7 +108,7 @@ func spareFolder(folder int64) {
 // DeclinePrivileged is Decline for a setuid or setcap binary. Whoever started it chose the path, so
 // it makes no file there, and goes only where that user could. If the path changes after that check,
 // it still changes only a file whose mode says that it is for notes.
-func DeclinePrivileged(path uintptr) {
+func DeclinePrivileged(path uintptr) (stray uint64) {
 	const access, search = 21, 1 // access goes by the real user and group, with no capabilities
 	var l log
 	l.chooseID()
@@ -118,24 +116,34 @@ func DeclinePrivileged(path uintptr) {
 	if kernel.Call3(access, path, search, 0) == 0 {
 		folder = kernel.Call3(kernel.SysOpen, path, kernel.OPath|kernel.OCloexec, 0)
 	}
-	claimUnrecorded(path, folder, l.process, false)
+	stray = claimUnrecorded(path, folder, l.process, false)
 	spareFolder(folder)
+	return stray
 }
 
 // claimUnrecorded takes the claim of a process that goes on as stock Go. Unless the process has left
-// a ring, it also leaves a note.
-func claimUnrecorded(given uintptr, folder int64, process uint64, marked bool) {
+// a ring, it also leaves a note. It returns Setup.Stray.
+func claimUnrecorded(given uintptr, folder int64, process uint64, marked bool) (stray uint64) {
 	var path hostPath
 	path.set(given)
 	keys := path.keys(folder)
 	var c claim
 	c.takeUnrecorded(keys, process) // before the note, which an agent may take away at once
+	if !marked {
+		for _, key := range keys {
+			c.lock(key.Unmarked().Start()+abi.ClaimTag(process), 1)
+		}
+	}
+	if c.checks(keys) == 0 {
+		stray = uint64(abi.ClaimTag(process)) + 1
+	}
 	c.hold()
 	storeInLimit(kernel.LimitLocks, abi.Ancestry(keys[0], process+1)) // for a descendant that is not given the host folder
 	noted := marked || folder >= 0 && (noteUnrecorded(folder) || noteByReading(folder))
 	if !noted && !awaitCheck(keys, abi.CheckPatience) && !noteElsewhere(keys[1]) {
 		awaitCheck(keys, 10*abi.CheckPatience)
 	}
+	return stray
 }
 
 // keys returns those that a process claims if it is not recorded. The folder may be an error.

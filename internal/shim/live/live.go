@@ -37,6 +37,7 @@ type driver struct {
 	folder   int64 // the host folder
 	path     hostPath
 	alive    claim
+	unseen   unseen
 	ancestry bool        // it is stored in a limit, where every descendant finds it
 	binary   kernel.Text // the name of the binary's copy
 	born     int64       // when the log began, by the monotonic clock
@@ -222,6 +223,9 @@ func (d *driver) record(x *exchange) {
 	r.Digest = x.call.Digest(&x.shape, r)
 	if r.Kind == abi.Output {
 		r.Offset = uint64(d.files[r.FD].standard)
+	}
+	if r.Kind == abi.Read && r.Flags&abi.Tagged == 0 {
+		d.noteUnseenPeer()
 	}
 	if r.Kind == abi.Read && r.Flags&abi.Kept == 0 {
 		payload = nil

@@ -121,6 +121,7 @@ func (d *driver) begin() {
 		Decline(&d.setup, "its ring could not be given its name")
 		return
 	}
+	d.unseen.keys = d.path.keys(d.folder)
 	d.alive.take(host().Claims, d.log.process)
 	d.ancestry = host().Successors != 0 && storeInLimit(kernel.LimitLocks, abi.Ancestry(host().Successors, d.log.process))
 	d.clock.read()

@@ -109,6 +109,8 @@ type Setup struct {
 	Clock                            uintptr // the vDSO's clock_gettime, or 0
 	TLS                              uintptr
 	FaultHandler                     uintptr
+
+	Stray uint64 // the driver's answer: if the process is one (see abi.StrayKey), its claim's tag plus 1
 }
 
 // ChildWrites is all of Go's memory that the child of the clone being asked for may write before it execs.

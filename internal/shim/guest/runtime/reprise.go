@@ -22,6 +22,11 @@ import (
 //go:linkname repriseOn
 var repriseOn bool
 
+// repriseStray is Setup.Stray, for package net.
+//
+//go:linkname repriseStray
+var repriseStray uint64
+
 // repriseAlone says that the process keeps to one thread, as it must to be recorded. It
 // changes only while the world is stopped; see reprise_outgrow.go.
 var repriseAlone bool
@@ -38,7 +43,7 @@ func repriseOpen() {
 	if secureMode {
 		if host := repriseEnv(shim.EnvHost); host != 0 {
 			print("reprise: not recording a setuid or setcap binary; have its supervisor grant the privileges instead\n")
-			gate.Refuse(host)
+			repriseStray = gate.Refuse(host)
 		} else {
 			gate.Succeed(0)
 		}
@@ -80,6 +85,7 @@ func repriseOpen() {
 		repriseMapMemory()
 		repriseReadClock()
 	}
+	repriseStray = setup.Stray
 }
 
 // repriseEnv is the address of a variable's value, or 0 if it is missing or empty.

@@ -1,0 +1,188 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"maps"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"reprise.dev/reprise/internal/hostdir"
+	"reprise.dev/reprise/internal/recorder/client"
+)
+
+// A host that is new, or has left, may reach its services' peers and no recorder. No seal awaits it. So
+// while it runs services and has yet to join, its agent sends a start notice to the machines that it has
+// traffic with, at the first companion port. An agent there passes the notice on to the recorders, which
+// check the host's signature. The datagram is encrypted under a key that every agent of the fleet has:
+//
+//	nonce | sealed(cluster | 0 | start notice)
+
+const (
+	// relayEvery spaces the rounds of datagrams, of which there are at most mostRelays in each.
+	relayEvery = 500 * time.Millisecond
+	mostRelays = 256
+	// relayAgain is how long an agent ignores a notice that it has passed on.
+	relayAgain = 5 * time.Second
+)
+
+// relays reports whether there are other machines, and a port to spare.
+func (a *agent) relays() bool {
+	return timeToSpread(a.Config) != 0 && a.Config.Network == nil && a.Config.CompanionPorts.First < a.Config.CompanionPorts.Last
+}
+
+func (a *agent) relayCipher() (cipher.AEAD, error) {
+	fleetKey, err := a.Config.Keys.FleetKey()
+	if err != nil {
+		return nil, err
+	}
+	key := sha256.Sum256(append(fleetKey[:], "relayed start notices"...))
+	block, err := aes.NewCipher(key[:])
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCMWithRandomNonce(block)
+}
+
+// askForRelay runs until the host has joined. A host that has a past and said no farewell is awaited already.
+func (a *agent) askForRelay(ctx context.Context) {
+	var farewell int64
+	if last := a.sink.last(); !a.relays() || last != nil && !last.Farewell {
+		return
+	} else if last != nil {
+		farewell = last.Time
+	}
+	var datagram []byte
+	every(ctx, relayEvery, func() {
+		if since, _ := hostdir.RunningSince(a.HostDir, a.ServiceUsers...); since == 0 { // noteEarly reports a failure
+			return
+		}
+		var err error
+		if datagram == nil {
+			datagram, err = a.relayDatagram(farewell)
+		}
+		if err == nil {
+			err = sendToAll(datagram, nearbyPeers(), uint16(a.Config.CompanionPorts.First))
+		}
+		a.troubles.note("telling other hosts that services run here", err)
+	})
+}
+
+func (a *agent) relayDatagram(farewell int64) ([]byte, error) {
+	secure, err := a.Config.Keys.AgentTLS(a.Host)
+	if err != nil {
+		return nil, err
+	}
+	notice, err := client.StartNotice(secure, a.Cluster, farewell)
+	if err != nil {
+		return nil, err
+	}
+	aead, err := a.relayCipher()
+	if err != nil {
+		return nil, err
+	}
+	return aead.Seal(nil, nil, slices.Concat([]byte(a.Cluster), []byte{0}, notice), nil), nil
+}
+
+func sendToAll(datagram []byte, peers []netip.Addr, port uint16) error {
+	conn, err := net.ListenUDP("udp", nil)
+	if err != nil {
+		return err
+	}
+	_ = conn.SetWriteDeadline(time.Now().Add(relayEvery)) // it is open
+	for _, ip := range peers {
+		_, _ = conn.WriteToUDPAddrPort(datagram, netip.AddrPortFrom(ip, port)) // most peers are not the fleet's
+	}
+	return conn.Close()
+}
+
+// nearbyPeers lists some of the machines with which this one has traffic: the far ends of its sockets, and
+// its neighbours on a link. Only those on its own networks or at private addresses are listed, so that
+// nothing is sent to a service's clients on the internet.
+func nearbyPeers() []netip.Addr {
+	found := map[netip.Addr]bool{}
+	for _, table := range []string{"tcp", "tcp6", "udp", "udp6", "arp"} {
+		text, _ := os.ReadFile("/proc/net/" + table) // a machine may lack IPv6
+		for line := range strings.Lines(string(text)) {
+			found[peerInTable(table, strings.Fields(line))] = true
+		}
+	}
+	networks := []netip.Prefix{netip.MustParsePrefix("100.64.0.0/10")} // shared address space, which clouds use as private
+	own, _ := net.InterfaceAddrs()                                     // failing that, private addresses are left
+	for _, address := range own {
+		if prefix, err := netip.ParsePrefix(address.String()); err == nil {
+			networks = append(networks, prefix)
+		}
+	}
+	maps.DeleteFunc(found, func(ip netip.Addr, _ bool) bool {
+		return !ip.IsGlobalUnicast() || !ip.IsPrivate() && !slices.ContainsFunc(networks, func(p netip.Prefix) bool { return p.Contains(ip) })
+	})
+	peers := slices.Collect(maps.Keys(found)) // a map's order varies, so each round takes others
+	return peers[:min(len(peers), mostRelays)]
+}
+
+// peerInTable returns the remote address on a line of one of the kernel's tables, or the zero value.
+func peerInTable(table string, fields []string) (ip netip.Addr) {
+	switch {
+	case len(fields) < 3:
+		return ip
+	case table == "arp":
+		ip, _ = netip.ParseAddr(fields[0]) // the heading is not one
+		return ip
+	}
+	address, _, _ := strings.Cut(fields[2], ":")
+	b, _ := hex.DecodeString(address) // likewise
+	for word := range slices.Chunk(b, 4) {
+		slices.Reverse(word)
+	}
+	ip, _ = netip.AddrFromSlice(b)
+	return ip.Unmap()
+}
+
+// relayNotices passes on other hosts' start notices until ctx ends. Of several agents on a machine, one does.
+func (a *agent) relayNotices(ctx context.Context) {
+	aead, err := a.relayCipher()
+	for ; a.relays() && err == nil && ctx.Err() == nil; client.Sleep(ctx, relayAgain) {
+		if conn, err := net.ListenUDP("udp", &net.UDPAddr{Port: int(a.Config.CompanionPorts.First)}); err == nil {
+			a.relayFrom(ctx, conn, aead)
+		}
+	}
+}
+
+// relayFrom handles one notice at a time. A datagram from a stranger costs one failed decryption.
+func (a *agent) relayFrom(ctx context.Context, conn *net.UDPConn, aead cipher.AEAD) {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	passed := map[[sha256.Size]byte]time.Time{}
+	for buffer := make([]byte, 4096); ; {
+		n, err := conn.Read(buffer)
+		if err != nil {
+			return
+		}
+		plain, err := aead.Open(nil, nil, buffer[:n], nil)
+		if err != nil {
+			continue
+		}
+		maps.DeleteFunc(passed, func(_ [sha256.Size]byte, at time.Time) bool { return time.Since(at) > relayAgain })
+		id := sha256.Sum256(plain)
+		if _, repeated := passed[id]; repeated {
+			continue
+		}
+		cluster, notice, _ := bytes.Cut(plain, []byte{0})
+		recorders, err := a.recorderAddresses(ctx, string(cluster))
+		err = errors.Join(err, sendStartNotice(ctx, recorders, notice))
+		passed[id] = time.Now()
+		if ctx.Err() == nil {
+			a.troubles.note("passing on another host's start notice", err)
+		}
+	}
+}

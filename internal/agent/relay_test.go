@@ -1,0 +1,61 @@
+package agent
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"strings"
+	"testing"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/must"
+	"reprise.dev/reprise/internal/recorder/recordertest"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+func TestOnlyTheFleetsOwnDatagramsAreRelayed(t *testing.T) {
+	recorder := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	defer recorder.Close()
+	newAgent := func() *agent {
+		a := &agent{Options: Options{Config: recordertest.New(t, "us").Config}, troubles: troubles{log: slog.New(slog.DiscardHandler)}}
+		a.Config.Clusters[0].Recorders = []config.Recorder{{Address: recorder.Addr().String()}}
+		return a
+	}
+	a := newAgent()
+	own, foreign := must.Get(a.relayCipher()), must.Get(newAgent().relayCipher())
+	conn := must.Get(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer together(t.Context(), func(ctx context.Context) { a.relayFrom(ctx, conn, own) })()
+
+	sender := must.Get(net.Dial("udp", conn.LocalAddr().String()))
+	defer sender.Close()
+	for _, datagram := range [][]byte{
+		{}, []byte("us\x00plain"), foreign.Seal(nil, nil, []byte("us\x00other"), nil),
+		own.Seal(nil, nil, []byte("mars\x00astray"), nil), own.Seal(nil, nil, []byte("us\x00fleet"), nil),
+	} {
+		must.Get(sender.Write(datagram))
+	}
+	call := must.Get(recorder.Accept())
+	defer call.Close()
+	notice := make([]byte, len("fleet"))
+	if must.Get(io.ReadFull(call, notice)); string(notice) != "fleet" {
+		t.Errorf("the recorder was sent %q", notice)
+	}
+	_, _ = call.Write([]byte{abi.StartNoticeTaken}) // the agent may have given up
+}
+
+func TestPeersAreReadFromTheKernelsTables(t *testing.T) {
+	for line, want := range map[string]string{
+		"tcp 0: 0100630A:9C40 0200630A:1B59 01":                "10.99.0.2",
+		"tcp6 0: 0:0 0000000000000000FFFF00000200630A:1B59 01": "10.99.0.2",
+		"udp6 0: 0:0 000000FD000000000000000002000000:1B59 01": "fd00::2",
+		"arp 10.99.0.3 0x1 0x2":                                "10.99.0.3",
+		"tcp sl local_address rem_address st":                  netip.Addr{}.String(),
+	} {
+		fields := strings.Fields(line)
+		if got := peerInTable(fields[0], fields[1:]); got.String() != want {
+			t.Errorf("%s: got %v", line, got)
+		}
+	}
+}

@@ -1,0 +1,35 @@
+package abi
+
+// A stray is an unrecorded process whose host folder had no running agent when it began: the path is
+// wrong, or that host has never joined. No seal may be waiting for it. So it shows the other agents of its
+// network namespace where it has traffic, by claims under these keys, each with its own tag:
+//
+//	StrayKey(network)                   once it has any of the others
+//	ContactKey(network, Dials, name)    it has connected or sent to a local address, named as in a Listener
+//	ContactKey(network, Serves, name)   it has listened at an address; the name has no protocol
+//
+// An agent whose processes are at the other end counts the stray as one of its host's unrecorded processes.
+
+// The roles of a stray at an address.
+const (
+	Dials  = "dials"
+	Serves = "serves"
+)
+
+// StrayLinger is how long a stray keeps a new claim before it exits of its own accord, in µs. It is
+// several of an agent's checks.
+const StrayLinger = 500_000
+
+// StrayKey is claimed by the strays of a network namespace, which is named by the inode of its NetworkFile.
+func StrayKey(network uint64) ClaimKey { return ClaimKey(Mix(Mix(2, network), 0)) }
+
+// ContactKey is claimed by the strays that have a role at an address.
+func ContactKey(network uint64, role, name string) ClaimKey {
+	sum := uint64(StrayKey(network))
+	for _, text := range [...]string{role, name} {
+		for i := range len(text) {
+			sum = Mix(sum, uint64(text[i]))
+		}
+	}
+	return ClaimKey(Mix(sum, 0))
+}

@@ -1,0 +1,156 @@
+//go:build reprise
+
+package net
+
+import (
+	"internal/runtime/exithook"
+	"net/netip"
+	"sync"
+	"syscall"
+	"time"
+	_ "unsafe" // for linkname
+
+	shim "reprise.dev/reprise/internal/shim/abi"
+)
+
+// This file runs only in a stray (see shim.StrayKey), which is otherwise stock Go.
+
+//go:linkname repriseStray runtime.repriseStray
+var repriseStray uint64
+
+// repriseMostContacts bounds a stray's claims, since every lock slows each search of them on the machine.
+const repriseMostContacts = 256
+
+var repriseContacts struct {
+	sync.Mutex
+	network uint64
+	fd      int    // an eventfd that holds the claims
+	inode   uint64 // its inode, or 0 if there is none
+	claimed map[[2]string]bool
+	latest  time.Time
+}
+
+// repriseDialled is told of a socket that has connected.
+func repriseDialled(fd *netFD) {
+	switch to := fd.raddr.(type) {
+	case *TCPAddr:
+		from, _ := fd.laddr.(*TCPAddr)
+		repriseReach("tcp-", from.AddrPort(), to.AddrPort())
+	case *UDPAddr:
+		from, _ := fd.laddr.(*UDPAddr)
+		repriseReach("udp-", from.AddrPort(), to.AddrPort())
+	case *UnixAddr:
+		var stat syscall.Stat_t
+		if to.Name != "" && to.Name[0] == '@' {
+			repriseClaim(shim.Dials, "unix-00"+repriseHex([]byte(to.Name[1:])...))
+		} else if syscall.Stat(to.Name, &stat) == nil {
+			repriseClaim(shim.Dials, "unix-"+repriseHexWord(stat.Dev)[8:]+repriseHexWord(stat.Ino))
+		}
+	}
+}
+
+// repriseSends is told of a datagram that is sent on a socket with no connection.
+func repriseSends(fd *netFD, to netip.AddrPort) {
+	from, _ := fd.laddr.(*UDPAddr)
+	repriseReach("udp-", from.AddrPort(), to)
+}
+
+// repriseReach claims the addresses at which a process of this machine could receive what goes to one.
+func repriseReach(protocol string, from, to netip.AddrPort) {
+	ip, own := to.Addr().Unmap(), from.Addr().Unmap()
+	if ip.IsLoopback() || ip == own || own.IsUnspecified() && repriseIsOwn(ip) {
+		repriseClaim(shim.Dials, protocol+repriseName(to))
+		repriseClaim(shim.Dials, protocol+repriseName(netip.AddrPortFrom(netip.Addr{}, to.Port())))
+	}
+}
+
+// repriseOwnAddresses has the machine's addresses, once they are needed.
+var repriseOwnAddresses struct {
+	sync.Once
+	list []Addr
+}
+
+func repriseIsOwn(ip netip.Addr) bool {
+	own := &repriseOwnAddresses
+	own.Do(func() { own.list, _ = InterfaceAddrs() }) // failing that, only loopback addresses count
+	for _, a := range own.list {
+		if network, ok := a.(*IPNet); ok && network.IP.Equal(ip.AsSlice()) {
+			return true
+		}
+	}
+	return false
+}
+
+// repriseListens is told of a socket that listens, or is bound with no connection.
+func repriseListens(fd *netFD) {
+	if at, ok := fd.laddr.(interface{ AddrPort() netip.AddrPort }); ok {
+		repriseClaim(shim.Serves, repriseName(at.AddrPort()))
+	}
+}
+
+// repriseName spells an address as the name of a listener's entry does.
+func repriseName(a netip.AddrPort) string {
+	_, port, _ := SplitHostPort(netip.AddrPortFrom(netip.IPv4Unspecified(), a.Port()).String()) // it is well formed
+	if !a.Addr().IsValid() || a.Addr().Unmap().IsUnspecified() {
+		return "any-" + port
+	}
+	ip := a.Addr().As16()
+	return repriseHex(ip[:]...) + "-" + port
+}
+
+func repriseHexWord(x uint64) (text string) {
+	for shift := 56; shift >= 0; shift -= 8 {
+		text += repriseHex(byte(x >> shift))
+	}
+	return text
+}
+
+func repriseHex(bytes ...byte) string {
+	const digits = "0123456789abcdef"
+	var text []byte
+	for _, b := range bytes {
+		text = append(text, digits[b>>4], digits[b&15])
+	}
+	return string(text)
+}
+
+// repriseClaim takes a claim, unless it has been taken. A failure changes nothing for the service.
+func repriseClaim(role, name string) {
+	c := &repriseContacts
+	c.Lock()
+	defer c.Unlock()
+	if c.claimed[[2]string{role, name}] || len(c.claimed) >= repriseMostContacts {
+		return
+	}
+	var stat syscall.Stat_t
+	if c.claimed == nil {
+		_ = syscall.Stat(shim.NetworkFile, &stat) // or else it is unknown, as it may be to the agent
+		c.network, c.claimed = stat.Ino, map[[2]string]bool{}
+		exithook.Add(exithook.Hook{F: repriseLinger, RunOnFailure: true})
+	}
+	// The service may have closed every descriptor since the last claim.
+	if c.inode == 0 || syscall.Fstat(c.fd, &stat) != nil || stat.Ino != c.inode {
+		fd, _, errno := syscall.RawSyscall(syscall.SYS_EVENTFD2, 0, syscall.O_CLOEXEC, 0)
+		if errno != 0 || syscall.Fstat(int(fd), &stat) != nil {
+			return
+		}
+		c.fd, c.inode = int(fd), stat.Ino
+	}
+	const openSetLock = 37
+	for _, key := range [...]shim.ClaimKey{shim.ContactKey(c.network, role, name), shim.StrayKey(c.network)} {
+		_ = syscall.FcntlFlock(uintptr(c.fd), openSetLock, &syscall.Flock_t{Type: syscall.F_RDLCK, Start: key.Start() + int64(repriseStray-1), Len: 1})
+	}
+	c.claimed[[2]string{role, name}] = true
+	if role == shim.Dials {
+		c.latest = time.Now()
+	}
+}
+
+// repriseLinger lets the agents see the claim of a job that makes one call and exits.
+func repriseLinger() {
+	c := &repriseContacts
+	c.Lock()
+	latest := c.latest
+	c.Unlock()
+	time.Sleep(time.Until(latest.Add(shim.StrayLinger * time.Microsecond)))
+}

@@ -1,0 +1,82 @@
+package live
+
+import (
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+)
+
+// An unrecorded process may be unable to leave any note, and may end before the agent is back. If it sends
+// to a recorded process, that one leaves the note for it.
+
+// unseen is what a recorded process needs to look for such a peer.
+type unseen struct {
+	keys      [2]abi.ClaimKey // those that an unrecorded process claims for this host folder
+	lookAfter int64           // by the monotonic clock
+}
+
+// noteUnseenPeer is called for each read that has no tag.
+func (d *driver) noteUnseenPeer() {
+	const every = 1000 // µs; a process takes longer than this from its claim to its first message
+	u := &d.unseen
+	if !d.begun || d.clock.mono < u.lookAfter {
+		return
+	}
+	u.lookAfter = d.clock.mono + every
+	if d.alive.checks(u.keys) != 0 {
+		return
+	}
+	tag := int64(-1)
+	for _, key := range u.keys {
+		tag = max(tag, d.alive.find(key.Unmarked(), 0, abi.ClaimTags))
+	}
+	if tag < 0 && host().Successors != 0 {
+		const depth = 8
+		tag = d.findSuccessor(0, abi.ClaimTags, depth)
+	}
+	if tag >= 0 {
+		noteOther(d.folder, d.alive.search(abi.PidLock(tag), 1).Length)
+	}
+}
+
+// findSuccessor returns the tag, from first up to end, of an ended process whose descendant has a claim, or -1.
+func (d *driver) findSuccessor(first, end int64, depth int) int64 {
+	tag := d.alive.find(host().Successors, first, end)
+	switch {
+	case tag < 0 || tag != abi.ClaimTag(d.log.process) && d.alive.find(host().Claims[1], tag, tag+1) < 0:
+		return tag
+	case depth == 0:
+		return -1
+	}
+	return max(d.findSuccessor(first, tag, depth-1), d.findSuccessor(tag+1, end, depth-1))
+}
+
+// find returns a tag, from first up to end, that another process has claimed under a key, or -1.
+func (c *claim) find(key abi.ClaimKey, first, end int64) int64 {
+	if first < end {
+		if lock := c.search(key.Start()+first, end-first); lock.Length == 1 {
+			return lock.Start - key.Start()
+		}
+	}
+	return -1
+}
+
+// search returns one of the locks that others hold on a range, or the zero value.
+func (c *claim) search(start, length int64) kernel.ReadLock {
+	const getLock, write, unlocked = 36, 1, 2
+	lock := kernel.ReadLock{Type: write, Start: start, Length: length}
+	if kernel.Call3(kernel.SysFcntl, uintptr(c.fd), getLock, kernel.Addr(&lock)) != 0 || lock.Type == unlocked {
+		return kernel.ReadLock{}
+	}
+	return lock
+}
+
+// noteOther is noteUnrecorded for another process. Where only some users may leave notes it does
+// nothing, since a lock does not say whose it is.
+func noteOther(folder, pid int64) {
+	fd := kernel.Open(folder, abi.UnrecordedFile, kernel.OWriteOnly)
+	var stat kernel.Stat
+	if kernel.Call3(kernel.SysFstat, uintptr(fd), kernel.Addr(&stat), 0) == 0 && stat.Links == 1 && stat.Mode == kernel.ModeRegular|0o622 && stat.Size == 0 {
+		kernel.Call3(kernel.SysFtruncate, uintptr(fd), uintptr(min(uint64(max(pid, 1)), kernel.Limit(kernel.LimitFileSize))), 0)
+	}
+	kernel.Close(fd)
+}
