@@ -95,6 +95,7 @@ func (a *agent) joinAfterFarewell(ctx context.Context) (joined int64, ok bool) {
 	sameFolder := last.Incarnation == a.incarnation
 	for ; ctx.Err() == nil; client.Pause(ctx) {
 		if sameFolder && !a.idle() {
+			a.ran = last.Time // in case the roster has forgotten the host
 			return 0, true
 		}
 		a.noteEarly()

@@ -38,7 +38,7 @@ func (a *agent) checkForgotten(ctx context.Context, present []string) bool {
 		if err != nil {
 			return false
 		}
-		gone = slices.DeleteFunc(gone, r.Knows)
+		gone = slices.DeleteFunc(gone, func(host string) bool { return r.Knows(host) || w.looked < r.Horizon })
 	}
 	if len(gone) > 0 {
 		slices.Sort(gone)

@@ -120,6 +120,9 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 	v.now, v.sealed = slices.Max(nows), seal.Stretches{}.With(slices.Concat(sealed...)...)
 	for i, cluster := range c.fleet.Clusters {
 		v.expired = v.expired.With(expired(kept[i], v.firstHost(cluster.Name))...)
+		if horizon := seal.Sight(v.manifests, cluster.Name).Horizon; horizon != 0 { // its hosts before that are not all known
+			v.expired = v.expired.With(seal.Stretch{From: 1, To: horizon})
+		}
 	}
 	for _, m := range v.manifests {
 		v.now = max(v.now, m.Roster.Through)

@@ -53,6 +53,7 @@ type Applicant struct {
 
 // Admit joins an agent's host and its incarnation.
 func (r Roster) Admit(a Applicant, now int64) Roster {
+	r = r.recall(a)
 	own := r.IncarnationsOf(a.Host)
 	if slices.ContainsFunc(own, func(in Incarnation) bool { return in.ID != a.Incarnation && in.Since >= a.Asked }) {
 		return r // the request was delayed, and its sender may have been replaced since
@@ -84,11 +85,11 @@ func (r Roster) Admit(a Applicant, now int64) Roster {
 		}
 		news.Incarnations = []Incarnation{back}
 	}
-	// An agent remembers a roster that lacks it only if every recorder has lost its disk. The other
-	// hosts may still be running, and must be awaited though they have yet to find that out.
+	// An agent remembers a roster that lacks it only if every recorder has lost its disk, or beyond
+	// the horizon. In the first case the other hosts may still be running, and must be awaited.
 	allowed := r.allowanceOf(a.Host)
 	for _, peer := range a.Peers {
-		if !known && peer != a.Host && !r.Knows(peer) && allowed.take(peer, false) {
+		if !known && r.Horizon == 0 && peer != a.Host && !r.Knows(peer) && allowed.take(peer, false) {
 			news.Members = append(news.Members, Member{Host: peer, Since: max(now, r.Through) + 1, NamedBy: a.Host})
 		}
 	}

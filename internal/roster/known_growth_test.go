@@ -5,9 +5,9 @@ package roster
 import "testing"
 
 // See journal/bugs/N-roster-only-grows.md.
-func TestKnownIssueARosterNeverForgetsAHostThatLeft(t *testing.T) {
+func TestKnownIssueARosterNeverForgetsAHostThatWasRemoved(t *testing.T) {
 	const year = 365 * 24 * 3600e6
-	r := Roster{}.Admit(Applicant{Host: "gone", Incarnation: 1}, 1).Remove("gone", 10, true).Close(10 * year)
+	r := Roster{}.Join("first", 1).Admit(Applicant{Host: "gone", Incarnation: 1}, 2).Remove("gone", 10, false).Close(10 * year).Forget(9 * year)
 	if r.Knows("gone") {
 		t.Errorf("ten years later, the roster is still %s", r.Encode())
 	}

@@ -6,7 +6,7 @@ import (
 	"unicode"
 )
 
-// A roster only grows, and one that is too large to store can never change again. These bound what the
+// A roster seldom shrinks, and one that is too large to store can never change again. These bound what the
 // holder of one certificate can add.
 const (
 	maxName        = 255       // a host's name is part of a file's

@@ -40,7 +40,7 @@ func (r Roster) Started(host string, farewell, now int64) Roster {
 	latest, known := r.Latest(host)
 	rejoined := slices.ContainsFunc(r.Members, func(m Member) bool { return m.Host == host && !m.Declared && m.Since > farewell })
 	switch {
-	case !known && farewell != 0 || rejoined:
+	case !known && farewell > r.Horizon || rejoined:
 		return r
 	case !known || slices.ContainsFunc(r.RemovalsOf(latest), func(removal Removal) bool { return !removal.Void }):
 		since := max(now, r.Through, latest.Until, r.lastRemoval(host)) + 1

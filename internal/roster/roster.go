@@ -24,6 +24,10 @@ type Roster struct {
 	Removals     []Removal     `json:"removals,omitempty"`     // by host, then time
 	Declarations []Declaration `json:"declarations,omitempty"` // by host, then time
 	Addresses    Addresses     `json:"addresses,omitempty"`    // by host, then time
+
+	// Horizon, if not 0, says that hosts which left before this time may have been dropped; see Forget.
+	Horizon int64 `json:"horizon,omitempty"`
+	Dropped int64 `json:"dropped,omitempty"` // what that has taken from Height
 }
 
 // A Member is one stretch of time for which a host must account: after Since, through Until.
@@ -86,9 +90,10 @@ func (r Roster) Fence(host string, after int64) Roster {
 	return r.Merge(Roster{Members: []Member{latest}})
 }
 
-// Merge returns all that either roster knows. A roster only ever grows, so copies can be merged
+// Merge returns all that either roster knows. But for Forget a roster only grows, so copies can be merged
 // in any order, and a store that lost its latest state is mended by merging in a newer copy.
 func (r Roster) Merge(other Roster) Roster {
+	r, other = r.following(other), other.following(r)
 	members := slices.Concat(r.Members, other.Members)
 	slices.SortFunc(members, func(a, b Member) int {
 		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Since, b.Since), cmp.Compare(b.Until, a.Until), cmp.Compare(b.NamedBy, a.NamedBy))
@@ -101,7 +106,7 @@ func (r Roster) Merge(other Roster) Roster {
 	}
 	members = slices.CompactFunc(members, same)
 	return Roster{
-		Through: max(r.Through, other.Through), Members: members,
+		Through: max(r.Through, other.Through), Members: members, Horizon: max(r.Horizon, other.Horizon), Dropped: max(r.Dropped, other.Dropped),
 		Incarnations: mergeIncarnations(r.Incarnations, other.Incarnations), Removals: mergeRemovals(r.Removals, other.Removals),
 		Declarations: mergeDeclarations(r.Declarations, other.Declarations), Addresses: mergeAddresses(r.Addresses, other.Addresses),
 	}
@@ -109,7 +114,7 @@ func (r Roster) Merge(other Roster) Roster {
 
 // Height orders the rosters of one cluster: every change raises it. It is close to Through.
 func (r Roster) Height() int64 {
-	height := r.Through + int64(len(r.Members))
+	height := r.Through + r.Dropped + int64(len(r.Members))
 	for _, m := range r.Members {
 		if m.Until != 0 {
 			height++

@@ -3,6 +3,7 @@ package seal
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
@@ -118,7 +119,25 @@ func (m Manifest) Merge(other Manifest) Manifest {
 	}
 	m.Roster, m.Stored, m.Others = m.Roster.Merge(other.Roster), stored, others
 	m.Chains, m.Splits, m.Leaps = chains, m.Splits.With(other.Splits...), m.Leaps.With(other.Leaps...)
+	m.dropForgotten()
 	return m
+}
+
+// dropForgotten deletes the promises of the hosts that the roster has forgotten.
+func (m Manifest) dropForgotten() {
+	if m.Roster.Horizon == 0 {
+		return
+	}
+	known := map[string]bool{}
+	for _, member := range m.Roster.Members {
+		known[member.Host] = true
+	}
+	for _, in := range m.Roster.Incarnations {
+		known[roster.Key(in.Host, in.ID)] = true
+	}
+	forgotten := func(key string, t int64) bool { return !known[key] && t < m.Roster.Horizon }
+	maps.DeleteFunc(m.Stored, forgotten)
+	maps.DeleteFunc(m.Chains, forgotten)
 }
 
 // Settled is the latest time that the cluster, and each of its hosts that is not fenced, has

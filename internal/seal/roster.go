@@ -13,7 +13,7 @@ const UnknownHost = "unknown"
 
 // Known returns m with all that the fleet remembers of its cluster's hosts.
 func (m Manifest) Known(seen Sighting) Manifest {
-	m.Roster = m.Roster.Merge(roster.Roster{Members: m.forgotten(seen), Removals: seen.Removals})
+	m.Roster = m.Roster.Merge(roster.Roster{Members: m.forgotten(seen), Removals: seen.Removals, Horizon: seen.Horizon})
 	return m
 }
 

@@ -18,6 +18,6 @@ Two cases with a working link are left too. After a restart the host folder is e
 
 **Test.** `TestAServiceOnAHostThatHasLeftIsAwaited` and `TestTrafficFromARemovedHostIsNotSealed` in `test/fleet`; `TestAHostIsAwaitedAgainOnceAServiceStartsThere`, `TestAnAnswerFromAHostThatIsOffTheRosterIsPartial` and `TestARemovedHostIsNotAwaitedUnlessItRunsOn` in `internal/seal`; `TestOnlyAHostsOwnStartNoticeIsTaken` in `internal/recorder`; `TestHostsLeaveAndAreRemoved` and `TestADeclaredHostGoesOnlyOnAnOperatorsWord` in `internal/catalog`; `TestASummaryListsThePeersOfItsProcesses` and `TestOnlyAnIdleHostSaysFarewell` in `internal/collect`; open: `TestKnownIssueAServiceOnAHostThatHasLeftIsLeftOut` in `internal/agent`
 
-**Cost.** All reasoned. Sealing pauses for 15 s when a host leaves. A service on a host that has left starts one roster change later, and up to 2 s if no recorder answers. If a departed host's address passes to a machine that is not recorded, its traffic [makes time partial](N-a-departed-hosts-address.md). The roster keeps every host that has left, and about 100 bytes for each boot and 20 for each further address. A summary grows by about 25 bytes for each peer, and recorders and clients of 0.2 refuse it, so upgrade those before the agents.
+**Cost.** All reasoned. Sealing pauses for 15 s when a host leaves. A service on a host that has left starts one roster change later, and up to 2 s if no recorder answers. If a departed host's address passes to a machine that is not recorded, its traffic [makes time partial](N-a-departed-hosts-address.md). The roster keeps a host that has left [until its time has expired](N-roster-only-grows.md), and about 100 bytes for each boot and 20 for each further address. A summary grows by about 25 bytes for each peer, and recorders and clients of 0.2 refuse it, so upgrade those before the agents.
 
 **Checked.** `up` and `down` with the same, fewer and more hosts kept every seal, and replayed. See also [a clean return](N-clean-return-costs-sealed-time.md), [late logs](N-late-logs-leave-seals-standing.md) and [farewells](N-farewell-counted-twice-or-never.md). An agent that is stopped just as it resumes from a long pause says no farewell, since its clock is unconfirmed; its host is fenced, and removed after `remove_after`. Renamed hosts, unrecorded peers on loopback, and a wiped disk or host folder all sealed with no operator. In network namespaces, so did a restart and a clean replacement, and a machine that booted with no agent was refused. Only the time of its traffic is: the gaps between its calls are sealed. This found [a service on a replaced machine](N-service-on-a-replaced-machine.md), [a reused address](N-a-departed-hosts-address.md), [an old notice](N-an-old-start-notice.md), [a slow start](N-start-notice-holds-up-a-service.md) and [the roster's size](N-roster-only-grows.md).

@@ -59,7 +59,7 @@ func Update(ctx context.Context, kv clientv3.KV, cluster string, change func(ros
 	}
 }
 
-// encode puts a checksum before a roster. etcd's database has none, and a roster only grows: a
+// encode puts a checksum before a roster. etcd's database has none, and rosters are merged: a
 // flipped bit that invented a host, or closed it for a century, could never be taken back.
 func encode(r roster.Roster) []byte {
 	text := r.Encode()

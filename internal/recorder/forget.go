@@ -1,0 +1,37 @@
+package recorder
+
+import (
+	"context"
+
+	"reprise.dev/reprise/internal/retention"
+	"reprise.dev/reprise/internal/roster"
+)
+
+// largeRoster is the encoded size from which a roster forgets hosts: some hundreds of them.
+const largeRoster = 256 << 10
+
+// forgetHosts has a large roster drop the hosts that left before every window that is kept, given the horizon
+// of retention. An archive keeps every window.
+func (r *recorder) forgetHosts(ctx context.Context, kept retention.Kept) error {
+	known := r.lastManifest().Roster
+	if r.Config.Archive != "" || len(known.Encode()) < largeRoster || known.Forget(firstKept(kept.Horizon, kept.Pins)-r.pinMargin()).Horizon == known.Horizon {
+		return nil
+	}
+	pins, err := retention.Advance(ctx, r.cluster, kept.Horizon) // so that no pin can race with this
+	if err != nil {
+		return err
+	}
+	before := firstKept(kept.Horizon, pins) - r.pinMargin()
+	_, err = r.awaitChange(ctx, func(ro roster.Roster) roster.Roster { return ro.Forget(before) })
+	return err
+}
+
+// firstKept returns the earliest instant that can still be pulled.
+func firstKept(horizon int64, pins []retention.Pin) int64 {
+	for _, p := range pins {
+		if p.State != retention.Removed {
+			horizon = min(horizon, p.From)
+		}
+	}
+	return horizon
+}
