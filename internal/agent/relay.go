@@ -7,13 +7,14 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
+	"fmt"
 	"maps"
 	"net"
 	"net/netip"
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"reprise.dev/reprise/internal/hostdir"
@@ -22,22 +23,30 @@ import (
 
 // A host that is new, or has left, may reach its services' peers and no recorder. No seal awaits it. So
 // while it runs services and has yet to join, its agent sends a start notice to the machines that it has
-// traffic with, at the first companion port. An agent there passes the notice on to the recorders, which
-// check the host's signature. The datagram is encrypted under a key that every agent of the fleet has:
+// traffic with, at the first companion port, and to its own machine at a Unix socket. An agent there passes the
+// notice on to the recorders, which check the host's signature. The datagram is encrypted under a key that
+// every agent of the fleet has:
 //
 //	nonce | sealed(cluster | 0 | start notice)
 
 const (
 	// relayEvery spaces the rounds of datagrams, of which there are at most mostRelays in each.
-	relayEvery = 500 * time.Millisecond
-	mostRelays = 256
+	relayEvery = 250 * time.Millisecond
+	mostRelays = 128
 	// relayAgain is how long an agent ignores a notice that it has passed on.
 	relayAgain = 5 * time.Second
 )
 
-// relays reports whether there are other machines, and a port to spare.
-func (a *agent) relays() bool {
-	return timeToSpread(a.Config) != 0 && a.Config.Network == nil && a.Config.CompanionPorts.First < a.Config.CompanionPorts.Last
+// relaysFar reports whether there are other machines, and a port to spare.
+func (a *agent) relaysFar() bool {
+	return timeToSpread(a.Config) != 0 && a.Config.CompanionPorts.First < a.Config.CompanionPorts.Last
+}
+
+// relaySocket is the abstract name at which one of the fleet's agents on a machine takes notices.
+func (a *agent) relaySocket() string {
+	fleetKey, _ := a.Config.Keys.FleetKey() // relayCipher reports a failure
+	name := sha256.Sum256(append(fleetKey[:], "relay socket"...))
+	return "@reprise-relay-" + hex.EncodeToString(name[:8])
 }
 
 func (a *agent) relayCipher() (cipher.AEAD, error) {
@@ -56,7 +65,7 @@ func (a *agent) relayCipher() (cipher.AEAD, error) {
 // askForRelay runs until the host has joined. A host that has a past and said no farewell is awaited already.
 func (a *agent) askForRelay(ctx context.Context) {
 	var farewell int64
-	if last := a.sink.last(); !a.relays() || last != nil && !last.Farewell {
+	if last := a.sink.last(); a.Config.Network != nil || last != nil && !last.Farewell {
 		return
 	} else if last != nil {
 		farewell = last.Time
@@ -71,6 +80,9 @@ func (a *agent) askForRelay(ctx context.Context) {
 			datagram, err = a.relayDatagram(farewell)
 		}
 		if err == nil {
+			sendLocally(datagram, a.relaySocket())
+		}
+		if err == nil && a.relaysFar() {
 			err = sendToAll(datagram, nearbyPeers(), uint16(a.Config.CompanionPorts.First))
 		}
 		a.troubles.note("telling other hosts that services run here", err)
@@ -91,6 +103,15 @@ func (a *agent) relayDatagram(farewell int64) ([]byte, error) {
 		return nil, err
 	}
 	return aead.Seal(nil, nil, slices.Concat([]byte(a.Cluster), []byte{0}, notice), nil), nil
+}
+
+// sendLocally ignores a failure, since most machines have no other agent.
+func sendLocally(datagram []byte, socket string) {
+	if conn, err := net.Dial("unixgram", socket); err == nil {
+		_ = conn.SetWriteDeadline(time.Now().Add(relayEvery))
+		_, _ = conn.Write(datagram)
+		_ = conn.Close()
+	}
 }
 
 func sendToAll(datagram []byte, peers []netip.Addr, port uint16) error {
@@ -151,20 +172,32 @@ func peerInTable(table string, fields []string) (ip netip.Addr) {
 // relayNotices passes on other hosts' start notices until ctx ends. Of several agents on a machine, one does.
 func (a *agent) relayNotices(ctx context.Context) {
 	aead, err := a.relayCipher()
-	for ; a.relays() && err == nil && ctx.Err() == nil; client.Sleep(ctx, relayAgain) {
-		if conn, err := net.ListenUDP("udp", &net.UDPAddr{Port: int(a.Config.CompanionPorts.First)}); err == nil {
-			a.relayFrom(ctx, conn, aead)
+	if a.Config.Network != nil || err != nil { // a simulation has no sockets
+		return
+	}
+	listen := func(network, address string) {
+		for ; ctx.Err() == nil; client.Sleep(ctx, time.Second) {
+			if conn, err := net.ListenPacket(network, address); err == nil {
+				a.relayFrom(ctx, conn, aead)
+			}
 		}
 	}
+	var listeners sync.WaitGroup
+	if a.relaysFar() {
+		listeners.Go(func() { listen("udp", fmt.Sprint(":", a.Config.CompanionPorts.First)) })
+	}
+	listen("unixgram", a.relaySocket())
+	listeners.Wait()
 }
 
-// relayFrom handles one notice at a time. A datagram from a stranger costs one failed decryption.
-func (a *agent) relayFrom(ctx context.Context, conn *net.UDPConn, aead cipher.AEAD) {
+// relayFrom handles one notice at a time. A datagram from a stranger costs one failed decryption. It returns
+// if no recorder answers, so that another agent of the machine can take its place.
+func (a *agent) relayFrom(ctx context.Context, conn net.PacketConn, aead cipher.AEAD) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	passed := map[[sha256.Size]byte]time.Time{}
 	for buffer := make([]byte, 4096); ; {
-		n, err := conn.Read(buffer)
+		n, _, err := conn.ReadFrom(buffer)
 		if err != nil {
 			return
 		}
@@ -178,11 +211,13 @@ func (a *agent) relayFrom(ctx context.Context, conn *net.UDPConn, aead cipher.AE
 			continue
 		}
 		cluster, notice, _ := bytes.Cut(plain, []byte{0})
-		recorders, err := a.recorderAddresses(ctx, string(cluster))
-		err = errors.Join(err, sendStartNotice(ctx, recorders, notice))
-		passed[id] = time.Now()
-		if ctx.Err() == nil {
-			a.troubles.note("passing on another host's start notice", err)
+		recorders, _ := a.recorderAddresses(ctx, string(cluster)) // any that are found will do
+		if len(recorders) > 0 {
+			if err := sendStartNotice(ctx, recorders, notice); err != nil {
+				a.Log.Warn("cannot pass on another host's start notice", "error", err)
+				return
+			}
 		}
+		passed[id] = time.Now()
 	}
 }

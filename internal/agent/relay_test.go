@@ -19,7 +19,7 @@ func TestOnlyTheFleetsOwnDatagramsAreRelayed(t *testing.T) {
 	recorder := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	defer recorder.Close()
 	newAgent := func() *agent {
-		a := &agent{Options: Options{Config: recordertest.New(t, "us").Config}, troubles: troubles{log: slog.New(slog.DiscardHandler)}}
+		a := &agent{Options: Options{Config: recordertest.New(t, "us").Config, Log: slog.New(slog.DiscardHandler)}}
 		a.Config.Clusters[0].Recorders = []config.Recorder{{Address: recorder.Addr().String()}}
 		return a
 	}

@@ -31,7 +31,7 @@ func (r Roster) Remove(host string, after int64, left bool) Roster {
 
 // relayLag is how long, in µs, a host that has never joined is taken to have had traffic before another
 // passed on its start notice. Its agent says exactly once it joins.
-const relayLag = 2_000_000
+const relayLag = 500_000
 
 // Started notes that a service is starting on a host whose agent said farewell at a time, and has not been
 // back. The host is absent from now, until its agent joins or it is removed. It may be called repeatedly.

@@ -7,7 +7,7 @@ State: partly fixed
 **Fix.** Five things show such a host:
 
 - `reprise hosts add` declares it before it boots, and time is then partial until its agent joins. `up` needs no declaration: it starts no service before that host's agent is ready.
-- An agent that runs services and cannot join sends a signed start notice to the nearby machines that it has traffic with, at the first companion port. Any agent there passes it on to the recorders. The host is then `expected`, and time is partial from 2 s before.
+- An agent that runs services and cannot join sends a signed start notice to the nearby machines that it has traffic with, at the first companion port, and to the other agents of its own machine. Any agent there passes it on to the recorders. The host is then `expected`, and time is partial from 0.5 s before.
 - A service whose host folder has no agent claims each local address that it dials or serves. An agent in the same network namespace whose process is at the other end makes a hole that names the service's pid, until that ends.
 - A host that joins late says since when its services have run (`Member.Early`); that time becomes partial, and its stored seals are void. The agent notes that time on its disk, by the wall clock, so it outlasts a restart of the machine.
 - Every window and `status` list the hosts that are covered and the outside peers that were seen.
@@ -16,7 +16,7 @@ State: partly fixed
 *No agent, on another machine or in another network namespace.* In one run such a service calls a recorded one. In the other a stranger runs the same binary there, or sends the same packets. The service has no key, so every node receives the same in both, and a stranger must not be able to stop sealing. Its address is among the window's `outside_peers`.
 *No traffic.* A machine that reaches neither a recorder nor an agent looks like no machine. That includes one whose peers are all at public addresses of other networks, or behind a firewall that blocks the companion ports.
 Narrower gaps could still be closed, at a cost on the ordinary path. In one network namespace, a service is missed if it is killed within 0.1 s of its first call, or ends within one `cut_every` of first being called; if it serves only a Unix socket; if it uses sockets without package `net`; or beyond its first 256 claims. Each needs the recorded process to look at every new connection.
-**Test.** `TestANewHostThatReachesOnlyItsPeersIsAwaited`, `TestAServiceWithNoAgentThatTalksToARecordedOneIsAHole` and `TestTrafficFromARemovedHostIsNotSealed` in `test/fleet`; `TestOnlyTheFleetsOwnDatagramsAreRelayed` in `internal/agent`; `TestADeclaredHostIsAbsentUntilItJoins` and `TestTimeInWhichAHostRanBeforeItJoinedIsPartial` in `internal/seal`; `TestADeclaredHostJoinsWithNoHole`, `TestAHostThatRestartsBeforeItJoinsSaysThatItRanServices` and `TestAHostThatStartsWhileCutOffRecordsItsServices` in `internal/agent`; `TestALateAgentLearnsSinceWhenAServiceHasRun` in `test/conformance`; for what is left, `TestKnownIssueAHostThatNeverJoinedIsLeftOut` in `internal/seal`
+**Test.** `TestANewHostThatReachesOnlyItsPeersIsAwaited`, `TestAServiceWithNoAgentThatTalksToARecordedOneIsAHole` and `TestTrafficFromARemovedHostIsNotSealed` in `test/fleet`; `TestANewHostIsAwaitedOnTheWordOfItsNeighbour` and `TestOnlyTheFleetsOwnDatagramsAreRelayed` in `internal/agent`; `TestADeclaredHostIsAbsentUntilItJoins` and `TestTimeInWhichAHostRanBeforeItJoinedIsPartial` in `internal/seal`; `TestADeclaredHostJoinsWithNoHole`, `TestAHostThatRestartsBeforeItJoinsSaysThatItRanServices` and `TestAHostThatStartsWhileCutOffRecordsItsServices` in `internal/agent`; `TestALateAgentLearnsSinceWhenAServiceHasRun` in `test/conformance`; for what is left, `TestKnownIssueAHostThatNeverJoinedIsLeftOut` in `internal/seal`
 **Cost.** All reasoned. The time from a declaration to the host's join is partial for good, as is a declared host's time while it is off. Declarations are lost if all of a cluster's recorders lose their disks. Time that was shown as sealed can become partial, from up to a second before the service began, or 5 s after a restart. `status` reads 30 s of summaries more.
-Protocol, since 0.4: in a fleet of several machines, one agent on each listens at the first of the `companion_ports`. An agent that has services and cannot join sends up to 512 encrypted datagrams a second. A recorder of 0.3 ignores the notice of a host that it has never known. A service with no agent takes one descriptor, and delays its exit until 0.5 s after it last dialled a new local address.
+Protocol, since 0.4: one agent on each machine listens at an abstract Unix socket, and in a fleet of several machines at the first of the `companion_ports`. A local user who takes either first stops that machine from relaying. An agent that has services and cannot join sends up to 512 encrypted datagrams a second. A recorder of 0.3 ignores the notice of a host that it has never known. A service with no agent takes one descriptor, and delays its exit until 0.5 s after it last dialled a new local address.
 **Checked.** `hosts` was right in `pull`, `check` and `status` as hosts came and went. `outside_peers` [was not](N-recorded-peers-listed-as-outside.md). The tests of declarations and of the note on disk fail without their fixes.
