@@ -32,7 +32,7 @@ func (d *Dir) checkStrays() error {
 		return nil
 	}
 	entries, err := os.ReadDir(d.file(listenersFolder))
-	if err != nil {
+	if ignoreMissing(err) != nil { // List reports a folder that was deleted
 		return err
 	}
 	for _, e := range entries {
