@@ -102,7 +102,7 @@ func Main(args []string, stdout, stderr io.Writer) int {
 	if ctx.Err() != nil && err.Error() == context.Canceled.Error() {
 		err = errors.New("interrupted")
 	}
-	fmt.Fprintln(stderr, "reprise:", err)
+	fmt.Fprintln(stderr, "reprise:", printableLines(err.Error()))
 	if !began {
 		if cmd.HasParent() && !cmd.HasSubCommands() {
 			fmt.Fprintln(stderr, "Usage:", cmd.Parent().CommandPath(), cmd.Use)

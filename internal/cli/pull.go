@@ -89,7 +89,7 @@ Such a folder serves only "reprise check" and "reprise replay --part I/N".`,
 // telling has a pull say how it is getting on.
 func (a *app) telling(r catalog.Request) catalog.Request {
 	say := a.progress()
-	r.Waiting = func(s seal.Span) { say("%s", strings.Join(catalog.Report(s).Reasons(1), "; ")) }
+	r.Waiting = func(s seal.Span) { say("%s", printable(strings.Join(catalog.Report(s).Reasons(1), "; "))) }
 	r.Fetched = func(chunks, of int, bytes int64) { say("fetched %d of %d chunks, %s", chunks, of, showBytes(bytes)) }
 	return r
 }

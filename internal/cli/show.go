@@ -29,7 +29,7 @@ func printList[T any](a *app, header string, items []T, show func(T) (row string
 	}
 	for _, item := range items {
 		if row, report := show(item); !a.json {
-			fmt.Fprintln(table, row)
+			fmt.Fprintln(table, printableLines(row))
 		} else if err := a.printJSON(report); err != nil {
 			return err
 		}
@@ -50,7 +50,7 @@ func (a *app) label(m *window.Manifest) {
 		fmt.Fprintln(a.stderr, "This window is partial. It lacks whatever ran on", strings.Join(m.Absent, ", "))
 	}
 	if broken, ok := errors.AsType[*window.Broken](m.Whole()); ok {
-		fmt.Fprintf(a.stderr, "This window is broken. It has %s, of which the first is: %v\n", showCount(len(broken.Holes), "hole", "holes"), broken.Holes[0])
+		fmt.Fprintf(a.stderr, "This window is broken. It has %s, of which the first is: %v\n", showCount(len(broken.Holes), "hole", "holes"), printable(broken.Holes[0].String()))
 	}
 }
 
@@ -143,6 +143,16 @@ func excerpt(body, around string) string {
 func printable(text string) string {
 	return strings.Map(func(r rune) rune {
 		if unicode.IsPrint(r) {
+			return r
+		}
+		return ' '
+	}, text)
+}
+
+// printableLines is printable for text with lines and columns. Any host or service chooses the names and causes in it.
+func printableLines(text string) string {
+	return strings.Map(func(r rune) rune {
+		if r == '\n' || r == '\t' || unicode.IsPrint(r) {
 			return r
 		}
 		return ' '

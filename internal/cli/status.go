@@ -160,17 +160,17 @@ func (a *app) printStatus(s *catalog.Status, report statusReport) error {
 		fmt.Fprintf(a.stdout, "Sealed through %s, %v ago.\n", showTime(s.SealedThrough), showLength(s.Now-s.SealedThrough))
 	}
 	for _, reason := range catalog.Report(s.Unsealed).Reasons(5) {
-		fmt.Fprintln(a.stdout, " ", reason)
+		fmt.Fprintln(a.stdout, " ", printable(reason))
 	}
 
-	fmt.Fprintf(a.stdout, "Hosts covered: %s. Outside peers in the last %v: %s.\n", showSome(report.Hosts), catalog.Lately, showSome(report.Outside))
+	fmt.Fprintf(a.stdout, "Hosts covered: %s. Outside peers in the last %v: %s.\n", showSome(report.Hosts), catalog.Lately, printable(showSome(report.Outside)))
 
 	table := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nCLUSTER\tRECORDERS\tSTORED\tHOSTS\tSLOWEST HOST\tARCHIVE")
 	var problems []string
 	problem := func(whose, what string) {
 		if what != "" {
-			problems = append(problems, whose+": "+what)
+			problems = append(problems, whose+": "+printableLines(what))
 		}
 	}
 	for _, c := range report.Clusters {
@@ -188,7 +188,7 @@ func (a *app) printStatus(s *catalog.Status, report statusReport) error {
 			if behind := s.Now - h.StoredThrough.UnixMicro(); behind > lag && !h.Fenced {
 				lag, slowest = behind, fmt.Sprintf("%s, %v behind", h.Name, showLength(behind))
 			}
-			problem("host "+h.Name, h.Problem)
+			problem("host "+h.Name, printable(h.Problem)) // on one line, so that it cannot pass for another's
 		}
 		fmt.Fprintf(table, "%s\t%d of %d up\t%s\t%d\t%s\t%s\n", c.Name, up, len(c.Recorders), showBytes(stored), len(c.Hosts), slowest, c.Archive.lag(s.Now))
 		if c.Archive != nil {

@@ -78,7 +78,7 @@ func (c *Controller) Apply(ctx context.Context, faults []fault.Fault) ([]fault.O
 		b.Orders, expires = append(b.Orders, o), max(expires, o.Expires())
 	}
 	id := b.Orders[0].ID
-	reach, err := c.spread(ctx, fmt.Sprintf("%x", id), b, now, expires+linger.Microseconds(), func(r fault.Receipt) bool {
+	reach, err := c.spread(ctx, fmt.Sprintf("%s%x", board.Faults, id), b, now, expires+linger.Microseconds(), func(r fault.Receipt) bool {
 		_, heard := r.Aimed[id]
 		return heard
 	})
@@ -95,7 +95,7 @@ func (c *Controller) withdraw(ctx context.Context, orders []fault.Order, now, ex
 		b.Withdrawn = append(b.Withdrawn, o.ID)
 	}
 	id := orders[0].ID
-	_, err := c.spread(ctx, fmt.Sprintf("%x-withdrawn", id), b, now, expires, func(r fault.Receipt) bool {
+	_, err := c.spread(ctx, fmt.Sprintf("%s%x-withdrawn", board.Faults, id), b, now, expires, func(r fault.Receipt) bool {
 		_, kept := r.Aimed[id]
 		return !kept
 	})
@@ -119,7 +119,7 @@ func (c *Controller) Clear(ctx context.Context) ([]fault.Order, *Reach, error) {
 		return nil, nil, err
 	}
 	expires := now + (fault.Longest + linger).Microseconds()
-	reach, err := c.spread(ctx, "cleared", fault.Bulletin{Cleared: now}, now, expires, func(r fault.Receipt) bool { return r.Cleared >= now })
+	reach, err := c.spread(ctx, board.Cleared, fault.Bulletin{Cleared: now}, now, expires, func(r fault.Receipt) bool { return r.Cleared >= now })
 	return unexpired(b, now), reach, err
 }
 
@@ -165,7 +165,7 @@ func (c *Controller) spread(ctx context.Context, key string, b fault.Bulletin, n
 	if err != nil {
 		return nil, err
 	}
-	notice := &api.Notice{Key: board.Faults + key, Value: encoded, Posted: now, Expires: expires}
+	notice := &api.Notice{Key: key, Value: encoded, Posted: now, Expires: expires}
 	waiting, stop := context.WithTimeout(ctx, patience)
 	defer stop()
 

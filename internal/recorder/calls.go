@@ -103,20 +103,24 @@ func (r *recorder) Fetch(ctx context.Context, request *api.FetchRequest) (*api.F
 	return answer, nil
 }
 
-func (r *recorder) Has(_ context.Context, request *api.HasRequest) (*api.HasResponse, error) {
+func (r *recorder) Has(ctx context.Context, request *api.HasRequest) (*api.HasResponse, error) {
 	answer := &api.HasResponse{Disk: r.disk.ID()}
+	var lacking [][]byte
 	for _, id := range request.Ids {
 		if len(id) != len(api.ID{}) {
 			return nil, errBadID
 		}
 		has, err := r.disk.Has(api.ID(id))
-		if err == nil && !has && request.Saved {
-			err = r.disk.Want(api.ID(id))
-		}
 		if err != nil {
 			return nil, unavailable(err)
 		}
+		if !has && request.Saved {
+			lacking = append(lacking, id)
+		}
 		answer.Has = append(answer.Has, has)
+	}
+	if len(lacking) > 0 {
+		r.reportedSaved.Store(callerOf(ctx).Name, lacking)
 	}
 	return answer, nil
 }
@@ -179,6 +183,9 @@ func (r *recorder) Post(ctx context.Context, request *api.PostRequest) (*api.Pos
 			n.From = addressOf(ctx)
 		}
 		if caller.Role == config.RoleInjector {
+			if err := checkClearable(n, r.clock.Wall()); err != nil {
+				return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
+			}
 			if err := r.auditFaults(ctx, n); err != nil {
 				return nil, unavailable(fmt.Errorf("the faults cannot be put in the audit log: %w", err))
 			}

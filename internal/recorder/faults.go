@@ -1,12 +1,14 @@
 package recorder
 
 import (
+	"errors"
 	"math"
 	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"reprise.dev/reprise/internal/fault"
 	"reprise.dev/reprise/internal/recorder/api"
 	"reprise.dev/reprise/internal/recorder/board"
 	"reprise.dev/reprise/internal/recorder/client"
@@ -17,6 +19,24 @@ import (
 
 // clockSlack allows for a wrong wall clock at the start. The board drops what has expired.
 const clockSlack = 24 * time.Hour
+
+// checkClearable fails for a notice of faults that 'fault clear' could not overrule. That command posts under
+// one key, with a time just after the latest in any bulletin. The bound on times moves on with the clock, so
+// there is always a later one, and is too far off for any wrong clock to meet.
+func checkClearable(n *api.Notice, wall int64) error {
+	const farAhead = 200 * 365 * 24 * time.Hour
+	b := fault.Gather(map[string][]byte{n.Key: n.Value})
+	latest := b.Cleared
+	for _, o := range b.Orders {
+		if latest = max(latest, o.Applied); o.After < 0 {
+			return errors.New("a fault cannot begin before it is applied")
+		}
+	}
+	if latest > wall+farAhead.Microseconds() || n.Key == board.Cleared && n.Posted > b.Cleared {
+		return errors.New("the bulletin's times would keep faults from being cleared")
+	}
+	return nil
+}
 
 // storeFaults stores the notices of faults among some notices. A failure does not hold them back,
 // since one may be the clearing of faults.

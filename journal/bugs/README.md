@@ -162,6 +162,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: an effect of a system call is stored before it, if its process was stopped in that call](N-effect-of-a-stopped-call.md)
 - [N: strangers who send equal bytes were paired](N-equal-contents-are-no-proof.md)
 - [N: an `error` fault still runs a two-way stream's handler](N-error-runs-stream-handler.md)
+- [N: a host or a service can write to an operator's terminal](N-escapes-in-status.md)
 - [N: the embedded etcd still dials a recorder whose certificate is revoked](N-etcd-dials-a-revoked-recorder.md)
 - [N: every recorded process draws the same random numbers](N-every-process-draws-the-same-numbers.md)
 - [N: a recorder panics when a sync fails](N-failed-sync-panics.md)
@@ -172,6 +173,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-first-exchange-on-a-unix-stream: the first request and reply on a Unix stream have no tags](N-first-exchange-on-a-unix-stream.md)
 - [N: a node with another fleet's certificate starts, and waits for ever](N-foreign-certificate-starts.md)
 - [N: a service that restarts through a child leaves the record silently](N-graceful-restart.md)
+- [N: an injector's certificate can make `fault clear` do nothing](N-injector-blocks-clear.md)
 - [N-ipv6-packet-passes-for-loopback: another machine can pass for a peer on this one](N-ipv6-packet-passes-for-loopback.md)
 - [N: a host that dies just after reporting a loss leaves time open for ever](N-last-loss-stays-open.md)
 - [Late logs of a removed or replaced host leave its seals standing](N-late-logs-leave-seals-standing.md)
@@ -185,10 +187,12 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: `export --mask` shows the later lines of a value that has quotes inside it](N-mask-ends-at-an-inner-quote.md)
 - [N: `export --mask` withholds all output after one ordinary line](N-mask-hides-all-later-output.md)
 - [N: `export --mask` misses camel case, and some values of several lines](N-mask-misses-longer-names.md)
+- [N: `export --mask` misses printed bytes, and names that are spelt as words](N-mask-misses-printed-bytes.md)
 - [N-metadata-with-no-message: gRPC metadata is missed, or listed at a later reply](N-metadata-with-no-message.md)
 - [N: a misspelt `from` matches nothing, silently](N-misspelt-sender.md)
 - [N: one host's certificate can stop its cluster's roster for good](N-one-certificate-fills-the-roster.md)
 - [N: one client can end pinning for good](N-one-client-ends-pinning.md)
+- [N: one host can keep every recorder from being current](N-one-host-stops-retention.md)
 - [N-one-slow-open-slows-a-rerun: one slow creation of a file makes every open in a rerun as slow](N-one-slow-open-slows-a-rerun.md)
 - [N-outgrows-without-cause: a process that keeps up makes a hole on a busy machine](N-outgrows-without-cause.md)
 - [N-over-65535-sockets: a process with over 65,535 sockets](N-over-65535-sockets.md)

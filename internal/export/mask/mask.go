@@ -124,13 +124,15 @@ func (m Mask) json(text string) (masked string, ok bool) {
 func (m Mask) value(v any) any {
 	switch v := v.(type) {
 	case map[string]any:
-		masked, labelled := map[string]any{}, false
+		masked, labelled, named := map[string]any{}, false, false
 		for name, field := range v {
-			labelled = labelled || m.isLabel(field) && labelKey.MatchString(name)
+			if m.isLabel(field) {
+				labelled, named = labelled || labelKey.MatchString(name), true
+			}
 		}
 		for name, field := range v {
 			switch {
-			case m.isKey(name), labelled && (!labelKey.MatchString(name) || !m.isLabel(field)):
+			case m.isKey(name), labelled && (!labelKey.MatchString(name) || !m.isLabel(field)), named && valueKey.MatchString(name):
 				masked[name] = Hidden
 			case m.holds(name):
 				masked[m.Text(name)] = Hidden
@@ -156,8 +158,11 @@ func (m Mask) value(v any) any {
 
 var labelKey = regexp.MustCompile(`(?i)(^k|name|key|field|label|header|path)$`)
 
+// valueKey matches the keys that are hidden beside a masked name, whatever that one's own key is.
+var valueKey = regexp.MustCompile(`(?i)(^v|val|values?|data|content|text|^got|^old|^new)$`)
+
 // isLabel reports whether a JSON value is itself a masked name, as in ["password", "x"] or {"key": "password", "value": "x"}.
 func (m Mask) isLabel(v any) bool {
 	text, ok := v.(string)
-	return ok && m.isKey(strings.ReplaceAll(text, "/", ".")) // a JSON Patch gives a path
+	return ok && m.isKey(strings.ReplaceAll(strings.TrimRight(text, "=: "), "/", ".")) // a JSON Patch gives a path
 }

@@ -12,8 +12,18 @@ import (
 // find reports whether text holds a masked name, and how many bytes at its start are safe to show:
 // those before anything that could be the name's value. It takes time linear in the text.
 //
-// A name counts as it is, behind any depth of URL or string escapes, and inside base64 or hexadecimal.
+// A name counts as it is, behind any depth of URL or string escapes, and inside base64, hexadecimal or a
+// list of bytes. A hex dump always counts as holding one.
 func (m Mask) find(text string) (safe int, found bool) {
+	safe, found = m.findName(text)
+	if start := dumped(text); start >= 0 && len(m) > 0 {
+		return min(safe, start), true
+	}
+	return safe, found
+}
+
+// findName is find, but passes over hex dumps.
+func (m Mask) findName(text string) (safe int, found bool) {
 	const encodings = 2 // how deep base64 and hexadecimal may be nested
 	return m.search([]byte(text), encodings, false)
 }
@@ -47,32 +57,53 @@ func (m Mask) search(text []byte, encodings int, decoded bool) (safe int, found 
 		if start := m.encoded(plain, encodings-1); start >= 0 {
 			safe = min(safe, original(start))
 		}
+		if start := m.listed(plain, encodings-1); start >= 0 {
+			safe = min(safe, original(start))
+		}
 	}
 	return min(safe, len(text)), safe <= len(text)
 }
 
 // word returns the end of the first masked name that is not part of a longer word, or -1. A capital
 // after a small letter begins a word, since JSON writes protobuf's old_password as oldPassword. A digit ends one, as in password2.
+// A name may be in the plural, and a long one may end a word that is all of one case, as in PGPASSWORD.
 // Decoded bytes are often random, so among them a short name counts only before a separator.
 func (m Mask) word(text []byte, decoded bool) int {
-	const short = 4
+	const short, long = 4, 8
 	for i := range text {
-		if i > 0 && isAlphanumeric(text[i-1]) && !beginsWord(text, i) || text[i] == '_' || text[i] == '-' {
+		if text[i] == '_' || text[i] == '-' {
 			continue
 		}
+		inside := i > 0 && isAlphanumeric(text[i-1]) && !beginsWord(text, i)
 		for _, name := range m {
-			n := match(text[i:], name)
-			if n < 0 {
+			if inside && len(name) < long {
 				continue
 			}
-			rest := text[i+n:]
-			separated := len(rest) > 0 && strings.IndexByte(`"=:`, rest[0]) >= 0
-			if separated || (len(rest) == 0 || !isAlphanumeric(rest[0]) || rest[0] <= '9' || beginsWord(text, i+n)) && (!decoded || len(name) > short) {
+			n := match(text[i:], name)
+			if n < 0 || inside && (n != len(name) || !isOneCase(text[i:i+n])) {
+				continue
+			}
+			if endsName(text, i+n, !decoded || len(name) > short) {
 				return i + n
+			}
+			if i+n < len(text) && text[i+n]|0x20 == 's' && endsName(text, i+n+1, len(name) > short) {
+				return i + n + 1
 			}
 		}
 	}
 	return -1
+}
+
+// endsName reports whether a separator is at text[i], or else, if that will do, the end of a word.
+func endsName(text []byte, i int, anyEnd bool) bool {
+	if i < len(text) && strings.IndexByte(`"=:`, text[i]) >= 0 {
+		return true
+	}
+	return anyEnd && (i == len(text) || !isAlphanumeric(text[i]) || text[i] <= '9' || beginsWord(text, i))
+}
+
+func isOneCase(word []byte) bool {
+	return !bytes.ContainsFunc(word, unicode.IsUpper) || !bytes.ContainsFunc(word, unicode.IsLower)
 }
 
 // beginsWord reports whether text[i] is a capital that begins a word inside a name, as in oldPassword and DBPassword.
@@ -81,9 +112,13 @@ func beginsWord(text []byte, i int) bool {
 	return isCapital(text[i]) && (!isCapital(text[i-1]) || i+1 < len(text) && text[i+1] >= 'a' && text[i+1] <= 'z')
 }
 
-// match returns the length of the name that text begins with, or -1.
+// match returns the length of the name that text begins with, or -1. Its words may be divided by one
+// space, by a query's + for that, or by a dot.
 func match(text []byte, name string) (n int) {
 	for _, want := range name {
+		if n > 0 && n < len(text) && rune(text[n]) != want && strings.IndexByte(" +.", text[n]) >= 0 {
+			n++
+		}
 		for n < len(text) && (text[n] == '_' || text[n] == '-') {
 			n++
 		}
@@ -131,6 +166,11 @@ func lastEscape(text []byte) (size int, meaning []byte) {
 			return size, utf8.AppendRune(nil, rune(value[0])<<8|rune(value[1]))
 		} else if err == nil {
 			return size, value
+		}
+	}
+	if octal := text[max(0, len(text)-4):]; len(octal) == 4 && octal[0] == '\\' {
+		if value, ok := parseByte(octal[1:], 8); ok {
+			return len(octal), []byte{value}
 		}
 	}
 	last := len(text) - 1

@@ -20,6 +20,8 @@ type Stream struct {
 	// A line that came in pieces is read again once it is whole, since only then can it be parsed.
 	pieces      []byte // the unfinished line, until it is longer than longestLine
 	beforePiece state  // at the start of that line
+
+	wrapped string // the last line, if it may be base64 that goes on in the next
 }
 
 type state struct {
@@ -98,6 +100,7 @@ func (s *Stream) Body(piece string) string {
 func (s *Stream) piece(text string, continues bool) (shown string) {
 	first, last := s.partial == "", strings.HasSuffix(text, "\n")
 	if first && last {
+		defer s.noteWrapped(text)
 		return s.line(text, continues)
 	}
 	if first {
@@ -110,9 +113,20 @@ func (s *Stream) piece(text string, continues bool) (shown string) {
 		s.line(string(s.pieces), false)
 	}
 	if last {
+		s.noteWrapped(string(s.pieces))
 		s.pieces = nil
 	}
 	return shown
+}
+
+// wrappedLine matches a whole line of base64 as PEM and MIME divide it.
+var wrappedLine = regexp.MustCompile(`^[A-Za-z0-9+/]{60,128}\r?\n$`)
+
+// noteWrapped keeps a line of base64, since a name may begin in it and end in the next.
+func (s *Stream) noteWrapped(line string) {
+	if s.wrapped = ""; wrappedLine.MatchString(line) && !s.mask.holds(line) {
+		s.wrapped = strings.TrimSpace(line)
+	}
 }
 
 // line returns what may be shown of a line, or of as much of one as a write holds. If continues is
@@ -136,7 +150,10 @@ func (s *Stream) line(line string, continues bool) (shown string) {
 	}
 	s.mayEnd = false
 
-	safe, found := s.mask.find(before + text)
+	safe, found := s.mask.findName(before + text)
+	if s.wrapped != "" && s.mask.encoded([]byte(s.wrapped+before+text), 1) == 0 {
+		safe, found = 0, true
+	}
 	if found && !s.hiding && before == "" && ended {
 		if masked, ok := s.mask.record(text); ok {
 			return masked + "\n"
@@ -153,11 +170,14 @@ func (s *Stream) line(line string, continues bool) (shown string) {
 	if s.hiding {
 		return ""
 	}
+	if !found && dumped(before+text) >= 0 { // its quotes and brackets mean nothing, so it hides no other line
+		return ""
+	}
 	if !found {
 		return line
 	}
 	s.hiding = true
-	if safe <= len(before) {
+	if safe <= len(before) || dumped(before+text) >= 0 {
 		return ""
 	}
 	return s.mask.Text(before + text)[len(before):] + " (the rest of the line is withheld)" + line[len(text):]
@@ -184,7 +204,7 @@ func (m Mask) record(line string) (masked string, ok bool) {
 		switch {
 		case m.isKey(name) && (strings.HasPrefix(value, `"`) || !strings.ContainsAny(value, "{[('`") && value != ""):
 			value = Hidden
-		case m.holds(name), m.holds(value) && !strings.HasPrefix(value, `"`):
+		case m.holds(name), m.holds(value) && (!strings.HasPrefix(value, `"`) || m.isLabel(value[1:len(value)-1])):
 			return "", false
 		case m.holds(value):
 			value = `"` + m.Text(value[1:len(value)-1]) + `"`

@@ -26,6 +26,9 @@ const (
 	Receipts  = "receipts/"  // then a host's name; its agent posts a fault.Receipt
 )
 
+// Cleared is the key of the bulletin that ends all faults.
+const Cleared = Faults + "cleared"
+
 // pressing is how close to its end a notice must be, in µs, for its prolonging to be urgent.
 const pressing = 60_000_000
 
