@@ -62,6 +62,7 @@ type claims struct {
 	checks    int64 // the length of the agent's own locks
 	checkedAt time.Time
 	owed      bool // a note was in a file that has been replaced
+	prevented bool // a foreignLock was seen, and a process that it left with no claim may still run
 
 	strays map[int64]bool // the tags of those that have had traffic with this host
 
@@ -219,8 +220,26 @@ func (d *Dir) CheckClaims(scope Scope) error {
 			return err
 		}
 	}
+	if c.prevented = c.prevented || slices.Contains(orphans, foreignLock); c.prevented && len(orphans) == 0 {
+		if err := d.sightUnclaimed(); err != nil {
+			return err
+		}
+	}
 	c.checkedAt = began
 	return c.checked()
+}
+
+// sightUnclaimed looks in /proc for an unrecorded process that could not take its claim. It has stored its
+// label before trying, so once none is found and no lock is in the way, there is none.
+func (d *Dir) sightUnclaimed() error {
+	found, err := d.labelledOrphans(Unrecorded)
+	if err != nil && d.claims.users != nil { // otherwise /proc may well hide some processes
+		return err
+	}
+	if d.claims.prevented = len(found) > 0; d.claims.prevented {
+		d.sight(int64(found[0].pid), int64(found[0].user))
+	}
+	return nil
 }
 
 // sightOrphan makes a sighting of a claim that has no ring, unless only strangers have such claims.

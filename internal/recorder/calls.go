@@ -103,24 +103,20 @@ func (r *recorder) Fetch(ctx context.Context, request *api.FetchRequest) (*api.F
 	return answer, nil
 }
 
-func (r *recorder) Has(ctx context.Context, request *api.HasRequest) (*api.HasResponse, error) {
+func (r *recorder) Has(_ context.Context, request *api.HasRequest) (*api.HasResponse, error) {
 	answer := &api.HasResponse{Disk: r.disk.ID()}
-	var lacking [][]byte
 	for _, id := range request.Ids {
 		if len(id) != len(api.ID{}) {
 			return nil, errBadID
 		}
 		has, err := r.disk.Has(api.ID(id))
+		if err == nil && !has && request.Saved {
+			err = r.disk.WantChunk(api.ID(id))
+		}
 		if err != nil {
 			return nil, unavailable(err)
 		}
-		if !has && request.Saved {
-			lacking = append(lacking, id)
-		}
 		answer.Has = append(answer.Has, has)
-	}
-	if len(lacking) > 0 {
-		r.reportedSaved.Store(callerOf(ctx).Name, lacking)
 	}
 	return answer, nil
 }
@@ -129,7 +125,7 @@ func (r *recorder) List(_ context.Context, request *api.ListRequest) (*api.ListR
 	if request.Topic == topicPendingPins {
 		return r.listPendingPins(), nil
 	}
-	current, damaged := r.current(), r.disk.Damaged()
+	current, damaged := r.listsAll(), r.disk.Damaged()
 	if request.Topic == client.TopicRosters {
 		current = r.memory.isWhole()
 	}

@@ -91,8 +91,6 @@ type recorder struct {
 	repaired atomic.Int64
 	followed sync.Map // by peer, a time at which it held nothing that this disk has not fetched or wanted
 	agents   sync.Map // by host, the latest *api.AgentHealth
-
-	reportedSaved sync.Map // by caller, the ids that it last said were saved, and that this disk lacks
 }
 
 // Run runs a recorder until ctx ends or its disk fails. Running it again heals what can be healed.

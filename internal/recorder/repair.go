@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -33,6 +32,13 @@ const (
 func (r *recorder) current() bool {
 	wanted, err := r.disk.Wanted(1)
 	return int(r.caughtUp.Load()) >= r.peersNeeded() && len(wanted) == 0 && err == nil
+}
+
+// listsAll is current, but overlooks chunks that are wanted only on a host's word. No chunk is in a
+// listing, and a host could name any number that do not exist.
+func (r *recorder) listsAll() bool {
+	lost, err := r.disk.HasLost()
+	return int(r.caughtUp.Load()) >= r.peersNeeded() && !lost && err == nil
 }
 
 func (r *recorder) peersNeeded() int { return min(len(r.peers), len(r.peers)+2-r.cluster.Quorum()) }
@@ -128,7 +134,6 @@ func (r *recorder) fetch(ctx context.Context, peer *client.Recorder, id api.ID) 
 // One that every peer says it lacks has expired, or else is lost, and is not asked for again.
 func (r *recorder) fetchWanted(ctx context.Context) {
 	for client.Sleep(ctx, time.Second) {
-		r.wantReported(ctx)
 		wanted, _ := r.disk.Wanted(10_000) // an index that cannot be read takes the disk out
 		lacking := map[api.ID]int{}
 		for _, old := range r.cluster.Retiring { // it may be gone for good, so its word is not waited for
@@ -154,36 +159,6 @@ func (r *recorder) fetchWanted(ctx context.Context) {
 			}
 		}
 	}
-}
-
-// wantReported notes as wanted the items that callers say were once saved, if a peer holds them. A caller's
-// word is not enough: a disk that wants anything is not current, and any host could name any number.
-// Errors are ignored, since a caller asks again for as long as there are too few copies.
-func (r *recorder) wantReported(ctx context.Context) {
-	var reports [][][]byte
-	for caller := range r.reportedSaved.Range {
-		ids, _ := r.reportedSaved.LoadAndDelete(caller)
-		reports = append(reports, ids.([][]byte))
-	}
-	if len(reports) == 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, client.CallTimeout)
-	defer cancel()
-	var asking sync.WaitGroup
-	for _, peer := range r.sources() {
-		asking.Go(func() {
-			for _, ids := range reports {
-				answer, _ := peer.Has(ctx, &api.HasRequest{Ids: ids})
-				for i, has := range answer.GetHas() {
-					if has && i < len(ids) {
-						_ = r.disk.Want(api.ID(ids[i]))
-					}
-				}
-			}
-		})
-	}
-	asking.Wait()
 }
 
 // lacks reports whether an error is a peer's word that it has no sound copy.

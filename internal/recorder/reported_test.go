@@ -1,42 +1,59 @@
-package recorder
+package recorder_test
 
 import (
-	"context"
-	"log/slog"
-	"slices"
+	"errors"
+	"fmt"
 	"testing"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/recorder/api"
 	"reprise.dev/reprise/internal/recorder/client"
-	"reprise.dev/reprise/internal/recorder/disk"
+	"reprise.dev/reprise/internal/recorder/recordertest"
 )
 
-type peerHolding struct {
-	api.RecorderClient
-	id api.ID
-}
-
-func (p peerHolding) Has(_ context.Context, request *api.HasRequest) (*api.HasResponse, error) {
-	answer := new(api.HasResponse)
-	for _, id := range request.Ids {
-		answer.Has = append(answer.Has, api.ID(id) == p.id)
-	}
-	return answer, nil
-}
-
-func TestASavedItemIsWantedOnlyIfAPeerHoldsIt(t *testing.T) {
-	held, never := api.ID{1}, api.ID{2}
-	r := &recorder{
-		disk:    must.Get(disk.Open(vfs.Default, t.TempDir(), slog.New(slog.DiscardHandler))),
-		cluster: new(client.Cluster), peers: []*client.Recorder{{RecorderClient: peerHolding{id: held}}},
-	}
-	defer r.disk.Close()
-	must.Get(r.Has(t.Context(), &api.HasRequest{Ids: [][]byte{never[:], held[:]}, Saved: true}))
-	r.wantReported(t.Context())
-	if wanted := must.Get(r.disk.Wanted(10)); !slices.Equal(wanted, []api.ID{held}) {
-		t.Errorf("it wants %x", wanted)
+// With one recorder down, no wanted item is ever given up, so the others would never be sure again.
+func TestAHostCannotMakeRecordersDoubtTheirListings(t *testing.T) {
+	never := api.ID{1}
+	for name, lie := range map[string]func(*testing.T, *client.Cluster){
+		"by asking": func(t *testing.T, c *client.Cluster) {
+			for _, r := range c.Recorders[:2] {
+				must.Get(r.Has(t.Context(), &api.HasRequest{Ids: [][]byte{never[:]}, Saved: true}))
+			}
+		},
+		"in a summary": func(t *testing.T, c *client.Cluster) {
+			now := time.Now().UnixMicro()
+			s := &format.Summary{Host: "host", Cluster: "us", Since: now - 1, Time: now, Log: never}
+			must.Do(t, c.Put(t.Context(), client.Note(client.TopicSummaries, now, s.Encode())))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := recordertest.New(t, "us")
+			f.Config.CutEvery = often
+			f.StartAll()
+			c := f.Dial(config.RoleClient).Cluster("us")
+			awaitCurrent := func(recorders []*client.Recorder, want bool) {
+				must.Eventually(t, fmt.Sprint("current to be ", want), func() error {
+					for _, r := range recorders {
+						if health, err := r.Health(t.Context(), &api.HealthRequest{}); err != nil || health.Current != want {
+							return errors.Join(errors.New("it is not"), err)
+						}
+					}
+					return nil
+				})
+			}
+			awaitCurrent(c.Recorders, true)
+			f.Stop("us-3")
+			lie(t, f.Dial(config.RoleAgent).Cluster("us"))
+			awaitCurrent(c.Recorders[:2], false) // they look for the chunk
+			for _, r := range c.Recorders[:2] {
+				if !must.Get(r.List(t.Context(), &api.ListRequest{Topic: "t"})).Current {
+					t.Errorf("%s is no longer sure of its listings", r.Name)
+				}
+			}
+		})
 	}
 }

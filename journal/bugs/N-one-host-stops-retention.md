@@ -1,9 +1,9 @@
-# N: one host can keep every recorder from being current
+# N: one host can stop retention, by naming a chunk that does not exist
 
 State: fixed
 
-**How it showed.** An agent's certificate asked after a made-up id, and said that it had been saved. Each recorder noted it as wanted, and was not current until both its peers had denied having it, which is never while one is down. One call can name tens of thousands, and the notes outlast a restart and a revocation. Meanwhile no listing is complete, so nothing expires, the archive is not sure of its copy, and `audit` exits with 1.
-**Cause.** A recorder took a host's word that an item existed.
-**Fix.** It keeps each host's latest such list in memory, and wants only those items that a peer holds.
-**Test.** `TestAHostCannotMakeRecordersDoubtTheirDisks` and `TestASavedItemIsWantedOnlyIfAPeerHoldsIt` in `internal/recorder`
-**Cost.** One more call to each peer when an agent finds a chunk short of copies (reasoned).
+**How it showed.** An agent's certificate named a made-up chunk, in a summary or as one that it had saved. Each recorder noted it as wanted, and doubted all its listings until both its peers had denied having it, which is never while one is down. One call can name tens of thousands, and the notes outlast a restart and a revocation. Meanwhile nothing expires, the archive is not sure of its copy, and `audit` exits with 1.
+**Cause.** A chunk that was wanted on a host's word counted as an item that the disk had lost.
+**Fix.** Such chunks are noted apart, and fetched after the rest. They count against neither listings nor deletion, since no chunk is in a listing. `status` still shows the recorder as catching up, and `settle` waits, until it has asked its peers.
+**Test.** `TestAHostCannotMakeRecordersDoubtTheirListings` in `internal/recorder`
+**Cost.** A new kind of key in a recorder's index. An index of 0.3 is read as it is.

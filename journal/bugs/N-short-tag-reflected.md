@@ -7,3 +7,4 @@ State: fixed
 **Fix.** A short MAC covers the flow too.
 **Test.** `TestAShortMessageCannotBeReflectedToItsSender` in `internal/shim/live`
 **Cost.** None.
+**Checked.** A process with raw sockets sent 39,172 copies of the tags of four services over loopback: as they were, with a bit flipped, to another port, and reflected. No call failed, no read was given a wrong sender, and the window passed `check` and replayed exactly. It was not tried between machines.

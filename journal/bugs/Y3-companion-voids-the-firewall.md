@@ -7,3 +7,4 @@ State: fixed
 **Fix.** A connection goes to the port that was asked for, and the UDP port carries no service's bytes.
 **Test.** `TestSocketsAnswerAsInStockGo/listeners` in `test/conformance`
 **Cost.** See [K7](K7-exit-drops-written-bytes.md), which has the costs of sending tags out of band.
+**Checked.** Its case was run again and passed. 140,000 random datagrams from another user to a service's UDP port reached no handler, and that time sealed and replayed.

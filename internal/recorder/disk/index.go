@@ -24,6 +24,7 @@ const (
 	byArrival = 'a' // place: id, topic
 	extent    = 'e' // pack: how much of it has been entered
 	wanted    = 'w' // id: nothing; an item that this disk should hold, and does not
+	reported  = 'r' // id: nothing; the same, for a chunk that is known to exist only by a host's word
 	needed    = 'n' // id: the latest time of anything that needs it
 	peer      = 'p' // name: the cursor in that peer's feed up to which all is held or wanted
 )
@@ -86,8 +87,10 @@ func enter(b *pebble.Batch, l *api.Label, p pack.Place) error {
 		b.Set(arrivalKey(p.Pack, p.Offset), append(id[:], l.Topic...), nil),
 		b.Set(extentKey(p.Pack), binary.BigEndian.AppendUint64(nil, uint64(p.End())), nil),
 	)
-	if _, missing := get(b, idKey(wanted, id)); missing == nil {
-		err = errors.Join(err, b.Delete(idKey(wanted, id), nil))
+	for _, kind := range [...]byte{wanted, reported} {
+		if _, missing := get(b, idKey(kind, id)); missing == nil {
+			err = errors.Join(err, b.Delete(idKey(kind, id), nil))
+		}
 	}
 	if l.Topic != "" {
 		err = errors.Join(err, b.Set(timeKey(l.Topic, l.Time, l.Id), nil, nil))

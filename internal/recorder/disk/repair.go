@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -34,23 +35,44 @@ func (d *Disk) vet(id api.ID, place pack.Place, label *api.Label, err error) err
 }
 
 // Want notes that an item is missing, unless it has arrived meanwhile.
-func (d *Disk) Want(id api.ID) error {
+func (d *Disk) Want(id api.ID) error { return d.want(wanted, id) }
+
+// WantChunk is Want for a chunk that a host says it has saved.
+func (d *Disk) WantChunk(id api.ID) error { return d.want(reported, id) }
+
+func (d *Disk) want(kind byte, id api.ID) error {
 	d.writing.Lock()
 	defer d.writing.Unlock()
 	if _, err := locate(d.index, id); !errors.Is(err, ErrNotFound) {
 		return d.check(err)
 	}
-	return d.check(d.index.Set(idKey(wanted, id), nil, pebble.NoSync))
+	return d.check(d.index.Set(idKey(kind, id), nil, pebble.NoSync))
 }
 
 // GiveUp notes that a wanted item is nowhere to be had.
 func (d *Disk) GiveUp(id api.ID) error {
-	return d.check(d.index.Delete(idKey(wanted, id), pebble.NoSync))
+	return d.check(errors.Join(d.index.Delete(idKey(wanted, id), pebble.NoSync), d.index.Delete(idKey(reported, id), pebble.NoSync)))
 }
 
-// Wanted lists up to limit of the items that this disk should hold, and does not.
+// Wanted lists up to limit of the items that this disk should hold, and does not. Those that it
+// knows of only by a host's word come last.
 func (d *Disk) Wanted(limit int) ([]api.ID, error) {
-	it, err := d.index.NewIter(all(wanted))
+	ids, err := d.listWanted(wanted, limit)
+	if err != nil {
+		return nil, err
+	}
+	chunks, err := d.listWanted(reported, limit-len(ids))
+	return append(ids, slices.DeleteFunc(chunks, func(id api.ID) bool { return slices.Contains(ids, id) })...), err
+}
+
+// HasLost reports whether the disk wants an item that it or a peer has held.
+func (d *Disk) HasLost() (bool, error) {
+	ids, err := d.listWanted(wanted, 1)
+	return len(ids) > 0, err
+}
+
+func (d *Disk) listWanted(kind byte, limit int) ([]api.ID, error) {
+	it, err := d.index.NewIter(all(kind))
 	if err != nil {
 		return nil, d.check(err)
 	}

@@ -40,7 +40,7 @@ func (d *Disk) need(ids []api.ID, at int64, fetch bool) error {
 			if !fetch {
 				continue
 			}
-			err = b.Set(idKey(wanted, id), nil, nil)
+			err = b.Set(idKey(reported, id), nil, nil)
 		}
 		var before int64
 		if err == nil {
