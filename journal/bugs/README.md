@@ -192,7 +192,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a misspelt `from` matches nothing, silently](N-misspelt-sender.md)
 - [N: one host's certificate can stop its cluster's roster for good](N-one-certificate-fills-the-roster.md)
 - [N: one client can end pinning for good](N-one-client-ends-pinning.md)
-- [N: one host can keep every recorder from being current](N-one-host-stops-retention.md)
+- [N: one host can stop retention, by naming a chunk that does not exist](N-one-host-stops-retention.md)
 - [N-one-slow-open-slows-a-rerun: one slow creation of a file makes every open in a rerun as slow](N-one-slow-open-slows-a-rerun.md)
 - [N-outgrows-without-cause: a process that keeps up makes a hole on a busy machine](N-outgrows-without-cause.md)
 - [N-over-65535-sockets: a process with over 65,535 sockets](N-over-65535-sockets.md)
