@@ -256,6 +256,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-test-took-a-stamp-for-a-print: "printed less in replay" on a busy machine](N-test-took-a-stamp-for-a-print.md)
 - [N: three more tests failed by chance](N-tests-that-failed-by-chance.md)
 - [N-thread-self-after-outgrowing: a file of /proc/thread-self cannot be read once a process returns to one core](N-thread-self-after-outgrowing.md)
+- [N-unix-packet-read-before-its-write: a packet on a Unix socket is stored as read before it is written](N-unix-packet-read-before-its-write.md)
 - [Seed 400811: a pull refused time that had been shown as sealed](N-unknown-sender-takes-back-a-seal.md)
 - [N: `TestWithNoAgentProgramsWork/wal` fails when its folder is on tmpfs](N-wal-test-fails-on-tmpfs.md)
 - [N: after the whole fleet was down for hours, `windows` takes minutes](N-windows-hangs-after-a-long-outage.md)

@@ -276,8 +276,12 @@ func (d *driver) readOutside(x *exchange, s *socket) {
 }
 
 // writeOutside writes first and records after, for calls whose outcome cannot be foreseen.
+// The reader of a Unix socket often runs before the call returns, so such a write has the time at which it began.
 func (d *driver) writeOutside(x *exchange, s *socket) {
-	d.run(x)
+	began := d.clock.mono
+	if d.run(x); s.family == kernel.FamilyUnix {
+		d.clock.mono = began
+	}
 	if r := &x.record; r.Result > 0 {
 		r.Kind, r.Conn = abi.Write, s.conn
 	}
