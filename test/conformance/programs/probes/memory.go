@@ -312,6 +312,7 @@ func storeAgain(path string, inMemory bool) {
 	}
 	Check(os.WriteFile(path, []byte("100"), 0o600))
 	defer os.Remove(path)
+	Check(Must(os.Open(path)).Sync()) // a page that is being written back already would be passed over
 	child := exec.Command(Must(os.Executable()), os.Args[1:]...)
 	child.Env = []string{"STORE=" + path}
 	orders, stored := Must(child.StdinPipe()), Must(child.StdoutPipe())
