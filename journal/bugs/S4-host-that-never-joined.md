@@ -19,4 +19,4 @@ Narrower gaps could still be closed, at a cost on the ordinary path. In one netw
 **Test.** `TestANewHostThatReachesOnlyItsPeersIsAwaited`, `TestAServiceWithNoAgentThatTalksToARecordedOneIsAHole` and `TestTrafficFromARemovedHostIsNotSealed` in `test/fleet`; `TestANewHostIsAwaitedOnTheWordOfItsNeighbour` and `TestOnlyTheFleetsOwnDatagramsAreRelayed` in `internal/agent`; `TestADeclaredHostIsAbsentUntilItJoins` and `TestTimeInWhichAHostRanBeforeItJoinedIsPartial` in `internal/seal`; `TestADeclaredHostJoinsWithNoHole`, `TestAHostThatRestartsBeforeItJoinsSaysThatItRanServices` and `TestAHostThatStartsWhileCutOffRecordsItsServices` in `internal/agent`; `TestALateAgentLearnsSinceWhenAServiceHasRun` in `test/conformance`; for what is left, `TestKnownIssueAHostThatNeverJoinedIsLeftOut` in `internal/seal`
 **Cost.** All reasoned. The time from a declaration to the host's join is partial for good, as is a declared host's time while it is off. Declarations are lost if all of a cluster's recorders lose their disks. Time that was shown as sealed can become partial, from up to a second before the service began, or 5 s after a restart. `status` reads 30 s of summaries more.
 Protocol, since 0.4: one agent on each machine listens at an abstract Unix socket, and in a fleet of several machines at the first of the `companion_ports`. A local user who takes either first stops that machine from relaying. An agent that has services and cannot join sends up to 512 encrypted datagrams a second. A recorder of 0.3 ignores the notice of a host that it has never known. A service with no agent takes one descriptor, and delays its exit until 0.5 s after it last dialled a new local address.
-**Checked.** `hosts` was right in `pull`, `check` and `status` as hosts came and went. `outside_peers` [was not](N-recorded-peers-listed-as-outside.md). The tests of declarations and of the note on disk fail without their fixes.
+**Checked.** `hosts` was right in `pull`, `check` and `status` as hosts came and went. `outside_peers` [was not](N-recorded-peers-listed-as-outside.md). The tests of declarations and of the note on disk fail without their fixes, as do those of the relay between machines and of a service with no agent. The outside checker's `TestKnownFaultNewHostWithoutRecorders` passes. By hand, a job that made one call and exited was a hole, through a wildcard listener and through a Unix path, and the same binary with no host folder was an outside peer.
