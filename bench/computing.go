@@ -24,6 +24,7 @@ type computingBench struct {
 	*rig
 	phase    time.Duration
 	scrutiny string
+	puts     float64
 }
 
 // A workload starts one build of a service, and returns it with what sends it traffic for one phase.
@@ -38,6 +39,7 @@ func computingBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figure
 	only := flags.String("only", "", "run only the workloads whose names contain this")
 	flags.DurationVar(&b.phase, "phase", 10*time.Second, "the length of each of the two phases: as the load begins, and as it goes on")
 	flags.StringVar(&b.scrutiny, "scrutiny", "100", "how much the desk computes for each RPC, in units of about 50 µs")
+	flags.Float64Var(&b.puts, "puts", 0, "how many puts a second etcd is sent; 0 for half of what its stock build takes")
 	return func(ctx context.Context, r *rig, f *figures) error {
 		b.rig = r
 		for _, s := range []workload{{"half a core", b.desk(100)}, {"two cores", b.desk(400)}, {"etcd", b.etcd(f)}} {
@@ -108,7 +110,7 @@ func (b *computingBench) desk(rate int) func(context.Context, bool) (*loneDesk, 
 
 // etcd sends a cluster of three half the puts that its stock build can take from 64 callers.
 func (b *computingBench) etcd(f *figures) func(context.Context, bool) (*loneDesk, func() (traffic, error), error) {
-	var rate float64
+	rate := b.puts
 	return func(ctx context.Context, recorded bool) (*loneDesk, func() (traffic, error), error) {
 		d, err := b.startEtcd(ctx, recorded)
 		if err == nil && rate == 0 {
@@ -198,8 +200,8 @@ func etcdLoad(ctx context.Context, address string, length time.Duration, rate fl
 		due := began.Add(time.Duration(float64(i) / rate * float64(time.Second)))
 		time.Sleep(time.Until(due))
 		calling.Go(func() {
-			if put() != nil {
-				failed.Add(1)
+			if err := put(); err != nil && failed.Add(1) == 1 {
+				log.Printf("the first put that failed, %v into the phase: %v", due.Sub(began), err)
 			}
 			took[i] = time.Since(due).Seconds() * 1000
 		})

@@ -9,11 +9,20 @@ State: partly fixed
 The runtime also counts replies that waited for over 2 ms behind goroutines that compute (`guest/runtime/reprise_late.go`). It counts slices of computing, not the clock, so a crowded host, a collection or a backlog of short requests adds nothing.
 If one reply in a hundred is late in most quarters of a second, for `outgrow_after`, and it uses 40% of a core, the process takes all cores. It returns once its load has halved, or is under 30%. That covers two callers, pools with long jobs, and computing handlers below a full core.
 A process with a full core leaves after a quarter of `outgrow_after`, and at least 0.75 s, if its queue has grown in every quarter of a second and has come to that much input.
-**Tried.** What is left is over 2 ms all the same: the seconds before the process leaves its core; late replies that come less than about twice a second, or at under 40% of a core; and short handlers that fill most of a core, but under 85%.
-Leaving at the first late reply would make a hole of every burst, for the whole fleet. No order of service helps, since of two handlers that overlap on one core, one must wait.
-**Test.** `TestVerdicts`, `TestLateReplies` and `TestAQueueThatKeepsGrowingGetsAllCoresSooner` in `internal/shim/strain`; `TestAFixedPoolOutgrowsItsCore`, `TestTwoCallersWhoseHandlersComputeGetTwoCores` and `TestBackgroundWorkThatWaitsForItselfStaysRecorded` in `test/conformance`.
-`TestKnownIssueRareLateRepliesNeverGetMoreCores` in `internal/shim/strain` shows what is left.
+A rise in the number of goroutines counts as that queue. The puts that etcd failed were blocked behind its one applier, where the gauge did not see them, until etcd refused more with "too many requests".
+Rare late replies are enough on 40% of a core, if they are one in a hundred over ten times `outgrow_after`.
+On all cores, the process no longer does what only a replay needs: it draws from Go's own random generator, collects large objects in parallel, makes syncs and output on its own threads, and updates the copy of a mapped file through `/proc/self/mem`.
+Each change of that copy's protection had interrupted every core. In a profile, the generator was half of the 35% more CPU time that the desk's handler took, and ticks in loops were most of the rest.
+**Tried.** What is left is over 2 ms all the same:
+- The one to four seconds before the process leaves its core. Of two handlers that overlap on one core one must wait, whatever the order of service, so only leaving at the first late reply would keep the promise. That makes a hole of every burst, for the whole fleet, and was rejected.
+- Late replies at under 40% of a core, and short handlers that fill under 85%. Leaving for the first was built, and undone ([N-light-load-makes-a-hole](N-light-load-makes-a-hole.md)).
+- On all cores, ticks still slow a tight loop by about 15%, and socket calls take turns under one lock. What adds etcd's remaining 12 to 17 ms was not shown. Next: time the waits for that lock, which each of bbolt's page writes takes twice, and keep the real mapping while the process has all cores.
+
+Keeping a worker that wakes others in the front lane was built, and showed no gain for etcd, so it was dropped.
+**Test.** `TestVerdicts`, `TestLateReplies`, `TestRequestsThatPileUpBehindAWorkerGetAllCoresSooner`, `TestRareLateRepliesOnABusyCore` and `TestAQueueThatKeepsGrowingGetsAllCoresSooner` in `internal/shim/strain`; `TestAFixedPoolOutgrowsItsCore`, `TestTwoCallersWhoseHandlersComputeGetTwoCores` and `TestBackgroundWorkThatWaitsForItselfStaysRecorded` in `test/conformance`.
+`TestKnownIssueRareLateRepliesNeverGetMoreCores` in `internal/shim/strain` shows what is left. Only `bench computing` shows the gains on all cores; `TestOutgrowingAndRecordingAgain` runs that code.
 **Cost.** More holes. A service whose computing handlers often overlap is now in a hole for as long as that load lasts, unless `outgrow_after` is `0s`. An overload of 1 s can now make a hole. So can one that fills its core with three callers, or whose traffic has queued for 30 s on a crowded host.
+So can a second in which a process with a full core keeps starting goroutines faster than they end, and long handlers that overlap every few seconds.
 **Checked.** The starved trigger fired for a process that kept up ([N-outgrows-without-cause](N-outgrows-without-cause.md)), which is now fixed. `TestAMomentWithoutTheCoreDoesNotCount` had lost half its horizon, and now also runs for 600 s with a short queue.
 **Checked.** `TestAMomentWithoutTheCoreDoesNotCount` had to change, since a long queue now rightly spreads after 30 s. It is as strict: with either queue it fails if each period is judged alone, and if the CPU time is ignored.
 **Checked.** An HTTP server with 400 calls a second of about 6 ms left its core after 0.8 and 1.1 s, against 3.8 s without the rule for growing queues. The machine was busy.
@@ -31,4 +40,17 @@ The desk gets 100 or 400 calls a second, each of nominally 5 ms. Three members o
 | etcd, the first 6 s | 8.6, 7.4, 7.6 | 60, 183, 1,256 | 0, 0, **1,453** | 67 to 69% |
 | the next 6 s | 9.2, 8.5, 8.5 | 18.5, 18.5, 13 | 0 | none |
 
-So on all cores, too, more than 2 ms is added. The suspects are the ticks in a handler's loops, and that system calls take turns under one lock; neither was shown.
+**Checked.** `bench computing -runs 1 -phase 5s`, with `-puts` for etcd, by turns with 0.3.0 on the same kind of machine. Every run of this code is listed. **All miss the promise as the load begins.**
+
+| Load | Added at p99, ms: 0.3.0 | now | Failed, beyond stock: 0.3.0 | now | Time in no hole, now |
+|---|---|---|---|---|---|
+| Half a core, the first 5 s | 94 | 172 | 0 | 0 | 68% |
+| the next 5 s | 2.6 | 1.2 | 0 | 0 | none |
+| Two cores, the first 5 s | 1,091 | 1,005 | 0 | 0 | 18% |
+| the next 5 s | 5.1 | 3.0 | 0 | 0 | none |
+| etcd at 6,500 puts a second, the first 5 s | 1,357, 1,366, 1,193 | 338, 289, 238 | 955, 212, 1,349 | 0, 0, 0 | 44 to 76% |
+| the next 5 s | 21, 20, 18 | 14, 17, 12 | 0 | 0 | none |
+| etcd at 10,000, the first 5 s | 2,558 | 810 | 7,711 | **123** | 44% |
+| the next 5 s | 59 | 23 | 0 | 0 | none |
+
+In an earlier turn, without the change for mapped files, etcd at 6,000 to 7,000 had 107 to 667 ms added and then 18 to 24, where 0.3.0 had 127 to 743 and 18 to 19.

@@ -124,7 +124,7 @@ var collector = slices.Concat(oblets("runtime/mgcmark_greenteagc.go"), oblets("r
 func oblets(file string) []Edit {
 	return []Edit{
 		before(file, "if n > maxObletBytes {", "maxObletBytes := repriseOblet(n); ", "one piece of a large array of pointers could take milliseconds"),
-		before(file, "if b == s.base() {", "if repriseOn { repriseNextOblet(b, s, gcw) } else ", "each piece queues the next"),
+		before(file, "if b == s.base() {", "if repriseAlone { repriseNextOblet(b, s, gcw) } else ", "each piece queues the next"),
 	}
 }
 

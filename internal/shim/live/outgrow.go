@@ -26,7 +26,8 @@ func (d *driver) weigh(x *exchange) {
 	if x.call.Op == abi.OpWait && waiting == 1 {
 		g.Idle()
 	}
-	g.Late(int64(x.call.Args[port.Late]))
+	g.Late(int64(uint32(x.call.Args[port.Late])))
+	g.Alive(int64(x.call.Args[port.Late] >> port.AliveShift))
 	if patience < 0 {
 		g.Drill(d.clock.mono, -patience)
 	} else if g.Look(d.clock.mono, int64(waiting)) {

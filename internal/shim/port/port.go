@@ -81,8 +81,12 @@ const (
 )
 
 // Late is the argument of OpWait and OpPreempt that tells how many replies since the last of those had
-// waited for over 2 ms behind goroutines that compute. It is not recorded.
-const Late = 4
+// waited for over 2 ms behind goroutines that compute. Its bits from AliveShift up tell how many goroutines
+// there are. It is not recorded.
+const (
+	Late       = 4
+	AliveShift = 32
+)
 
 // OwnThread is the Result of a Pending answer that has a Direct asker make the call itself, as stock Go
 // would. It then asks again with Collect, and the call's result as Result. This too happens only in a hole.

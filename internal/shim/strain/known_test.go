@@ -5,6 +5,7 @@ package strain
 import "testing"
 
 // K17: with ten requests a second, one that is late in every two seconds is far more than one in a hundred.
+// This process uses a tenth of a core.
 func TestKnownIssueRareLateRepliesNeverGetMoreCores(t *testing.T) {
 	var g Gauge
 	for now := int64(second); now < 600*second && !g.Spread; now += 100_000 {

@@ -8,12 +8,15 @@
 // the thread gets.
 //
 // A quarter of the time is enough if the queue grows in every period, and has come to a whole period's
-// input. The queue of a burst shrinks, and that of a fixed set of callers stays as it is.
+// input. The queue of a burst shrinks, and that of a fixed set of callers stays as it is. Requests that wait
+// for one worker are blocked, and not in the thread's queue, so a rise in the number of goroutines counts too.
 //
 // Handlers that compute hold each other up long before they fill a core. So it is also enough that, in
 // most periods and for the whole time, one reply in a hundred has waited over 2 ms behind the process's own
 // computing. But handlers of a few ms overlap that often under any load, so the process must also have
-// used a good part of a core, or have had work for two thirds of ten times as long. All times are in µs.
+// used a good part of a core, or have had work for two thirds of ten times as long. Long handlers have few
+// replies, so it is enough as well that one in a hundred is late over ten times as long, on a good part of a
+// core. All times are in µs.
 package strain
 
 const (
@@ -29,6 +32,7 @@ const (
 	busyCore     = 40  // percent; late replies count from here up
 	lightCore    = 30  // and a process that left for those returns below this
 	leastGrowth  = 16  // of a queue, from one period to the next
+	leastRare    = 8   // periods with late replies, in the stretch for rare ones
 	lateShare    = 100 // a period counts if there is a late reply for every so many reads
 
 	// A process must fit for so many times as long as it took to outgrow, lest it go to and fro.
@@ -59,9 +63,12 @@ type Gauge struct {
 	lastBacklog int64 // its average in the last period
 	growing     int64 // for how long that has risen in every period, on a full core
 	idle        bool  // since the last look
+	alive       int64 // goroutines, at the last look
+	wereAlive   int64 // and as the periods of held began
 
 	late    int64 // replies, in the period
 	delays  delays
+	rare    rareDelays
 	lateCPU int64 // if not 0, late replies made it outgrow, while it used so many percent of a core
 }
 
@@ -72,6 +79,16 @@ type delays struct {
 	bytes      int64 // read since
 	idle       int64 // the time without work since
 }
+
+// rareDelays sum up the stretch since a period that had late replies.
+type rareDelays struct {
+	periods            int64 // that had; 0 if there is no such stretch
+	began, cpu         int64 // the end of the first, and the CPU time then
+	late, reads, bytes int64 // since
+}
+
+// Alive notes how many goroutines there are.
+func (g *Gauge) Alive(goroutines int64) { g.alive = goroutines }
 
 // Late notes replies that have waited for over 2 ms behind goroutines that compute.
 func (g *Gauge) Late(replies int64) { g.late += replies }
@@ -84,6 +101,16 @@ func (g *Gauge) queues(elapsed int64) bool {
 
 // weighDelays ends a period. It needs the CPU time only if that had many late replies.
 func (g *Gauge) weighDelays(elapsed, cpu int64) {
+	r := &g.rare
+	r.late, r.reads, r.bytes = r.late+g.late, r.reads+g.reads, r.bytes+g.bytes
+	switch {
+	case g.Spread || !g.manyLate():
+	case r.periods == 0:
+		*r = rareDelays{periods: 1, began: g.looked, cpu: cpu}
+	default:
+		r.periods++
+	}
+
 	d := &g.delays
 	d.bytes += g.bytes
 	switch {
@@ -120,7 +147,7 @@ func (g *Gauge) Look(now, waiting int64) (judge bool) {
 		return true
 	}
 	g.weighDelays(elapsed, 0)
-	*g = Gauge{began: now, looked: now, delays: g.delays}
+	*g = Gauge{began: now, looked: now, delays: g.delays, rare: g.rare}
 	return false
 }
 
@@ -137,12 +164,12 @@ func (g *Gauge) Judge(cpu, patience int64) {
 	if against && g.cpu != 0 {
 		g.held, g.heldRead, g.heldCPU = g.held+elapsed, g.heldRead+g.bytes, g.heldCPU+used
 	} else {
-		g.held, g.heldRead, g.heldCPU = 0, 0, 0
+		g.held, g.heldRead, g.heldCPU, g.wereAlive = 0, 0, 0, g.alive
 	}
 	if g.backedUp += elapsed; g.Spread || !g.queues(elapsed) || g.queued < longQueue*elapsed {
 		g.backedUp = 0
 	}
-	backlog := g.backlog / elapsed
+	backlog := max(g.backlog/elapsed, 2*(g.alive-g.wereAlive))
 	if g.growing += elapsed; g.Spread || g.held == 0 || backlog < g.lastBacklog+leastGrowth {
 		g.growing = 0
 	}
@@ -155,6 +182,8 @@ func (g *Gauge) Judge(cpu, patience int64) {
 		*g = Gauge{Spread: !g.Spread, began: g.looked, looked: g.looked, tooMuch: g.heldRead * 1000 / (g.held / 1000)}
 	case g.backedUp > starvedPatience*patience:
 		*g = Gauge{Spread: true, began: g.looked, looked: g.looked, tooMuch: input}
+	case g.rare.periods > 0 && g.looked-g.rare.began > starvedPatience*max(patience, period):
+		g.judgeRareDelays(cpu)
 	case d.score > patience+period && g.looked > d.began:
 		lasted := g.looked - d.began
 		share := (cpu - d.cpu) * 100 / lasted
@@ -165,6 +194,17 @@ func (g *Gauge) Judge(cpu, patience int64) {
 			return
 		}
 		*g = Gauge{Spread: true, began: g.looked, looked: g.looked, tooMuch: d.bytes * 1000 / (lasted / 1000), lateCPU: max(share, 1)}
+	}
+}
+
+// judgeRareDelays ends their stretch.
+func (g *Gauge) judgeRareDelays(cpu int64) {
+	r := g.rare
+	g.rare = rareDelays{}
+	lasted := g.looked - r.began
+	share := (cpu - r.cpu) * 100 / lasted
+	if r.periods >= leastRare && r.late*lateShare >= r.reads && share >= busyCore {
+		*g = Gauge{Spread: true, began: g.looked, looked: g.looked, tooMuch: r.bytes * 1000 / (lasted / 1000), lateCPU: share}
 	}
 }
 

@@ -30,9 +30,9 @@ func repriseMarker(pp *p) *g {
 }
 
 // repriseOblet is how much of an object of this size is scanned at a go. Only a large object,
-// which has a span to itself, can be divided.
+// which has a span to itself, can be divided. No collection is under way when repriseAlone changes.
 func repriseOblet(size uintptr) uintptr {
-	if repriseOn && size > maxSmallSize {
+	if repriseAlone && size > maxSmallSize {
 		return 8 << 10
 	}
 	return maxObletBytes

@@ -326,6 +326,9 @@ func repriseStore(inode repriseInode, from, to uintptr, source unsafe.Pointer) {
 			continue
 		}
 		at := m.start + first - m.offset
+		if !repriseAlone && source != nil && repriseForceStore(at, add(source, first-from), last-first) {
+			continue
+		}
 		start, end := alignDown(at, shim.PageSize), alignUp(at+last-first, shim.PageSize)
 		if !repriseMprotect(start, end, kernel.ProtRead|kernel.ProtWrite) {
 			m.replace()

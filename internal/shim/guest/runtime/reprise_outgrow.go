@@ -45,7 +45,10 @@ func repriseTellLoad(c *port.Call) {
 	case w.procs > 1 && w.claims.Load() == 0 && w.porter != 0:
 		c.Args[port.Waiting] = 1 + repriseWaiting(getg().m.p.ptr())
 	}
-	c.Args[port.Late], repriseLate.replies = repriseLate.replies, 0
+	c.Args[port.Late], repriseLate.replies = uintptr(uint32(repriseLate.replies)), 0
+	if repriseAlone {
+		c.Args[port.Late] |= uintptr(gcount(true)) << port.AliveShift
+	}
 }
 
 // repriseHeedLoad acts on the driver's judgement.
@@ -275,4 +278,17 @@ func repriseMaskSignal(how int32, signal int) {
 	var set sigset
 	sigaddset(&set, signal)
 	sigprocmask(how, &set, nil)
+}
+
+// repriseForceStore copies bytes into read-only memory, and reports whether it could. A change of protection
+// would interrupt every core that the process is using, and wait for them all.
+func repriseForceStore(to uintptr, from unsafe.Pointer, size uintptr) bool {
+	const memory = "/proc/self/mem\x00"
+	fd := kernel.Call3(kernel.SysOpen, uintptr(unsafe.Pointer(unsafe.StringData(memory))), kernel.OWriteOnly|kernel.OCloexec, 0)
+	if fd < 0 {
+		return false
+	}
+	stored, _, _ := linux.Syscall6(kernel.SysPwrite, uintptr(fd), uintptr(from), size, to, 0, 0)
+	kernel.Close(fd)
+	return stored == size
 }

@@ -123,11 +123,12 @@ func repriseHandle(event uint64, origin int64) {
 	getg().repriseStream = repriseStream{id: repriseHash(uint64(origin), 0)}
 }
 
-// repriseRand is the source of math/rand's own functions.
+// repriseRand is the source of math/rand's own functions. A process that has spread is in a hole, which no rerun
+// reads, so it uses Go's generator, at a third of the cost.
 //
 //go:linkname repriseRand
 func repriseRand() uint64 {
-	if !repriseOn {
+	if !repriseAlone {
 		return rand()
 	}
 	s := &getg().repriseStream
