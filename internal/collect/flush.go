@@ -167,6 +167,9 @@ func (f *flush) settle(id format.ProcessID) error {
 	// The end must be stamped above every promise that had the process alive. It is made from the
 	// ring, and not the clock, so that a collector which says it again says the same.
 	end := abi.Record{Seq: m.Next, Time: max(m.Time, min(v.Floor, f.time)+1, f.saved.Promised+1), Mono: m.Mono, Wall: m.Wall}
+	if m.Gap == nil && v.Printing != 0 {
+		m.Gap = &format.Hole{First: m.Next, From: end.Time, Cause: abi.EndedPrinting}
+	}
 	if gap := m.Gap; gap != nil {
 		if m.Died == 0 {
 			if err := f.noteDeath(&m); err != nil {

@@ -11,5 +11,5 @@ Sending every file call to a worker was rejected: it would add two context switc
 **Test.** `TestASlowFileHoldsUpOnlyItsGoroutineAndReplays`, and `TestAnUnmodelledWaitHoldsUpOnlyItsGoroutine` (`leases`), in `test/conformance`
 **Cost.** One more thread. A file call after a quiet 2 ms wakes it, and it then looks three times. Other goroutines wait up to 1.2 ms before it takes over. The log has a new flag.
 Measured on a busy machine: a `stat` took 2.2 to 2.6 µs in a burst, against 1.9, and 28 to 32 µs after a pause, against 20 to 24.
-`RawSyscall` still holds the thread, as it holds its P in stock Go, and so does the driver's one `fstat` of each descriptor that is read or written. [Output to a file](N-slow-output-file.md) is still open.
+`RawSyscall` still holds the thread, as it holds its P in stock Go, and so does the driver's one `fstat` of each descriptor that is read or written. Output to a file [has its own fix](N-slow-output-file.md).
 **Checked.** Against a service with file calls, leases, FIFOs, children, signals, locked threads and changes of group all at once, with a checkpoint every 200 ms, SIGSTOP and turns on all cores: no crash or wrong byte, and each window without a hole replayed exactly. Panics, fatal signals and `execve` during a slow call end as in stock Go. Three new bugs were found and fixed: [leaked threads](N-children-leak-threads.md), [needless holes](N-outgrows-without-cause.md) and [lost signals](N-standby-is-another-thread.md).

@@ -9,7 +9,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [K18: a first listen waits 1.5 s](K18-wait-before-a-first-listen.md)
 - [N: an agent that lies can make earlier time partial](N-false-claim-to-have-run-early.md)
 - [N: a whole pull holds 60 bytes for each message](N-pairing-holds-every-message.md)
-- [N-slow-output-file: a slow file behind stdout or stderr stops every goroutine](N-slow-output-file.md)
 
 ## Partly fixed
 
@@ -244,6 +243,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-short-tag-reflected: a short tag is valid in both directions](N-short-tag-reflected.md)
 - [N-short-tags-can-be-guessed: a local user can guess at a distant peer's tags](N-short-tags-can-be-guessed.md)
 - [N-signals-for-one-thread: SIGPIPE from a blocking write, and a tgkill of a locked goroutine, are lost](N-signals-for-one-thread.md)
+- [N-slow-output-file: a slow file behind stdout or stderr stops every goroutine](N-slow-output-file.md)
 - [N-small-window-makes-a-hole: bulk writes to a small window make a hole](N-small-window-makes-a-hole.md)
 - [N: a cluster that restarts with its clocks ahead takes back earlier seals](N-split-takes-back-a-seal.md)
 - [N-standby-is-another-thread: signals are lost while a standby runs Go](N-standby-is-another-thread.md)

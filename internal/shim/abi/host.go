@@ -215,7 +215,14 @@ type Ring struct {
 
 	// Allocated is written by the agent: it has allocated the blocks up to this position. See Allocation.
 	Allocated uint64
+
+	// Printing counts the Pending calls that are writing output to a file. If the process dies while there
+	// is one, the file may hold bytes that no record has.
+	Printing uint64
 }
+
+// EndedPrinting is the cause of the hole that a process makes if it ends while its Ring's Printing is not 0.
+const EndedPrinting = "the process ended during a slow write of its output, which the file may or may not hold"
 
 // A FarWrite is a write whose stamp its reader did not follow.
 type FarWrite struct {

@@ -48,7 +48,8 @@ func (d *driver) sweep(c *port.Call) bool {
 }
 
 func (d *driver) describe(fd int32) {
-	d.descriptions[fd], d.files[fd].described = fileDescriptor(fd), true
+	slow := d.slowPrints > 0 && (fd == 1 || fd == 2 || d.files[fd].standard != 0)
+	d.descriptions[fd], d.files[fd].described = fileDescriptor(fd, slow), true
 }
 
 func (s *socket) descriptor(fd int32) abi.Descriptor {
@@ -79,13 +80,17 @@ func (s *socket) descriptor(fd int32) abi.Descriptor {
 	return entry
 }
 
-func fileDescriptor(fd int32) abi.Descriptor {
+// fileDescriptor describes a file. If a slow write to it is under way, which lseek would wait for, its offset is taken to be its end.
+func fileDescriptor(fd int32, slow bool) abi.Descriptor {
 	const current = 1
 	entry := abi.Descriptor{FD: fd}
 	var stat kernel.Stat
 	if kernel.Call3(kernel.SysFstat, uintptr(fd), kernel.Addr(&stat), 0) == 0 && stat.Mode&kernel.ModeFormat == kernel.ModeRegular {
 		entry.Type, entry.Size, entry.Conn, entry.Peer = abi.File, stat.Size, stat.Dev, stat.Inode
-		entry.Offset = kernel.Call3(kernel.SysLseek, uintptr(fd), 0, current)
+		entry.Offset = stat.Size
+		if !slow {
+			entry.Offset = kernel.Call3(kernel.SysLseek, uintptr(fd), 0, current)
+		}
 		if kernel.Call3(kernel.SysFcntl, uintptr(fd), kernel.FGetFlags, 0)&kernel.OAppend != 0 {
 			entry.Traits = abi.IsAppending
 		}

@@ -54,8 +54,7 @@ func (d *driver) guard(x *exchange) bool {
 		return false
 	case x.seat != 0, x.call.Aside:
 		return d.offload(x)
-	case x.call.Direct:
-		x.record.Kind, x.record.Result = abi.Pending, port.OwnThread
+	case x.leaveToAsker():
 		return true
 	case d.outgrown: // the asker may be any of Go's threads, and no other can stand in for that
 		return x.shape.Traits&port.Modelled != 0 && d.offload(x)
@@ -64,26 +63,32 @@ func (d *driver) guard(x *exchange) bool {
 	if !ok || !s.start() {
 		return false
 	}
-	wk := workerAt(n)
-	kernel.Swap(&s.relay.Phase, s.relay.Phase, s.relay.Phase+1)
-	if kernel.Swap(&s.asleep, 1, 0) {
-		kernel.Wake(&s.asleep)
-	}
-	if s.relay.Run(&wk.job, s.afterwards()) {
+	if wk := workerAt(n); s.run(n) {
 		if x.record.Result = wk.job.Result; !w.state[n].unmodelled {
 			d.took(x, &wk.stage, wk.job.Result)
 		}
 		return true
 	}
-
-	if !s.away {
-		s.away, s.awayJob = true, n
-	}
-	s.ready, s.counted = false, cpuTime(kernel.ClockThread)
 	d.clock.read()
 	w.pend(x, n)
 	x.record.Flags |= abi.Late
 	return true
+}
+
+// run makes the call of job n, and reports true if it has ended. Otherwise it returns on the standby's thread.
+func (s *standby) run(n int64) bool {
+	kernel.Swap(&s.relay.Phase, s.relay.Phase, s.relay.Phase+1)
+	if kernel.Swap(&s.asleep, 1, 0) {
+		kernel.Wake(&s.asleep)
+	}
+	if s.relay.Run(&workerAt(n).job, s.afterwards()) {
+		return true
+	}
+	if !s.away {
+		s.away, s.awayJob = true, n
+	}
+	s.ready, s.counted = false, cpuTime(kernel.ClockThread)
+	return false
 }
 
 // afterwards is what the thread that runs Go does once another has its place.

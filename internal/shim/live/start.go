@@ -133,6 +133,11 @@ func (d *driver) begin() {
 
 // exit records the last event, and ends the process as the runtime asked.
 func (d *driver) exit(x *exchange) {
+	if d.slowPrints > 0 {
+		var cause kernel.Text
+		cause.Add(abi.EndedPrinting)
+		d.lose(&cause)
+	}
 	// A hole that must outlast the process is left for the agent to end.
 	if d.log.lost && ring().Wary <= d.clock.fleet() && d.log.room(abi.RingBlock/2) {
 		d.endHole()

@@ -183,6 +183,7 @@ func (d *driver) transfer(x *exchange) {
 // runOrOffload makes a call that needs nothing of the driver, without letting it hold up other goroutines.
 func (d *driver) runOrOffload(x *exchange) {
 	switch traits := x.shape.Traits; {
+	case syncs(x.call.Op) && x.leaveToAsker():
 	case d.mayWait(x):
 		if !d.offload(x) {
 			d.run(x)
@@ -192,6 +193,22 @@ func (d *driver) runOrOffload(x *exchange) {
 	default:
 		d.runGuarded(x)
 	}
+}
+
+// syncs reports whether a call waits for the disk, and for nothing else. A process cannot return to one
+// thread while its own threads are in calls, so those that may wait for ever are left to workers.
+func syncs(op abi.Op) bool {
+	const sysFsync, sysFdatasync, sysSyncFileRange = 74, 75, 277
+	return op == sysFsync || op == sysFdatasync || op == sysSyncFileRange
+}
+
+// leaveToAsker has a process on all cores make x on the asker's own thread, and reports whether it could.
+func (x *exchange) leaveToAsker() bool {
+	if !x.call.Direct || x.seat != 0 {
+		return false
+	}
+	x.record.Kind, x.record.Result = abi.Pending, port.OwnThread
+	return true
 }
 
 // collect answers the second asking of a Pending call.
@@ -216,10 +233,13 @@ func (d *driver) collect(x *exchange) {
 	}
 	if x.shape.Wild {
 		d.unmodelled(x)
-		return
+	} else {
+		d.took(x, st, result)
+		d.faultCollect(x, n)
 	}
-	d.took(x, st, result)
-	d.faultCollect(x, n)
+	if d.workers.state[n].prints {
+		d.endSlowPrint(x, n)
+	}
 }
 
 // run makes the staged call here and now.

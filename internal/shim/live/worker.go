@@ -19,6 +19,7 @@ type workerState struct {
 	started, busy, announced bool
 	stale                    bool  // the process has changed identity since this thread began
 	unmodelled               bool  // the job's arguments point into Go's memory
+	prints                   bool  // see beginSlowPrint
 	large                    bool  // a job has touched much of its stage
 	notBefore                int64 // if not 0, a fault keeps the job from ending until this monotonic time
 }

@@ -13,6 +13,7 @@ var programs = map[string]func(){
 	"read":      blockingRead,
 	"lease":     slowOpen,
 	"print":     slowPrint,
+	"prints":    twoSlowPrints,
 	"leases":    slowOpensAndAnotherUser,
 	"linger":    lingeringClose,
 	"semaphore": unmodelledWait,
