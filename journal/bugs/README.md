@@ -17,6 +17,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [K17: a process never leaves its one core](K17-never-leaves-one-core.md)
 - [K21: a recorder that is restored with its memory can forget a host](K21-recorder-restored-with-its-memory.md)
 - [K9: a read-only shared mapping goes stale](K9-mapped-file.md)
+- [L19: open files lengthen a checkpoint's stop](L19-open-files.md)
 - [N: an unrecorded machine at a departed host's address stops sealing](N-a-departed-hosts-address.md)
 - [N-allocator-serves-any-request: a service can have the agent allocate any file, and keep it from stopping](N-allocator-serves-any-request.md)
 - [N: any local user can keep a host's time from being sealed](N-any-user-can-prevent-seals.md)
@@ -118,7 +119,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [L16: a hardened unit dies at start](L16-hardened-service-dies.md)
 - [L17: a service that executes itself again leaves the record silently](L17-reexec.md)
 - [L18: the heap grows to several times GOMEMLIMIT](L18-heap-outruns-limit.md)
-- [L19: open files lengthen a checkpoint's stop](L19-open-files.md)
 - [L2: a socket in blocking mode stops every goroutine](L2-blocking-socket.md)
 - [L3: file reads and writes are cut at 1 MB](L3-long-file-calls.md)
 - [L4: closed connections stay open](L4-closed-connections-stay-open.md)
