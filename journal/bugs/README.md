@@ -216,6 +216,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a request that the change did not touch gets other random numbers, and nothing says so](N-rerun-deals-other-numbers.md)
 - [N: a rerun ends at a restart, for want of a file whose bytes it knows](N-rerun-ends-at-a-file-it-had-read.md)
 - [N: an outside client can overrun HTTP/2's flow control in a rerun, and that is not listed](N-rerun-ignores-flow-control.md)
+- [N: a rerun does not find the folder of a file that it has just made](N-rerun-lacks-a-new-files-folder.md)
 - [N: a rerun lists the live run's files in a folder](N-rerun-lists-live-folders.md)
 - [N: a rerun misses the pause of a process to which nothing is sent](N-rerun-misses-a-pause.md)
 - [N: a rerun never preempts a goroutine that keeps making calls](N-rerun-never-preempts-a-goroutine-that-makes-calls.md)
@@ -223,6 +224,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: on a connection with no tags, a rerun reads a request before it is sent, and lists nothing](N-rerun-of-an-untagged-connection.md)
 - [N-rerun-overruns-flow-control: a rerun resets a gRPC stream from an outside client](N-rerun-overruns-flow-control.md)
 - [N: a rerun reads what only the live run wrote](N-rerun-reads-a-later-file.md)
+- [N: a rerun serves each request twice if its connection had no tags](N-rerun-serves-untagged-requests-twice.md)
 - [N: in a rerun of the stand-in, a new connection across clusters takes a round trip that it did not take live](N-rerun-slows-handshakes.md)
 - [N-rerun-stops-at-late-tags: a rerun stops a connection whose tags began late](N-rerun-stops-at-late-tags.md)
 - [N: clock_gettime does not follow simulated time in a rerun](N-rerun-stops-the-kernels-clock.md)

@@ -125,3 +125,30 @@ func TestTheNextLifeFindsAFolderThatOnlyTheLiveRunRemoved(t *testing.T) {
 		t.Error("the rerun goes on where the next life opens a file whose bytes are not known")
 	}
 }
+
+// A process makes a file, and opens its folder to sync that. The recording has neither call.
+func TestTheFolderOfANewFileExists(t *testing.T) {
+	for file, folder := range map[string]string{"state": ".", "/data/state": "/data"} {
+		_, ps := changed(lifeOf("a", "h"))
+		ps[0].leave(0, "")
+		ps[0].opens(file, unix.O_CREAT|unix.O_EXCL)
+		if found, other := ps[0].opens(folder, 0), ps[0].opens("/dat", 0); found < 0 || other >= 0 {
+			t.Errorf("opening %s gives %d, and /dat gives %d", folder, found, other)
+		}
+	}
+}
+
+// The name "latest" is a symbolic link to "v1". Live, the process finds it, removes "v1", and no longer finds it.
+func TestANameThatVanishesAsAnotherIsRemovedLiveIsAssumed(t *testing.T) {
+	b := windowtest.New(t)
+	log, stat := fileLog{b.Start("a", 1)}, onPath(unix.SYS_NEWFSTATAT, toStat, "latest")
+	log.change(stat)
+	change := log.Add(abi.Record{Kind: abi.Clock, Op: abi.OpClock})
+	removal := log.change(onPath(unix.SYS_UNLINKAT, toRemove, "v1"))
+	log.call(stat.Op, abi.Record{FD: -1, Digest: toStat, Result: failure(unix.ENOENT)})
+	w, ps := studied(t, b, change)
+	ps[0].PathCalls, ps[0].PathsKnown = []past.PathCall{removal}, true
+	if r := ps[0].model(b.Now, stat); r.Result < 0 && !w.assumes("renamed or removed") {
+		t.Errorf("it is not found, and the rerun assumes %v", w.outcome.Assumed)
+	}
+}

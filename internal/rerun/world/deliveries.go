@@ -21,6 +21,7 @@ type deliveries struct {
 	origins map[past.Place]int64 // of requests that a fault is holding
 
 	undialled     map[string][]*past.Opening // by address, the recorded dials that have no twin yet
+	unwithdrawn   map[string]bool            // the addresses at which some of those may come all the same; see withdrawDials
 	recordedConns map[uint64]uint64          // the numbers of the twins of the model's connections
 	lastInput     input
 }

@@ -204,6 +204,16 @@ func (d *disk) move(f *file, to string) {
 	f.name, d.files[to] = to, f
 }
 
+// isFolder reports whether a name is known to be a folder, since it is the working one or holds a file of the scratch layer.
+func (d *disk) isFolder(name string) bool {
+	for inner, f := range d.files {
+		if f.known() && !f.gone && strings.HasPrefix(inner, name+"/") {
+			return true
+		}
+	}
+	return name == "."
+}
+
 // known reports whether the scratch layer can speak for f by itself.
 func (f *file) known() bool { return f != nil && f.under == 0 }
 
@@ -252,6 +262,8 @@ func (p *process) pathCall(q *Question, r *abi.Record) bool {
 			p.assume(name, "it was taken not to exist, since the recording never opened it")
 		}
 		p.fileAt(name).gone = true
+	case p.disk.isFolder(name):
+		p.fileAt(name).folder = true
 	case strings.HasPrefix(name, "/etc/"):
 		// Told that the hosts file is gone, Go's resolver forgets what it held. After an error it does not.
 		p.cannotAnswer(name, "looking at it failed, since the recording never did")

@@ -102,7 +102,7 @@ func (p *process) objection(r *abi.Record, q *Question) string {
 			return "a connection that had ended did not"
 		}
 	case r.Op == unix.SYS_ACCEPT4 && r.Result >= 0:
-		if accepted := p.socketOpenedBy(r); accepted.peer != nil && accepted.peer.owner.left && !accepted.dialledAsRecorded {
+		if accepted := p.socketOpenedBy(r); accepted.withdrawn || accepted.peer != nil && accepted.peer.owner.left && !accepted.dialledAsRecorded {
 			return "a connection that it had accepted did not come"
 		}
 	}

@@ -31,6 +31,9 @@ func hostsOf(from, to *past.Life) [2]string { return [2]string{from.Process.Host
 // fresh, it counts for no more than the nearest between the same two hosts.
 func (s *socket) latencyTo(to *socket, sent int64) int64 {
 	const fresh = 50_000 // µs
+	if latency := s.untaggedLatency(); latency != 0 {
+		return latency
+	}
 	n := &s.owner.world.network
 	var own past.Trips
 	if to.recorded != nil && to.peer == s {

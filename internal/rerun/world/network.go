@@ -13,15 +13,16 @@ import (
 // A network is the recorded sockets, and what they showed of the way between any two processes.
 type network struct {
 	sockets    map[*past.Opening]*socket
-	bound      map[uint16][]*socket     // every socket that has listened on a port, or on a path (port 0)
-	hosts      map[netip.Addr]string    // which host has an address
-	latencies  map[route][]int64        // sorted
-	handshakes map[route][]int64        // sorted; how long the recorded dials from one cluster to another took
-	trips      map[[2]string]past.Trips // from one host to another
-	refused    map[string]bool          // addresses that have been dialled in step, in vain
-	oneMachine bool                     // a recorded connection crossed from one host to another by a local address, as in the stand-in
-	taken      map[uint16]bool          // the ports of recorded sockets, which in a derived window include those that a rerun handed out
-	ports      uint16                   // how many ephemeral ones have been handed out
+	bound      map[uint16][]*socket      // every socket that has listened on a port, or on a path (port 0)
+	hosts      map[netip.Addr]string     // which host has an address
+	latencies  map[route][]int64         // sorted
+	handshakes map[route][]int64         // sorted; how long the recorded dials from one cluster to another took
+	trips      map[[2]string]past.Trips  // from one host to another
+	untagged   map[*past.Opening]*socket // the other ends of recorded dials that had no tags, as far as addresses tell
+	refused    map[string]bool           // addresses that have been dialled in step, in vain
+	oneMachine bool                      // a recorded connection crossed from one host to another by a local address, as in the stand-in
+	taken      map[uint16]bool           // the ports of recorded sockets, which in a derived window include those that a rerun handed out
+	ports      uint16                    // how many ephemeral ones have been handed out
 }
 
 func (w *World) buildNetwork() {
@@ -30,6 +31,7 @@ func (w *World) buildNetwork() {
 		sockets: map[*past.Opening]*socket{}, bound: map[uint16][]*socket{},
 		hosts: map[netip.Addr]string{}, latencies: map[route][]int64{}, refused: map[string]bool{},
 		trips: map[[2]string]past.Trips{}, taken: map[uint16]bool{}, handshakes: map[route][]int64{},
+		untagged: map[*past.Opening]*socket{},
 	}
 	for _, p := range w.processes {
 		for _, o := range p.Openings {
@@ -337,11 +339,14 @@ func (s *socket) dial(q *Question, now int64) int64 {
 	latency := int64(nearby)
 	switch listener, ours := s.find(address, abi.Listening); {
 	case listener != nil:
+		s.findTwin(now)
+		listener = s.chooseListener(listener)
 		server := &socket{owner: listener.owner, kind: abi.Stream, family: listener.family, peer: s, conn: s.conn, local: listener.local}
 		if to, ok := past.AddrPort(s.resolve(address)); ok {
 			server.local = past.Sockaddr(listener.family, to)
 		}
 		server.remote, s.peer = s.addressAt(server), server
+		server.findServersTwin()
 		latency = s.handshakeLatency(server, now)
 		listener.ring(call{now + latency, server}, false)
 	case ours:
@@ -351,7 +356,7 @@ func (s *socket) dial(q *Question, now int64) int64 {
 			s.connectErr = unix.ECONNREFUSED
 		}
 	}
-	if s.connectErr == 0 {
+	if s.connectErr == 0 && s.peer == nil {
 		s.findTwin(now)
 	}
 	if s.family == unix.AF_UNIX {

@@ -74,7 +74,7 @@ func newProcess(w *World, index int, life *past.Life, actor Actor) *process {
 		Life: life, world: w, actor: actor, index: index, due: never, news: never, seq: life.Segments[0].First,
 		descriptors: map[int32]descriptor{}, opened: map[uint64]*past.Opening{}, doubted: map[doubtKey]*Doubt{},
 	}
-	p.recordedConns = map[uint64]uint64{}
+	p.recordedConns, p.unwithdrawn = map[uint64]uint64{}, map[string]bool{}
 	p.disk, p.before = newDisk(), w.latest[life.Process.Name]
 	for _, d := range w.delays {
 		if d.Process == life.Process.ID && d.By > 0 {
@@ -213,7 +213,10 @@ func (p *process) leave(now int64, why string) {
 	for _, s := range p.sockets {
 		s.resume(p.seq)
 	}
-	p.errand(now, func() { p.world.network.withdraw(p, now) })
+	p.errand(now, func() {
+		p.world.network.withdraw(p, now)
+		p.world.network.withdrawDials(p)
+	})
 	// The wait that it is in began before now, but nothing may come of it any earlier.
 	p.pace = p.Tempo.Pace(now)
 	p.last.Time = max(p.last.Time, now-p.pace)

@@ -113,7 +113,8 @@ func (p *process) withoutLiveChanges(q *Question, name string, recorded abi.Reco
 			after = previous.Seq
 		}
 	}
-	if p.renamedLive(after, answers[first].Seq) && !p.unchangedLive(name, answer.Seq) {
+	vanished := after != 0 && answer.Result == failure(unix.ENOENT) // it may be a link to a name that was removed
+	if p.renamedLive(after, answers[first].Seq) && (vanished || !p.unchangedLive(name, answer.Seq)) {
 		p.assume(name, namedLive)
 	}
 	return answer

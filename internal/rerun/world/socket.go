@@ -31,6 +31,7 @@ type socket struct {
 	connectAt         int64 // when its handshake ends, while that is still to be told
 	connectErr        unix.Errno
 	dialledAsRecorded bool // its client connected while in step
+	withdrawn         bool // its client, which had no tags, left its log before it connected
 	backlog           []call
 	successor         *socket // a listener that the rerun made, in place of this recorded one
 

@@ -34,8 +34,20 @@ func (s *socket) findTwin(now int64) {
 	}
 	s.setTwin(dials[i])
 	p.undialled[address] = slices.Delete(dials, i, i+1)
-	if server := s.twin.Peer; s.peer != nil && server != nil && server.Life == s.peer.owner.Life {
-		s.peer.setTwin(server)
+}
+
+// findServersTwin pairs the accepting end of a new connection with the other end of its client's twin.
+func (s *socket) findServersTwin() {
+	dial := s.peer.twin
+	if dial == nil {
+		return
+	}
+	server := dial.Peer
+	if untagged := s.owner.world.network.untagged[dial]; untagged != nil {
+		server = untagged.recorded
+	}
+	if server != nil && server.Life == s.owner.Life {
+		s.setTwin(server)
 	}
 }
 

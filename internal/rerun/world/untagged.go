@@ -36,6 +36,7 @@ func (w *World) findUntagged() {
 					s.talk.addPeer(server.owner)
 					server.talk.addPeer(p)
 					matched = true
+					w.network.noteUntagged(o, server, listeners)
 				}
 			}
 			if matched {
