@@ -33,3 +33,8 @@ That found [folders that were listed as they were live](bugs/N-rerun-lists-live-
 With [later fixes to folders](bugs/N-rerun-shows-live-names-silently.md), snapshots gave no violation in 40 reruns, of which 13 ended early.
 Since [the next life gets what the last had read](bugs/N-rerun-ends-at-a-file-it-had-read.md), none of 40 ends early, on another recording, and none has a violation.
 So with bbolt the measure shows only that nothing is invented: a rerun cannot follow such a cluster through a restart.
+
+## Measured again for 0.4
+
+At a load of 250 to 480, with [the fix for handshakes](bugs/N-rerun-slows-handshakes.md), each of the four systems kept its incident in 100 of 100 reruns. 0.3.0 kept Larkspur's in 150 of 150, on another recording.
+So the one miss above did not come again, and its window was not kept. Its cause is not known; it was within the aim, and that rerun had listed a change of order.
