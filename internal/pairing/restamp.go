@@ -35,7 +35,8 @@ const (
 // A node is a sequence of events: a process's, or a sharedClock's.
 type node struct {
 	process uint64
-	edges   []edge // into it
+	edges   []edge      // into it
+	reads   packedReads // more edges into it
 	raises  []raise
 
 	done    int     // how many edges have been applied
@@ -59,22 +60,39 @@ func restamp(all []*process, clocks []*node, start int64) {
 		return
 	}
 	// A write that has risen may now be after its tagged reads.
-	orphans := make([][]edge, len(all))
-	parallel.For(len(all), func(i int) { orphans[i] = all[i].addTaggedEdges(byID) })
-	parallel.For(len(all), func(i int) { all[i].sortEdges() })
-	for _, list := range orphans {
-		for i := range list {
-			// The send has an earlier stamp, so it rises no further than the sender's last edge before then.
-			e := &list[i]
-			if n := sort.Search(len(e.from.edges), func(n int) bool { return e.from.edges[n].time >= e.time }); n > 0 {
-				e.sent = e.from.edges[n-1].seq
-			}
+	orphans, logged := make([][]edge, len(all)), start
+	for _, p := range all {
+		if p.begins.seq > 0 {
+			logged = max(logged, p.begins.time)
 		}
 	}
+	parallel.For(len(all), func(i int) { orphans[i] = all[i].addTaggedEdges(byID, logged) })
+	parallel.For(len(all), func(i int) { all[i].sortEdges() })
+	bySender := map[*node][]*edge{}
+	for _, list := range orphans {
+		for i := range list {
+			bySender[list[i].from] = append(bySender[list[i].from], &list[i])
+		}
+	}
+	parallel.For(len(all), func(i int) { all[i].boundSends(bySender[&all[i].node]) })
 	for i, p := range all {
 		p.edges = append(p.edges, orphans[i]...)
 	}
 	sweep(append(nodes, unloggedCauses(all, start)))
+}
+
+// boundSends gives a sent to each edge from a send of n's that is not known by number. The send has an earlier
+// stamp than its delivery, so it rises no further than n's last edge before then.
+func (n *node) boundSends(deliveries []*edge) {
+	slices.SortFunc(deliveries, func(a, b *edge) int { return cmp.Compare(a.time, b.time) })
+	n.rewind()
+	sent := uint64(0)
+	for _, d := range deliveries {
+		for ; n.next() != nil && n.next().time < d.time; n.pop() {
+			sent = n.next().seq
+		}
+		d.sent = sent
+	}
 }
 
 // unloggedCauses orders the events of a run-up whose causes lie before the logs: the checkpoint at which a log
@@ -119,11 +137,15 @@ func unloggedCauses(all []*process, start int64) *node {
 }
 
 // addTaggedEdges adds an edge for each tagged read, those before the log's start included. It returns, with no
-// sent, one for each delivery of an RPC that was read before that start.
-func (p *process) addTaggedEdges(byID map[uint64]*node) (orphans []edge) {
+// sent, one for each delivery of an RPC that was read before that start. Edges are packed from the time when every cause is logged.
+func (p *process) addTaggedEdges(byID map[uint64]*node, logged int64) (orphans []edge) {
 	add := func(r *abi.Record, peer, sent uint64) {
-		if from := byID[peer]; from != nil {
-			p.edges = append(p.edges, edge{stamp: stampOf(r), from: from, sent: sent, kind: tagged})
+		switch e := (edge{stamp: stampOf(r), from: byID[peer], sent: sent, kind: tagged}); {
+		case e.from == nil:
+		case e.time < logged: // unloggedCauses needs it
+			p.edges = append(p.edges, e)
+		default:
+			p.reads.add(e)
 		}
 	}
 	next, heard := uint64(0), map[uint64]bool{} // by connection
@@ -162,14 +184,15 @@ func sweep(nodes []*node) {
 	parallel.For(len(nodes), func(i int) {
 		n := nodes[i]
 		n.sortEdges()
-		n.raises, n.done, n.waiters = nil, 0, nil
+		n.rewind()
+		n.raises, n.waiters = nil, nil
 	})
 	for ready := slices.Clone(nodes); ; {
 		for len(ready) > 0 {
 			n := ready[len(ready)-1]
 			ready = n.advance(ready[:len(ready)-1])
 		}
-		stuck := slices.IndexFunc(nodes, func(n *node) bool { return n.done < len(n.edges) })
+		stuck := slices.IndexFunc(nodes, func(n *node) bool { return n.next() != nil })
 		if stuck < 0 {
 			return
 		}
@@ -178,11 +201,11 @@ func sweep(nodes []*node) {
 }
 
 // settled reports whether an event can rise no further.
-func (n *node) settled(seq uint64) bool { return n.done == len(n.edges) || n.edges[n.done].seq > seq }
+func (n *node) settled(seq uint64) bool { return n.next() == nil || n.next().seq > seq }
 
 // advance applies edges until it must wait, and adds to ready the nodes that need wait no longer.
 func (n *node) advance(ready []*node) []*node {
-	for ; n.done < len(n.edges); n.done++ {
+	for ; n.next() != nil; n.pop() {
 		e := n.next()
 		if e.from != nil && !e.from.settled(e.sent) {
 			heap.Push(&e.from.waiters, n)
@@ -196,7 +219,27 @@ func (n *node) advance(ready []*node) []*node {
 	return ready
 }
 
-func (n *node) next() *edge { return &n.edges[n.done] }
+// next returns the first edge that has not been applied, or nil.
+func (n *node) next() *edge {
+	read := n.reads.next()
+	if n.done == len(n.edges) || read != nil && read.seq < n.edges[n.done].seq {
+		return read
+	}
+	return &n.edges[n.done]
+}
+
+func (n *node) pop() {
+	if n.next() == n.reads.next() {
+		n.reads.pop()
+	} else {
+		n.done++
+	}
+}
+
+func (n *node) rewind() {
+	n.done = 0
+	n.reads.rewind()
+}
 
 // waiters is a heap, by the event that each awaits.
 type waiters []*node

@@ -8,7 +8,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [K18: recording holds up a service's start](K18-start-up-waits.md)
 - [K18: a first listen waits 1.5 s](K18-wait-before-a-first-listen.md)
 - [N: an agent that lies can make earlier time partial](N-false-claim-to-have-run-early.md)
-- [N: a whole pull holds 60 bytes for each message](N-pairing-holds-every-message.md)
 
 ## Partly fixed
 
@@ -25,6 +24,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a partial window can hold an effect before its cause](N-order-through-an-absent-host.md)
 - [N: a cause that passes through an outside peer can be stored after its effect](N-order-through-an-outside-peer.md)
 - [N-overflowed-tags-invert-order: after a pause, reads are stored before their writes](N-overflowed-tags-invert-order.md)
+- [N: a whole pull holds 60 bytes for each message](N-pairing-holds-every-message.md)
 - [N: recorded peers are listed as outside peers](N-recorded-peers-listed-as-outside.md)
 - [N: a rerun still shows some names that only the live run made, and lists nothing](N-rerun-shows-live-names-silently.md)
 - [N: a cluster's roster only grows](N-roster-only-grows.md)
