@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sort"
+	"syscall"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/parallel"
@@ -16,17 +17,30 @@ import (
 // effect, such as the release of a lock, at any time between the two stamps.
 type heldCall struct {
 	process      *window.Process
-	began, ended int64
+	began, ended int64 // stamps
+	beganMono    int64
 }
 
-// heldCalls returns those that lasted for over some µs, and were in progress between two times.
-func (in *Inspector) heldCalls(from, through, over int64) ([]heldCall, error) {
+// leastHeld is the shortest time for which a call counts as held, in µs. DefaultUncertainty has room for less.
+const leastHeld = 50_000
+
+// mayCause reports whether a call may have led to another process's return from the outside, though it is stamped
+// over some uncertainty later.
+func (c *heldCall) mayCause(r *abi.Record, oneClock bool, uncertainty int64) bool {
+	if c.ended <= r.Time+uncertainty {
+		return false
+	}
+	return oneClock && c.beganMono <= r.Mono || !oneClock && c.began <= r.Time+uncertainty
+}
+
+// heldCalls returns those that were in progress between two times.
+func (in *Inspector) heldCalls(from, through int64) ([]heldCall, error) {
 	calls, errs := make([][]heldCall, len(in.Processes)), make([]error, len(in.Processes))
-	parallel.For(len(calls), func(i int) { calls[i], errs[i] = in.heldCallsOf(in.Processes[i], from, through, over) })
+	parallel.For(len(calls), func(i int) { calls[i], errs[i] = in.heldCallsOf(in.Processes[i], from, through) })
 	return slices.Concat(calls...), errors.Join(errs...)
 }
 
-func (in *Inspector) heldCallsOf(p *window.Process, from, through, over int64) (calls []heldCall, err error) {
+func (in *Inspector) heldCallsOf(p *window.Process, from, through int64) (calls []heldCall, err error) {
 	if p == nil || in.Derived != "" || in.InPart() { // a rerun stamps a call when it has its effect
 		return nil, nil
 	}
@@ -51,12 +65,12 @@ func (in *Inspector) heldCallsOf(p *window.Process, from, through, over int64) (
 		c := in.Read(s, contents.Logs[first:], seq)
 		var lastTime, lastMono int64
 		for r := &c.Record; lastTime <= through && c.Next(); lastTime, lastMono = r.Time, r.Mono {
-			isCall := r.Kind == abi.Syscall && r.Flags&abi.Collect == 0 || r.Kind == abi.Pending
-			if !isCall || lastMono == 0 || r.Mono-lastMono <= over || r.Time < from {
+			isCall := r.Kind == abi.Syscall && r.Flags&abi.Collect == 0 || r.Kind == abi.Pending || maySendFirst(r)
+			if !isCall || lastMono == 0 || r.Mono-lastMono <= leastHeld || r.Time < from {
 				continue
 			}
 			if leaves, _ := format.Outside(r); leaves {
-				calls = append(calls, heldCall{p, lastTime, r.Time})
+				calls = append(calls, heldCall{p, lastTime, r.Time, lastMono})
 			}
 		}
 		if c.Err() != nil {
@@ -64,4 +78,13 @@ func (in *Inspector) heldCallsOf(p *window.Process, from, through, over int64) (
 		}
 	}
 	return calls, nil
+}
+
+// maySendFirst reports whether an event is a write to a socket that the shim may have recorded only after making it.
+func maySendFirst(r *abi.Record) bool {
+	switch r.Op {
+	case syscall.SYS_WRITE, syscall.SYS_WRITEV, syscall.SYS_SENDTO, syscall.SYS_SENDMSG:
+		return r.Kind == abi.Write && r.Flags&abi.Tagged == 0
+	}
+	return false
 }

@@ -185,7 +185,7 @@ func (l *logs) Last(kind causal.StepKind, spans []causal.Span) []causal.Step {
 	parallel.For(len(spans), func(i int) {
 		span := spans[i]
 		if kind == causal.Leave {
-			held, err := l.in.heldCallsOf(l.in.Process(format.ProcessID(span.Process)), span.Through+1, span.Through, DefaultUncertainty.Microseconds())
+			held, err := l.in.heldCallsOf(l.in.Process(format.ProcessID(span.Process)), span.Through+1, span.Through)
 			if l.fail(err); len(held) > 0 {
 				span.Through = held[0].ended
 			}

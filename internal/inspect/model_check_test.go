@@ -17,6 +17,10 @@ func TestRandomExecutions(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			m := newModel(t, seed)
+			if len(m.actors) > 2 && m.IntN(4) == 0 {
+				m.run(m.IntN(100))
+				m.loseHost()
+			}
 			if m.IntN(2) == 0 {
 				m.run(150)
 				m.resume()
@@ -63,9 +67,9 @@ func (m *model) verify(w stored) {
 		case holdsCause && m.isDecidable(f, events) && !follows(f, f.cause) && !excused:
 			m.t.Fatalf("%v is stored before its cause, %v, by %+v", f, f.cause, f.link)
 		case !inWindow:
-		case f.cause != nil && f.cause.Time > w.To && m.isDecidable(f, events) && m.maxAhead < pairing.UsualSkew && !holdsCause:
+		case f.cause != nil && !slices.Contains(m.absent, f.cause.Host) && f.cause.Time > w.To && m.isDecidable(f, events) && m.maxAhead < pairing.UsualSkew && !holdsCause:
 			m.t.Fatalf("%v is in the window, and its cause, %v, is after the cut", f, f.cause)
-		case !follows(f, latest[f]) && (m.machines == 1 && !excused || !e.OrderUncertain):
+		case !follows(f, latest[f]) && (m.machines == 1 && !excused && !m.stops || !e.OrderUncertain):
 			m.t.Fatalf("%v is stored before a cause, %v; on %d machines, marked: %v", f, latest[f], m.machines, e.OrderUncertain)
 		}
 		if f.Kind == abi.Read && f.Flags&abi.Tagged == 0 {

@@ -28,6 +28,7 @@ type model struct {
 	ports    int
 	// lookalikes says that messages may be equal. With ports that are used again, the wrong ends can then be matched.
 	lookalikes bool
+	stops      bool // a process may be stopped between a write to the outside and its record
 }
 
 var modelSeeds = flag.Int("model", 60, "how many seeds TestRandomExecutions runs")
@@ -41,6 +42,7 @@ type actor struct {
 	epoch    int64
 	resumed  uint64 // its last checkpoint
 	dead     bool
+	stopped  *fact // the write that it has made, and not yet recorded
 	udp      socket
 	outside  socket
 }
@@ -88,7 +90,7 @@ type packet struct {
 func newModel(t *testing.T, seed uint64) *model {
 	m := &model{skewed: newSkewed(t), Rand: rand.New(rand.NewPCG(seed, 1))}
 	m.machines, m.maxAhead = 1+m.IntN(3), oneOf[int64](m, 3000, 100_000, 2*second)
-	m.lookalikes = m.IntN(2) == 0
+	m.lookalikes, m.stops = m.IntN(2) == 0, m.IntN(3) == 0
 	for i := range 2 + m.IntN(4) {
 		a := &actor{machine: i % m.machines, ip: fmt.Sprint("10.0.0.", i+1)}
 		a.member = &member{Process: m.Born(fmt.Sprint("p", i)), fleet: m.skewed, ahead: m.Int64N(m.maxAhead), fds: 100}
@@ -157,7 +159,10 @@ func (m *model) run(steps int) {
 	for range steps {
 		m.now += oneOf[int64](m, 0, 0, 0, 0, 100, 1000, 1000, 20_000, m.Int64N(300_000))
 		a := oneOf(m, m.actors...)
-		if a.dead {
+		if a.stopped != nil && m.IntN(3) == 0 {
+			m.recordStopped(a)
+		}
+		if a.dead || a.stopped != nil {
 			continue
 		}
 		m.log(a, abi.Record{Kind: abi.Poll, Op: abi.OpWait})
@@ -174,6 +179,11 @@ func (m *model) run(steps int) {
 			m.log(a, abi.Record{Kind: abi.Output, Op: 1, FD: 1, Result: 1})
 		case m.IntN(3) == 0:
 			m.kill(a)
+		}
+	}
+	for _, a := range m.actors {
+		if a.stopped != nil {
+			m.recordStopped(a)
 		}
 	}
 }
@@ -312,7 +322,18 @@ func (m *model) useDatagrams(a *actor) {
 func (m *model) useOutside(a *actor) {
 	s := a.outside
 	m.log(a, abi.Record{Kind: abi.Read, Flags: abi.Kept, FD: s.fd, Conn: s.conn, Result: 4, Data: pieces([]byte("step"))}).cause = m.told
-	m.told = m.log(a, abi.Record{Kind: abi.Write, Op: syscall.SYS_WRITE, FD: s.fd, Conn: s.conn, Result: 4, Digest: abi.Checksum([]byte("done"))})
+	m.told = new(fact)
+	m.facts, a.stopped = append(m.facts, m.told), m.told
+	if !m.stops || m.IntN(2) == 0 {
+		m.recordStopped(a)
+	}
+}
+
+// recordStopped logs the answer to the outside client, which keeps its true place among the facts.
+func (m *model) recordStopped(a *actor) {
+	s := a.outside
+	*a.stopped = *m.log(a, abi.Record{Kind: abi.Write, Op: syscall.SYS_WRITE, FD: s.fd, Conn: s.conn, Result: 4, Digest: abi.Checksum([]byte("done"))})
+	m.facts, a.last, a.stopped = m.facts[:len(m.facts)-1], a.stopped, nil
 }
 
 func (m *model) kill(a *actor) {
@@ -339,4 +360,10 @@ func (m *model) resume() {
 	m.run(m.IntN(20))
 	m.from = m.now + m.maxAhead + 1
 	m.holds = func(id format.ProcessID, checkpoint uint64) bool { return checkpoint == resumed[id] }
+}
+
+// loseHost makes a process's host absent from now on. The process runs on.
+func (m *model) loseHost() {
+	m.actors[0].Vanish()
+	m.absent = []string{m.actors[0].Host}
 }

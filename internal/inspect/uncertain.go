@@ -63,12 +63,18 @@ func (in *Inspector) findUncertain(from, through int64) (uncertainSpans, error) 
 	if len(in.Absent) > 0 {
 		since = from - pairing.MaxSkew - grain
 	}
-	held, err := in.heldCalls(from, through+uncertainty, DefaultUncertainty.Microseconds())
+	held, err := in.heldCalls(from, through+uncertainty)
 	if err != nil {
 		return nil, err
 	}
 	for _, call := range held {
 		since = min(since, call.began-uncertainty)
+	}
+	clocks := map[*window.Process]uint64{}
+	if len(held) > 0 {
+		for i, clock := range in.clocks() {
+			clocks[in.Processes[i]] = clock
+		}
 	}
 	causes, err := in.latestCauses(since, through, uncertainty)
 	if err != nil {
@@ -96,7 +102,8 @@ func (in *Inspector) findUncertain(from, through int64) (uncertainSpans, error) 
 				until = latest + 1
 			}
 			for _, call := range held {
-				if call.process != s.Process && call.began-uncertainty <= r.Time {
+				oneClock := clocks[s.Process] != 0 && clocks[s.Process] == clocks[call.process]
+				if call.process != s.Process && call.mayCause(r, oneClock, uncertainty) {
 					until = max(until, call.ended+1)
 				}
 			}

@@ -178,3 +178,18 @@ func TestAPortThatIsUsedAgainIsNotPairedWithItsOldPeer(t *testing.T) {
 	read := client.dial(clientAddress, "10.96.0.1:80").read("ready")
 	f.whole().wantNoLink(read)
 }
+
+// The client's stamps are so far ahead that its dial is not read with the window.
+func TestAReadWhoseDialIsFarAfterTheCutIsMarked(t *testing.T) {
+	f := newSkewed(t)
+	client, server := f.start("client", second), f.start("server", 0)
+	client.print()
+	f.Flush()
+	f.now += 2 * second
+	cut := f.now + second/2
+	client.dial(clientAddress, serverAddress).write("ping")
+	early := server.accept(serverAddress, clientAddress).read("ping")
+	if w := f.through(cut); lists(w.Window, early) && !w.event(early).OrderUncertain {
+		t.Error("the window has a read and not its write, and does not mark it")
+	}
+}

@@ -39,11 +39,18 @@ func (in *Inspector) Why(a, b Event, uncertainty time.Duration) (*Explanation, e
 	history := causal.History{Logs: l, From: l.whole, Through: in.To, Uncertainty: uncertainty.Microseconds()}
 	answer := history.Relate(a.Stamp(), b.Stamp())
 	if answer.Relation == causal.Concurrent && uncertainty == DefaultUncertainty {
-		for _, t := range []int64{a.Record.Time, b.Record.Time} {
+		var lasted int64 // if either is a call that was held
+		for _, e := range []*Event{&a, &b} {
+			t := e.Record.Time
 			wider, err := in.uncertaintyIn(t, t)
 			l.fail(err)
 			history.Uncertainty = max(history.Uncertainty, wider)
+			held, err := in.heldCallsOf(e.Segment.Process, t, t-1)
+			if l.fail(err); len(held) > 0 {
+				lasted = max(lasted, held[0].ended-held[0].began)
+			}
 		}
+		history.Uncertainty += lasted
 		if history.Uncertainty > uncertainty.Microseconds() {
 			answer = history.Relate(a.Stamp(), b.Stamp())
 		}

@@ -4,6 +4,6 @@ State: fixed
 
 **How it showed.** In a staged log, a process was stopped for 10 s in the `flock` that released a lock. Another took the lock meanwhile. Its events were stored before the release with no mark, and `why` said `concurrent`.
 **Cause.** Such a call is recorded when it returns, and a stop takes effect just before that. Only ways out that were stamped within 250 ms of a return counted as its possible causes.
-**Fix.** A way out that ends over 250 ms after the event before it counts from that event on. What others learned from outside meanwhile is `order_uncertain`, and `why` says `unknown`. The log is the same if the process was stopped just before the call, so no order is right for both.
-**Test.** `TestAnEffectOfACallThatWasStoppedIsMarked` in `internal/inspect`
+**Fix.** A way out that ends over 50 ms after the event before it counts from that event on. What others learned from outside meanwhile is `order_uncertain`, and `why` says `unknown`. The log is the same if the process was stopped just before the call, so no order is right for both.
+**Test.** `TestAnEffectOfACallThatWasStoppedIsMarked` and `TestRandomExecutions` in `internal/inspect`
 **Cost.** Marking decodes the logs once more (reasoned).
