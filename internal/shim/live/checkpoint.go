@@ -37,7 +37,8 @@ type checkpoints struct {
 	resume   int64 // if not 0, when it goes on, by the monotonic clock
 	sizedAt  int64 // when watchGrowth last looked
 
-	swept int32 // if not 0, the next descriptor that the sweep before a checkpoint will describe
+	swept     int32 // if not 0, the next descriptor that the sweep before a checkpoint will describe
+	sweptSize int   // the bytes of the checkpoint's record that those before it will take
 }
 
 const (

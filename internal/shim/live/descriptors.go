@@ -33,7 +33,9 @@ const fewFiles = 128
 func (d *driver) sweep(c *port.Call) bool {
 	const perLook = 64
 	k := &d.checkpoints
-	k.swept = max(k.swept, fewFiles)
+	if k.swept == 0 {
+		k.swept, k.sweptSize = fewFiles, 0
+	}
 	for n := 0; k.swept <= d.highest; k.swept++ {
 		if f := &d.files[k.swept]; !f.open || f.socket != 0 {
 			continue
@@ -42,6 +44,11 @@ func (d *driver) sweep(c *port.Call) bool {
 			return false
 		}
 		d.describe(k.swept)
+		// Taking the record's pages would otherwise be most of the stop.
+		if size := k.sweptSize + abi.PutDescriptor(d.data[:], &d.descriptions[k.swept], nil, nil); size <= abi.MaxData {
+			k.sweptSize = size
+			d.log.prefault(uint64(size))
+		}
 	}
 	k.swept = 0
 	return true

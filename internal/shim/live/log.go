@@ -143,6 +143,13 @@ func (l *log) room(size uint64) bool {
 	return true
 }
 
+// prefault allocates and maps the page of the byte that is size beyond the head, if the ring has room for it.
+func (l *log) prefault(size uint64) {
+	if l.room(size + 1) {
+		*kernel.At[byte](uintptr(ringBytes + l.head%l.size + size)) = 0
+	}
+}
+
 // commit numbers and stamps r, no earlier than c's last reading, and appends it. It never waits: an event
 // that does not fit still uses up its number, and begins a hole.
 func (l *log) commit(r *abi.Record, data []byte, c *clock) {
