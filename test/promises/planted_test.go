@@ -22,7 +22,7 @@ var planted = []struct {
 		"case full || m.Exited:", "case full || m.Exited || !f.views[id].alive && r.Kind == abi.Output && r.Time > f.views[id].Floor:",
 		"TestStorm", "FALSE SEAL|NOT SEALED"},
 	{"the last 50 ms of a window left out", "replay/report.go",
-		"r.Time >= w.From {", "r.Time >= w.From && r.Time < w.To-50_000 {",
+		"!w.IsRunUp(s.Process, r.Seq, r.Time) {", "!w.IsRunUp(s.Process, r.Seq, r.Time) && r.Time < w.To-50_000 {",
 		"TestStorm", "FALSE SEAL"},
 	{"a process missing from the roster", "collect/collect.go",
 		"ring.Host, ring.Cluster =", "if ring.Name == \"ap-1a\" {\ncontinue\n}\nring.Host, ring.Cluster =",
