@@ -15,7 +15,8 @@ import (
 // dueFor is when a process that has left its log gets the answer to q, or meets a fate.
 func (p *process) dueFor(q *Question) int64 {
 	soonest := p.last.Time + p.pace
-	if waits(q) {
+	// An outside client's next turn must not come before the goroutine that answers its last one has run.
+	if q.Op == abi.OpWait || q.Op == abi.OpPreempt && q.Checks >= past.SliceChecks {
 		for _, s := range p.sockets {
 			s.paused = false
 		}
