@@ -73,5 +73,15 @@ func admittedSince(path string) (int64, error) {
 func HasServices(path string) bool {
 	files, err := os.ReadDir(filepath.Join(path, processesFolder))
 	note, noteErr := os.Stat(filepath.Join(path, abi.UnrecordedFile))
-	return len(files) > 0 || ignoreMissing(err) != nil || noteErr == nil && note.Size() > 0
+	return len(files) > 0 || ignoreMissing(err) != nil || noteErr == nil && note.Size() > 0 || wasTouched(filepath.Join(path, abi.TouchedFile))
+}
+
+func wasTouched(path string) bool {
+	f, err := openPlain(path, os.O_RDONLY)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	touched, _ := hasPage(f) // then the other signs must do
+	return touched
 }

@@ -62,11 +62,11 @@ func (d *Dir) readNotes() error {
 	if err := d.readNotesElsewhere(); err != nil {
 		return err
 	}
-	var stat unix.Stat_t
-	if err := unix.Fstat(int(c.touched.Fd()), &stat); err != nil {
-		return os.NewSyscallError("fstat", err)
+	touched, err := hasPage(c.touched)
+	if err != nil {
+		return err
 	}
-	if _, err := unix.Seek(int(c.touched.Fd()), 0, unix.SEEK_DATA); err == nil && stat.Blocks > 0 {
+	if touched {
 		d.sight(0, unknownUser)
 		if err := errors.Join(c.touched.Truncate(0), c.touched.Truncate(abi.PageSize)); err != nil {
 			return err
@@ -78,6 +78,16 @@ func (d *Dir) readNotes() error {
 	}
 	d.sight(note.Size(), unknownUser)
 	return c.note.Truncate(0)
+}
+
+// hasPage reports whether a sparse file has any data.
+func hasPage(f *os.File) (bool, error) {
+	var stat unix.Stat_t
+	if err := unix.Fstat(int(f.Fd()), &stat); err != nil {
+		return false, os.NewSyscallError("fstat", err)
+	}
+	_, err := unix.Seek(int(f.Fd()), 0, unix.SEEK_DATA)
+	return err == nil && stat.Blocks > 0, nil
 }
 
 // readNotesElsewhere looks in abi.NotesFolder, if checks have not been frequent enough to see every claim.

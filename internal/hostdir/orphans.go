@@ -211,7 +211,7 @@ func (d *Dir) CheckClaims(scope Scope) error {
 	if err != nil {
 		return err
 	}
-	successors, err := c.takenOver()
+	successors, err := d.takenOver()
 	if err != nil {
 		return err
 	}
@@ -299,15 +299,29 @@ func (d *Dir) ringTags() (map[int64]bool, error) {
 }
 
 // takenOver returns the tags of the processes that have ended, and left a descendant that was built for recording.
-func (c *claims) takenOver() ([]int64, error) {
+func (d *Dir) takenOver() ([]int64, error) {
+	c := &d.claims
 	if c.successors == 0 {
 		return nil, nil
 	}
 	tags, err := c.tags(nil, c.successors, 0, abi.ClaimTags)
+	if len(tags) == 0 || c.users != nil { // sightOrphan then goes by the labels
+		return tags, err
+	}
+	rings, _, _ := d.List() // in doubt a parent has ended
 	return slices.DeleteFunc(tags, func(tag int64) bool {
-		parent, _ := findLock(c.file, c.keys[ThisHost][0].Start()+tag, 1)               // in doubt it has ended
-		return tag != foreignLock && parent != nil && parent.Len == 1 && c.users == nil // a stranger can fake a parent's claim
+		return slices.ContainsFunc(rings, func(id format.ProcessID) bool { return abi.ClaimTag(uint64(id)) == tag && d.holdsRing(id) })
 	}), err
+}
+
+// holdsRing reports whether a process has the lock on its ring. Unlike its claim, no other user can take that.
+func (d *Dir) holdsRing(id format.ProcessID) bool {
+	f, err := d.folders[processesFolder].open(id.String()+ringSuffix, os.O_RDONLY)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	return locked(f)
 }
 
 const unknownUser = -1

@@ -15,8 +15,8 @@ package abi
 //
 // A recorded process claims the keys in Host.Claims once its ring has its name. A process that
 // cannot be recorded may be unable to read those, so it claims the PathKey and the InodeKey of its
-// host folder. If it could leave no ring either, it leaves a note that outlasts it, in the first of
-// these ways that works:
+// host folder. If it could leave no ring either, it leaves a note that outlasts it, in both of the first two
+// of these ways, or else in the first of the others that works:
 //
 //	it sets the size of UnrecordedFile to its pid
 //	it reads TouchedFile through a mapping, which on tmpfs allocates a page even if the mount is read-only

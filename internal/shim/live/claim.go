@@ -8,16 +8,31 @@ import (
 
 // A claim shows the agent that the process is alive; see abi.ClaimKey. Its file stays open
 // until the process ends or replaces its program.
-type claim struct{ fd int64 }
+type claim struct {
+	fd int64
+
+	// The offsets of the one-byte locks that someone's write lock prevented, in order; see hold.
+	refused  [4]int64
+	refusals int
+}
 
 func (c *claim) open() bool {
 	c.fd = kernel.Call3(kernel.SysEventfd, 0, kernel.OCloexec, 0)
 	return c.fd >= 0
 }
 
-func (c *claim) lock(start, length int64) {
+// lock reports false if a write lock is in the way.
+func (c *claim) lock(start, length int64) bool {
 	lock := kernel.ReadLock{Start: start, Length: length}
-	kernel.Call3(kernel.SysFcntl, uintptr(c.fd), kernel.FOpenSetLock, kernel.Addr(&lock)) // the agent sees whatever prevents it
+	return kernel.Call3(kernel.SysFcntl, uintptr(c.fd), kernel.FOpenSetLock, kernel.Addr(&lock)) != -kernel.EAGAIN
+}
+
+func (c *claim) lockTag(key abi.ClaimKey, process uint64) {
+	at := key.Start() + abi.ClaimTag(process)
+	if !c.lock(at, 1) && c.refusals < len(c.refused) {
+		c.refused[c.refusals] = at
+		c.refusals++
+	}
 }
 
 func (c *claim) take(keys [2]abi.ClaimKey, process uint64) {
@@ -26,7 +41,7 @@ func (c *claim) take(keys [2]abi.ClaimKey, process uint64) {
 	storeInLimit(kernel.LimitResident, abi.LabelOf(keys, process).Limit(uint64(pid))) // first, since a claim makes the agent look for it
 	c.lock(abi.PidLock(tag), pid)
 	for _, key := range keys {
-		c.lock(key.Start()+tag, 1)
+		c.lockTag(key, process)
 	}
 }
 
@@ -131,7 +146,7 @@ func claimUnrecorded(given uintptr, folder int64, process uint64, marked bool) (
 	c.takeUnrecorded(keys, process) // before the note, which an agent may take away at once
 	if !marked {
 		for _, key := range keys {
-			c.lock(key.Unmarked().Start()+abi.ClaimTag(process), 1)
+			c.lockTag(key.Unmarked(), process)
 		}
 	}
 	if c.checks(keys) == 0 {
@@ -139,7 +154,11 @@ func claimUnrecorded(given uintptr, folder int64, process uint64, marked bool) (
 	}
 	c.hold()
 	storeInLimit(kernel.LimitLocks, abi.Ancestry(keys[0], process+1)) // for a descendant that is not given the host folder
-	noted := marked || folder >= 0 && (noteUnrecorded(folder) || noteByReading(folder))
+	noted := marked
+	if !marked && folder >= 0 {
+		noted = noteByReading(folder) // whoever may leave the other note may also erase it
+		noted = noteUnrecorded(folder) || noted
+	}
 	if !noted && !awaitCheck(keys, abi.CheckPatience) && !noteElsewhere(keys[1]) {
 		awaitCheck(keys, 10*abi.CheckPatience)
 	}

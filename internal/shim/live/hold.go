@@ -1,12 +1,23 @@
 package live
 
-import "reprise.dev/reprise/internal/shim/kernel"
+import (
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+)
 
 // A process that runs as stock Go may close every descriptor, or need every one that it is allowed.
 // So its claim's open file is held by something else, until the process ends or replaces its program.
+//
+// Any user's write lock can prevent a claim. The agent takes such a lock for an orphan, so the claim must
+// follow as soon as the lock ends. A thread waits for that, and the service is not held up.
 
 // hold takes the claim out of the process's descriptors, if there is a way.
 func (c *claim) hold() {
+	if c.refusals > 0 && (c.holdWithoutRights() || c.holdByThread(false)) {
+		kernel.Close(c.fd)
+		return
+	}
+	c.retryRefused()
 	// A thread would keep root's rights after the service had dropped them. A poll slows the process's exit.
 	if root := kernel.User() == 0; root && c.holdByPoll() || c.holdByThread(false) || !root && c.holdByPoll() {
 		kernel.Close(c.fd)
@@ -16,12 +27,40 @@ func (c *claim) hold() {
 // holdBriefly is hold for a process that may be a short command, whose parent waits for its exit.
 // Root's gets a thread too, if that can give up root's rights.
 func (c *claim) holdBriefly() {
-	if kernel.User() == 0 && kernel.Survives(sysSetgroups, sysSetresgid, sysSetresuid, sysGetresgid, sysGetresuid, sysCapget, sysCapset) && c.holdByThread(true) {
+	if c.holdWithoutRights() {
 		kernel.Close(c.fd)
 		return
 	}
 	c.hold()
 }
+
+func (c *claim) holdWithoutRights() bool {
+	return kernel.User() == 0 && kernel.Survives(sysSetgroups, sysSetresgid, sysSetresuid, sysGetresgid, sysGetresuid, sysCapget, sysCapset) && c.holdByThread(true)
+}
+
+// retryRefused is for a process that can have no thread. It gives up once a running agent must have seen
+// the write lock; that agent then looks for the process's label.
+func (c *claim) retryRefused() {
+	const poll = 1000 // µs
+	waited := 0
+	for _, at := range c.refused[:c.refusals] {
+		for ; !c.lock(at, 1) && waited < abi.CheckPatience; waited += poll {
+			kernel.Sleep(poll)
+		}
+	}
+}
+
+// awaitRefused takes each lock that was prevented, however long that takes.
+func (c *claim) awaitRefused() {
+	for _, at := range c.refused[:c.refusals] {
+		lock := kernel.ReadLock{Start: at, Length: 1}
+		for kernel.Call3(kernel.SysFcntl, uintptr(c.fd), fOpenSetLockWait, kernel.Addr(&lock)) == -kernel.EINTR {
+			continue
+		}
+	}
+}
+
+const fOpenSetLockWait = 38 // F_OFD_SETLKW
 
 // holdByPoll submits an asynchronous poll of the eventfd, which never becomes readable.
 func (c *claim) holdByPoll() bool {
@@ -44,7 +83,7 @@ func (c *claim) holdByPoll() bool {
 // A holder is a sleeping thread with a descriptor table of its own.
 type holder struct {
 	thread     kernel.Thread
-	fd         int64
+	claim      claim
 	dropRights bool
 	state      uint64
 }
@@ -62,7 +101,7 @@ func (c *claim) holdByThread(dropRights bool) bool {
 		return false
 	}
 	h := kernel.At[holder](holderAt)
-	h.fd, h.dropRights = c.fd, dropRights
+	h.claim, h.dropRights = *c, dropRights
 	mask := kernel.SetSignalMask(^uint64(0))
 	started := h.thread.Start(holdClaim)
 	kernel.SetSignalMask(mask)
@@ -83,11 +122,14 @@ func holdClaim() {
 	h := kernel.At[holder](holderAt)
 	state := uint64(holderEnding)
 	if !h.dropRights || becomeNobody() {
-		closeOthers(h.fd)
+		closeOthers(h.claim.fd)
 		state = holderReady
 	}
 	kernel.Swap(&h.state, holderStarting, state)
 	kernel.Wake(&h.state)
+	if state == holderReady {
+		h.claim.awaitRefused()
+	}
 	for state == holderReady {
 		kernel.Await(&h.state, holderReady)
 	}
