@@ -1,6 +1,7 @@
 package hostdir
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -28,16 +29,18 @@ const (
 )
 
 // An allocator grants each abi.Allocation for a file in the host folder, unless that would nearly use up
-// the folder, the machine's memory or the agent's own limit.
+// the folder, the machine's memory or the agent's own limit, or exceed the allowance of its caller's cgroup.
 type allocator struct {
 	listener *net.UnixListener
 	path     string // of the host folder
+	root     string // where /proc and /sys are
+	ledger   ledger
 
 	mu      sync.Mutex
 	pending int64 // the bytes that are being allocated
 }
 
-func startAllocator(path string) (*allocator, error) {
+func startAllocator(path string, c Config) (*allocator, error) {
 	folder, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -56,7 +59,8 @@ func startAllocator(path string) (*allocator, error) {
 	if err := os.Chmod(file, 0o660); err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
-	a := &allocator{listener: listener, path: path}
+	a := &allocator{listener: listener, path: path, root: cmp.Or(c.root, "/")}
+	a.ledger = ledger{path: path, ringSize: int64(c.RingSize), events: -1, files: map[uint64]*charge{}}
 	for range allocatorWorkers {
 		go a.serve()
 	}
@@ -67,7 +71,7 @@ func startAllocator(path string) (*allocator, error) {
 // takes for ever to close, such as a socket that lingers, and the last to let go of it waits.
 func (a *allocator) close() error {
 	closed := make(chan error, 1)
-	go func() { closed <- a.listener.Close() }()
+	go func() { closed <- errors.Join(a.ledger.close(), a.listener.Close()) }()
 	select {
 	case err := <-closed:
 		return err
@@ -106,14 +110,14 @@ func (a *allocator) answer(conn *net.UnixConn) bool {
 		sent, _ := unix.ParseUnixRights(&m) // a message of another kind has none
 		files = append(files, sent...)
 	}
-	granted := n == len(body) && len(files) == 1 && a.grant(files[0], &request)
+	granted := n == len(body) && len(files) == 1 && a.grant(conn, files[0], &request)
 	for _, fd := range files {
 		_ = unix.Close(fd) // it is the service's file
 	}
 	return granted
 }
 
-func (a *allocator) grant(fd int, request *abi.Allocation) bool {
+func (a *allocator) grant(conn *net.UnixConn, fd int, request *abi.Allocation) bool {
 	if request.Count > uint64(len(request.Spans)) || !a.inFolder(fd) {
 		return false
 	}
@@ -129,6 +133,11 @@ func (a *allocator) grant(fd int, request *abi.Allocation) bool {
 	if !hasRoom(fd, a.addPending(size), request.Ring != 0) {
 		return false
 	}
+	done, ok := a.charge(conn, fd, size)
+	if !ok {
+		return false
+	}
+	defer done()
 	for _, s := range spans {
 		if !allocate(fd, s) {
 			return false
@@ -139,6 +148,19 @@ func (a *allocator) grant(fd int, request *abi.Allocation) bool {
 	}
 	_, err := unix.Pwrite(fd, binary.LittleEndian.AppendUint64(nil, request.Ring), int64(unsafe.Offsetof(abi.Ring{}.Allocated)))
 	return err == nil
+}
+
+// charge counts a request against its caller's cgroups, as ledger.charge does.
+func (a *allocator) charge(conn *net.UnixConn, fd int, size int64) (done func(), ok bool) {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return nil, false
+	}
+	var accounts []account
+	if raw.Control(func(socket uintptr) { accounts, err = accountsOf(a.root, int(socket)) }) != nil || err != nil {
+		return nil, false
+	}
+	return a.ledger.charge(fd, size, accounts)
 }
 
 // inFolder reports whether fd is a regular file of a process or a binary. The agent's rights would

@@ -5,13 +5,15 @@ package hostdir
 import (
 	"testing"
 
+	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
 )
 
-// N-allocator-serves-any-request. No image is larger than its process.
+// N-allocator-serves-any-request. No image is larger than its process, but this agent can see no cgroup.
 func TestKnownIssueTheAgentAllocatesMoreThanItsCallerCouldNeed(t *testing.T) {
-	defer openAllocating(t).Close()
+	t.Chdir(t.TempDir())
+	defer must.Get(Open("host", Config{Name: "a", Allocates: true, root: t.TempDir()})).Close()
 	size := 4 * kernel.LargestResident()
 	var a abi.Allocation
 	a.Add(0, uint64(size))

@@ -72,6 +72,8 @@ type Config struct {
 
 	// Monotonic, if not nil, stands in for CLOCK_MONOTONIC, in µs.
 	Monotonic func() int64
+
+	root string // where a test has made up the /proc and /sys of the allocator's callers
 }
 
 func (c Config) withDefaults() Config {
@@ -159,7 +161,7 @@ func (d *Dir) open(c Config) (err error) {
 		return err
 	}
 	if c.Allocates {
-		if d.allocator, err = startAllocator(d.path); err != nil {
+		if d.allocator, err = startAllocator(d.path, c); err != nil {
 			return fmt.Errorf("making the socket %s: %w", abi.AllocatorFile, err)
 		}
 	}

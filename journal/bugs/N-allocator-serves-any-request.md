@@ -6,9 +6,9 @@ State: partly fixed
 A socket that lingers, sent in place of a file, held a worker for as long as the sender liked, and the agent then never stopped. Other users cannot connect. No release had this.
 **Cause.** The allocator of [N-checkpoint-exceeds-cgroup](N-checkpoint-exceeds-cgroup.md) checked only the device and the agent's own limit, and waited for its workers.
 **Fix.** The file must have its name in `processes` or `binaries`. A request is refused whole if it would nearly use up the folder or the machine's memory. The agent does not wait for its workers as it stops.
-**Tried.** Up to those bounds, a service can still have more allocated than its own limit. The agent cannot tell what a caller needs: it may not see that process or its cgroup, and a caller can make any number of files.
-Three bounds were worked through, and none was built. A bound for each request is passed by asking again. A total of the files in the folder is passed by unlinking a file and keeping it open; to empty unlinked files would risk an honest image. A total for the host would refuse honest checkpoints, which may together be as large as all the services.
-Left to try: a total for each cgroup, counted until inotify says that a file is really gone. It would not help an agent that lacks the host's PID namespace, as in the Kubernetes example.
+The agent also keeps a total for each cgroup that has a memory limit and holds the caller, so a service gains nothing by making smaller cgroups. A total may reach twice the limit, a backlog of small images (eight times the limit, or 512 MB if that is less), 256 MB for a binary, and one ring. A file is counted until inotify says that it is gone, so unlinking it does not help; a caller that has ended is refused.
+**Tried.** An agent that cannot see its caller's process or cgroup, as in the Kubernetes example, keeps no total. It cannot tell a small service that asks for much from a large one that needs it, and a share of the folder for each user would refuse the honest checkpoints of a host's one large service. A caller with no limit has no total either, but could allocate as much itself.
+Totals begin afresh when the agent restarts. An older kernel may say that a file is gone while it is still open under a second name; Linux 7.3 does not. Left to try: an operator's setting for the callers that cannot be seen; and emptying each file that has lost its last name, which would risk an honest image.
 A service can also occupy all eight workers. That makes holes in neighbours with limits, but it can break the same windows with a hole of its own. No service waits for a worker, except as it starts.
-**Test.** `TestTheAgentAllocatesNothingOutsideItsFolderOrBeyondItsRoom` and `TestACallerCannotKeepTheAgentFromStopping` in `internal/hostdir`. `TestKnownIssueTheAgentAllocatesMoreThanItsCallerCouldNeed` shows what is left.
-**Cost.** A service with a limit takes no large checkpoint while the machine has under 1 GB, or a thirty-second of its memory, available. Reasoned.
+**Test.** `TestTheAgentAllocatesNothingOutsideItsFolderOrBeyondItsRoom`, `TestACgroupHasNoMoreAllocatedThanItsAllowance`, `TestACallerThatHasEndedIsGrantedNothing` and `TestACallerCannotKeepTheAgentFromStopping` in `internal/hostdir`. `TestKnownIssueTheAgentAllocatesMoreThanItsCallerCouldNeed` shows what is left.
+**Cost.** A service with a limit takes no large checkpoint while the machine has under 1 GB, or a thirty-second of its memory, available. Each request reads a few files in `/proc` and `/sys`, and each file takes an inotify watch. Several processes in one small cgroup have holes sooner while their agent cannot empty their rings. Reasoned.
