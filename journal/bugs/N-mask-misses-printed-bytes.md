@@ -7,3 +7,4 @@ State: fixed
 **Fix.** Lists of bytes are decoded and searched, and the lines of a hex dump are withheld. A name may have a space or a dot in it, be in the plural, or end a word of one case if it has eight letters. A key such as `value` is hidden beside any field that holds just a masked name.
 **Test.** `TestBytesAsGoPrintsThemAreHidden`, `TestOtherSpellingsOfANameAreFound` and `TestANameThatSpansTwoLinesOfBase64IsFound` in `internal/export/mask`
 **Cost.** More is hidden. Masking took 1.3 to 1.7 times as long on hostile text, measured once on a busy machine, and is still linear.
+**Checked.** About 50 more forms were tried, with coloured output among them. [Some got out](N-mask-misses-a-value-apart-from-its-name.md).

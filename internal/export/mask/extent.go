@@ -105,3 +105,6 @@ func (e *extent) endsWith(marker string) bool {
 
 func (e *extent) open() bool     { return e.begun && (e.quote != 0 || e.enclosed || e.depth > 0) }
 func (e *extent) complete() bool { return !e.open() && !e.dangling && !e.doubted }
+
+// announced reports whether the name has been followed by a colon, and by nothing else.
+func (e *extent) announced() bool { return e.awaited && e.last == ':' }

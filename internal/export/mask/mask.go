@@ -117,44 +117,80 @@ func (m Mask) json(text string) (masked string, ok bool) {
 	var out bytes.Buffer
 	encoder := json.NewEncoder(&out)
 	encoder.SetEscapeHTML(false)
-	err := encoder.Encode(m.value(value))
+	value, _ = m.value(value)
+	err := encoder.Encode(value)
 	return strings.TrimSuffix(out.String(), "\n"), err == nil
 }
 
-func (m Mask) value(v any) any {
+// value masks a JSON value, and reports whether some string in it mentions a masked name.
+func (m Mask) value(v any) (masked any, mentions bool) {
 	switch v := v.(type) {
 	case map[string]any:
-		masked, labelled, named := map[string]any{}, false, false
-		for name, field := range v {
-			if m.isLabel(field) {
-				labelled, named = labelled || labelKey.MatchString(name), true
-			}
-		}
-		for name, field := range v {
-			switch {
-			case m.isKey(name), labelled && (!labelKey.MatchString(name) || !m.isLabel(field)), named && valueKey.MatchString(name):
-				masked[name] = Hidden
-			case m.holds(name):
-				masked[m.Text(name)] = Hidden
-			default:
-				masked[name] = m.value(field)
-			}
-		}
-		return masked
+		return m.object(v)
 	case []any:
+		if m.isListOfBytes(v) {
+			return Hidden, false
+		}
 		label := slices.IndexFunc(v, m.isLabel)
 		for i := range v {
 			if label >= 0 && i > label {
 				v[i] = Hidden
-			} else {
-				v[i] = m.value(v[i])
+				continue
 			}
+			item, inItem := m.value(v[i])
+			v[i], mentions = item, mentions || inItem
 		}
 	case string:
-		return m.Text(v)
+		text := m.Text(v)
+		return text, text != v
 	}
-	return v
+	return v, mentions
 }
+
+func (m Mask) object(v map[string]any) (masked map[string]any, mentions bool) {
+	masked, labelled, named := map[string]any{}, false, false
+	for name, field := range v {
+		if m.isLabel(field) {
+			labelled, named = labelled || labelKey.MatchString(name), true
+		}
+	}
+	var mentioning []string
+	for name, field := range v {
+		switch {
+		case m.isKey(name), labelled && (!labelKey.MatchString(name) || !m.isLabel(field)), named && valueKey.MatchString(name):
+			masked[name] = Hidden
+		case m.holds(name):
+			masked[m.Text(name)] = Hidden
+		default:
+			var inField bool
+			if masked[name], inField = m.value(field); inField {
+				mentioning = append(mentioning, name)
+			}
+		}
+	}
+	for name := range masked {
+		if (len(mentioning) > 1 || len(mentioning) == 1 && mentioning[0] != name) && argumentsKey.MatchString(name) {
+			masked[name] = Hidden
+		}
+	}
+	return masked, len(mentioning) > 0
+}
+
+// isListOfBytes reports whether the numbers of an array, read as bytes, hold a masked name.
+func (m Mask) isListOfBytes(array []any) bool {
+	var list []byte
+	for _, item := range array {
+		number, ok := item.(json.Number)
+		if !ok {
+			return false
+		}
+		list = append(append(list, number...), ' ')
+	}
+	return m.holds(string(list))
+}
+
+// argumentsKey matches the keys that are hidden beside text that mentions a masked name, as a query's arguments are.
+var argumentsKey = regexp.MustCompile(`(?i)(args?|arguments|params|parameters|binds|bindings|vars|variables|rows|^val|values?|^got)$`)
 
 var labelKey = regexp.MustCompile(`(?i)(^k|name|key|field|label|header|path)$`)
 

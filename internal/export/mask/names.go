@@ -71,7 +71,7 @@ func (m Mask) search(text []byte, encodings int, decoded bool) (safe int, found 
 func (m Mask) word(text []byte, decoded bool) int {
 	const short, long = 4, 8
 	for i := range text {
-		if text[i] == '_' || text[i] == '-' {
+		if isIgnored(text[i]) {
 			continue
 		}
 		inside := i > 0 && isAlphanumeric(text[i-1]) && !beginsWord(text, i)
@@ -102,6 +102,9 @@ func endsName(text []byte, i int, anyEnd bool) bool {
 	return anyEnd && (i == len(text) || !isAlphanumeric(text[i]) || text[i] <= '9' || beginsWord(text, i))
 }
 
+// isIgnored reports whether a byte makes no difference inside a name. UTF-16 puts a zero beside each ASCII letter.
+func isIgnored(c byte) bool { return c == '_' || c == '-' || c == 0 }
+
 func isOneCase(word []byte) bool {
 	return !bytes.ContainsFunc(word, unicode.IsUpper) || !bytes.ContainsFunc(word, unicode.IsLower)
 }
@@ -119,7 +122,7 @@ func match(text []byte, name string) (n int) {
 		if n > 0 && n < len(text) && rune(text[n]) != want && strings.IndexByte(" +.", text[n]) >= 0 {
 			n++
 		}
-		for n < len(text) && (text[n] == '_' || text[n] == '-') {
+		for n < len(text) && isIgnored(text[n]) {
 			n++
 		}
 		got, size := utf8.DecodeRune(text[n:])

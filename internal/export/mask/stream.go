@@ -143,6 +143,8 @@ func (s *Stream) line(line string, continues bool) (shown string) {
 		switch {
 		case s.hiding && s.mayEnd && !indented:
 			s.hiding, s.value = false, extent{}
+		case recordStart.MatchString(line) && !s.value.open() && s.hiding && s.value.announced():
+			s.value = extent{} // this record may be the value, and is the last that is hidden
 		case recordStart.MatchString(line) && !s.value.open():
 			// A line that is hidden only for sharing a write does not prolong the value with its own quotes and brackets.
 			s.hiding, s.value = s.hiding && continues && !s.value.delimited, extent{}
@@ -195,6 +197,8 @@ func (m Mask) record(line string) (masked string, ok bool) {
 		return "", false
 	}
 	var pairs []string
+	var arguments []int // among the pairs
+	mentions := false
 	for line != "" {
 		pair := pairShape.FindStringSubmatch(line)
 		if pair == nil {
@@ -207,9 +211,16 @@ func (m Mask) record(line string) (masked string, ok bool) {
 		case m.holds(name), m.holds(value) && (!strings.HasPrefix(value, `"`) || m.isLabel(value[1:len(value)-1])):
 			return "", false
 		case m.holds(value):
-			value = `"` + m.Text(value[1:len(value)-1]) + `"`
+			value, mentions = `"`+m.Text(value[1:len(value)-1])+`"`, true
+		case argumentsKey.MatchString(name):
+			arguments = append(arguments, len(pairs))
 		}
 		pairs, line = append(pairs, name+"="+value), line[len(pair[0]):]
+	}
+	for _, i := range arguments {
+		if name, _, _ := strings.Cut(pairs[i], "="); mentions {
+			pairs[i] = name + "=" + Hidden
+		}
 	}
 	return strings.Join(pairs, " "), true
 }
