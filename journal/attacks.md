@@ -32,14 +32,14 @@ By someone who had written none of the earlier fixes. The fixes that these led t
 | | 140,000 random datagrams to a service's UDP port. 900 connections to the recorders: junk, half a handshake, false start notices, and no certificate. | Nothing was served or restarted, and that time sealed and replayed. |
 | A neighbouring service, and another user | Opening, linking and renaming each file of a shared host folder. Locking all that could be opened. | A neighbour could read the page, the bell, the incarnation and the listeners; both could reach the two notes. Sealing had no gap. |
 | | Pipes, folders, links and junk in each shared folder. 60 rings with damaged headers, a third cut short while in use. | The agent and the victim carried on. The false rings were holes, and sealing resumed by itself. |
-| | A write lock while an unrecorded service starts. | [Its hole ended early](bugs/N-any-user-can-prevent-seals.md); partly fixed. |
+| | A write lock while an unrecorded service starts. | [Its hole ended early](bugs/N-stranger-hides-an-unrecorded-process.md); fixed. |
 | One host's certificate | Naming chunks that do not exist. | [Retention stopped](bugs/N-one-host-stops-retention.md); fixed. |
 | | Escape sequences in a problem or a hole's cause. | [They reached the terminal](bugs/N-escapes-in-status.md); fixed. |
-| | By reading: storing without end. | There is [no quota](../docs/storage.md#limits). |
+| | Storing without end. | [Other hosts could store nothing](bugs/N-one-host-fills-the-recorders.md); open. |
 | An injector's certificate | Notices with the largest times. | [`fault clear` did nothing](bugs/N-injector-blocks-clear.md); fixed. |
 | A client's certificate | A different pin for each recorder. | [It passed the limit](bugs/N-pins-race-past-the-limit.md); fixed. |
 | A reader's machine | `ui` with no token, another `Host` or another `Origin`. `debug --listen` from another user, and on every interface. | Refused. A pulled window is private to its user, and each pull was in the audit log. |
 | | 24 windows with a file flipped, cut short or linked to `/dev/zero`. | `check` called each damaged, with no crash or hang. |
-| The mask | About 70 ways to print a named value, and 15 hostile texts at two sizes. | [Several got out](bugs/N-mask-misses-printed-bytes.md); fixed, or now among [its limits](../docs/export.md#masking). Time was linear. |
+| The mask | About 70 ways to print a named value, and 15 hostile texts at two sizes. | [Several got out](bugs/N-mask-misses-printed-bytes.md); fixed, or [a known issue](bugs/N-mask-misses-a-value-apart-from-its-name.md). Time was linear. |
 
 Not tried: forging tags between machines, and a kernel with Yama.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** Tables, `status`, warnings of holes and every command's error now have control characters blanked. A host's problem is kept to one line.
 **Test.** `TestAHostsProblemIsShownOnOneLineWithNoEscape` and `TestAHolesCauseIsShownWithNoEscape` in `internal/cli`
 **Cost.** None.
+**Checked.** By reading: only tables, `status`, notes and errors are changed. JSON and the output of `replay --logs` do not pass through that code.

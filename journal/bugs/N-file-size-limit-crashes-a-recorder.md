@@ -8,3 +8,4 @@ State: fixed
 Three recorders and their agent were each given a limit on file size of 0 for 35 s, and in another run a limit of 3 descriptors. None exited, sealing resumed within 4 s of the end, and the whole time was sealed and replayed exactly.
 **Test.** `TestALimitOnFileSizeStopsTheMemberAndNotTheRecorder`, `TestALackOfDescriptorsStopsTheMemberAndNotTheRecorder` and `TestAMemberThatCannotWriteDoesNotAskToJoin` in `internal/roster/etcd`
 **Cost.** One small write at each start of the member. If the recorder's index fails to be written under such a limit, the recorder still [exits with an error](N-failed-sync-panics.md) (reasoned).
+**Checked.** The test of the limit on file size fails without `EFBIG` in the list, and asks more than the one that it replaced: the member must serve again.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** They refuse a bulletin with a time over 200 years ahead or a fault that begins before it is applied, and one under that key whose time is later than the one that it clears through. Within that bound an injector can still put off later faults, which is harmless to services.
 **Test.** `TestAnInjectorCannotKeepFaultsFromBeingCleared` in `internal/recorder`
 **Cost.** None.
+**Checked.** By reading only: what `fault apply` and `fault clear` of 0.3 post passes the check, and no notice that passes it outranks a later clearing.

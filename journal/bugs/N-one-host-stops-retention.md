@@ -7,3 +7,4 @@ State: fixed
 **Fix.** Such chunks are noted apart, and fetched after the rest. They count against neither listings nor deletion, since no chunk is in a listing. `status` still shows the recorder as catching up, and `settle` waits, until it has asked its peers.
 **Test.** `TestAHostCannotMakeRecordersDoubtTheirListings` in `internal/recorder`
 **Cost.** A new kind of key in a recorder's index. An index of 0.3 is read as it is.
+**Checked.** By reading, what is deleted depends only on summaries, pins and the horizon, and a lost one of those still stops deletion. Recorders that 0.3.0 had written were upgraded one at a time; its pinned window still replayed exactly.
