@@ -7,4 +7,4 @@ State: fixed
 **Fix.** Tables, `status`, warnings of holes and every command's error now have control characters blanked. A host's problem is kept to one line.
 **Test.** `TestAHostsProblemIsShownOnOneLineWithNoEscape` and `TestAHolesCauseIsShownWithNoEscape` in `internal/cli`
 **Cost.** None.
-**Checked.** By reading: only tables, `status`, notes and errors are changed. JSON and the output of `replay --logs` do not pass through that code.
+**Checked.** For a service that printed escape sequences and invalid UTF-8, `replay --logs`, `events` and `--json` gave the same bytes as 0.3.0.

@@ -7,4 +7,4 @@ State: partly fixed
 **Fix.** Beside text that mentions a masked name, the fields of that record with keys such as `args`, `params`, `rows`, `value` or `got` are hidden. A record that ends in a name and a colon hides the next. An array of numbers is read as bytes, and zero bytes inside a name are ignored.
 **Tried.** What is left is a value in a later write, after a line that looked whole: the rows under a table's heading, a here-document, or arguments in a record of their own. `password = a` and then `listening` cannot be told from `password = a` and then more of the password. Only hiding all output after the first masked name is always right, and `--no-bodies` does that. Beside a mention, a field with some other key is shown too. More encodings can be added one at a time, such as base32, HTML's entities and lists of runes, but never all.
 **Test.** `TestAValueApartFromItsNameIsHidden` in `internal/export/mask`; for what is left, `TestKnownIssueTheMaskMissesAValueInALaterWriteOrAnUnknownEncoding`
-**Cost.** More is hidden. Time is still linear (reasoned).
+**Cost.** More is hidden. Time is still linear, measured on five hostile texts at two sizes.
