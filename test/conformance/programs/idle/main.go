@@ -9,7 +9,8 @@ import (
 	. "example.com/programs/program"
 )
 
-var sum int
+// Sum is exported so that the loop is kept.
+var Sum int
 
 func main() {
 	listener := Listen()
@@ -19,7 +20,7 @@ func main() {
 		fmt.Println("heard", lines.Text())
 		Must(fmt.Fprintln(c, "done"))
 		for i := range 200 { // a few preemption checks, and far less than a slice
-			sum += i
+			Sum += i
 		}
 	}
 	time.Sleep(time.Hour)
