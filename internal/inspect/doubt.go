@@ -30,7 +30,7 @@ func (in *Inspector) orderStepOf(s *window.Segment, r *abi.Record) orderStep {
 	step := orderStep{Stamp: stamp(s, r), mono: r.Mono}
 	step.from, step.hears = in.writeOf(s, r)
 	step.leaves, step.returns = format.Outside(r)
-	step.leaves, step.returns = step.leaves || r.Kind == abi.Exit, step.returns && !step.hears
+	step.leaves, step.returns = step.leaves || r.Kind == abi.Exit || in.mayPrecedeUnrecordedCall(s, r), step.returns && !step.hears
 	return step
 }
 

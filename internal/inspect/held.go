@@ -88,3 +88,19 @@ func maySendFirst(r *abi.Record) bool {
 	}
 	return false
 }
+
+// mayPrecedeUnrecordedCall reports whether a process may have been stopped in a call that follows an event, and have
+// been killed, or the window ended, before it recorded that. An idle process leaves the same log.
+func (in *Inspector) mayPrecedeUnrecordedCall(s *window.Segment, r *abi.Record) bool {
+	last := s.Process.Segments[len(s.Process.Segments)-1]
+	switch {
+	case r.Seq+1 < last.Last, r.Kind == abi.Exit, in.Derived != "":
+		return false
+	case r.Seq == last.Last:
+		return in.To-r.Time > leastHeld
+	case last.To-r.Time <= leastHeld:
+		return false
+	}
+	end := in.RecordsFrom(last, last.Last)
+	return !end.Next() || end.Record.Kind == abi.Exit && !format.IsAnswer(&end.Record)
+}

@@ -2,7 +2,12 @@
 
 package inspect_test
 
-import "testing"
+import (
+	"syscall"
+	"testing"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
 
 // N-order-through-an-outside-peer in journal/bugs.
 func TestKnownIssueStepsThroughAClientAreStoredOutOfOrderAcrossMachines(t *testing.T) {
@@ -64,4 +69,16 @@ func TestKnownIssueASureWriteThatIsCutShortIsMisnamed(t *testing.T) {
 	f := newSkewed(t)
 	write, read := misname(f, "he", 0)
 	f.whole().wantLink(write, read)
+}
+
+// N-faulty-clock-is-not-marked in journal/bugs. The first host's stamps and its wall clock are both a second ahead.
+func TestKnownIssueAHostWhoseClocksAreWrongAlikeIsNotMarked(t *testing.T) {
+	f := newSkewed(t)
+	a, b := f.start("a", second, abi.Record{Stream: 7, Wall: second}), f.start("b", 0, abi.Record{Stream: 8})
+	flock := abi.Record{Kind: abi.Syscall, Op: syscall.SYS_FLOCK, FD: 5, Wall: second}
+	released := a.do(flock)
+	flock.Wall = 0
+	b.do(flock)
+	effect := b.print()
+	f.whole().wantDoubt(released, effect)
 }

@@ -75,10 +75,10 @@ func (at place) records(w *window.Window) *window.Cursor {
 	return w.Read(at.segment, []window.Part{*at.Part}, at.first)
 }
 
-// isLast reports whether the window has no more of a part's process, which may so have exited there.
+// isLast reports whether the window has at most one more event of a part's process, which may so have exited or been stopped there.
 func (at place) isLast() bool {
 	all := at.segment.Process.Segments
-	return at.Last == all[len(all)-1].Last
+	return at.Last+1 >= all[len(all)-1].Last
 }
 
 // steps decodes a part, once. Events that the window lacks count as outside.
@@ -90,6 +90,7 @@ func (l *logs) steps(at place) []causal.Step {
 			step := causal.Step{Stamp: stamp(at.segment, r), From: write}
 			leaves, returns := format.Outside(r)
 			leaves = leaves || r.Kind == abi.Exit // it resets the process's connections, and no tag goes with that
+			leaves = leaves || l.in.mayPrecedeUnrecordedCall(at.segment, r)
 			returns = returns || hears && !l.in.holds(step.From) || r.Seq == at.segment.First && followsAGap(at.segment)
 			for kind, is := range [...]bool{causal.Hear: hears, causal.Leave: leaves, causal.Return: returns, causal.Unlinked: unlinked(r) && !hears} {
 				if step.Kind = causal.StepKind(kind); is {

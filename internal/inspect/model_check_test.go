@@ -46,6 +46,10 @@ func (m *model) verify(w stored) {
 	follows := func(a, b *fact) bool {
 		return b == nil || causal.Compare(new(events[a]).Stamp(), new(events[b]).Stamp()) > 0
 	}
+	mostAhead := m.maxAhead
+	if m.holds != nil { // a run-up rises with all that is stamped before it, which may have happened up to maxAhead after it
+		mostAhead *= 2
+	}
 	for _, f := range m.facts {
 		for _, direct := range []*fact{f.previous, f.cause} {
 			for _, c := range []*fact{direct, latest[direct]} {
@@ -62,7 +66,7 @@ func (m *model) verify(w stored) {
 		_, holdsCause := events[f.cause]
 		excused := m.lookalikes && e.OrderUncertain
 		switch inWindow := e.Record.Time >= w.From; {
-		case e.Record.Time > f.when+m.maxAhead+10_000 && m.holds == nil: // a run-up rises with causes that it may not have had
+		case e.Record.Time > f.when+mostAhead+10_000:
 			m.t.Fatalf("%v is stamped %d µs later than any clock", f, e.Record.Time-f.when-m.maxAhead)
 		case holdsCause && m.isDecidable(f, events) && !follows(f, f.cause) && !excused:
 			m.t.Fatalf("%v is stored before its cause, %v, by %+v", f, f.cause, f.link)

@@ -76,6 +76,11 @@ func (in *Inspector) WithMarks(history []Message) ([]Message, error) {
 		}
 		delete(timers, s.Process)
 	}
+	for i := len(history); i < len(all); i++ {
+		if err := in.MarkOrder(&all[i].Event); err != nil {
+			return nil, err
+		}
+	}
 	slices.SortFunc(all, func(a, b Message) int { return causal.Compare(a.Stamp(), b.Stamp()) })
 	return all, scan.Err
 }

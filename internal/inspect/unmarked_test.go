@@ -193,3 +193,34 @@ func TestAReadWhoseDialIsFarAfterTheCutIsMarked(t *testing.T) {
 		t.Error("the window has a read and not its write, and does not mark it")
 	}
 }
+
+// A process is stopped as it releases a lock. It is killed, or the window ends, before that call is recorded.
+func TestACallThatWasNeverRecordedMayBeACause(t *testing.T) {
+	for _, killed := range []bool{false, true} {
+		f := newSkewed(t)
+		a, b := f.start("a", 100_000, abi.Record{Stream: 7}), f.start("b", 0, abi.Record{Stream: 8})
+		f.now += second
+		before := a.do(abi.Record{Kind: abi.Clock})
+		b.do(abi.Record{Kind: abi.Syscall, Op: syscall.SYS_FLOCK, FD: 5})
+		effect := b.print()
+		f.Flush()
+		if f.now += 5 * second; killed {
+			a.Add(abi.Record{Kind: abi.Exit, Time: f.now, Mono: before.Mono, Result: -int64(syscall.SIGKILL)})
+		}
+		f.whole().wantDoubt(before, effect)
+	}
+}
+
+func TestEventsThatAreAddedToAHistoryAreMarked(t *testing.T) {
+	f := newSkewed(t)
+	a, b := f.start("a", 0, abi.Record{Stream: 7}), f.start("b", 0, abi.Record{Stream: 8})
+	first := b.print()
+	b.do(abi.Record{Kind: abi.Signal, Result: int64(syscall.SIGHUP)})
+	last := b.print()
+	a.print()
+	w := f.whole()
+	got := must.Get(w.WithMarks([]inspect.Message{{Event: w.event(first)}, {Event: w.event(last)}}))
+	if len(got) != 3 || !got[1].OrderUncertain {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -222,10 +222,14 @@ func TestCauseThroughTheOutsideIsUnknown(t *testing.T) {
 
 			cause := first.Write(writer, "x")
 			cause.Read()
+			writer.Add(abi.Record{Kind: abi.Timer, Time: c.out.Time - 10}) // the timers show that nobody was stopped in a call
 			writer.Add(c.out)
 			reader.Add(c.in)
 			effect := reader.Write(last, "y").Read()
 			last.Add(abi.Record{Kind: abi.Timer, Time: b.Now + 5e6})
+			if first.Add(abi.Record{Kind: abi.Timer}); c.out.Kind != abi.Exit {
+				writer.Add(abi.Record{Kind: abi.Timer})
+			}
 
 			w := b.Window()
 			if got := why(t, w, first, cause.Write, last, effect); got != c.want {

@@ -170,3 +170,15 @@ func TestAJobOutlastsAReloadButNotALeaving(t *testing.T) {
 		js.close()
 	})
 }
+
+func TestTheListMarksAnUncertainOrder(t *testing.T) {
+	page := open(t)
+	page.Go(serve(t, holed(t)).URL(nil))
+	got := browser.Eval[string](page, `import('/panels/list.js').then(({eventList}) => {
+		const events = [false, true].map(order_uncertain => ({kind: 'output', title: 'said', t: 0, order_uncertain}));
+		return [...eventList(events).element.querySelectorAll('time')].map(time => time.textContent.endsWith('~')).join();
+	})`)
+	if got != "false,true" {
+		t.Errorf("the marks are %s", got)
+	}
+}

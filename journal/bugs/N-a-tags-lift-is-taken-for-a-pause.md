@@ -7,3 +7,4 @@ State: fixed
 **Fix.** A process that finds its agent's promise over 5 ms ahead of its reading reads the clock again, so a pause leaves no gain. Its checkpoints say so, and every reading in such a log is taken as it is. The guess remains only for logs of services that were built with 0.3.
 **Test.** `TestAPauseDoesNotMakeAStampGainOnItsReading` in `internal/shim/live`; `TestAWriterThatIsHeldUpDoesNotLookPaused` and, for 0.3's logs, `TestAStampThatATagLiftedIsNotTakenForAPause` in `internal/pairing`
 **Cost.** One more load of a shared word for each event. A checkpoint's record uses one more field, which 0.3 ignores (reasoned).
+**Checked.** With real processes and agents stopped at random on one machine, and with `clock` faults, every window replayed and no step through a file or a client was out of order. So too with services that 0.3 built.

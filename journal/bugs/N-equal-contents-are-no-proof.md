@@ -7,3 +7,4 @@ State: fixed
 **Fix.** Contents alone now only raise stamps. The peer stays `outside`, `why` says `unknown`, and no write is inferred beyond the cut. A datagram is linked only if its source is its writer's address, one that its writer's host is seen to have, or if its tag was meant for that reader. Nor are two ends matched, or stamps raised, if the accept was over 250 ms before the dial by a clock that both share, or by both their stamps and their wall clocks. So a stranger moves a stamp by no more than the clocks' error.
 **Test.** `TestEqualContentsGiveOrderAndNoLink`, `TestAStrangersBytesAreNotPutAfterTheCut`, `TestADatagramFromEveryAddressIsLinkedByItsHosts` and `TestAStrangersEqualBytesMoveNoStamps` in `internal/inspect`
 **Cost.** `why` says `unknown` across a connection whose addresses are both translated, as it did in 0.2. A translated connection with no tags is left unpaired, and marked, if its client's stamps and wall clock are both over 250 ms ahead (reasoned).
+**Checked.** Four services on 36 transports, under kills, stops and cut links, kept their links and their order. On Larkspur, 120 answers of `why` had the same counts as with 0.3.

@@ -8,4 +8,4 @@ State: partly fixed
 **Tried.** Between machines, two runs in which the client asks A first or B first can leave the same logs if the clocks' errors differ, so no order that is computed from the logs is right for both. Holding each answer until the clocks' uncertainty has passed would order them, but that is far over the 2 ms that recording may add.
 **Test.** `TestProcessesThatShareAClockAreOrderedThroughTheOutside` in `internal/inspect`; `TestClonesWhoseWallClocksWereSetDoNotShareAClock` there; `TestStepsThroughAClientAreStoredInOrderOnOneMachine` in `test/promises`; for what remains, `TestKnownIssueStepsThroughAClientAreStoredOutOfOrderAcrossMachines` in `internal/inspect`
 **Cost.** That of S2. In 20 s of Larkspur (12 processes, 250,000 events), `pull` took 0.9 s of CPU where it took 0.7 s, and the window grew by 300 bytes; 0.5% of the listed events are marked, where 68% were. With 72 processes and 1.7 million events it took 2.2 s of CPU where it took 1.2 s, and 20 MB more memory; 1.5% are marked (measured, on a busy machine).
-**Checked.** The test on one machine passed 20 times of 20 beside load. Clones that are under 10 s apart, and whose wall clocks have not been set since they parted, can be out of order and not marked, since nothing that a process can read tells their clocks apart: `TestKnownIssueClonesAreTakenToShareAClock`.
+**Checked.** The test on one machine passed 20 times of 20 beside load. Clones that are under 10 s apart, and whose wall clocks have not been set since they parted, can be out of order and not marked, since nothing that a process can read tells their clocks apart: `TestKnownIssueClonesAreTakenToShareAClock`. Left to try: tell apart those that talk to each other, by a read that the shared clock puts before its write. `find`, `history` and `export` were seen to show the mark; [the page's list did not](N-page-list-lacks-the-mark.md).

@@ -8,3 +8,4 @@ State: partly fixed
 **Tried.** A message with no tag, or one to or from the outside, still takes 40 bytes (measured) to about 150, since those are sorted and searched. Next: sweep the logs in order of recorded time, and drop each edge once it is more than 10 s behind the sweep. That changes every step of the pairing.
 **Test.** `TestPairingHoldsLittleForATaggedMessage` and, for what remains, `TestKnownIssuePairingHoldsEveryOutsideMessage` in `internal/pairing`
 **Cost.** None.
+**Checked.** Real windows of bulk transfers and of Larkspur are ordered as before. The writes of a connection on which one was refused are held too, at 32 bytes each.

@@ -22,6 +22,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: an unrecorded machine at a departed host's address stops sealing](N-a-departed-hosts-address.md)
 - [N-allocator-serves-any-request: a service can have the agent allocate any file, and keep it from stopping](N-allocator-serves-any-request.md)
 - [N: any local user can keep a host's time from being sealed](N-any-user-can-prevent-seals.md)
+- [N: with a faulty clock, an effect is stored before its cause and not marked](N-faulty-clock-is-not-marked.md)
 - [N: a root service waits 80 ms for each helper that was built for recording](N-helper-of-root-exits-slowly.md)
 - [N: `export --mask` misses a value that is apart from its name](N-mask-misses-a-value-apart-from-its-name.md)
 - [N: a partial window can hold an effect before its cause](N-order-through-an-absent-host.md)
@@ -131,6 +132,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [L8: a service's own mappings crash it or are overwritten](L8-own-mappings.md)
 - [L9: a service with its own epoll misses requests](L9-own-epoll-misses-requests.md)
 - [N: a cut-off cluster that restarts 100 s ahead delays sealing by 108 s](N-a-believed-lead-delays-sealing.md)
+- [N: a call that was never recorded is not taken for a possible cause](N-a-call-that-is-never-recorded.md)
 - [N: a host that poses as its own clone breaks all earlier time](N-a-false-clone-breaks-all-time.md)
 - [N: a paused process moves its machine's events up to 5 s later](N-a-pause-raises-the-whole-machine.md)
 - [N: an effect through an outside client is stored before a read that a tag lifted](N-a-tags-lift-is-taken-for-a-pause.md)
@@ -169,7 +171,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: every recorded process draws the same random numbers](N-every-process-draws-the-same-numbers.md)
 - [N: a recorder panics when a sync fails](N-failed-sync-panics.md)
 - [A farewell is counted twice, or not at all](N-farewell-counted-twice-or-never.md)
-- [N: with a faulty clock, an effect is stored before its cause and not marked](N-faulty-clock-is-not-marked.md)
 - [N: a recorded binary crashes at start under a low limit on open files](N-few-descriptors.md)
 - [N: a recorder panics when it meets a limit on file size](N-file-size-limit-crashes-a-recorder.md)
 - [N-first-exchange-on-a-unix-stream: the first request and reply on a Unix stream have no tags](N-first-exchange-on-a-unix-stream.md)
@@ -200,6 +201,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-over-65535-sockets: a process with over 65,535 sockets](N-over-65535-sockets.md)
 - [N-package-declares-int32: a package that declares its own int32 does not build](N-package-declares-int32.md)
 - [N: one host can make a cluster's summaries unreadable](N-padded-labels.md)
+- [N: the page lists a history with no mark on events whose order is uncertain](N-page-list-lacks-the-mark.md)
 - [N: the page's test hoped for its race](N-page-test-hoped-for-its-race.md)
 - [N: a heartbeat is linked to a later one, and a partial read is not ordered](N-pairing-against-a-model.md)
 - [Seed 402144: a partial window did not say that it lacked a host of a fenced cluster](N-partial-window-hides-a-new-host.md)

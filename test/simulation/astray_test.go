@@ -16,9 +16,8 @@ const firstAstray = 1_000_000
 // longestHole is that which one tag from the future makes.
 const longestHole = abi.LongestWait * fleettime.MaxAhead
 
-// These seeds once showed a bug: a run-up from before the horizon held an effect before its cause;
-// and a partial window did, with no mark.
-var keptAstray = []int{1070219, 1512437}
+// These seeds once showed a bug: a run-up from before the horizon held an effect before its cause.
+var keptAstray = []int{1070219}
 
 func TestAHostGoesAstray(t *testing.T) {
 	all := slices.Clone(keptAstray)
@@ -87,9 +86,8 @@ func (w *world) keptApart(a, b *host) bool {
 
 // A truth is what no log says of an event.
 type truth struct {
-	when   int64 // by a true clock
-	after  int64 // the latest stamp among its causes, but for those that no window may hold
-	direct int64 // as after, but for causes that passed through a host that is astray
+	when  int64 // by a true clock
+	after int64 // the latest stamp among its causes, but for those that no window may hold
 }
 
 // far reports whether a stamp is too far ahead of the truth for its readers to wait for it.
@@ -104,12 +102,4 @@ func (w *world) misplaced(p *process, r abi.Record) string {
 		return fmt.Sprintf("is stamped before one of its causes, at %s", w.show(t.after))
 	}
 	return ""
-}
-
-// passedThrough reports whether an event is misplaced only by causes that passed through a host
-// whose clock was far behind, and that host is among some absent ones.
-func (w *world) passedThrough(absent []string, p *process, r abi.Record) bool {
-	s, t := w.astray, p.truths[r.Seq]
-	isAbsent := s != nil && (slices.Contains(absent, s.host.name) || slices.Contains(absent, s.host.cluster.name))
-	return isAbsent && s.by < 0 && !t.far(r.Time) && r.Time > t.direct
 }

@@ -34,7 +34,6 @@ type process struct {
 	images map[uint64][]byte // by checkpoint
 	truths map[uint64]truth  // of all that others could see
 	after  int64             // as in a truth, for its next event
-	direct int64             // likewise
 
 	epoch, due int64 // the one that it is in, and the next for which it owes a checkpoint
 	writing    *hostdirtest.Image
@@ -44,12 +43,11 @@ type process struct {
 
 // A message is a write, and what its tag says.
 type message struct {
-	from   format.ProcessID
-	write  abi.Record
-	epoch  int64
-	after  int64 // as in a truth, for its read
-	direct int64 // likewise
-	due    time.Time
+	from  format.ProcessID
+	write abi.Record
+	epoch int64
+	after int64 // as in a truth, for its read
+	due   time.Time
 }
 
 // keepRunning runs one service on the host, life after life.
@@ -197,14 +195,11 @@ func (p *process) send(write abi.Record) {
 	if p.host.world.keptApart(p.host, to.host) {
 		to = p
 	}
-	after, direct := p.after, p.direct
-	if s := p.host.world.astray; s != nil && s.host == p.host {
-		direct = 0
-	}
+	after := p.after
 	if !p.truths[write.Seq].far(write.Time) {
-		after, direct = max(after, write.Time), max(direct, write.Time)
+		after = max(after, write.Time)
 	}
-	to.inbox = append(to.inbox, message{from: p.ID, write: write, epoch: p.epoch, after: after, direct: direct, due: time.Now().Add(p.dice.upTo(50 * time.Millisecond))})
+	to.inbox = append(to.inbox, message{from: p.ID, write: write, epoch: p.epoch, after: after, due: time.Now().Add(p.dice.upTo(50 * time.Millisecond))})
 }
 
 func (p *process) read() (commit func()) {
@@ -215,7 +210,7 @@ func (p *process) read() (commit func()) {
 		r.Flags, r.Data = r.Flags|abi.Kept, fmt.Appendf(nil, "%08x", m.write.Digest)
 	}
 	read := p.stamp(r)
-	p.after, p.direct = max(p.after, m.after), max(p.direct, m.direct)
+	p.after = max(p.after, m.after)
 	return func() { read() }
 }
 
@@ -231,7 +226,7 @@ func (p *process) stamp(r abi.Record) (commit func() abi.Record) {
 }
 
 func (p *process) note(r abi.Record, when time.Time) abi.Record {
-	p.truths[r.Seq] = truth{when: when.UnixMicro(), after: p.after, direct: p.direct}
+	p.truths[r.Seq] = truth{when: when.UnixMicro(), after: p.after}
 	return r
 }
 
@@ -242,8 +237,7 @@ func (p *process) fromTheFuture(m message) bool {
 // hearInHole reads all that has come, and answers. A tag from the future makes the hole, or draws it out.
 func (p *process) hearInHole() {
 	for _, m := range p.inbox {
-		p.after, p.direct = max(p.after, m.after), max(p.direct, m.direct)
-		if p.fromTheFuture(m) {
+		if p.after = max(p.after, m.after); p.fromTheFuture(m) {
 			p.retry = max(p.retry, min(m.write.Time, p.Now()+longestHole.Microseconds())+1)
 			if m.write.Time >= p.retry {
 				p.Header.Far = abi.FarWrite{Process: uint64(m.from), Seq: m.write.Seq, Time: m.write.Time}

@@ -106,15 +106,11 @@ func (w *world) verify(dir string) error {
 	for i, e := range all {
 		held[event{e.Process.ID, e.Seq}] = i
 	}
-	in := inspect.New(pulled)
 	for i, e := range all {
 		p := w.processes[e.Process.ID]
 		write, holdsWrite := held[event{format.ProcessID(e.Peer), e.Sent}]
 		_, holdsLast := held[event{p.ID, e.Seq - 1}]
 		problem := w.misplaced(p, e.Record)
-		if problem != "" && len(pulled.Absent) > 0 && w.passedThrough(pulled.Absent, p, e.Record) && isMarked(in, e.Segment, e.Record) {
-			problem = "" // no log in the window has that cause, and it says so
-		}
 		switch {
 		case problem != "":
 		case !p.did(e.Record):
@@ -136,11 +132,6 @@ func (w *world) verify(dir string) error {
 		}
 		return fmt.Errorf("is not in the window: a false seal")
 	})
-}
-
-func isMarked(in *inspect.Inspector, s *window.Segment, r abi.Record) bool {
-	e := inspect.Event{Segment: s, Record: r}
-	return in.MarkOrder(&e) == nil && e.OrderUncertain
 }
 
 // did reports whether the process logged just that record. An agent may add the Exit of one that died.
