@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"net/netip"
+	"slices"
 	"time"
 
 	"reprise.dev/reprise/internal/format"
@@ -58,10 +60,8 @@ func (f *flush) checkDialled() error {
 			dialled = append(dialled, netip.AddrPortFrom(key.prefix.Addr(), key.port))
 		}
 	}
-	if len(dialled) == 0 {
-		return nil
-	}
-	if err := f.dir.CheckDialled(dialled); err != nil {
+	met, err := f.dir.CheckDialled(dialled, slices.Collect(maps.Keys(f.traffic.paths)))
+	if err != nil || !met {
 		return err
 	}
 	f.sighting = f.dir.Sighting()

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -30,6 +31,7 @@ type sockets struct {
 
 type socket struct {
 	remote   netip.AddrPort // the port is 0 unless this end dialled
+	path     string         // the name of a Unix socket's other end
 	dialling bool           // a stream that has not been seen to connect
 	tagged   bool
 }
@@ -38,6 +40,7 @@ type socket struct {
 type traffic struct {
 	changed map[format.ProcessID]*sockets // copies, so that a flush that fails changes nothing
 	peers   map[peerKey]format.Peer
+	paths   map[string]bool // the named Unix sockets with which bytes were exchanged without tags
 }
 
 type peerKey struct {
@@ -98,6 +101,8 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 			if f.setSocket(id, r.FD, socket{remote: remote}); s.dialling {
 				f.notePeer(keyOf(remote), format.Peer{From: r.Time, To: r.Time, Answered: true})
 			}
+		} else if path := firstPath(r.Data); r.Result >= 0 && path != "" {
+			f.setSocket(id, r.FD, socket{path: path})
 		}
 	case unix.SYS_CLOSE:
 		if open && r.Flags&abi.Collect == 0 {
@@ -111,9 +116,11 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 		if r.Result > 0 && s.remote.IsValid() {
 			f.notePeer(keyOf(s.remote), format.Peer{From: r.Time, To: r.Time, Outside: true})
 		}
+		f.notePath(s, r)
 	case unix.SYS_READ, unix.SYS_READV, unix.SYS_RECVFROM, unix.SYS_RECVMSG:
 		if !tagged {
 			f.noteRead(m, r, known)
+			f.notePath(s, r)
 		} else if open && !s.tagged {
 			s.tagged = true
 			f.setSocket(id, r.FD, s)
@@ -139,6 +146,17 @@ func (f *flush) noteRead(m *mark, r *abi.Record, known sockets) {
 			f.notePeer(peerKey{prefix: prefix}, read)
 		}
 	}
+}
+
+// notePath is told of each untagged read and write.
+func (f *flush) notePath(s socket, r *abi.Record) {
+	if s.path == "" || r.Result <= 0 || len(f.traffic.paths) >= mostPeers {
+		return
+	}
+	if f.traffic.paths == nil {
+		f.traffic.paths = map[string]bool{}
+	}
+	f.traffic.paths[s.path] = true
 }
 
 // noteDescriptors starts afresh from a checkpoint's list.
@@ -168,6 +186,22 @@ func (f *flush) noteDescriptors(id format.ProcessID, data []byte) {
 func firstAddress(pieces []byte) netip.AddrPort {
 	address, _, _ := abi.NextPiece(pieces)
 	return parseAddress(address)
+}
+
+// firstPath spells a Unix socket's name as package net does. Any other address has none.
+func firstPath(pieces []byte) string {
+	b, _, _ := abi.NextPiece(pieces)
+	if len(b) < 4 || binary.LittleEndian.Uint16(b) != unix.AF_UNIX {
+		return ""
+	}
+	rest, _, _ := strings.Cut(string(b[3:]), "\x00")
+	switch {
+	case b[2] != 0:
+		return string(b[2:3]) + rest
+	case rest != "":
+		return "@" + rest
+	}
+	return ""
 }
 
 // parseAddress reads a socket's address as the kernel lays it out. Only an internet address is valid.

@@ -242,7 +242,7 @@ func (d *Dir) Close() (err error) {
 		_ = unix.Flock(int(d.lock.Fd()), unix.LOCK_UN) // a fork may hold the file for a moment yet
 		err = errors.Join(err, d.lock.Close())
 	}
-	for _, f := range []*os.File{d.claims.file, d.claims.note, d.claims.touched} {
+	for _, f := range []*os.File{d.claims.file, d.claims.note, d.claims.touched, d.claims.contacts} {
 		if f != nil {
 			err = errors.Join(err, f.Close())
 		}
@@ -251,7 +251,7 @@ func (d *Dir) Close() (err error) {
 		err = errors.Join(err, f.Close())
 	}
 	d.page, d.host, d.lock, d.folders = nil, nil, nil, nil
-	d.claims.file, d.claims.note, d.claims.touched = nil, nil, nil
+	d.claims.file, d.claims.note, d.claims.touched, d.claims.contacts = nil, nil, nil, nil
 	return err
 }
 

@@ -64,7 +64,9 @@ type claims struct {
 	owed      bool // a note was in a file that has been replaced
 	prevented bool // a foreignLock was seen, and a process that it left with no claim may still run
 
-	strays map[int64]bool // the tags of those that have had traffic with this host
+	contacts  *os.File         // an abi.ContactSocket, or nil
+	contacted bool             // a datagram has come since the listeners were last checked
+	strays    map[int64]*stray // by tag: those that have sent to that, or have had traffic with this host
 
 	// The orphan that was last looked for in /proc, so that a lasting one is looked for just once.
 	namedTag int64
@@ -89,6 +91,7 @@ func (d *Dir) openClaims(c Config) error {
 		d.claims.successors = abi.ClaimKey(HostID(fmt.Sprint(c.Secret, " ", c.Name, " ", resolved)))
 	}
 	d.claims.users = c.ServiceUsers
+	d.claims.contacts, d.claims.strays = openContacts(), map[int64]*stray{}
 	if d.claims.note, err = d.openNote(abi.UnrecordedFile, aclWrite, 0); err != nil {
 		return err
 	}
@@ -204,7 +207,7 @@ func (d *Dir) CheckClaims(scope Scope) error {
 	if err := d.readNotes(); err != nil {
 		return err
 	}
-	if err := d.checkStrays(); err != nil {
+	if err := d.checkStrays(scope == Unrecorded); err != nil {
 		return err
 	}
 	orphans, err := d.ringless(scope)

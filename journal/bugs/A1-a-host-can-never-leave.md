@@ -14,7 +14,7 @@ State: partly fixed
 - A host that was declared with `hosts add` goes only by `hosts remove`, and so is never left out.
 
 **Tried.** What is left is a service on an undeclared host from which nothing is heard. In one run the host's agent stops and its machine is switched off. In the other the agent stops, the machine loses its link to the recorders, and a service starts that answers no recorded process. Every other node sees the same in both, and the first must be sealed. A write to its address shows nothing, since that succeeds in both.
-Two cases with a working link are left too. After a restart the host folder is empty, so the machine is as one that never joined ([S4](S4-host-that-never-joined.md)). And a host that was removed for its silence has no notice, since its agent never stopped cleanly; one that is always there would cost every start a call while the agent is down. On loopback, or from an address that the roster lacks or has released, only tags show a host's traffic. Since 0.4, a restarted machine is shown in the two ways that S4 describes if it talks to a recorded process: by its agent, through its peers, or with no agent by its claims.
+Two cases with a working link are left too. After a restart the host folder is empty, so the machine is as one that never joined ([S4](S4-host-that-never-joined.md)). And a host that was removed for its silence has no notice, since its agent never stopped cleanly; one that is always there would cost every start a call while the agent is down. That is a cost and not an impossibility, and is what to try next. On loopback, or from an address that the roster lacks or has released, only tags show a host's traffic. Since 0.4, a restarted machine is shown in the two ways that S4 describes if it talks to a recorded process: by its agent, through its peers, or with no agent by its claims. The first needs a farewell or an empty data folder. An agent that was removed with neither, and starts again cut off, cannot know that, and asks for no relay; from a new address, only its tags show it. It would need a notice that counts only against a removal.
 
 **Test.** `TestAServiceOnAHostThatHasLeftIsAwaited` and `TestTrafficFromARemovedHostIsNotSealed` in `test/fleet`; `TestAHostIsAwaitedAgainOnceAServiceStartsThere`, `TestAnAnswerFromAHostThatIsOffTheRosterIsPartial` and `TestARemovedHostIsNotAwaitedUnlessItRunsOn` in `internal/seal`; `TestOnlyAHostsOwnStartNoticeIsTaken` in `internal/recorder`; `TestHostsLeaveAndAreRemoved` and `TestADeclaredHostGoesOnlyOnAnOperatorsWord` in `internal/catalog`; `TestASummaryListsThePeersOfItsProcesses` and `TestOnlyAnIdleHostSaysFarewell` in `internal/collect`; open: `TestKnownIssueAServiceOnAHostThatHasLeftIsLeftOut` in `internal/agent`
 

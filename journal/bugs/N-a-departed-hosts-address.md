@@ -8,3 +8,4 @@ State: partly fixed
 **Tried.** What is left is that wait, and a machine that went with no farewell. In one run it was cut off from the recorders, was removed, and runs on. In the other it died, and an unrecorded machine has its address. Every node sees the same in both, and the first must not be sealed. A time limit would seal the first, so there is none.
 **Test.** `TestTheAddressOfAMachineThatLeftIsReleased` in `internal/roster`, `TestRecordersReleaseTheAddressOfAHostThatLeft` in `internal/catalog`; open: `TestKnownIssueAMachineAtARemovedHostsAddressStopsSealing` in `internal/seal`
 **Cost.** After that wait, a machine that left and then boots with no agent is as one that never joined ([S4](S4-host-that-never-joined.md)), even if it talks to recorded processes (reasoned).
+**Checked.** The argument holds: the machine that runs on may be cut off from every agent, and its tags may be blocked.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** Each line has a CRC-32, and a line that fails it is left out. The other hosts' files name that host too.
 **Test.** `TestNoFlippedBitInThePeersFileMakesANewName` and `TestADamagedNameInThePeersFileIsNotSent` in `internal/agent`
 **Cost.** Format: a file of 0.3 is read as before, and replaced once the host is on the roster. An agent of 0.3 that is given the new form sends names with a tab, which recorders ignore (reasoned).
+**Checked.** By reading, a file of 0.3 gives the same names as before, and is replaced at the first look at the board. The tests passed 100 times.

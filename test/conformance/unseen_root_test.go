@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise.dev/reprise/internal/hostdir"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
@@ -86,4 +87,39 @@ func eventfdsLocked(t *testing.T, offset int64) bool {
 	lock := unix.Flock_t{Type: unix.F_WRLCK, Start: offset, Len: 1}
 	must(t, unix.FcntlFlock(uintptr(fd), unix.F_OFD_GETLK, &lock))
 	return lock.Type != unix.F_UNLCK
+}
+
+// Under a list of users, the recorded process can vouch only for its own.
+func TestARecordedProcessLeavesANoteOnlyForAListedUsersSuccessor(t *testing.T) {
+	t.Parallel()
+	for user, wanted := range map[uint32]bool{serviceUser: true, neighbourUser: false} {
+		t.Run(fmt.Sprint(user), func(t *testing.T) {
+			n := newTenancy(t)
+			d, err := hostdir.Open(n.host, hostdir.Config{Name: n.host, Successors: true, ServiceUsers: []uint32{serviceUser}})
+			must(t, err)
+			server := n.as(serviceUser, []uint32{uint32(os.Getgid())}, n.program, "tcp", "server")
+			must(t, server.Start())
+			address := filepath.Join(n.dir, "address")
+			pollUntil(t, "the server listens", func() bool { return os.Chmod(address, 0o644) == nil })
+			rings, _, err := d.List()
+			must(t, err)
+			if len(rings) != 1 {
+				t.Fatalf("the rings are %v", rings)
+			}
+			must(t, d.Close())
+			pollUntil(t, "no fork of this test holds the agent's lock", func() bool { return !eventfdsLocked(t, abi.PathKey([]byte(n.host)).Watch()) })
+			page, err := os.ReadFile(filepath.Join(n.host, "host"))
+			must(t, err)
+
+			client := n.as(user, nil, n.program, "-for", "20ms", "tcp", "client")
+			client.Env = []string{fmt.Sprintf("%s=%016x%016x", abi.EnvParent, endian.LittleEndian.Uint64(page[unsafe.Offsetof(abi.Host{}.Successors):]), uint64(rings[0])+1)}
+			run(t, client).expect(t, 0)
+			_, _ = server.Process.Kill(), server.Wait()
+			note, err := os.Stat(filepath.Join(n.host, abi.UnrecordedFile))
+			must(t, err)
+			if noted := note.Size() != 0; noted != wanted {
+				t.Errorf("the note is for pid %d; the client had pid %d", note.Size(), client.Process.Pid)
+			}
+		})
+	}
 }

@@ -33,7 +33,7 @@ func TestAServiceWithNoAgentThatTalksToARecordedOneIsAHole(t *testing.T) {
 	fill := strings.NewReplacer("$PEER", program("peer"), "$GOSSIP", program("gossip"), "$NET", loopback()).Replace
 	f.start(fill(hostsBesideStrays))
 
-	// The limit rules out recording at once, so that no service waits for an agent.
+	// The limit rules out recording at once, so that only one service waits for an agent.
 	strays := map[string]*exec.Cmd{}
 	for host, command := range map[string]string{
 		"tcp":    "$PEER call stray tcp://$NET.1:7001",
@@ -45,7 +45,11 @@ func TestAServiceWithNoAgentThatTalksToARecordedOneIsAHole(t *testing.T) {
 	} {
 		out, err := os.Create(f.path(host + ".out"))
 		f.must(err)
-		stray := f.command("/bin/sh", "-c", "ulimit -n 60; exec "+fill(command))
+		limit := "ulimit -n 60; "
+		if host == "tcp" {
+			limit = ""
+		}
+		stray := f.command("/bin/sh", "-c", limit+"exec "+fill(command))
 		stray.Env, stray.Stdout = []string{"REPRISE_HOST=" + f.path("no-agent")}, out
 		f.must(stray.Start())
 		f.must(out.Close())
@@ -83,9 +87,11 @@ func TestAServiceWithNoAgentThatTalksToARecordedOneIsAHole(t *testing.T) {
 		}
 	}
 	ended := time.Now()
-	f.eventually("time is sealed again", func() bool {
-		return one[struct {
-			SealedThrough time.Time `json:"sealed_through"`
-		}](f, f.ok("status")).SealedThrough.After(ended)
-	})
+	f.eventually("time is sealed again", func() bool { return sealedThrough(f).After(ended) })
+}
+
+func sealedThrough(f *fleet) time.Time {
+	return one[struct {
+		SealedThrough time.Time `json:"sealed_through"`
+	}](f, f.ok("status")).SealedThrough
 }

@@ -6,7 +6,10 @@ package abi
 //
 //	StrayKey(network)                   once it has any of the others
 //	ContactKey(network, Dials, name)    it has connected or sent to a local address, named as in a Listener
-//	ContactKey(network, Serves, name)   it has listened at an address; the name has no protocol
+//	ContactKey(network, Serves, name)   it has listened at an address; the name has no protocol, or is "unix-" and a path
+//
+// A claim ends with its process, which may be before any agent has looked. So the stray also sends the
+// claim's tag and keys, as little-endian words, to each agent's ContactSocket.
 //
 // An agent whose processes are at the other end counts the stray as one of its host's unrecorded processes.
 
@@ -16,9 +19,15 @@ const (
 	Serves = "serves"
 )
 
-// StrayLinger is how long a stray keeps a new claim before it exits of its own accord, in µs. It is
-// several of an agent's checks.
-const StrayLinger = 500_000
+// ContactSocket, with a number below ContactSockets after it, is the abstract name of an agent's datagram
+// socket. Each agent takes the first that is free.
+const (
+	ContactSocket  = "@reprise-contacts-"
+	ContactSockets = 256
+)
+
+// MostContacts bounds a stray's claims, since every lock slows each search of them on the machine.
+const MostContacts = 256
 
 // StrayKey is claimed by the strays of a network namespace, which is named by the inode of its NetworkFile.
 func StrayKey(network uint64) ClaimKey { return ClaimKey(Mix(Mix(2, network), 0)) }

@@ -13,9 +13,12 @@ const (
 const sysPrlimit = 302
 
 // Limit returns the soft limit on a resource.
-func Limit(resource uintptr) uint64 {
+func Limit(resource uintptr) uint64 { return LimitOf(0, resource) }
+
+// LimitOf is Limit for any process. It is unlimited if the caller may not ask.
+func LimitOf(pid int64, resource uintptr) uint64 {
 	limits := [2]uint64{^uint64(0)}
-	Call(sysPrlimit, 0, resource, 0, Addr(&limits), 0, 0)
+	Call(sysPrlimit, uintptr(pid), resource, 0, Addr(&limits), 0, 0)
 	return limits[0]
 }
 

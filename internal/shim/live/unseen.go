@@ -34,7 +34,7 @@ func (d *driver) noteUnseenPeer() {
 		tag = d.findSuccessor(0, abi.ClaimTags, depth)
 	}
 	if tag >= 0 {
-		noteOther(d.folder, d.alive.search(abi.PidLock(tag), 1).Length)
+		d.noteOther(tag, d.alive.search(abi.PidLock(tag), 1).Length)
 	}
 }
 
@@ -70,13 +70,33 @@ func (c *claim) search(start, length int64) kernel.ReadLock {
 	return lock
 }
 
-// noteOther is noteUnrecorded for another process. Where only some users may leave notes it does
-// nothing, since a lock does not say whose it is.
-func noteOther(folder, pid int64) {
-	fd := kernel.Open(folder, abi.UnrecordedFile, kernel.OWriteOnly)
+// noteOther is noteUnrecorded for another process.
+func (d *driver) noteOther(tag, pid int64) {
+	fd := kernel.Open(d.folder, abi.UnrecordedFile, kernel.OWriteOnly)
 	var stat kernel.Stat
-	if kernel.Call3(kernel.SysFstat, uintptr(fd), kernel.Addr(&stat), 0) == 0 && stat.Links == 1 && stat.Mode == kernel.ModeRegular|0o622 && stat.Size == 0 {
+	if kernel.Call3(kernel.SysFstat, uintptr(fd), kernel.Addr(&stat), 0) == 0 && stat.Links == 1 && stat.Size == 0 &&
+		(stat.Mode == kernel.ModeRegular|0o622 || stat.Mode == kernel.ModeRegular|0o1620 && d.isOwnUsersOrphan(tag, pid)) {
 		kernel.Call3(kernel.SysFtruncate, uintptr(fd), uintptr(min(uint64(max(pid, 1)), kernel.Limit(kernel.LimitFileSize))), 0)
 	}
 	kernel.Close(fd)
+}
+
+// isOwnUsersOrphan checks a claim where only some users may make a hole, since anyone can take a lock. This
+// process knows only that its own user may. Root does not count, since a stranger's setuid program looks like its.
+func (d *driver) isOwnUsersOrphan(tag, pid int64) bool {
+	var path kernel.Text
+	var stat kernel.Stat
+	path.Add("/proc/")
+	path.AddDecimal(uint64(pid))
+	if kernel.User() == 0 || kernel.Call3(kernel.SysStat, path.C(), kernel.Addr(&stat), 0) != 0 || stat.User != kernel.User() {
+		return false
+	}
+	label, ok := abi.ParseLabel(kernel.LimitOf(pid, kernel.LimitResident), uint64(pid))
+	switch {
+	case !ok || label.Tag() != tag:
+		return false
+	case label.Under(d.unseen.keys[0]) || label.Under(d.unseen.keys[1]):
+		return true
+	}
+	return host().Successors != 0 && label.Under(host().Successors) && d.alive.search(host().Claims[1].Start()+tag, 1) == kernel.ReadLock{}
 }

@@ -3,11 +3,10 @@
 package net
 
 import (
-	"internal/runtime/exithook"
+	"internal/byteorder"
 	"net/netip"
 	"sync"
 	"syscall"
-	"time"
 	_ "unsafe" // for linkname
 
 	shim "reprise.dev/reprise/internal/shim/abi"
@@ -18,16 +17,12 @@ import (
 //go:linkname repriseStray runtime.repriseStray
 var repriseStray uint64
 
-// repriseMostContacts bounds a stray's claims, since every lock slows each search of them on the machine.
-const repriseMostContacts = 256
-
 var repriseContacts struct {
 	sync.Mutex
 	network uint64
 	fd      int    // an eventfd that holds the claims
 	inode   uint64 // its inode, or 0 if there is none
 	claimed map[[2]string]bool
-	latest  time.Time
 }
 
 // repriseDialled is told of a socket that has connected.
@@ -59,8 +54,7 @@ func repriseSends(fd *netFD, to netip.AddrPort) {
 func repriseReach(protocol string, from, to netip.AddrPort) {
 	ip, own := to.Addr().Unmap(), from.Addr().Unmap()
 	if ip.IsLoopback() || ip == own || own.IsUnspecified() && repriseIsOwn(ip) {
-		repriseClaim(shim.Dials, protocol+repriseName(to))
-		repriseClaim(shim.Dials, protocol+repriseName(netip.AddrPortFrom(netip.Addr{}, to.Port())))
+		repriseClaim(shim.Dials, protocol+repriseName(to), protocol+repriseName(netip.AddrPortFrom(netip.Addr{}, to.Port())))
 	}
 }
 
@@ -85,17 +79,25 @@ func repriseIsOwn(ip netip.Addr) bool {
 func repriseListens(fd *netFD) {
 	if at, ok := fd.laddr.(interface{ AddrPort() netip.AddrPort }); ok {
 		repriseClaim(shim.Serves, repriseName(at.AddrPort()))
+	} else if at, ok := fd.laddr.(*UnixAddr); ok && at != nil {
+		repriseClaim(shim.Serves, "unix-"+at.Name)
 	}
 }
 
 // repriseName spells an address as the name of a listener's entry does.
 func repriseName(a netip.AddrPort) string {
-	_, port, _ := SplitHostPort(netip.AddrPortFrom(netip.IPv4Unspecified(), a.Port()).String()) // it is well formed
+	port := repriseDecimal(a.Port())
 	if !a.Addr().IsValid() || a.Addr().Unmap().IsUnspecified() {
 		return "any-" + port
 	}
 	ip := a.Addr().As16()
 	return repriseHex(ip[:]...) + "-" + port
+}
+
+// repriseDecimal does without strconv, whose place in the library differs between releases.
+func repriseDecimal(n uint16) string {
+	_, digits, _ := SplitHostPort(netip.AddrPortFrom(netip.IPv4Unspecified(), n).String()) // it is well formed
+	return digits
 }
 
 func repriseHexWord(x uint64) (text string) {
@@ -114,19 +116,19 @@ func repriseHex(bytes ...byte) string {
 	return string(text)
 }
 
-// repriseClaim takes a claim, unless it has been taken. A failure changes nothing for the service.
-func repriseClaim(role, name string) {
+// repriseClaim takes the claims on an address's names, unless they have been taken. A failure changes
+// nothing for the service.
+func repriseClaim(role string, names ...string) {
 	c := &repriseContacts
 	c.Lock()
 	defer c.Unlock()
-	if c.claimed[[2]string{role, name}] || len(c.claimed) >= repriseMostContacts {
+	if c.claimed[[2]string{role, names[0]}] || len(c.claimed) >= shim.MostContacts {
 		return
 	}
 	var stat syscall.Stat_t
 	if c.claimed == nil {
 		_ = syscall.Stat(shim.NetworkFile, &stat) // or else it is unknown, as it may be to the agent
 		c.network, c.claimed = stat.Ino, map[[2]string]bool{}
-		exithook.Add(exithook.Hook{F: repriseLinger, RunOnFailure: true})
 	}
 	// The service may have closed every descriptor since the last claim.
 	if c.inode == 0 || syscall.Fstat(c.fd, &stat) != nil || stat.Ino != c.inode {
@@ -136,21 +138,29 @@ func repriseClaim(role, name string) {
 		}
 		c.fd, c.inode = int(fd), stat.Ino
 	}
-	const openSetLock = 37
-	for _, key := range [...]shim.ClaimKey{shim.ContactKey(c.network, role, name), shim.StrayKey(c.network)} {
+	lock := func(key shim.ClaimKey) {
+		const openSetLock = 37
 		_ = syscall.FcntlFlock(uintptr(c.fd), openSetLock, &syscall.Flock_t{Type: syscall.F_RDLCK, Start: key.Start() + int64(repriseStray-1), Len: 1})
 	}
-	c.claimed[[2]string{role, name}] = true
-	if role == shim.Dials {
-		c.latest = time.Now()
+	lock(shim.StrayKey(c.network))
+	message := byteorder.LEAppendUint64(nil, repriseStray-1)
+	for _, name := range names {
+		key := shim.ContactKey(c.network, role, name)
+		lock(key)
+		message = byteorder.LEAppendUint64(message, uint64(key))
+		c.claimed[[2]string{role, name}] = true
 	}
+	repriseTellAgents(message)
 }
 
-// repriseLinger lets the agents see the claim of a job that makes one call and exits.
-func repriseLinger() {
-	c := &repriseContacts
-	c.Lock()
-	latest := c.latest
-	c.Unlock()
-	time.Sleep(time.Until(latest.Add(shim.StrayLinger * time.Microsecond)))
+// repriseTellAgents never waits. An agent whose queue is full still finds the claim while the process lives.
+func repriseTellAgents(message []byte) {
+	fd, err := syscall.Socket(syscall.AF_UNIX, syscall.SOCK_DGRAM|syscall.SOCK_NONBLOCK|syscall.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return
+	}
+	for n := range uint16(shim.ContactSockets) {
+		_ = syscall.Sendto(fd, message, syscall.MSG_NOSIGNAL, &syscall.SockaddrUnix{Name: shim.ContactSocket + repriseDecimal(n)})
+	}
+	_ = syscall.Close(fd)
 }

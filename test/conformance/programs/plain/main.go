@@ -60,6 +60,7 @@ func main() {
 		"unmodelled": unmodelledCall,
 		"reexec":     executesItself,
 		"closer":     closesDescriptors,
+		"abrupt":     endsAbruptly,
 		"successor":  handsOver,
 		"daemon":     daemon,
 		"motto":      motto,
