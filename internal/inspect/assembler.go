@@ -27,6 +27,10 @@ type utterance struct {
 	began   int64        // by the assembler's clock
 	parts   []*utterance // of a message that is still open
 	merged  bool         // it is a part that has been given back to its message
+	later   []laterPart  // of a whole body: the parts that it was given
+
+	// carriers, of a whole body that has the text that was sought in a later part, are all its parts that have it.
+	carriers []*utterance
 
 	before  []byte // the start of the text that was sought, if that was in earlier events
 	linking bool   // it was kept as a reply, and not for its text
@@ -43,7 +47,7 @@ func (u *utterance) id() utteranceID { return utteranceID{u.stamp().ID, u.head, 
 
 func (u *utterance) clone() *utterance {
 	c := *u
-	c.said, c.metadata, c.parts = slices.Clone(u.said), slices.Clone(u.metadata), nil
+	c.said, c.metadata, c.parts, c.later = slices.Clone(u.said), slices.Clone(u.metadata), nil, nil
 	return &c
 }
 
@@ -63,6 +67,7 @@ const (
 // the socket's latest read if it is being delivered. So it is placed after its causes and before its
 // effects, however long its stream has been open. A body that ends within patience is no stream, though,
 // and neither is what comes in that time of one with a fixed length: those stay whole, and say when they ended.
+// A search takes them apart again where that would put a text out of order; see carriers.go.
 type assembler struct {
 	segment    *window.Segment
 	unsearched *Unsearched
@@ -148,8 +153,9 @@ func (a *assembler) newUtterance() *utterance {
 // written gives the parts that wait for a descriptor to the latest event.
 func (a *assembler) written(fd int32) {
 	for _, u := range a.unwritten[fd] {
-		u.place(&a.last)
-		a.open = append(a.open, u)
+		if u.place(&a.last); !u.merged {
+			a.open = append(a.open, u)
+		}
 	}
 	delete(a.unwritten, fd)
 }
@@ -211,8 +217,9 @@ func (a *assembler) end(head uint64) {
 		return
 	}
 	for _, u := range whole.parts {
+		whole.absorb(u)
 		whole.said, whole.metadata = append(whole.said, u.said...), append(whole.metadata, u.metadata...)
-		u.said, u.merged = nil, true
+		u.said = nil
 	}
 	whole.parts, whole.through, a.latest[head] = nil, a.last.Seq, whole
 }
@@ -231,36 +238,50 @@ func (a *assembler) home(head uint64, of *abi.Record) *utterance {
 	traits := abi.PartTraits(of.Result)
 	read, hasRead := a.reads[of.FD]
 	hasRead = hasRead && (read.Conn == of.Conn || read.Conn == 0 || of.Conn == 0) // the descriptor may be another socket's by now
+	outgoing := traits&abi.Outgoing != 0
+	takesMore := func(u *utterance) bool {
+		if outgoing {
+			return u.record.Seq == 0 || !u.part && a.barrier <= head
+		}
+		return !hasRead || read.Seq <= u.record.Seq
+	}
+	newPart := func() *utterance {
+		u := a.newUtterance()
+		u.head, u.part, u.record = head, true, abi.Record{
+			Kind: abi.Deliver, Op: abi.OpDeliver, Flags: of.Flags & abi.Reply,
+			FD: of.FD, Peer: of.Peer, Conn: of.Conn, Stream: of.Stream, Data: slices.Clone(of.Data),
+		}
+		switch {
+		case outgoing:
+			u.record.Kind, u.record.Op = abi.Send, abi.OpSend
+			a.unwritten[of.FD] = append(a.unwritten[of.FD], u)
+		case hasRead:
+			u.place(&read)
+		default:
+			u.place(&a.last)
+		}
+		return u
+	}
 	if u := a.latest[head]; u != nil && len(u.said) < maxBody {
 		switch {
-		case traits&abi.Outgoing != 0 && (u.record.Seq == 0 || !u.part && a.barrier <= head),
-			traits&abi.Outgoing == 0 && (!hasRead || read.Seq <= u.record.Seq):
+		case takesMore(u):
 			return u
 		case !u.part && traits&abi.Sized != 0:
+			if n := len(u.later); n == 0 || !takesMore(u.later[n-1].utterance) {
+				u.absorb(newPart())
+			}
 			u.through = a.last.Seq
 			return u
 		}
 	}
-	u := a.newUtterance()
-	u.head, u.part, a.latest[head] = head, true, u
+	u := newPart()
+	a.latest[head] = u
 	if whole := a.heads[head]; whole != nil {
 		whole.parts = append(whole.parts, u)
 	}
-	u.record = abi.Record{
-		Kind: abi.Deliver, Op: abi.OpDeliver, Flags: of.Flags & abi.Reply,
-		FD: of.FD, Peer: of.Peer, Conn: of.Conn, Stream: of.Stream, Data: slices.Clone(of.Data),
+	if !outgoing {
+		a.open = append(a.open, u)
 	}
-	switch {
-	case traits&abi.Outgoing != 0:
-		u.record.Kind, u.record.Op = abi.Send, abi.OpSend
-		a.unwritten[of.FD] = append(a.unwritten[of.FD], u)
-		return u
-	case hasRead:
-		u.place(&read)
-	default:
-		u.place(&a.last)
-	}
-	a.open = append(a.open, u)
 	return u
 }
 
@@ -293,6 +314,11 @@ func (a *assembler) release(ending bool) error {
 		a.open[0], a.open, a.openBytes = nil, a.open[1:], a.openBytes-len(u.said)
 		if u.merged {
 			continue
+		}
+		for _, part := range u.later {
+			if part.record.Seq == 0 { // its write has yet to come
+				part.place(&a.last)
+			}
 		}
 		if err := a.emit(u); err != nil {
 			return err

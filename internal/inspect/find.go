@@ -63,7 +63,7 @@ func (in *Inspector) Find(ctx context.Context, q Search, each func([]Message) er
 			return err
 		}
 		var ready, later []*utterance
-		for _, u := range append(waiting, found...) {
+		for _, u := range inTextOrder(append(waiting, found...), r.next, until(q.To)) {
 			if u.record.Time >= r.next {
 				later = append(later, u)
 			} else if !listed[u.id()] {

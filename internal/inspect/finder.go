@@ -161,6 +161,9 @@ func (f *finder) hear(search *segmentSearch, u *utterance) error {
 	if !found {
 		return nil
 	}
+	if !f.q.WholeBodies && !u.linking {
+		u.carriers = u.partsWith(f.text)
+	}
 	if u = u.clone(); f.q.WholeBodies && u.head != 0 {
 		search.bodies[u.head] = u
 	}

@@ -6,6 +6,7 @@ import (
 	"compress/zlib"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -69,7 +70,7 @@ func (s *script) search(t *testing.T, w *window.Window, q Search) (found []uint6
 		if err != nil {
 			t.Fatal(err)
 		}
-		messages, err := in.unlinked(utterances)
+		messages, err := in.unlinked(inTextOrder(utterances, math.MaxInt64, math.MaxInt64))
 		if err != nil {
 			t.Fatal(err)
 		}

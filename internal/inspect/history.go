@@ -3,6 +3,7 @@ package inspect
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -229,7 +230,8 @@ func (t *trail) history() (*History, error) {
 		}
 	}
 	// A wider window may have a shorter run-up.
-	all, err := in.messages(slices.DeleteFunc(t.found, func(u *utterance) bool { return u.segment == nil }))
+	found := slices.DeleteFunc(t.found, func(u *utterance) bool { return u.segment == nil })
+	all, err := in.messages(inTextOrder(found, math.MaxInt64, until(t.To)))
 	if err != nil {
 		return nil, err
 	}

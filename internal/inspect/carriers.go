@@ -1,0 +1,90 @@
+package inspect
+
+import (
+	"bytes"
+	"slices"
+
+	"reprise.dev/reprise/internal/causal"
+)
+
+// A whole body is listed at its head, which has the links to its other end and its reply. The text that
+// was sought may have passed later, though, and after other events that hold it, such as its own send.
+// Then the parts that have the text are listed instead.
+
+// A laterPart is a part that has been added to a whole body, with its offsets there.
+type laterPart struct {
+	*utterance
+	saidAt, metadataAt int
+}
+
+// absorb notes that what is added to a whole body from now on passed with a part.
+func (u *utterance) absorb(part *utterance) {
+	part.merged, u.later = true, append(u.later, laterPart{part, len(u.said), len(u.metadata)})
+}
+
+// partsWith returns the parts of a whole body in which a text ends, or nil if no later part is one.
+func (u *utterance) partsWith(text []byte) (parts []*utterance) {
+	if len(u.later) == 0 || len(text) == 0 {
+		return nil
+	}
+	all := slices.Concat([]laterPart{{u, 0, 0}}, u.later, []laterPart{{nil, len(u.said), len(u.metadata)}})
+	for i, p := range all[:len(all)-1] {
+		part := utterance{segment: u.segment, record: p.record, head: u.head, part: p.part, trace: p.trace, before: p.before}
+		part.said, part.metadata = u.said[p.saidAt:all[i+1].saidAt], u.metadata[p.metadataAt:all[i+1].metadataAt]
+		holds := bytes.Contains(part.said, text) || bytes.Contains(part.metadata, text) || len(part.before) > 0
+		if before := u.said[max(0, p.saidAt-len(text)+1):p.saidAt]; !holds && completes(before, part.said, text) {
+			holds, part.before = true, slices.Clone(before)
+		}
+		if holds {
+			parts = append(parts, part.clone())
+		}
+	}
+	if len(parts) == 1 && !parts[0].part {
+		return nil
+	}
+	return parts
+}
+
+// textSpan returns the first event and the last at which the text that was sought passed.
+func (u *utterance) textSpan() (first, last causal.Stamp) {
+	if len(u.carriers) == 0 {
+		return u.stamp(), u.stamp()
+	}
+	return stamp(u.segment, &u.carriers[0].record), stamp(u.segment, &u.carriers[len(u.carriers)-1].record)
+}
+
+// inTextOrder replaces each whole body by its carriers if it would be listed before something whose text passed earlier.
+// More may yet be found from the time next on. Carriers later than to are left out.
+func inTextOrder(found []*utterance, next, to int64) []*utterance {
+	for slices.ContainsFunc(found, func(u *utterance) bool { return u.carriers != nil }) {
+		slices.SortStableFunc(found, func(a, b *utterance) int { return causal.Compare(a.stamp(), b.stamp()) })
+		var listed []*utterance
+		split := false
+		leastFirst, leastLast := causal.Stamp{Time: next}, causal.Stamp{Time: next} // of all that follow
+		for _, u := range slices.Backward(found) {
+			first, last := u.textSpan()
+			overtaken := causal.Compare(leastFirst, first) < 0 || causal.Compare(leastLast, last) < 0
+			if overtaken && u.carriers != nil {
+				split = true
+				for _, part := range slices.Backward(u.carriers) {
+					if part.segment = u.segment; part.record.Time <= to {
+						listed = append(listed, part)
+					}
+				}
+				continue
+			}
+			listed = append(listed, u)
+			if !u.linking && causal.Compare(first, leastFirst) < 0 {
+				leastFirst = first
+			}
+			if !u.linking && causal.Compare(last, leastLast) < 0 {
+				leastLast = last
+			}
+		}
+		slices.Reverse(listed)
+		if found = listed; !split {
+			break
+		}
+	}
+	return found
+}

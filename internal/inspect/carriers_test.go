@@ -1,0 +1,47 @@
+package inspect
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// One process holds both ends here, so that one script gives the order of all the events.
+func TestABodyIsNotListedBeforeWhatItsTextFollowed(t *testing.T) {
+	read := abi.Record{Kind: abi.Read, Flags: abi.Kept | abi.Carrier, FD: 5}
+	write := abi.Record{Kind: abi.Write, Flags: abi.Carrier, Op: syscall.SYS_WRITE, FD: 5}
+	for _, traits := range []abi.PartTraits{0, abi.Sized} {
+		for _, announced := range []bool{false, true} {
+			s := newScript(t)
+			sent := s.add(abi.Record{Kind: abi.Send, FD: 5, Data: []byte("GET /feed")}, "head")
+			s.add(write, "")
+			s.add(read, "")
+			delivered := s.add(abi.Record{Kind: abi.Deliver, FD: 5, Data: []byte("GET /feed")}, "head")
+			var passed []uint64
+			for range 2 {
+				if s.add(abi.Record{Kind: abi.Timer}, ""); announced {
+					passed = append(passed, s.add(abi.Record{Kind: abi.Output, FD: 1}, "sending item"))
+				}
+				s.part(sent, traits|abi.Outgoing, "it")
+				s.add(write, "")
+				s.add(read, "")
+				s.part(delivered, traits, "it")
+				s.part(sent, traits|abi.Outgoing, "em")
+				passed = append(passed, s.add(write, ""), s.add(read, ""))
+				s.part(delivered, traits, "em")
+			}
+			s.part(sent, traits|abi.Outgoing|abi.Ended, "")
+			s.part(delivered, traits|abi.Ended, "")
+			s.add(abi.Record{Kind: abi.Timer}, "")
+			want := passed
+			if !announced { // the heads are in the order in which the text passed
+				want = []uint64{sent, delivered}
+			}
+			if got := s.search(t, s.b.Window(), Search{Text: "item"}); !slices.Equal(got, want) {
+				t.Errorf("traits %d, announced %v: found %v, want %v", traits, announced, got, want)
+			}
+		}
+	}
+}
