@@ -146,6 +146,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-blocked-goroutines: 300,000 blocked goroutines cost 21.7 ms a round trip](N-blocked-goroutines.md)
 - [N-blocking-read-fails: a socket that was made to block gives `EAGAIN`](N-blocking-read-fails.md)
 - [N-blocking-read-has-no-sender: a blocking read of a socket is concurrent with its write, and is not searched](N-blocking-read-has-no-sender.md)
+- [N-body-listed-before-its-text-was-sent: find lists a body's delivery before the part that sent its text](N-body-listed-before-its-text-was-sent.md)
 - [N-bytes-of-no-message: text that net/http reads or writes outside a message is missed silently](N-bytes-of-no-message.md)
 - [N: `check` calls a sound window damaged after a send on a closed socket](N-check-pairs-a-send-on-a-closed-socket.md)
 - [N-checkpoint-exceeds-cgroup: a checkpoint's copy gets the service killed for memory](N-checkpoint-exceeds-cgroup.md)
@@ -268,6 +269,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: three more tests failed by chance](N-tests-that-failed-by-chance.md)
 - [N-thread-self-after-outgrowing: a file of /proc/thread-self cannot be read once a process returns to one core](N-thread-self-after-outgrowing.md)
 - [N-unix-packet-read-before-its-write: a packet on a Unix socket is stored as read before it is written](N-unix-packet-read-before-its-write.md)
+- [N-unix-packets-taken-for-outside: recorded processes on a Unix packet socket take each other for outside peers](N-unix-packets-taken-for-outside.md)
 - [Seed 400811: a pull refused time that had been shown as sealed](N-unknown-sender-takes-back-a-seal.md)
 - [N: `TestWithNoAgentProgramsWork/wal` fails when its folder is on tmpfs](N-wal-test-fails-on-tmpfs.md)
 - [N: after the whole fleet was down for hours, `windows` takes minutes](N-windows-hangs-after-a-long-outage.md)

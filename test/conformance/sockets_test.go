@@ -45,6 +45,7 @@ func TestSocketsAnswerAsInStockGo(t *testing.T) {
 		"madeblocking":  `then "second"`,
 		"options":       "user timeout 5000",
 		"listeners":     "listeners: 1",
+		"packets":       `read "whole" 5`,
 		"rawread":       "wrong 0",
 		"batches":       "moved 3 0 3 c\nmoved 3 0 3 c\n",
 	} {

@@ -132,7 +132,7 @@ func (p *process) apply(r *abi.Record, q *Question) []byte {
 	switch ok := r.Result >= 0; {
 	case r.Op == unix.SYS_SOCKET && ok:
 		s := p.socketOpenedBy(r)
-		s.family, s.kind = uint16(q.Args[0]), socketType(q.Args[1])
+		s.create(q)
 		p.bind(int32(r.Result), s)
 	case past.IsOpen(r.Op) && ok:
 		p.bind(int32(r.Result), p.openFile(atForm(q), p.opened[r.Seq]))
@@ -212,6 +212,7 @@ func (s *socket) follow(r *abi.Record, q *Question) []byte {
 	case r.Op == unix.SYS_ACCEPT4 && r.Result >= 0:
 		accepted := p.socketOpenedBy(r)
 		s.backlog = slices.DeleteFunc(s.backlog, func(c call) bool { return c.socket == accepted })
+		accepted.packets = s.packets
 		p.bind(int32(r.Result), accepted)
 	case r.Op == unix.SYS_SHUTDOWN && r.Result == 0 && q.Args[1] != unix.SHUT_RD:
 		s.shutdown(false)

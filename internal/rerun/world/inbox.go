@@ -97,7 +97,7 @@ func (s *socket) take(f *frame, n int, peek bool) []byte {
 	}
 	f.read += len(b)
 	s.heard, s.part = f.seq, f.offset+f.read
-	if f.read == len(f.bytes) || s.kind == abi.Datagrams {
+	if f.read == len(f.bytes) || s.kind == abi.Datagrams || s.packets {
 		i := slices.Index(s.inbox, f)
 		copy(s.inbox[1:], s.inbox[:i])
 		s.inbox[0], s.inbox = nil, s.inbox[1:]

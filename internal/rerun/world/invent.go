@@ -213,7 +213,7 @@ func (p *process) answer(q *Question, r *abi.Record) []byte {
 			r.Result = failure(unix.EAFNOSUPPORT)
 			break
 		}
-		r.Result = p.add(&socket{owner: p, family: uint16(q.Args[0]), kind: socketType(q.Args[1])})
+		r.Result = p.add((&socket{owner: p}).create(q))
 	case unix.SYS_CLOSE:
 		if q.Flags&abi.Collect == 0 {
 			p.close(q.FD)

@@ -75,7 +75,7 @@ func (w *World) buildNetwork() {
 func (n *network) add(p *process, o *past.Opening) {
 	s := &socket{
 		owner: p, recorded: o, kind: o.Type, family: o.Family, local: o.Local, remote: o.Remote, conn: o.Conn,
-		dialled: o.Dialled(), wrote: o.Wrote, heard: o.Heard, part: int(o.Offset),
+		dialled: o.Dialled(), wrote: o.Wrote, heard: o.Heard, part: int(o.Offset), packets: o.Traits&abi.IsPackets != 0,
 	}
 	if len(o.Local) > 0 {
 		s.family = uint16(o.Local[0])
@@ -426,7 +426,7 @@ func (s *socket) accept(r *abi.Record) {
 		return
 	}
 	accepted := s.backlog[0].socket
-	s.backlog = s.backlog[1:]
+	s.backlog, accepted.packets = s.backlog[1:], s.packets
 	r.Result, r.Data = s.owner.add(accepted), accepted.addressPieces(accepted.remote)
 	accepted.name(r)
 	if accepted.talk != nil {

@@ -19,6 +19,7 @@ type socket struct {
 	fd          int32
 	descriptors int
 	kind        abi.DescriptorType
+	packets     bool // SOCK_SEQPACKET: a stream in which a read takes one whole write
 	family      uint16
 	local       []byte
 	remote      []byte
@@ -56,11 +57,13 @@ type call struct {
 	socket *socket
 }
 
-func socketType(flags uint64) abi.DescriptorType {
-	if flags&0xf == unix.SOCK_STREAM {
-		return abi.Stream
+// create makes s what a call of socket asks for.
+func (s *socket) create(q *Question) *socket {
+	s.family, s.kind = uint16(q.Args[0]), abi.Datagrams
+	if s.packets = s.family == unix.AF_UNIX && q.Args[1]&0xf == unix.SOCK_SEQPACKET; s.packets || q.Args[1]&0xf == unix.SOCK_STREAM {
+		s.kind = abi.Stream
 	}
-	return abi.Datagrams
+	return s
 }
 
 func (s *socket) outside() bool { return s.talk != nil }
@@ -223,10 +226,10 @@ func (s *socket) write(q *Question, r *abi.Record) {
 	case s.kind == abi.Stream && (s.shut || s.broken || s.isReset(r.Time)):
 		r.Result = failure(unix.EPIPE)
 		return
-	case s.kind == abi.Device || s.kind == abi.Stream && len(b) == 0:
+	case s.kind == abi.Device || s.kind == abi.Stream && len(b) == 0 && !s.packets:
 		r.Result = int64(len(b))
 		return
-	case s.kind == abi.Stream:
+	case s.kind == abi.Stream && !s.packets:
 		b = b[:min(len(b), maxFrame)]
 	}
 	r.Kind, r.Result = abi.Write, int64(len(b))
@@ -339,6 +342,9 @@ func (s *socket) describe(fd int32) *abi.Descriptor {
 	d := &abi.Descriptor{FD: fd, Type: s.kind, Family: s.family, Conn: s.conn, Wrote: s.wrote, Heard: s.heard, Offset: int64(s.part)}
 	if s.peer != nil {
 		d.Traits, d.Peer = abi.IsTagged, uint64(s.peer.owner.Process.ID)
+	}
+	if s.packets {
+		d.Traits |= abi.IsPackets
 	}
 	if s.dialled {
 		d.Traits |= abi.IsDialled

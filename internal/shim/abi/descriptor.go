@@ -46,6 +46,7 @@ const (
 	IsDialling                  // and the handshake is not over, or has failed
 	IsAppending
 	IsCounted
+	IsPackets // a stream, or its listener, keeps the bounds of each write
 )
 
 // MaxDescriptor bounds what PutDescriptor writes.

@@ -204,6 +204,7 @@ const (
 	FamilyInet6  = 10
 	SockStream   = 1
 	SockDatagram = 2
+	SockPackets  = 5
 	ShutRead     = 0
 
 	SolSocket            = 1

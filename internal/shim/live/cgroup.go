@@ -81,7 +81,7 @@ func (d *driver) agentListens() bool {
 
 // dialAgent never waits. It fails if there is no agent, or if that one has fallen far behind.
 func (d *driver) dialAgent() int64 {
-	const local, seqPacket = kernel.FamilyUnix, 5
+	const local, seqPacket = kernel.FamilyUnix, kernel.SockPackets
 	if !d.budget.mayAsk {
 		return -kernel.EPERM
 	}

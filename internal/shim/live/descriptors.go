@@ -75,6 +75,9 @@ func (s *socket) descriptor(fd int32) abi.Descriptor {
 	case datagram:
 		entry.Type = abi.Datagrams
 	}
+	if s.packets {
+		entry.Traits |= abi.IsPackets
+	}
 	if s.tagged {
 		entry.Traits |= abi.IsTagged
 	}

@@ -1,6 +1,8 @@
 package live
 
 import (
+	"unsafe"
+
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/shim/port"
@@ -59,7 +61,7 @@ func (d *driver) accept(x *exchange, l *socket) {
 	}
 	result := st.Run()
 	if s := d.addSocket(result, l.family, kind); s != nil {
-		s.connected, s.refused, s.target = true, false, d.stagedAddress()
+		s.connected, s.refused, s.target, s.packets = true, false, d.stagedAddress(), l.packets
 		if kind == stream {
 			d.meet(s)
 		}
@@ -282,6 +284,21 @@ func (s *socket) disguise(st *port.Stage, peer bool) {
 	size := kernel.At[uint32](st.Args[2])
 	clear(kernel.Bytes(st.Args[1]+2, uintptr(max(*size, 2))-2))
 	*size = 2
+}
+
+// disguiseSender hides that name in what a staged recvmsg or recvfrom has returned.
+func (d *driver) disguiseSender(x *exchange, st *port.Stage) {
+	if s := d.socketOf(x.record.FD); s == nil || !s.named || s.dialled {
+		return
+	}
+	name, size, room := st.Msg.Name, kernel.Addr(&st.Msg.NameLen), x.call.Args[1]+unsafe.Offsetof(st.Msg.NameLen)
+	if x.call.Op == kernel.SysRecvfrom {
+		name, size, room = st.Args[4], st.Args[5], x.call.Args[5]
+	}
+	if name != 0 && size != 0 {
+		clear(kernel.Bytes(name, uintptr(min(*kernel.At[uint32](size), *kernel.At[uint32](room)))))
+		*kernel.At[uint32](size) = 0
+	}
 }
 
 // describe notes in r which connection it is on.

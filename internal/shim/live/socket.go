@@ -19,6 +19,7 @@ type socket struct {
 	watched       bool
 	modeSet       bool // the process has set its flags, so it may block
 	kind          socketKind
+	packets       bool // SOCK_SEQPACKET: a stream in which a read takes one whole write, so neither may be made shorter
 	family        uint16
 	local, target address // its own and its peer's, as the process was told them
 	polled        bool    // the service has put it in an epoll set of its own
@@ -150,20 +151,26 @@ func (d *driver) addSocket(fd int64, family uint16, kind socketKind) *socket {
 	return s
 }
 
-func kindOf(socketType int64) socketKind {
-	switch socketType & 0xf {
-	case kernel.SockStream:
-		return stream
-	case kernel.SockDatagram:
-		return datagram
+// addOfType is addSocket for a type as the kernel numbers it.
+func (d *driver) addOfType(fd int64, family uint16, socketType int64) *socket {
+	kind, packets := other, socketType&0xf == kernel.SockPackets && family == kernel.FamilyUnix
+	switch {
+	case socketType&0xf == kernel.SockStream, packets:
+		kind = stream
+	case socketType&0xf == kernel.SockDatagram:
+		kind = datagram
 	}
-	return other
+	s := d.addSocket(fd, family, kind)
+	if s != nil {
+		s.packets = packets
+	}
+	return s
 }
 
 func (d *driver) newSocket(x *exchange) {
 	d.run(x)
 	if a := &x.call.Args; a[1]&kernel.ONonblock != 0 {
-		d.addSocket(x.record.Result, uint16(a[0]), kindOf(int64(a[1])))
+		d.addOfType(x.record.Result, uint16(a[0]), int64(a[1]))
 	}
 }
 
@@ -176,7 +183,7 @@ func (d *driver) adopt(fd int32) *socket {
 	if socketType < 0 {
 		return nil
 	}
-	return d.addSocket(int64(fd), uint16(kernel.Option(int64(fd), kernel.SolSocket, kernel.SoDomain)), kindOf(socketType))
+	return d.addOfType(int64(fd), uint16(kernel.Option(int64(fd), kernel.SolSocket, kernel.SoDomain)), socketType)
 }
 
 func (d *driver) closeSocket(s *socket, fd int32) {

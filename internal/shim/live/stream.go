@@ -131,6 +131,10 @@ func (d *driver) readStream(x *exchange, s *socket) {
 	}
 	if r.Kind == abi.Read && flags&kernel.MsgPeek == 0 {
 		s.received += uint64(r.Result)
+		// The rest of a packet that does not fit is lost, and only its tag can show that there was none.
+		if s.packets && uintptr(r.Result) == x.shape.Room && s.received != s.heard.Offset+s.heard.Size {
+			d.stopCounting(s)
+		}
 	} else if r.Kind == abi.Read {
 		r.Flags |= abi.Peeked
 	} else if r.Kind == abi.Syscall && r.Result != -kernel.EAGAIN {
@@ -155,14 +159,14 @@ func (d *driver) readTagged(x *exchange, s *socket) {
 	}
 	begins := a != nil && a.Offset == s.received
 	var head []byte
-	if begins && x.shape.Room < min(limit, tag.SumSize) && s.queued() > 0 {
+	if begins && !s.packets && x.shape.Room < min(limit, tag.SumSize) && s.queued() > 0 {
 		head = theFlows().peeked[:min(limit, tag.SumSize)]
 		n := kernel.Call(kernel.SysRecvfrom, uintptr(s.fd), kernel.Base(head), uintptr(len(head)), kernel.MsgPeek|kernel.MsgDontWait, 0, 0)
 		head = head[:max(n, 0)]
 	}
 	// An edge-triggered loop of the service's own may take a short read to mean that the socket is empty.
 	switch room := x.shape.Room; {
-	case s.polled:
+	case s.polled, s.packets:
 		st.SetPayload(&x.shape, st.Payload[:room])
 	case seen == 0:
 		st.SetPayload(&x.shape, st.Payload[:min(room, limit)])
@@ -251,7 +255,7 @@ func (d *driver) writeStream(x *exchange, s *socket) {
 		// a pause for as long as its writer has failed and its reader has not.
 		r.Result, s.refused = -kernel.EAGAIN, true
 		return
-	case flagsOf(x)&^usual != 0 || d.mayWait(x):
+	case flagsOf(x)&^usual != 0 || d.mayWait(x) || s.packets && size == 0: // an empty packet has no offset of its own
 		d.stopCounting(s)
 		d.writeOutside(x, s)
 		s.refused = true
@@ -268,7 +272,7 @@ func (d *driver) writeStream(x *exchange, s *socket) {
 	if size > 0 && (s.tagged || d.mayBeGreeted(s)) {
 		// A write that may not fit is made shorter, so that few need a correction. Package net goes on with the rest.
 		const leastCut = 16 << 10
-		if s.watched && !s.polled {
+		if s.watched && !s.polled && !s.packets {
 			size = min(size, max(room, leastCut))
 		}
 		d.writeTagged(x, s, size, sure && size <= room && d.fitsSurely(s, size, room, queued))

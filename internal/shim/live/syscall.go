@@ -255,6 +255,9 @@ func (d *driver) took(x *exchange, st *port.Stage, result int64) {
 	if result < 0 {
 		return
 	}
+	if op := x.call.Op; op == kernel.SysRecvmsg || op == kernel.SysRecvfrom {
+		d.disguiseSender(x, st)
+	}
 	x.payload, x.pieces = spanOf(st.Taken(&x.shape, result)), spanOf(st.Pieces(&x.shape, d.pieces[:]))
 	d.noteDescriptor(x)
 	if d.isOutput(x) && result > 0 {

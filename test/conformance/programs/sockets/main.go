@@ -28,22 +28,23 @@ func main() {
 		"childstream": childStream, "childdatagram": childDatagram, "childlistener": childListener,
 		"listenerfile": listenerFile, "ownepoll": ownEpoll, "options": options, "listeners": listeners,
 		"madeblocking": madeBlocking, "firstlisten": firstListen, "firstbind": firstBind,
-		"rawread": rawRead, "batches": batches, "unixcalls": unixCalls,
+		"rawread": rawRead, "batches": batches, "unixcalls": unixCalls, "packets": packets,
 		"bigwrite": func() { bigWrite(false) }, "lowwater": func() { bigWrite(true) },
 	} {
 		programs[name] = func(context.Context) { f() }
 	}
 	Main(programs, map[string]Pair{
-		"lines":   {Server: lineServer, Client: lineClient},
-		"lost":    {Server: lateServer, Client: oneWriteClient},
-		"steps":   {Server: lineServer, Client: stepClient},
-		"killed":  {Server: hangUpServer, Client: killedClient},
-		"hangups": {Server: hangUpServer, Client: hangUpClient},
+		"lines":       {Server: lineServer, Client: lineClient},
+		"packetcalls": {Server: packetServer, Client: packetClient},
+		"lost":        {Server: lateServer, Client: oneWriteClient},
+		"steps":       {Server: lineServer, Client: stepClient},
+		"killed":      {Server: hangUpServer, Client: killedClient},
+		"hangups":     {Server: hangUpServer, Client: hangUpClient},
 	})
 }
 
 func listen(network string) net.Listener {
-	return Must(net.Listen(network, map[string]string{"tcp": "127.0.0.1:0", "unix": "socket"}[network]))
+	return Must(net.Listen(network, map[string]string{"tcp": "127.0.0.1:0", "unix": "socket", "unixpacket": "socket"}[network]))
 }
 
 func dial(l net.Listener) net.Conn { return Must(net.Dial(l.Addr().Network(), l.Addr().String())) }
