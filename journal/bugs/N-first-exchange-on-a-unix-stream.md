@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The socket is marked first (`live/dial.go`).
 **Test.** `TestTheFirstExchangeOnAUnixStreamHasTags` in `test/conformance`
 **Cost.** None.
+**Checked.** First messages that carry a pipe or a connection, connections given to a child at either end or closed unused, and an outside client all got what stock Go did, and replayed. In a fleet, every exchange on a Unix stream was linked.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The runtime answers no read. Package poll, which would only wait and try again, leaves that read out, unless its deadline is within two slices.
 **Test.** `TestSocketsAnswerAsInStockGo` (`rawread`) in `test/conformance`
 **Cost.** One more event for each direct read of an empty descriptor (reasoned).
+**Checked.** Direct reads on a Unix stream, and batches on UDP, gave what stock Go did. No way was found by reading for the omitted read to miss a wakeup.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** An untagged write to a Unix socket is stamped with the time at which it began, and both ends have the machine's clock. Such sockets have since been [given tags](N-unix-packets-taken-for-outside.md).
 **Test.** `TestAnUntaggedWriteToAUnixSocketHasTheTimeAtWhichItBegan` in `internal/shim/live`
 **Cost.** None.
+**Checked.** Four processes on two hosts of one machine exchanged 652 packets, and none was stored before its send. The test fails without the fix.

@@ -7,6 +7,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 
 - [K18: recording holds up a service's start](K18-start-up-waits.md)
 - [K18: a first listen waits 1.5 s](K18-wait-before-a-first-listen.md)
+- [N-assembly-loop-holds-the-thread: a loop in assembly holds up every other goroutine](N-assembly-loop-holds-the-thread.md)
 - [N: an agent that lies can make earlier time partial](N-false-claim-to-have-run-early.md)
 - [N-fault-misses-a-sender-with-no-tags: a fault that names a recorded sender spares its connections that have no tags](N-fault-misses-a-sender-with-no-tags.md)
 - [N: one host can fill its cluster's recorders](N-one-host-fills-the-recorders.md)
@@ -167,6 +168,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-deadlock-in-pull: a deadlock inside iter.Pull hangs, where stock Go dies](N-deadlock-in-pull.md)
 - [N: behind a firewall, `diff` calls every request of a rerun new](N-diff-behind-a-firewall.md)
 - [N: `doctor --host` passes with another fleet's `hash.key`](N-doctor-overlooks-the-hash-key.md)
+- [N-dup2-onto-the-shims-descriptor: `dup2` onto some numbers from 232 fails](N-dup2-onto-the-shims-descriptor.md)
 - [N: an effect of a system call is stored before it, if its process was stopped in that call](N-effect-of-a-stopped-call.md)
 - [N: strangers who send equal bytes were paired](N-equal-contents-are-no-proof.md)
 - [N: an `error` fault still runs a two-way stream's handler](N-error-runs-stream-handler.md)
@@ -174,6 +176,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: the embedded etcd still dials a recorder whose certificate is revoked](N-etcd-dials-a-revoked-recorder.md)
 - [N: every recorded process draws the same random numbers](N-every-process-draws-the-same-numbers.md)
 - [N: a recorder panics when a sync fails](N-failed-sync-panics.md)
+- [N-false-holes-from-mapped-files: a mapped copy is given up though nobody else changed its file](N-false-holes-from-mapped-files.md)
 - [A farewell is counted twice, or not at all](N-farewell-counted-twice-or-never.md)
 - [N: a recorded binary crashes at start under a low limit on open files](N-few-descriptors.md)
 - [N: a recorder panics when it meets a limit on file size](N-file-size-limit-crashes-a-recorder.md)
@@ -190,6 +193,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-main-goroutine-leaves-first-thread: a locked main goroutine's changes are not the first thread's](N-main-goroutine-leaves-first-thread.md)
 - [N-mapped-copy-follows-wrongly: three calls leave a copied or shared mapping wrong](N-mapped-copy-follows-wrongly.md)
 - [N-mapped-copy-is-not-a-file: the copy of a mapped file differs from a mapping](N-mapped-copy-is-not-a-file.md)
+- [N-mapped-copy-misses-a-concurrent-write: a mapped copy lacks one of two writes at a descriptor's offset](N-mapped-copy-misses-a-concurrent-write.md)
 - [N: `export --mask` lets out a value from a line that looks like a log record](N-mask-ends-at-a-quoted-log-line.md)
 - [N: `export --mask` shows the later lines of a value that has quotes inside it](N-mask-ends-at-an-inner-quote.md)
 - [N: `export --mask` withholds all output after one ordinary line](N-mask-hides-all-later-output.md)

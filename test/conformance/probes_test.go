@@ -79,13 +79,21 @@ func TestACopyBehavesAsAMappingOfItsFile(t *testing.T) {
 		probe{name: "mapped-unmappable", hole: "mapping"},
 		probe{name: "mapped-growing"},
 		probe{name: "mapped-private"},
+		probe{name: "mapped-two-writers"},
+		probe{name: "mapped-earlier"},
 	)
 }
 
 func TestAMappingShowsStoresThatIgnoreTheLock(t *testing.T) {
-	all := []probe{{name: "mapped-stored", hole: "mapping", lasting: true}}
+	all := []probe{
+		{name: "mapped-stored", hole: "mapping", lasting: true},
+		{name: "mapped-stored-in-memory", hole: "mapping", lasting: true},
+		{name: "mapped-opened-in-memory", hole: "mapping", lasting: true},
+		{name: "mapped-unpolled", hole: "mapping", lasting: true},
+		{name: "mapped-read-in-memory"},
+	}
 	var fs unix.Statfs_t
-	if unix.Statfs("/var/tmp", &fs) == nil && (fs.Type == unix.EXT4_SUPER_MAGIC || fs.Type == unix.XFS_SUPER_MAGIC) {
+	if unix.Access("/var/tmp", unix.W_OK) == nil && unix.Statfs("/var/tmp", &fs) == nil && (fs.Type == unix.EXT4_SUPER_MAGIC || fs.Type == unix.XFS_SUPER_MAGIC) {
 		all = append(all, probe{name: "mapped-stored-again", hole: "mapping", lasting: true}) // it needs a disk
 	}
 	tryProbes(t, all...)
@@ -101,6 +109,10 @@ func TestAMappingShowsAWriterWhereFanotifyIsForbidden(t *testing.T) {
 func TestALockedMainGoroutineKeepsTheFirstThread(t *testing.T) {
 	tryProbes(t, probe{name: "first-thread"}, probe{name: "first-thread-blocked"},
 		probe{name: "first-thread-outgrown", hole: "outgrew", flags: []string{"--outgrow-after=-50ms"}})
+}
+
+func TestAServiceMayTakeTheShimsDescriptors(t *testing.T) {
+	tryProbes(t, probe{name: "high-descriptors"})
 }
 
 func TestSignalsAreTheKernels(t *testing.T) {

@@ -156,6 +156,8 @@ type Job struct {
 	Bell   int64  // an eventfd that the worker rings when it is done
 	One    uint64 // what it writes there
 	Thread uint64 // not 0 from StartWorker until the worker has ended; the kernel writes the low half
+
+	Ringing uint64 // how many threads may have read Bell, and not yet written there
 }
 
 // The states of a Job. The worker sleeps on State, and moves it from JobAsked to JobDone.

@@ -130,11 +130,15 @@ work:
 	SYSCALL
 	MOVQ	AX, Job_Result(BX)
 	MOVQ	$const_JobDone, Job_State(BX)
+	LOCK
+	INCQ	Job_Ringing(BX)
 	MOVL	$const_SysWrite, AX
 	MOVQ	Job_Bell(BX), DI
 	LEAQ	Job_One(BX), SI
 	MOVL	$8, DX
 	SYSCALL
+	LOCK
+	DECQ	Job_Ringing(BX)
 	JMP	wait
 
 TEXT ·startThread(SB),NOSPLIT|NOFRAME,$0-48

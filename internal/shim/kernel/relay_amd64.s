@@ -31,12 +31,16 @@ TEXT ·runRelayed(SB),NOSPLIT|NOFRAME,$0-25
 	RET
 
 replaced:
+	LOCK
+	INCQ	Job_Ringing(BX)
 	MOVQ	Job_Bell(BX), DI
 	MOVQ	$const_JobDone, Job_State(BX)
 	MOVL	$const_SysWrite, AX
 	LEAQ	Job_One(BX), SI
 	MOVL	$8, DX
 	SYSCALL
+	LOCK
+	DECQ	Job_Ringing(BX)
 	JMP	afterwards<>(SB)
 
 TEXT ·takeOver(SB),NOSPLIT|NOFRAME,$0-16

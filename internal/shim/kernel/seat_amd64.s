@@ -69,11 +69,15 @@ work:
 	MOVQ	AX, Job_Result(R12)
 	MOVQ	$const_seatIdle, Seat_state(BX)
 	MOVQ	$const_JobDone, Job_State(R12)
+	LOCK
+	INCQ	Job_Ringing(R12)
 	MOVL	$const_SysWrite, AX
 	MOVQ	Job_Bell(R12), DI
 	LEAQ	Job_One(R12), SI
 	MOVL	$8, DX
 	SYSCALL
+	LOCK
+	DECQ	Job_Ringing(R12)
 	JMP	wait
 end:
 	MOVL	$const_SysExit, AX

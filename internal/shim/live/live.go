@@ -200,6 +200,7 @@ func (d *driver) ask(x *exchange) {
 		d.beforeChange(c)
 		d.syscallOnItsThread(x)
 		d.afterChange(c, r.Kind == abi.Pending)
+		d.afterInput(x)
 		d.overran(abi.ByCall, began)
 		if r.Kind == abi.Read {
 			d.load.Read(r.Result)

@@ -19,7 +19,11 @@ func (d *driver) mirror(a *[6]uintptr) int64 {
 		return err
 	}
 	kernel.Call3(kernel.SysMadvise, aside(start), size, kernel.MadvDontFork) // a checkpoint's child would keep the file's lock
-	d.watchWriters(start, size, fd)
+	if !d.watchWriters(start, size, fd, flags&kernel.MapShared != 0) {
+		d.dropMirror(start, size)
+		d.loseMapping()
+		return -kernel.EAGAIN
+	}
 	return 0
 }
 

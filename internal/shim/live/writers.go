@@ -7,13 +7,16 @@ import (
 )
 
 // The runtime keeps a copy in place of a read-only mapping of a file that the process has locked. A
-// lock is only advice, so the driver tells the runtime, at the next poll, of a change that another
+// lock is only advice, so the driver tells the runtime, with its next input, of a change that another
 // process makes. It has two sources. Fanotify reports writes, and says whose they are. The file's
 // time of modification also shows stores through a mapping, and is there where fanotify is forbidden;
-// but a change that falls within one of this process's own is taken for that.
+// but a change that falls within one of this process's own is taken for that. On tmpfs a store may set
+// no time, so there a shared copy lasts only while no other open file could write.
 type writers struct {
 	group       int64   // fanotify's descriptor; 0 until it is needed, and negative if it cannot be had
 	overwritten bool    // the runtime has yet to be told
+	unlisted    bool    // some copy did not fit in files
+	touching    int     // how many calls that set a file's times have yet to be collected
 	copied      uintptr // how many bytes of copies there are
 	era         uint32  // rises when a file is added
 	count, next int
@@ -26,6 +29,8 @@ type watchedFile struct {
 	fd            uintptr // the service's, which it may close
 	device, inode uint64
 	modified      kernel.Timespec
+	timed         bool // its time changes only during a write; a server sets it again later
+	inMemory      bool // it is on tmpfs, and the mapping is shared
 }
 
 // A mapped says whether a descriptor is of a watchedFile.
@@ -37,35 +42,58 @@ type mapped struct {
 const (
 	sysFanotifyInit, sysFanotifyMark = 300, 301
 
-	markAdd, markFlush = 0x1, 0x80
+	markAdd, markRemove, markFlush = 0x1, 0x2, 0x80
+
+	onModify, onCloseWrite, onOpen = 0x2, 0x8, 0x20
 )
 
-// watchWriters begins to watch the file behind a copy.
-func (d *driver) watchWriters(start, size, fd uintptr) {
-	const modify = 0x2
+// watchWriters begins to watch the file behind a copy, and reports false if a change could be missed from the start.
+func (d *driver) watchWriters(start, size, fd uintptr, shared bool) bool {
+	const tmpfs = 0x01021994
 	w := &d.writers
 	if w.group == 0 {
 		d.openWriters()
 	}
-	if w.copied += size; w.group > 0 {
-		kernel.Call(sysFanotifyMark, uintptr(w.group), markAdd, modify, fd, 0, 0)
-	}
-	var stat kernel.Stat
-	if w.count < len(w.files) && timesAreLocal(fd) && kernel.Call3(kernel.SysFstat, fd, kernel.Addr(&stat), 0) == 0 {
-		w.files[w.count] = watchedFile{start, start + size, fd, stat.Dev, stat.Inode, stat.Modified}
-		w.count, w.era = w.count+1, w.era+1
-	}
-}
-
-// timesAreLocal reports whether a file's time changes only during a write. A server sets it again later.
-func timesAreLocal(fd uintptr) bool {
 	var fs [15]int64
 	kernel.Call3(kernel.SysFstatfs, fd, kernel.Addr(&fs), 0)
+	f, events := watchedFile{start: start, end: start + size, fd: fd}, uintptr(onModify)
 	switch fs[0] {
-	case 0xef53, 0x58465342, 0x9123683e, 0xf2f52010, 0x01021994, 0x794c7630: // ext4, XFS, Btrfs, F2FS, tmpfs, overlay
-		return true
+	case 0xef53, 0x58465342, 0x9123683e, 0xf2f52010, tmpfs, 0x794c7630: // ext4, XFS, Btrfs, F2FS, and overlay
+		f.timed = true
 	}
-	return false
+	if f.inMemory = shared && fs[0] == tmpfs; f.inMemory {
+		events |= onOpen | onCloseWrite
+	}
+	w.copied += size
+	marked := w.group > 0 && kernel.Call(sysFanotifyMark, uintptr(w.group), markAdd, events, fd, 0, 0) == 0
+	var stat kernel.Stat
+	if w.count == len(w.files) || kernel.Call3(kernel.SysFstat, fd, kernel.Addr(&stat), 0) != 0 {
+		w.unlisted = true
+		return !f.inMemory
+	}
+	f.device, f.inode, f.modified = stat.Dev, stat.Inode, stat.Modified
+	w.files[w.count] = f
+	w.count, w.era = w.count+1, w.era+1
+	return !f.inMemory || marked && hasNoOtherWriter(fd)
+}
+
+// hasNoOtherWriter takes a lease and gives it back. Linux grants one only if no other open file can write; and to
+// a descriptor that can, only if there is no other at all. An open that falls between the two calls waits for the second.
+func hasNoOtherWriter(fd uintptr) bool {
+	const setSignal, setLease, getLease, sigUrgent, accessMode = 10, 1024, 1025, 23, 3
+	const toRead, toWrite, none = 0, 1, 2
+	if held := kernel.Call3(kernel.SysFcntl, fd, getLease, 0); held != none {
+		return held >= 0
+	}
+	lease := uintptr(toRead)
+	if kernel.Call3(kernel.SysFcntl, fd, kernel.FGetFlags, 0)&accessMode != 0 {
+		lease = toWrite
+	}
+	kernel.Call3(kernel.SysFcntl, fd, setSignal, sigUrgent) // that open sends it, and every Go program gets it anyway
+	granted := kernel.Call3(kernel.SysFcntl, fd, setLease, lease) == 0
+	kernel.Call3(kernel.SysFcntl, fd, setLease, none)
+	kernel.Call3(kernel.SysFcntl, fd, setSignal, 0)
+	return granted
 }
 
 // unwatch is told that part of a copy is gone.
@@ -73,27 +101,70 @@ func (w *writers) unwatch(start, end uintptr) {
 	for i := w.count - 1; i >= 0; i-- {
 		switch f := &w.files[i]; {
 		case start <= f.start && f.end <= end:
+			gone := *f
 			w.count--
 			*f = w.files[w.count]
+			w.unmark(&gone)
 		case start <= f.start && f.start < end:
 			f.start = end
 		case start < f.end && f.end <= end:
 			f.end = start
 		}
 	}
-	if w.copied -= end - start; w.copied == 0 && w.group > 0 {
+	if w.copied -= end - start; w.copied > 0 {
+		return
+	}
+	if w.group > 0 {
 		kernel.Call(sysFanotifyMark, uintptr(w.group), markFlush, 0, 0, 0, 0)
+		w.read()
+	}
+	w.overwritten, w.unlisted, port.TheControl().Overwritten = false, false, false // a later copy is read afresh
+}
+
+// unmark ends the reports on a file, unless it has another copy.
+func (w *writers) unmark(gone *watchedFile) {
+	var stat kernel.Stat
+	if w.group <= 0 || w.unlisted || !gone.is(gone.fd, &stat) {
+		return
+	}
+	for i := range w.count {
+		if w.files[i].matches(&stat) {
+			return
+		}
+	}
+	kernel.Call(sysFanotifyMark, uintptr(w.group), markRemove, onModify|onOpen|onCloseWrite, gone.fd, 0, 0)
+}
+
+// checkSome checks every file; or with many copies, a few in turn. It reports whether one of those is in memory.
+func (d *driver) checkSome() (inMemory bool) {
+	const most = 16
+	w := &d.writers
+	for range min(w.count, most) {
+		w.next = (w.next + 1) % w.count
+		d.check(&w.files[w.next])
+		inMemory = inMemory || w.files[w.next].inMemory
+	}
+	return inMemory
+}
+
+// afterInput comes after each system call. One that brings in bytes may tell of a change that no poll has seen.
+func (d *driver) afterInput(x *exchange) {
+	w := &d.writers
+	if w.count == 0 || x.record.Kind == abi.Pending || x.record.Result < 0 || x.shape.Traits&port.Takes == 0 && x.pieces.size == 0 {
+		return
+	}
+	if d.checkSome() {
+		w.read()
+	}
+	if w.overwritten {
+		port.TheControl().Overwritten = true
 	}
 }
 
-// lookForWriters is part of each poll. With many copies, it takes a few files in turn.
+// lookForWriters is part of each poll.
 func (d *driver) lookForWriters() {
-	const perPoll = 16
 	w, p := &d.writers, &d.poller
-	for range min(w.count, perPoll) {
-		w.next = (w.next + 1) % w.count
-		d.check(&w.files[w.next])
-	}
+	d.checkSome()
 	if w.overwritten && !p.full() {
 		w.overwritten, p.wakeups[p.count] = false, abi.Overwritten
 		p.count++
@@ -102,7 +173,7 @@ func (d *driver) lookForWriters() {
 
 // check notes a change to a file, unless a call of this process may be making it.
 func (d *driver) check(f *watchedFile) {
-	if !f.changed() {
+	if !f.changed() || d.writers.touching > 0 {
 		return
 	}
 	var stat kernel.Stat
@@ -117,7 +188,7 @@ func (d *driver) check(f *watchedFile) {
 // changed reports whether the file has been modified since it was last asked.
 func (f *watchedFile) changed() bool {
 	var stat kernel.Stat
-	if !f.is(f.fd, &stat) || stat.Modified == f.modified {
+	if !f.timed || !f.is(f.fd, &stat) || stat.Modified == f.modified {
 		return false
 	}
 	f.modified = stat.Modified
@@ -161,6 +232,11 @@ func (d *driver) afterChange(c *port.Call, pending bool) {
 	w, f := &d.writers, d.changedBy(c)
 	if f == nil {
 		if op := c.Op; op == 132 || op == 235 || op == 261 || op == 280 { // utime and its kin
+			if pending {
+				w.touching++
+			} else if c.Flags&abi.Collect != 0 {
+				w.touching = max(w.touching-1, 0)
+			}
 			for i := range w.count {
 				w.files[i].changed()
 			}
@@ -213,19 +289,24 @@ func (d *driver) openWriters() {
 // read takes the kernel's reports. That of a full queue has no process, and so counts as another's.
 func (w *writers) read() {
 	type report struct {
-		size   uint32
-		_      [3]uint32
-		_, pid int32
+		size, _ uint32
+		events  uint64
+		_, pid  int32
 	}
 	var buffer [512]uint64
-	self := kernel.Call3(kernel.SysGetpid, 0, 0, 0)
 	n := kernel.Read(w.group, kernel.BytesOf(&buffer))
+	if n <= 0 {
+		return
+	}
+	self, opened := kernel.Call3(kernel.SysGetpid, 0, 0, 0), false
 	for at := int64(0); at < n; {
 		r := kernel.At[report](kernel.Addr(&buffer) + uintptr(at))
 		if int64(r.pid) != self {
-			w.overwritten = true
-			return
+			opened, w.overwritten = true, w.overwritten || r.events != onOpen
 		}
 		at += int64(r.size)
+	}
+	for i := 0; i < w.count && opened && !w.overwritten; i++ {
+		w.overwritten = w.files[i].inMemory && !hasNoOtherWriter(w.files[i].fd)
 	}
 }

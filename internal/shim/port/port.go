@@ -135,9 +135,14 @@ type Control struct {
 	FakeG [64]uintptr // a goroutine in name only, so that ordinary Go functions pass their stack checks
 
 	// The signal handler sets bit n-1 of Caught for a signal n that is not blocked and is no fault.
-	// It then writes to Bell, if that is not 0.
-	Caught uint64
-	Bell   int64
+	// It then writes to Bell, if that is not 0, and is counted in Ringing meanwhile.
+	Caught  uint64
+	Bell    int64
+	Ringing uint64
+
+	// Another process has changed a file of which the runtime has a copy. Only the live driver sets
+	// this, and what the runtime does about it begins a hole.
+	Overwritten bool
 
 	Refused bool // the kernel has refused a mapping since the last question
 

@@ -161,6 +161,9 @@ catch:
 	DECL	DI
 	LOCK
 	BTSQ	DI, (CX)
+	MOVQ	$const_repriseRingingAt, CX
+	LOCK
+	INCQ	(CX)
 	MOVQ	$const_repriseBellAt, CX
 	MOVQ	(CX), DI
 	TESTQ	DI, DI
@@ -170,6 +173,9 @@ catch:
 	MOVL	$1, AX // write
 	SYSCALL
 caught:
+	MOVQ	$const_repriseRingingAt, CX
+	LOCK
+	DECQ	(CX)
 	MOVL	$1, AX
 done:
 	RET

@@ -25,6 +25,7 @@ type repriseMapped struct {
 
 	// A mirror is a read-only copy of a file; see reprise_mirrors.go.
 	mirror     bool
+	replaced   bool // it was one, and is still readable
 	fd, offset uintptr
 	fileSize   uintptr
 	inode      repriseInode
@@ -209,6 +210,7 @@ func repriseProtect(r *repriseRequest, start, end uintptr) int64 {
 		if m := &parts[i]; m.mirror && prot != kernel.ProtRead {
 			m.replace()
 		}
+		parts[i].replaced = false
 		after := parts[i]
 		after.prot = uint8(prot)
 		exact = exact && after.exact()
@@ -279,6 +281,7 @@ func repriseChange(r *repriseRequest, start, end uintptr) int64 {
 		if m := &parts[i]; m.mirror {
 			m.replace()
 		}
+		parts[i].replaced = false
 	}
 	result := r.pass()
 	if r.Op == kernel.SysMremap && result < 0 {

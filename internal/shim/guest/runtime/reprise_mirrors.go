@@ -104,12 +104,16 @@ func repriseRetries(signal uint32, c *sigctxt) bool {
 	}
 	lock(&repriseMappingsLock)
 	i := repriseAfter(at)
-	mirrored := i < len(repriseMappings) && repriseMappings[i].start <= at && repriseMappings[i].mirror
-	if mirrored {
-		repriseMappings[i].replace()
+	again := false
+	if i < len(repriseMappings) && repriseMappings[i].start <= at {
+		m := &repriseMappings[i]
+		if m.mirror {
+			m.replace()
+		}
+		again = m.replaced // on all cores, another thread may have done that since the fault
 	}
 	repriseUnlockMappings()
-	return mirrored
+	return again
 }
 
 // replace puts the real mapping in the place of a mirror.
@@ -120,7 +124,7 @@ func (m *repriseMapped) replace() {
 		// The service was told that it has this mapping, and a stale copy would give it wrong answers.
 		throw("reprise: a file that was mapped as a copy cannot be mapped")
 	}
-	m.mirror, m.foreign = false, true
+	m.mirror, m.foreign, m.replaced = false, true, true
 }
 
 // repriseReplaceMirrors replaces those of one file, or all if the inode is zero. The table is locked.
@@ -132,16 +136,30 @@ func repriseReplaceMirrors(inode repriseInode) {
 	}
 }
 
+// repriseHeedWriters comes after each system call.
+func repriseHeedWriters() {
+	if repriseMirrors > 0 && port.TheControl().Overwritten {
+		repriseStopMirroring(repriseInode{})
+	}
+}
+
 func repriseStopMirroring(inode repriseInode) {
 	lock(&repriseMappingsLock)
 	repriseReplaceMirrors(inode)
 	repriseUnlockMappings()
 }
 
-// repriseBeforeCall replaces the mirrors whose descriptor or lock a call is about to give up.
+// repriseBeforeCall replaces the mirrors whose descriptor or lock a call is about to give up, and notes where a write begins.
 func repriseBeforeCall(r *repriseRequest) {
 	first, last := r.Args[0], r.Args[0]
 	switch r.Op {
+	case kernel.SysWrite, kernel.SysWritev:
+		if inode, ok := repriseMirrored(first); ok && repriseAppends(first) {
+			r.offset = repriseSizeOf(inode)
+		} else if ok {
+			r.offset = repriseOffsetOf(first)
+		}
+		return
 	case kernel.SysClose:
 	case kernel.SysDup2, kernel.SysDup3:
 		if first, last = r.Args[1], r.Args[1]; first == r.Args[0] {
@@ -231,10 +249,15 @@ func repriseAfterCall(r *repriseRequest) {
 	case r.Op == kernel.SysPwritev:
 		repriseLoad(repriseReaderOf(inode), inode, a[3], a[3]+written)
 	default:
-		const current = 1
-		end := uintptr(repriseRawSyscall(kernel.SysLseek, fd, 0, current, 0, 0, 0))
-		repriseLoad(repriseReaderOf(inode), inode, end-written, end)
+		// Other goroutines' writes may have moved the offset too.
+		end := repriseOffsetOf(fd)
+		repriseLoad(repriseReaderOf(inode), inode, min(r.offset, end-min(end, written)), end)
 	}
+}
+
+func repriseOffsetOf(fd uintptr) uintptr {
+	const current = 1
+	return uintptr(repriseRawSyscall(kernel.SysLseek, fd, 0, current, 0, 0, 0))
 }
 
 // repriseAppends reports whether a descriptor has O_APPEND, with which Linux ignores the offset of a pwrite.
@@ -270,6 +293,19 @@ func repriseReaderOf(inode repriseInode) (fd uintptr) {
 	}
 	unlock(&repriseMappingsLock)
 	return fd
+}
+
+// repriseSizeOf is the size of a file, as far as all its mirrors have followed it.
+func repriseSizeOf(inode repriseInode) (size uintptr) {
+	size = ^uintptr(0)
+	lock(&repriseMappingsLock)
+	for i := range repriseMappings {
+		if m := &repriseMappings[i]; m.mirror && m.inode == inode {
+			size = min(size, m.fileSize)
+		}
+	}
+	unlock(&repriseMappingsLock)
+	return size
 }
 
 func repriseInodeOf(fd uintptr) repriseInode {

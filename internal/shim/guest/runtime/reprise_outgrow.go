@@ -57,8 +57,11 @@ func repriseHeedLoad(c *port.Call) {
 	if c.Kind != shim.Poll {
 		return
 	}
-	if w.spread = c.Result > 0; w.spread && !w.outgrown {
-		w.outgrown, w.epoll = true, int32(c.Result)
+	if w.spread = c.Result > 0; w.spread {
+		w.epoll = int32(c.Result) // a dup2 may have moved it
+	}
+	if w.spread && !w.outgrown {
+		w.outgrown = true
 		ready(w.porter.ptr(), 0, true)
 		w.porter = 0
 	}

@@ -22,9 +22,10 @@ var repriseActions [_NSIG]uintptr
 
 // These give repriseCatch its addresses and its set of signals.
 const (
-	repriseCaughtAt = shim.DriverBase + unsafe.Offsetof(port.Control{}.Caught)
-	repriseBellAt   = shim.DriverBase + unsafe.Offsetof(port.Control{}.Bell)
-	repriseFaults   = 1<<_SIGILL | 1<<_SIGTRAP | 1<<_SIGBUS | 1<<_SIGFPE | 1<<_SIGSEGV | 1<<_SIGSYS
+	repriseCaughtAt  = shim.DriverBase + unsafe.Offsetof(port.Control{}.Caught)
+	repriseBellAt    = shim.DriverBase + unsafe.Offsetof(port.Control{}.Bell)
+	repriseRingingAt = shim.DriverBase + unsafe.Offsetof(port.Control{}.Ringing)
+	repriseFaults    = 1<<_SIGILL | 1<<_SIGTRAP | 1<<_SIGBUS | 1<<_SIGFPE | 1<<_SIGSEGV | 1<<_SIGSYS
 )
 
 // repriseReadActions runs before the first checkpoint.

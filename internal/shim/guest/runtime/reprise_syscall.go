@@ -189,7 +189,8 @@ func (r *repriseRequest) run(nr uintptr, gp *g) int64 {
 // A repriseRequest is a system call that may outlive a move of its goroutine's stack.
 type repriseRequest struct {
 	port.Call
-	stack stack // as it was when the arguments were made
+	stack  stack   // as it was when the arguments were made
+	offset uintptr // in a mirrored file, before which a write cannot begin
 }
 
 // follow moves the arguments that point into the stack to where the stack is now.
@@ -291,7 +292,9 @@ func (r *repriseRequest) dispatch(f *repriseFile) int64 {
 	case kernel.SysMmap, kernel.SysMunmap, kernel.SysMadvise, kernel.SysMprotect, kernel.SysMremap, kernel.SysPkeyMprotect:
 		return repriseMapping(r)
 	case kernel.SysRecvmmsg, kernel.SysSendmmsg:
-		return r.eachMessage(f)
+		result := r.eachMessage(f)
+		repriseHeedWriters()
+		return result
 	case kernel.SysClone, kernel.SysClone3:
 		return repriseClone(r)
 	}
@@ -314,6 +317,7 @@ func (r *repriseRequest) dispatch(f *repriseFile) int64 {
 	case repriseMirrors > 0:
 		repriseAfterCall(r)
 	}
+	repriseHeedWriters()
 	return result
 }
 

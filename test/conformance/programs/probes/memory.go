@@ -28,6 +28,12 @@ func init() {
 	probes["mapped-stored"] = mappedStored
 	probes["mapped-stored-again"] = func() { storeAgain("table", false) }
 	probes["mapped-stored-in-memory"] = func() { storeAgain(fmt.Sprint("/dev/shm/probe-", os.Getpid()), true) }
+	probes["mapped-opened-in-memory"] = func() { storeUnseen(false) }
+	probes["mapped-inherited-in-memory"] = func() { storeUnseen(true) }
+	probes["mapped-read-in-memory"] = mappedReadInMemory
+	probes["mapped-unpolled"] = mappedUnpolled
+	probes["mapped-earlier"] = mappedEarlier
+	probes["mapped-two-writers"] = mappedTwoWriters
 	probes["mapped-growing"] = mappedGrowing
 	probes["mapped-shrunk"] = mappedShrunk
 	probes["mapped-private"] = mappedPrivate

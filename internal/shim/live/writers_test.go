@@ -1,0 +1,39 @@
+package live
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/port"
+)
+
+func TestTimesThatAJobOfTheProcessSetsAreNoChange(t *testing.T) {
+	f, err := os.Create(filepath.Join(t.TempDir(), "table"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	d := new(driver)
+	d.writers.group = -1
+	d.watchWriters(0, abi.PageSize, f.Fd(), false)
+	d.writers.files[0].timed = true // on any file system
+	seenAsChange := func(seconds int64) bool {
+		if err := os.Chtimes(f.Name(), time.Time{}, time.Unix(seconds, 0)); err != nil {
+			t.Fatal(err)
+		}
+		d.checkSome()
+		return d.writers.overwritten
+	}
+	d.afterChange(&port.Call{Op: syscall.SYS_UTIMENSAT}, true)
+	if seenAsChange(1) {
+		t.Error("the job was taken for another process")
+	}
+	d.afterChange(&port.Call{Op: syscall.SYS_UTIMENSAT, Flags: abi.Collect}, false)
+	if !seenAsChange(2) {
+		t.Error("a change after the job was missed")
+	}
+}

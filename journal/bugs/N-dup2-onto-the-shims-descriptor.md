@@ -1,0 +1,9 @@
+# N-dup2-onto-the-shims-descriptor: `dup2` onto some numbers from 232 fails
+
+State: fixed
+
+**How it showed.** It gave `EBUSY`, where stock Go succeeds.
+**Cause.** The driver's own descriptors have those numbers, and [were only protected](N-service-closes-the-shims-descriptors.md).
+**Fix.** The driver moves its descriptor first (`move` in `live/own.go`). It waits for a copier that uses the old number, and for any thread that is about to write to it. The call still fails if the process has no free number at all.
+**Test.** `TestAServiceMayTakeTheShimsDescriptors` in `test/conformance`
+**Cost.** Such a call gives up a checkpoint that is being copied, or stops the process until one that was taken is written. Two atomic instructions for each job (reasoned).

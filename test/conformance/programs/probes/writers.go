@@ -1,0 +1,110 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"sync"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	. "example.com/programs/program"
+)
+
+// mapInMemory locks and maps a new file on tmpfs.
+func mapInMemory(mode int) (f *os.File, price []byte) {
+	path := fmt.Sprint("/dev/shm/probe-", os.Getpid())
+	Check(os.WriteFile(path, []byte("100"), 0o600))
+	f = Must(os.OpenFile(path, mode, 0))
+	Check(unix.Flock(int(f.Fd()), unix.LOCK_EX))
+	return f, Must(unix.Mmap(int(f.Fd()), 0, 3, unix.PROT_READ, unix.MAP_SHARED))
+}
+
+// storeUnseen has another process read a page of tmpfs and then store to it, which sets no time.
+// That process opens the file after it was mapped here, or inherits the descriptor.
+func storeUnseen(inherited bool) {
+	if path := os.Getenv("STORE"); path != "" {
+		fd := 3
+		if !inherited {
+			fd = Must(unix.Open(path, unix.O_RDWR, 0))
+		}
+		price := Must(unix.Mmap(fd, 0, 3, readWrite, unix.MAP_SHARED))
+		if price[1] == '0' {
+			price[1] = '5'
+		}
+		return
+	}
+	f, price := mapInMemory(os.O_RDWR)
+	defer os.Remove(f.Name())
+	child := exec.Command(Must(os.Executable()), os.Args[1:]...)
+	child.Env, child.ExtraFiles = []string{"STORE=" + f.Name()}, []*os.File{f}
+	Check(child.Run())
+	say(string(price))
+}
+
+// mappedReadInMemory has another process keep the file open for reading.
+func mappedReadInMemory() {
+	f, price := mapInMemory(os.O_RDONLY)
+	defer os.Remove(f.Name())
+	reader := exec.Command("sh", "-c", `exec 3< "$0"; echo; cat`, f.Name())
+	orders, opened := Must(reader.StdinPipe()), Must(reader.StdoutPipe())
+	Check(reader.Start())
+	Must(opened.Read(make([]byte, 1)))
+	pause()
+	say(string(price), bytes.Contains(Must(os.ReadFile(fmt.Sprint("/proc/self/fdinfo/", f.Fd()))), []byte("LEASE")))
+	Check(orders.Close())
+	Check(reader.Wait())
+}
+
+// mappedUnpolled hears of another process's write by a read that follows no poll.
+func mappedUnpolled() {
+	_, price := lockAndMap()
+	awaitTick("table")
+	writer := exec.Command("sh", "-c", "read order; printf 2 1<> table; echo")
+	orders, written := Must(writer.StdinPipe()).(*os.File).Fd(), Must(writer.StdoutPipe()).(*os.File).Fd()
+	Check(writer.Start())
+	line := []byte("\n")
+	_, _, _ = syscall.RawSyscall(syscall.SYS_WRITE, orders, uintptr(unsafe.Pointer(&line[0])), 1)
+	for n := uintptr(0); n != 1; {
+		n, _, _ = syscall.RawSyscall(syscall.SYS_READ, written, uintptr(unsafe.Pointer(&line[0])), 1)
+		line[0] = price[0]
+	}
+	say(string(line), writer.Wait())
+}
+
+// mappedEarlier has another process write to a file that is no longer mapped, while another is.
+func mappedEarlier() {
+	_, price := lockAndMap()
+	Check(os.WriteFile("snapshot", []byte("100"), 0o600))
+	fd := Must(unix.Open("snapshot", unix.O_RDONLY, 0))
+	Check(unix.Flock(fd, unix.LOCK_SH))
+	Check(unix.Munmap(Must(unix.Mmap(fd, 0, 3, unix.PROT_READ, unix.MAP_SHARED))))
+	Check(unix.Close(fd))
+	Check(exec.Command("sh", "-c", "echo 250 > snapshot").Run())
+	say(string(price))
+}
+
+// mappedTwoWriters has two writes at one descriptor's offset end before either goroutine runs again.
+func mappedTwoWriters() {
+	const size = 75 * page // long enough to be a job
+	fd, price := lockAndMap()
+	Check(unix.Munmap(price))
+	all := Must(unix.Mmap(fd, 0, megabyte, unix.PROT_READ, unix.MAP_SHARED))
+	var begun, ended sync.WaitGroup
+	data := bytes.Repeat([]byte("x"), size)
+	for range 2 {
+		begun.Add(1)
+		ended.Go(func() {
+			begun.Done()
+			Must(unix.Write(fd, data))
+		})
+	}
+	begun.Wait()
+	stand := syscall.Timespec{Nsec: 100e6}
+	_, _, _ = syscall.RawSyscall(syscall.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&stand)), 0, 0)
+	ended.Wait()
+	say(bytes.Count(all[:2*size], []byte("x")))
+}
