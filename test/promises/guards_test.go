@@ -103,7 +103,8 @@ func TestAgentFollowsNoLink(t *testing.T) {
 var (
 	crash = regexp.MustCompile(`(?m)^(panic|fatal error|SIG[A-Z]+): .*`)
 	// Go exits with this code after a panic, whose text a full disk keeps out of the node's own log.
-	crashCode = regexp.MustCompile(`\S+ \(pid \d+\) exited with code 2\b`)
+	// A fault beneath the runtime prints nothing, and ends a service by a signal that the checker never sends.
+	crashCode = regexp.MustCompile(`\S+ \(pid \d+\) (exited with code 2\b|ended by signal: (segmentation|bus|illegal|aborted|floating|trace).*)`)
 )
 
 // checkCrashes wants no node to have crashed, whatever was done to it.
