@@ -9,7 +9,7 @@ State: partly fixed
 The runtime also counts replies that waited for over 2 ms behind goroutines that compute (`guest/runtime/reprise_late.go`). It counts slices of computing, not the clock, so a crowded host, a collection or a backlog of short requests adds nothing.
 If one reply in a hundred is late in most quarters of a second, for `outgrow_after`, and it uses 40% of a core, the process takes all cores. It returns once its load has halved, or is under 30%. That covers two callers, pools with long jobs, and computing handlers below a full core.
 A process with a full core leaves after a quarter of `outgrow_after`, and at least 0.75 s, if its queue has grown in every quarter of a second and has come to that much input.
-A rise in the number of goroutines counts as that queue. The puts that etcd failed were blocked behind its one applier, where the gauge did not see them, until etcd refused more with "too many requests".
+A rise in the number of goroutines, beyond what new connections account for, counts as that queue. The puts that etcd failed were blocked behind its one applier, where the gauge did not see them, until etcd refused more with "too many requests".
 Rare late replies are enough on 40% of a core, if they are one in a hundred over ten times `outgrow_after`.
 On all cores, the process no longer does what only a replay needs: it draws from Go's own random generator, collects large objects in parallel, makes syncs and output on its own threads, and updates the copy of a mapped file through `/proc/self/mem`.
 Each change of that copy's protection had interrupted every core. In a profile, the generator was half of the 35% more CPU time that the desk's handler took, and ticks in loops were most of the rest.
@@ -20,9 +20,12 @@ Each change of that copy's protection had interrupted every core. In a profile, 
 
 Keeping a worker that wakes others in the front lane was built, and showed no gain for etcd, so it was dropped.
 **Test.** `TestVerdicts`, `TestLateReplies`, `TestRequestsThatPileUpBehindAWorkerGetAllCoresSooner`, `TestRareLateRepliesOnABusyCore` and `TestAQueueThatKeepsGrowingGetsAllCoresSooner` in `internal/shim/strain`; `TestAFixedPoolOutgrowsItsCore`, `TestTwoCallersWhoseHandlersComputeGetTwoCores` and `TestBackgroundWorkThatWaitsForItselfStaysRecorded` in `test/conformance`.
-`TestKnownIssueRareLateRepliesNeverGetMoreCores` in `internal/shim/strain` shows what is left. Only `bench computing` shows the gains on all cores; `TestOutgrowingAndRecordingAgain` runs that code.
+`TestKnownIssueRareLateRepliesNeverGetMoreCores` in `internal/shim/strain` shows what is left. `TestOnAllCoresSyncsAndOutputAreLeftToTheAsker` is in `internal/shim/live`. The other changes on all cores alter only speed, which `bench computing` shows; `TestOutgrowingAndRecordingAgain` runs that code.
 **Cost.** More holes. A service whose computing handlers often overlap is now in a hole for as long as that load lasts, unless `outgrow_after` is `0s`. An overload of 1 s can now make a hole. So can one that fills its core with three callers, or whose traffic has queued for 30 s on a crowded host.
 So can a second in which a process with a full core keeps starting goroutines faster than they end, and long handlers that overlap every few seconds.
+**Checked.** New connections were taken for a queue ([N-connections-taken-for-a-queue](N-connections-taken-for-a-queue.md)), which is now fixed. A starved process cannot meet the rules for goroutines or for rare late replies, which need 85% and 40% of a core.
+Three processes that took all cores and gave them back every 50 ms drew 7,200 random numbers, none twice. `TestOutgrowingAndRecordingAgain` passes with Go 1.27 too.
+The large fleet's test failed in the same way on a starved machine before those rules existed ([N-outgrows-without-cause](N-outgrows-without-cause.md)), and passed with them at a load average of 150.
 **Checked.** The starved trigger fired for a process that kept up ([N-outgrows-without-cause](N-outgrows-without-cause.md)), which is now fixed. `TestAMomentWithoutTheCoreDoesNotCount` had lost half its horizon, and now also runs for 600 s with a short queue.
 **Checked.** `TestAMomentWithoutTheCoreDoesNotCount` had to change, since a long queue now rightly spreads after 30 s. It is as strict: with either queue it fails if each period is judged alone, and if the CPU time is ignored.
 **Checked.** An HTTP server with 400 calls a second of about 6 ms left its core after 0.8 and 1.1 s, against 3.8 s without the rule for growing queues. The machine was busy.

@@ -146,6 +146,7 @@ func (d *driver) addSocket(fd int64, family uint16, kind socketKind) *socket {
 	d.opened(fd)
 	if kind == stream {
 		ss.conns++
+		d.load.Connected()
 		s.conn = d.log.process + ss.conns
 	}
 	return s

@@ -61,3 +61,22 @@ func TestRareLateRepliesOnABusyCore(t *testing.T) {
 		}
 	}
 }
+
+// Four callers open connections for 2.5 s, as fast as one core can shake hands. None of them waits long.
+func TestABurstOfConnectionsIsNotAGrowingQueue(t *testing.T) {
+	const readsEach, goroutinesEach = 4, 3
+	var g Gauge
+	for ms := int64(0); ms < 2500; ms++ {
+		g.Connected()
+		for range readsEach {
+			g.Read(500)
+		}
+		g.Alive(goroutinesEach * ms)
+		if g.Look(second+1000*ms, 4) {
+			g.Judge(second+990*ms, patience)
+		}
+		if g.Spread {
+			t.Fatalf("it left its core after %d ms", ms)
+		}
+	}
+}

@@ -9,7 +9,8 @@
 //
 // A quarter of the time is enough if the queue grows in every period, and has come to a whole period's
 // input. The queue of a burst shrinks, and that of a fixed set of callers stays as it is. Requests that wait
-// for one worker are blocked, and not in the thread's queue, so a rise in the number of goroutines counts too.
+// for one worker are blocked, and not in the thread's queue, so a rise in the number of goroutines counts too,
+// beyond what new connections account for.
 //
 // Handlers that compute hold each other up long before they fill a core. So it is also enough that, in
 // most periods and for the whole time, one reply in a hundred has waited over 2 ms behind the process's own
@@ -35,6 +36,8 @@ const (
 	leastRare    = 8   // periods with late replies, in the stretch for rare ones
 	lateShare    = 100 // a period counts if there is a late reply for every so many reads
 
+	// A connection may have so many goroutines that are not requests.
+	perConnection = 8
 	// A process must fit for so many times as long as it took to outgrow, lest it go to and fro.
 	caution = 3
 	// A process without a full core must queue for so many times as long.
@@ -64,7 +67,7 @@ type Gauge struct {
 	growing     int64 // for how long that has risen in every period, on a full core
 	idle        bool  // since the last look
 	alive       int64 // goroutines, at the last look
-	wereAlive   int64 // and as the periods of held began
+	wereAlive   int64 // as the periods of held began, and those that new connections account for
 
 	late    int64 // replies, in the period
 	delays  delays
@@ -89,6 +92,9 @@ type rareDelays struct {
 
 // Alive notes how many goroutines there are.
 func (g *Gauge) Alive(goroutines int64) { g.alive = goroutines }
+
+// Connected notes a new connection. Its own goroutines stay however well the process keeps up.
+func (g *Gauge) Connected() { g.wereAlive += perConnection }
 
 // Late notes replies that have waited for over 2 ms behind goroutines that compute.
 func (g *Gauge) Late(replies int64) { g.late += replies }
