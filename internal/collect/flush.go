@@ -89,6 +89,8 @@ func (f *flush) look() error {
 // firstCheckpoint is the number of the event that follows a Start.
 const firstCheckpoint = 1
 
+const lastSignal = 64
+
 // maxSeq leaves room after any event for those that the collector adds.
 const maxSeq = 1 << 62
 
@@ -167,7 +169,7 @@ func (f *flush) settle(id format.ProcessID) error {
 	// The end must be stamped above every promise that had the process alive. It is made from the
 	// ring, and not the clock, so that a collector which says it again says the same.
 	end := abi.Record{Seq: m.Next, Time: max(m.Time, min(v.Floor, f.time)+1, f.saved.Promised+1), Mono: m.Mono, Wall: m.Wall}
-	if m.Gap == nil && v.Printing != 0 {
+	if m.Gap == nil && ring != nil && ring.MayHavePrinted() {
 		m.Gap = &format.Hole{First: m.Next, From: end.Time, Cause: abi.EndedPrinting}
 	}
 	if gap := m.Gap; gap != nil {
@@ -188,6 +190,9 @@ func (f *flush) settle(id format.ProcessID) error {
 	}
 	m.Stillborn = m.Next == firstCheckpoint+1 && m.Segment == firstCheckpoint
 	end.Kind, end.Seq, end.Result = abi.Exit, m.Next, -int64(syscall.SIGKILL)
+	if v.Signal != 0 && v.Signal <= lastSignal {
+		end.Result = -int64(v.Signal)
+	}
 	return f.add(&m, &end)
 }
 

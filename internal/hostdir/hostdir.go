@@ -210,6 +210,7 @@ func (d *Dir) open(c Config) (err error) {
 }
 
 func configure(h *abi.Host, c Config) {
+	h.ChecksPrints = h.Floor + 1
 	atomic.StoreUint64(&h.Secret, c.Secret)
 	atomic.StoreUint64(&h.ID, HostID(c.Name))
 	atomic.StoreUint64(&h.Cluster, c.Cluster)
@@ -329,7 +330,9 @@ func (d *Dir) SetFenced(hosts []uint64) {
 
 // RaiseFloor makes every process that a later List does not show stamp its events above t.
 func (d *Dir) RaiseFloor(t int64) {
-	atomic.StoreInt64(&d.host.Floor, max(t, atomic.LoadInt64(&d.host.Floor)))
+	t = max(t, atomic.LoadInt64(&d.host.Floor))
+	atomic.StoreInt64(&d.host.ChecksPrints, t+1)
+	atomic.StoreInt64(&d.host.Floor, t)
 }
 
 // replace gives path new contents, so that a reader sees all of the old or all of the new.

@@ -1,6 +1,7 @@
 package hostdir
 
 import (
+	"bytes"
 	"iter"
 	"os"
 	"sync/atomic"
@@ -35,17 +36,64 @@ func (r *Ring) files() (files [2]abi.OutputFile) {
 	return files
 }
 
-// holds reports whether a file has the bytes of a write. One that has been moved, or that lies in
-// another mount namespace, or that the agent may not read, has not.
-func holds(file *abi.OutputFile, write *abi.Record) bool {
+// MayHavePrinted reports whether a file may hold any of a write that a dead process had started, and had yet to record.
+func (r *Ring) MayHavePrinted() bool {
+	var slow [2]abi.SlowPrint
+	r.touch(func(h *abi.Ring) { slow = h.Slow })
+	for i, file := range r.files() {
+		if p := &slow[i]; p.Started != 0 && !lacks(&file, p.Head[:min(p.Known, uint64(len(p.Head)))]) {
+			return true
+		}
+	}
+	return false
+}
+
+// lacks reports whether a file is known to have none of a write that begins with head. Other processes may have
+// appended before that write or after it, and a kill can cut a write short at the end of any of the file's pages.
+func lacks(file *abi.OutputFile, head []byte) bool {
+	const most = 1 << 20 // bytes that are searched
+	f := openOutput(file)
+	if f == nil {
+		return false
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil || file.Latest < 0 || info.Size() < file.Latest || info.Size()-file.Latest > most {
+		return false
+	}
+	since := make([]byte, info.Size()-file.Latest)
+	if _, err := f.ReadAt(since, file.Latest); err != nil || bytes.Contains(since, head) {
+		return false
+	}
+	for end := abi.PageSize - int(file.Latest%abi.PageSize); end <= len(since); end += abi.PageSize {
+		for n := 1; n < len(head); n++ {
+			if bytes.HasSuffix(since[:end], head[:n]) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// openOutput returns nil for a file that has been moved, or that lies in another mount namespace, or that the agent may not read.
+func openOutput(file *abi.OutputFile) *os.File {
 	// The process chose the path, and merely opening a device can set something off.
 	path := unix.ByteSliceToString(file.Path[:])
 	var stat unix.Stat_t
 	if unix.Lstat(path, &stat) != nil || stat.Mode&unix.S_IFMT != unix.S_IFREG || stat.Dev != file.Device || stat.Ino != file.Inode {
-		return false
+		return nil
 	}
 	f, err := openPlain(path, os.O_RDONLY)
 	if err != nil {
+		return nil
+	}
+	return f
+}
+
+// holds reports whether a file is known to have the bytes of a write.
+func holds(file *abi.OutputFile, write *abi.Record) bool {
+	f := openOutput(file)
+	if f == nil {
 		return false
 	}
 	defer f.Close()

@@ -14,3 +14,4 @@ Measured once on a busy machine, with 15,000 files: the median of each epoch's w
 The ring's counts of stalls showed two causes, in three runs of about 40 checkpoints each way. The stop itself was over 2 ms 18 to 28 times. With the ring's pages taken during the sweep, that is 0 to 2.
 What is left is the start of the copier's thread: over 2 ms in 21 to 28 epochs, and 16 ms at worst, so as many beats are late as before. That thread is given a copy of the table of descriptors, and closes them all.
 Next: start it with the table shared, and have it take its own copy. On a crowded host the sweep's 18 ms of CPU time in each epoch counts too.
+**Checked.** With the pages taken beforehand, 8,000 and 19,000 files that were closed and made again across 13 and 14 checkpoints replayed exactly.

@@ -33,6 +33,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: recorded peers are listed as outside peers](N-recorded-peers-listed-as-outside.md)
 - [N: a rerun still shows some names that only the live run made, and lists nothing](N-rerun-shows-live-names-silently.md)
 - [N: a cluster's roster only grows](N-roster-only-grows.md)
+- [N-slow-output-file: a slow file behind stdout or stderr stops every goroutine](N-slow-output-file.md)
 - [N-tags-dropped-within-a-machine: a read names a write that was refused](N-tags-dropped-within-a-machine.md)
 - [N-tags-over-16-bytes: tags can take more than 16 bytes a message](N-tags-over-16-bytes.md)
 - [N: a service that cannot reach the host folder at all is missed if its whole life falls while the agent is down](N-unrecorded-while-the-agent-is-down.md)
@@ -156,6 +157,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a client can pin all time, and so stop retention](N-client-pins-all-time.md)
 - [N: taking a cluster out of the config stops every reader for good](N-cluster-taken-out.md)
 - [N-compressed-body-limits: compressed bodies exhaust a search, or are missed silently](N-compressed-body-limits.md)
+- [N-connections-taken-for-a-queue: a burst of new connections makes a hole after one second](N-connections-taken-for-a-queue.md)
 - [N: an expired chunk that is copied from a peer is kept for another `keep_for`](N-copied-chunk-passes-for-new.md)
 - [N: -cover -coverpkg=all does not build](N-cover-all-does-not-build.md)
 - [N-cpuprofile-replies-meet-checkpoints: `TestExact/cpuprofile` failed by chance](N-cpuprofile-replies-meet-checkpoints.md)
@@ -258,7 +260,8 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-short-tag-reflected: a short tag is valid in both directions](N-short-tag-reflected.md)
 - [N-short-tags-can-be-guessed: a local user can guess at a distant peer's tags](N-short-tags-can-be-guessed.md)
 - [N-signals-for-one-thread: SIGPIPE from a blocking write, and a tgkill of a locked goroutine, are lost](N-signals-for-one-thread.md)
-- [N-slow-output-file: a slow file behind stdout or stderr stops every goroutine](N-slow-output-file.md)
+- [N-slow-output-makes-holes: a kill during slow output always makes a hole, or under an older agent none](N-slow-output-makes-holes.md)
+- [N-slow-output-out-of-order: lines that waited for a slow file are recorded in another order than the file's](N-slow-output-out-of-order.md)
 - [N-small-window-makes-a-hole: bulk writes to a small window make a hole](N-small-window-makes-a-hole.md)
 - [N: a cluster that restarts with its clocks ahead takes back earlier seals](N-split-takes-back-a-seal.md)
 - [N-standby-is-another-thread: signals are lost while a standby runs Go](N-standby-is-another-thread.md)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 	"syscall"
@@ -22,67 +23,160 @@ import (
 
 func TestASlowOutputFileHoldsUpOnlyItsGoroutine(t *testing.T) {
 	t.Parallel()
-	bothWays(t, "print", 0, func(s *stage) func() {
-		return func() {
-			defer holdWrites(t, s.in("print.out"))()
-			must(t, os.WriteFile(s.in("work/print"), nil, 0o600))
-			s.awaitFile("work/ran")
-		}
-	}).finish()
-}
+	stalls.build(t)
+	control := &stage{t: t, pace: oneEpoch, dir: t.TempDir(), env: os.Environ(), processes: map[string]*exec.Cmd{}}
+	must(t, os.Mkdir(control.in("work"), 0o700))
+	control.start("print", stalls.stock.path(t), "print")
+	release := holdWrites(t, control.in("print.out"))
+	must(t, os.WriteFile(control.in("work/print"), nil, 0o600))
+	control.awaitFile("work/ran")
+	release()
+	control.wait(0)
 
-// The second write is by another descriptor, and a checkpoint is taken while both wait.
-func TestSlowOutputReplays(t *testing.T) {
-	t.Parallel()
-	r, c, release := startSlowPrints(t)
-	before := r.ringOf(c.Process.Pid).Checkpoints
-	r.waitUntil("a checkpoint is taken", func() bool { return r.ringOf(c.Process.Pid).Checkpoints > before })
+	r, _, release := startSlowPrints(t, "print", "out", 1)
+	r.awaitFile("work/ran")
 	release()
 	r.wait(0)
-	if again := replay(t, r.finish().Dir()); len(again) != 1 || again[0].stdout != "done\ndone\n" || !strings.HasSuffix(read(t, r.in("prints.out")), "done\ndone\n") {
-		t.Errorf("it printed %q, and its replay is %+v", read(t, r.in("prints.out")), again)
+	r.resumeCollector()
+	r.replaysOutput("print")
+}
+
+// The later writes are by other descriptors, and a checkpoint is taken while all wait.
+func TestSlowOutputReplaysInTheFilesOrder(t *testing.T) {
+	t.Parallel()
+	r, c, release := startSlowPrints(t, "prints", "out", 3)
+	r.resumeCollector()
+	before := r.ringOf(c.Process.Pid).Checkpoints
+	r.waitUntil("a checkpoint is taken", func() bool { return r.ringOf(c.Process.Pid).Checkpoints > before })
+	if n := threadsWriting(c.Process.Pid, "prints.out"); n > 1 {
+		t.Errorf("%d writes wait in the kernel, which may make them in any order", n)
+	}
+	release()
+	r.wait(0)
+	live := read(t, r.in("prints.out"))
+	if again := replay(t, r.finish().Dir()); len(again) != 1 || again[0].stdout != live || strings.Count(live, "line") != 3 {
+		t.Errorf("it printed %q, and its replay is %+v", live, again)
 	}
 }
 
-// Its file may hold the line, and no record does.
-func TestAnEndDuringSlowOutputIsAHole(t *testing.T) {
+// No record has the line, so there is a hole just if the file has.
+func TestAKillDuringSlowOutputIsAHoleOnlyIfTheLineWasWritten(t *testing.T) {
 	t.Parallel()
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM} {
-		t.Run(signal.String(), func(t *testing.T) {
-			r, c, release := startSlowPrints(t)
-			must(t, c.Process.Signal(signal))
-			r.waitUntil("the process ends", func() bool { return runsNoGo(c.Process.Pid) })
-			release()
-			_ = c.Wait() // it was killed
-			reprise(t, "replay", r.finish().Dir()).expect(t, 3, abi.EndedPrinting)
-		})
+		for name, written := range map[string]string{"written": "line 0\n", "not written": "", "restarted": "the next life\n"} {
+			t.Run(signal.String()+"/"+name, func(t *testing.T) {
+				r, c, release := startSlowPrints(t, "prints", "out", 3)
+				must(t, c.Process.Signal(signal))
+				r.waitUntil("the process ends", func() bool { return runsNoGo(c.Process.Pid) })
+				release()
+				r.wait(-int(signal))
+				must(t, os.WriteFile(r.in("prints.out"), []byte(written), 0o600))
+				r.resumeCollector()
+				window := r.finish().Dir()
+				if name == "written" {
+					reprise(t, "replay", window).expect(t, 3, abi.EndedPrinting)
+					return
+				}
+				if again := replay(t, window); len(again) != 1 || again[0].stdout != "" {
+					t.Errorf("its replay is %+v", again)
+				}
+				reprise(t, "events", window, "--kind", "exit").expect(t, 0, unix.SignalName(signal))
+			})
+		}
 	}
 }
 
-// runsNoGo reports whether a process's only threads are those that are blocked in the two writes.
-func runsNoGo(pid int) bool {
-	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid)) // a process that is gone has none
-	return len(threads) <= 2
+func TestAnExitDuringSlowOutputIsAHole(t *testing.T) {
+	t.Parallel()
+	r, c, release := startSlowPrints(t, "leave", "out", 1)
+	must(t, os.WriteFile(r.in("work/next"), nil, 0o600))
+	r.waitUntil("the process ends", func() bool { return runsNoGo(c.Process.Pid) })
+	release()
+	r.wait(0)
+	r.resumeCollector()
+	reprise(t, "replay", r.finish().Dir()).expect(t, 3, abi.EndedPrinting)
 }
 
-// startSlowPrints returns once two writes of a process wait for their file.
-func startSlowPrints(t *testing.T) (r *recording, c *exec.Cmd, release func()) {
+// It cannot wait for its turn, so its record would come before that of a line that it follows in the file.
+func TestAPrintlnDuringSlowOutputIsAHole(t *testing.T) {
+	t.Parallel()
+	r, c, release := startSlowPrints(t, "overtake", "err", 1)
+	must(t, os.WriteFile(r.in("work/next"), nil, 0o600))
+	r.waitUntil("a hole begins", func() bool { return r.ringOf(c.Process.Pid).LostSince != 0 })
+	release()
+	r.wait(0)
+	r.resumeCollector()
+	reprise(t, "replay", r.finish().Dir()).expect(t, 3, "could not wait for its turn")
+}
+
+// An agent of 0.3 would seal a death during a slow print, whatever the file held.
+func TestUnderAnOlderAgentOutputIsRecordedFirst(t *testing.T) {
+	t.Parallel()
+	r, c, release := holdOutput(t, "prints", "out")
+	page, err := os.OpenFile(filepath.Join(r.host, "host"), os.O_WRONLY, 0)
+	must(t, err)
+	defer page.Close()
+	_, err = page.WriteAt(make([]byte, 8), int64(unsafe.Offsetof(abi.Host{}.ChecksPrints)))
+	must(t, err)
+	must(t, os.WriteFile(r.in("work/print"), nil, 0o600))
+	r.waitUntil("it prints", func() bool { ring := r.ringOf(c.Process.Pid); return ring.Making != 0 || ring.Printing != 0 })
+	r.resumeCollector()
+	r.waitUntil("the agent takes the record", func() bool { ring := r.ringOf(c.Process.Pid); return ring.Taken != 0 || ring.Printing != 0 })
+	if r.ringOf(c.Process.Pid).Printing != 0 {
+		t.Error("the write has become a job")
+	}
+	release()
+	r.wait(0)
+	replay(t, r.finish().Dir())
+}
+
+// threadsWriting counts the threads of a process that are in a write to the file with some name.
+func threadsWriting(pid int, name string) (n int) {
+	calls, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/syscall", pid)) // the pattern is sound
+	for _, path := range calls {
+		var call, fd int
+		text, _ := os.ReadFile(path) // a thread that has ended is in no call
+		if _, err := fmt.Sscanf(string(text), "%d %v", &call, &fd); err != nil || call != unix.SYS_WRITE {
+			continue
+		}
+		if file, err := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", pid, fd)); err == nil && filepath.Base(file) == name {
+			n++
+		}
+	}
+	return n
+}
+
+// runsNoGo reports whether a process has only its first thread, which is blocked in a write.
+func runsNoGo(pid int) bool {
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid)) // a process that is gone has none
+	return len(threads) <= 1
+}
+
+// holdOutput starts a program and holds one of its files. It stops the collector, which would take the
+// record of a write if the standby waited long for a core.
+func holdOutput(t *testing.T, name, stream string) (r *recording, c *exec.Cmd, release func()) {
 	stalls.build(t)
 	r = record(t, pace{length: time.Hour, epoch: usual.epoch})
-	r.start("prints", stalls.shimmed.path(t), "prints")
-	c = r.processes["prints"]
+	r.start(name, stalls.shimmed.path(t), name)
 	r.awaitFile("work/ready")
-	release = sync.OnceFunc(holdWrites(t, r.in("prints.out")))
+	release = sync.OnceFunc(holdWrites(t, r.in(name+"."+stream)))
 	t.Cleanup(release)
-	// If the standby waited long for a core, the collector would take the first record, which would make a hole.
 	must(t, r.recorder.Process.Signal(syscall.SIGSTOP))
-	defer func() { must(t, r.recorder.Process.Signal(syscall.SIGCONT)) }()
+	t.Cleanup(func() { _ = r.recorder.Process.Signal(syscall.SIGCONT) }) // it may have ended
 	var stopped unix.Siginfo
 	must(t, unix.Waitid(unix.P_PID, r.recorder.Process.Pid, &stopped, unix.WSTOPPED, nil))
+	return r, r.processes[name], release
+}
+
+// startSlowPrints is holdOutput, and returns once so many writes wait for the file.
+func startSlowPrints(t *testing.T, name, stream string, writes uint64) (r *recording, c *exec.Cmd, release func()) {
+	r, c, release = holdOutput(t, name, stream)
 	must(t, os.WriteFile(r.in("work/print"), nil, 0o600))
-	r.waitUntil("both writes are jobs", func() bool { return r.ringOf(c.Process.Pid).Printing == 2 })
+	r.waitUntil("the writes are jobs", func() bool { ring := r.ringOf(c.Process.Pid); return ring.Printing == writes && ring.Making == 0 })
 	return r, c, release
 }
+
+func (r *recording) resumeCollector() { must(r.t, r.recorder.Process.Signal(syscall.SIGCONT)) }
 
 func (s *stage) waitUntil(what string, done func() bool) {
 	s.t.Helper()

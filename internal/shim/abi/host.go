@@ -130,6 +130,9 @@ type Host struct {
 	SightedUser uint64
 	// Notes is the agent's hash of this folder's files in NotesFolder, as it last saw them.
 	Notes uint64
+
+	// ChecksPrints is above Floor while the agent is one that checks Ring.Slow. One of 0.3 raises only Floor.
+	ChecksPrints int64
 }
 
 // NetworkFile stands for the network namespace of whoever looks at it.
@@ -216,12 +219,23 @@ type Ring struct {
 	// Allocated is written by the agent: it has allocated the blocks up to this position. See Allocation.
 	Allocated uint64
 
-	// Printing counts the Pending calls that are writing output to a file. If the process dies while there
-	// is one, the file may hold bytes that no record has.
+	// Printing counts the Pending calls that print to a file, and Slow tells of those that have been
+	// started. If the process dies during one, the file may hold bytes that no record has.
 	Printing uint64
+	Slow     [2]SlowPrint // stdout and stderr
+	// Signal is the one by which the process ended itself while Printing was not 0. It then records no
+	// Exit, since only the agent can see what came of the writes.
+	Signal uint64
 }
 
-// EndedPrinting is the cause of the hole that a process makes if it ends while its Ring's Printing is not 0.
+// A SlowPrint is a write of output that has been started, and has no Output record yet.
+type SlowPrint struct {
+	Started uint64   // not 0 while there is one
+	Known   uint64   // how many bytes Head holds; 0 if Ring.Files does not say where the write goes
+	Head    [96]byte // its first bytes
+}
+
+// EndedPrinting is the cause of the hole that a process makes if a file may hold its SlowPrint when it has ended.
 const EndedPrinting = "the process ended during a slow write of its output, which the file may or may not hold"
 
 // A FarWrite is a write whose stamp its reader did not follow.

@@ -13,22 +13,16 @@ func (d *driver) settle(x *exchange, result int64) {
 		if r.Result = result; result < 0 {
 			r.Kind, r.Flags, r.Peer, r.Conn = abi.Syscall, r.Flags&^abi.Tagged, 0, 0
 		}
-		d.replaceRecord(x, "the process was stopped during a write, which the kernel then refused or cut short")
+		r.Digest = x.call.Digest(&x.shape, r)
+		if d.begun && !d.log.amend(r) {
+			var cause kernel.Text
+			cause.Add("the process was stopped during a write, which the kernel then refused or cut short")
+			d.lose(&cause)
+			d.abandonCopier()
+			d.record(x)
+		}
 	}
 	made()
-}
-
-// replaceRecord amends what recordFirst has recorded, or else begins a hole with the given cause.
-func (d *driver) replaceRecord(x *exchange, why string) {
-	r := &x.record
-	r.Digest = x.call.Digest(&x.shape, r)
-	if d.begun && !d.log.amend(r) {
-		var cause kernel.Text
-		cause.Add(why)
-		d.lose(&cause)
-		d.abandonCopier()
-		d.record(x)
-	}
 }
 
 // amend appends a record that replaces the last one, and reports whether it could. See abi.Ring.Taken.

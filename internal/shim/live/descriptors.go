@@ -55,7 +55,7 @@ func (d *driver) sweep(c *port.Call) bool {
 }
 
 func (d *driver) describe(fd int32) {
-	slow := d.slowPrints > 0 && (fd == 1 || fd == 2 || d.files[fd].standard != 0)
+	slow := d.prints.count > 0 && (fd == 1 || fd == 2 || d.files[fd].standard != 0)
 	d.descriptions[fd], d.files[fd].described = fileDescriptor(fd, slow), true
 }
 

@@ -59,7 +59,7 @@ type driver struct {
 	load         strain.Gauge
 	files        [maxFiles]file
 	descriptions [maxFiles]abi.Descriptor // of those that are not sockets; see sweep
-	slowPrints   uint64                   // jobs that are writing output to a file
+	prints       slowPrints
 	highestOwn   int32
 	highest      int32 // no higher descriptor has been open
 

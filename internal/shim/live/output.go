@@ -46,9 +46,7 @@ func (d *driver) output(x *exchange) {
 	if toFile && x.leaveToAsker() {
 		return
 	}
-	// This may be the file that an earlier write is waiting for, and then even locate would wait.
-	if toFile && d.slowPrints > 0 && d.offload(x) {
-		d.beginSlowPrint(r.Result)
+	if toFile && d.queuePrint(x) {
 		return
 	}
 	sure := size > 0 && (manner == cached ||
@@ -67,90 +65,6 @@ func (d *driver) output(x *exchange) {
 	} else if !d.mayWait(x) || !d.offload(x) {
 		d.run(x)
 	}
-}
-
-// printGuarded records a write to a file and makes it, while the standby watches. If the write blocks, its
-// record is amended to Pending. It reports false, and does nothing, if the asker cannot wait for a job.
-func (d *driver) printGuarded(x *exchange) bool {
-	s, w, r := &d.standby, &d.workers, &x.record
-	if !x.call.MayPark || !d.begun || x.seat != 0 || x.call.Aside || d.outgrown {
-		return false
-	}
-	n, ok := w.load(x, d.poller.bell)
-	if !ok || !s.start() {
-		return false
-	}
-	job, writer := &workerAt(n).job, kernel.Call3(sysGettid, 0, 0, 0)
-	d.recordFirst(x)
-	if s.run(n) {
-		d.settle(x, job.Result)
-		return true
-	}
-	if !blocks(writer, job) {
-		if s.awayJob == n {
-			s.awayJob = -1
-		}
-		_, result := w.collect(n)
-		d.settle(x, result)
-		return true
-	}
-
-	d.beginSlowPrint(n)
-	w.pend(x, n)
-	r.Flags, r.Offset = r.Flags|abi.Late, 0
-	d.replaceRecord(x, "a write of output was held up for long, and then had to wait for its file")
-	made()
-	return true
-}
-
-// blocks waits for a thread to end its job, and reports true if it is found asleep in it first. A thread that only lacks
-// a core is awaited, since a death during a slow print can make a hole, and a busy machine must not cause those.
-func blocks(thread int64, job *kernel.Job) bool {
-	const between, enough = 200, 2 // µs from one look to the next, and looks in a row
-	for asleep := 0; ; kernel.Sleep(between) {
-		if asleep++; !sleeps(thread) {
-			asleep = 0
-		}
-		if kernel.Load(&job.State) == kernel.JobDone {
-			return false
-		}
-		if asleep == enough {
-			return true
-		}
-	}
-}
-
-// sleeps reports whether one of the process's threads is known to be waiting in the kernel.
-func sleeps(thread int64) bool {
-	var path kernel.Text
-	var stat [64]byte // its id, its name in brackets, its state, and then numbers
-	path.Add("/proc/self/task/")
-	path.AddDecimal(uint64(thread))
-	path.Add("/stat")
-	fd := path.Open(0, 0)
-	n := kernel.Read(fd, stat[:])
-	kernel.Close(fd)
-	for i := n - 3; i >= 0; i-- {
-		if stat[i] == ')' {
-			return stat[i+2] == 'D' || stat[i+2] == 'S'
-		}
-	}
-	return false
-}
-
-// beginSlowPrint notes that job n is writing output to a file, and has no Output record yet. See abi.Ring.Printing.
-func (d *driver) beginSlowPrint(n int64) {
-	d.workers.state[n].prints = true
-	d.slowPrints++
-	ring().Printing = d.slowPrints
-}
-
-// endSlowPrint records the result of such a job.
-func (d *driver) endSlowPrint(x *exchange, n int64) {
-	d.record(x)
-	d.workers.state[n].prints = false
-	d.slowPrints--
-	ring().Printing = d.slowPrints
 }
 
 // A whence is the argument of lseek that tells where a file's next write will begin.

@@ -133,7 +133,14 @@ func (d *driver) begin() {
 
 // exit records the last event, and ends the process as the runtime asked.
 func (d *driver) exit(x *exchange) {
-	if d.slowPrints > 0 {
+	code := int64(x.call.Args[0])
+	if d.prints.count > 0 && code < 0 && !d.log.lost {
+		ring().Signal = uint64(-code)
+		d.awaitCopier()
+		awaitRelease()
+		die(code)
+	}
+	if d.prints.count > 0 {
 		var cause kernel.Text
 		cause.Add(abi.EndedPrinting)
 		d.lose(&cause)
@@ -142,7 +149,6 @@ func (d *driver) exit(x *exchange) {
 	if d.log.lost && ring().Wary <= d.clock.fleet() && d.log.room(abi.RingBlock/2) {
 		d.endHole()
 	}
-	code := int64(x.call.Args[0])
 	x.record.Kind, x.record.Result = abi.Exit, code
 	d.record(x)
 	d.announceExit()

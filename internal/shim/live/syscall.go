@@ -237,8 +237,9 @@ func (d *driver) collect(x *exchange) {
 		d.took(x, st, result)
 		d.faultCollect(x, n)
 	}
-	if d.workers.state[n].prints {
-		d.endSlowPrint(x, n)
+	if d.workers.state[n].print.turn != 0 {
+		d.record(x)
+		d.endPrint(n)
 	}
 }
 

@@ -19,15 +19,16 @@ type workerState struct {
 	started, busy, announced bool
 	stale                    bool  // the process has changed identity since this thread began
 	unmodelled               bool  // the job's arguments point into Go's memory
-	prints                   bool  // see beginSlowPrint
 	large                    bool  // a job has touched much of its stage
 	notBefore                int64 // if not 0, a fault keeps the job from ending until this monotonic time
+	print                    printJob
 }
 
 type worker struct {
 	job    kernel.Job
 	stage  port.Stage
-	slowed abi.Rule // by this
+	slowed abi.Rule      // by this
+	print  abi.SlowPrint // for the ring, if it prints
 }
 
 const (
@@ -76,12 +77,18 @@ func (w *workers) start(x *exchange, bell int64) bool {
 	if !ok {
 		return false
 	}
-	state, wk := &w.state[n], workerAt(n)
 	if x.seat != 0 {
-		kernel.At[kernel.Seat](x.seat).Work(&wk.job)
-		w.pend(x, n)
-		return true
+		kernel.At[kernel.Seat](x.seat).Work(&workerAt(n).job)
+	} else if !w.launch(n) {
+		return false
 	}
+	w.pend(x, n)
+	return true
+}
+
+// launch has a worker begin the job that is loaded in place n, and reports whether one could be had.
+func (w *workers) launch(n int64) bool {
+	state, wk := &w.state[n], workerAt(n)
 	if !state.started {
 		// A worker has no stack for a signal, and the asker may be a thread that takes them.
 		mask := kernel.SetSignalMask(^uint64(0))
@@ -91,7 +98,6 @@ func (w *workers) start(x *exchange, bell int64) bool {
 		}
 	}
 	wk.ask(wk.job.Nr, wk.job.Args)
-	w.pend(x, n)
 	return true
 }
 

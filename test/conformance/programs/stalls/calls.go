@@ -370,9 +370,7 @@ func queueAcrossASlowOpen() {
 
 // slowPrint prints once the test has made its output slow, and makes a file meanwhile.
 func slowPrint() {
-	for _, err := os.Stat("print"); err != nil; _, err = os.Stat("print") {
-		time.Sleep(time.Millisecond)
-	}
+	awaitTurnToPrint()
 	time.AfterFunc(100*time.Millisecond, func() { Check(os.WriteFile("ran", nil, 0o600)) })
 	fmt.Println("done")
 }

@@ -1,0 +1,208 @@
+package live
+
+import (
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+)
+
+// A write of output that blocks on its file becomes a job, which is recorded as Output when it is collected.
+// Later writes to that file wait for their turns, so that the records have the file's order.
+type slowPrints struct {
+	count uint64
+	turns uint64                            // how many have been given out
+	files [2]struct{ device, inode uint64 } // of those in the ring's Slow
+}
+
+// A printJob is what a job that prints has beyond other jobs.
+type printJob struct {
+	turn   uint64 // 0 for other jobs
+	fd     int32
+	stream uint8 // 0 for stdout and 1 for stderr
+	queued bool  // it has yet to be started
+}
+
+// streamOf is 0 for a descriptor of stdout, and 1 for one of stderr.
+func (d *driver) streamOf(fd int32) uint8 {
+	if fd == 1 || fd == 2 {
+		return uint8(fd - 1)
+	}
+	return d.files[fd].standard - 1
+}
+
+// hasSlowPrint reports whether a slow print has been started on fd's stream, or on its file.
+func (d *driver) hasSlowPrint(fd int32, stream uint8) bool {
+	if d.prints.count == 0 || ring().Slow[stream].Started != 0 {
+		return d.prints.count != 0
+	}
+	var stat kernel.Stat
+	kernel.Call3(kernel.SysFstat, uintptr(fd), kernel.Addr(&stat), 0)
+	other := &d.prints.files[1-stream]
+	return ring().Slow[1-stream].Started != 0 && other.device == stat.Dev && other.inode == stat.Inode
+}
+
+// queuePrint makes x a job if its file has a slow print, and reports whether it did.
+func (d *driver) queuePrint(x *exchange) bool {
+	if !d.hasSlowPrint(x.record.FD, d.streamOf(x.record.FD)) {
+		return false
+	}
+	if x.call.MayPark {
+		if n, ok := d.workers.load(x, d.poller.bell); ok {
+			d.addPrint(x, n)
+			d.workers.state[n].print.queued = true
+			d.workers.pend(x, n)
+			return true
+		}
+	}
+	var cause kernel.Text
+	cause.Add("the process printed during a slow write to the same file, and could not wait for its turn")
+	d.lose(&cause)
+	d.abandonCopier()
+	return false
+}
+
+// printGuarded records a write to a file and makes it, while the standby watches. If the write blocks, its
+// record is amended to Pending. It reports false, and does nothing, if the asker cannot wait for a job.
+func (d *driver) printGuarded(x *exchange) bool {
+	s, w := &d.standby, &d.workers
+	if !x.call.MayPark || !d.begun || x.seat != 0 || x.call.Aside || d.outgrown || !agentChecksPrints() ||
+		ring().Slow[d.streamOf(x.record.FD)].Started != 0 {
+		return false
+	}
+	n, ok := w.load(x, d.poller.bell)
+	if !ok || !s.start() {
+		return false
+	}
+	job, writer := &workerAt(n).job, kernel.Call3(sysGettid, 0, 0, 0)
+	d.recordFirst(x)
+	if s.run(n) {
+		d.settle(x, job.Result)
+		return true
+	}
+	if blocks(writer, job) && d.amendPrint(x, n) {
+		return true
+	}
+	for kernel.Load(&job.State) != kernel.JobDone {
+		kernel.Sleep(standbyPeriod)
+	}
+	if s.awayJob == n {
+		s.awayJob = -1
+	}
+	_, result := w.collect(n)
+	d.settle(x, result)
+	return true
+}
+
+// agentChecksPrints reports whether the agent would notice a death during a slow print. If not, there must be none.
+func agentChecksPrints() bool {
+	floor := load(&host().Floor) // the agent stores this last
+	return load(&host().ChecksPrints) > floor
+}
+
+// amendPrint makes job n of a write that is recorded as done. It reports false if the agent has taken that record.
+func (d *driver) amendPrint(x *exchange, n int64) bool {
+	pending := x.record
+	pending.Kind, pending.Result, pending.Flags, pending.Offset = abi.Pending, n, pending.Flags|abi.Late, 0
+	pending.Digest = x.call.Digest(&x.shape, &pending)
+	d.addPrint(x, n)
+	d.announcePrint(n)
+	if !d.log.amend(&pending) {
+		d.endPrint(n)
+		return false
+	}
+	x.record = pending
+	d.workers.pend(x, n)
+	made()
+	return true
+}
+
+// blocks waits for a thread to end its job, and reports true if it is found asleep in it first. A thread that only lacks
+// a core is awaited, since a death during a slow print can make a hole, and a busy machine must not cause those.
+func blocks(thread int64, job *kernel.Job) bool {
+	const between, enough = 200, 2 // µs from one look to the next, and looks in a row
+	for asleep := 0; ; kernel.Sleep(between) {
+		if asleep++; !sleeps(thread) {
+			asleep = 0
+		}
+		if kernel.Load(&job.State) == kernel.JobDone {
+			return false
+		}
+		if asleep == enough {
+			return true
+		}
+	}
+}
+
+// sleeps reports whether one of the process's threads is known to be waiting in the kernel.
+func sleeps(thread int64) bool {
+	var path kernel.Text
+	var stat [64]byte // its id, its name in brackets, its state, and then numbers
+	path.Add("/proc/self/task/")
+	path.AddDecimal(uint64(thread))
+	path.Add("/stat")
+	fd := path.Open(0, 0)
+	n := kernel.Read(fd, stat[:])
+	kernel.Close(fd)
+	for i := n - 3; i >= 0; i-- {
+		if stat[i] == ')' {
+			return stat[i+2] == 'D' || stat[i+2] == 'S'
+		}
+	}
+	return false
+}
+
+// addPrint notes that job n prints what x does.
+func (d *driver) addPrint(x *exchange, n int64) {
+	p, fd, slow := &d.prints, x.record.FD, &workerAt(n).print
+	p.count, p.turns = p.count+1, p.turns+1
+	d.workers.state[n].print = printJob{turn: p.turns, fd: fd, stream: d.streamOf(fd)}
+	if slow.Known = 0; fd == 1 || fd == 2 {
+		slow.Known = uint64(len(x.shape.Gather(slow.Head[:])))
+	}
+	ring().Printing = p.count
+}
+
+// announcePrint tells the agent that job n may reach its file from now on. See abi.Ring.Slow.
+func (d *driver) announcePrint(n int64) {
+	job := &d.workers.state[n].print
+	var stat kernel.Stat
+	kernel.Call3(kernel.SysFstat, uintptr(job.fd), kernel.Addr(&stat), 0)
+	file, slow := &d.prints.files[job.stream], &ring().Slow[job.stream]
+	file.device, file.inode = stat.Dev, stat.Inode
+	slow.Known, slow.Head = workerAt(n).print.Known, workerAt(n).print.Head
+	kernel.Swap(&slow.Started, 0, 1)
+}
+
+// endPrint comes once job n has its last record. It starts the writes whose turn has come.
+func (d *driver) endPrint(n int64) {
+	p, w := &d.prints, &d.workers
+	ring().Slow[w.state[n].print.stream].Started = 0
+	w.state[n].print = printJob{}
+	p.count--
+	ring().Printing = p.count
+	for next := w.queuedAfter(0); next >= 0; next = w.queuedAfter(w.state[next].print.turn) {
+		job := &w.state[next].print
+		if d.hasSlowPrint(job.fd, job.stream) {
+			continue
+		}
+		if d.mannerOf(job.fd); job.fd == 1 || job.fd == 2 {
+			d.files[job.fd].locate(uintptr(job.fd), &ring().Files[job.stream])
+		}
+		job.queued = false
+		d.announcePrint(next)
+		if wk := workerAt(next); !w.launch(next) {
+			wk.job.Result = wk.stage.Run()
+			wk.job.State, w.rung = kernel.JobDone, true
+		}
+	}
+}
+
+// queuedAfter returns the first print after a turn that has yet to be started, or -1.
+func (w *workers) queuedAfter(turn uint64) (first int64) {
+	first = -1
+	for n := range int64(w.count) {
+		if job := &w.state[n].print; job.queued && job.turn > turn && (first < 0 || job.turn < w.state[first].print.turn) {
+			first = n
+		}
+	}
+	return first
+}

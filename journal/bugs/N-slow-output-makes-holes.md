@@ -1,0 +1,12 @@
+# N-slow-output-makes-holes: a kill during slow output always makes a hole, or under an older agent none
+
+State: fixed
+
+**How it showed.** Caused by the fix of [N-slow-output-file](N-slow-output-file.md), and never released. With the log's lock held half the time, 22 of 60 kills ended in a hole, where 0.3.0 sealed all.
+Two more were found by reading. A write that blocked after the agent had taken its record made a hole with no kill. And an agent of 0.3 would have sealed a kill after which the file held a line that no record had.
+**Cause.** The agent knew only that a write was under way. The process did not know whether its agent would look.
+**Fix.** The ring has the write's place and first 96 bytes (`Ring.Slow`). Once the process is dead the agent searches the file from there, and makes a hole only if it may hold any of the write. Linux seldom makes a write whose process was killed as it waited.
+A process that a signal ends leaves its Exit to the agent, so SIGTERM is judged alike. If the agent has taken the record, or has not set `Host.ChecksPrints`, the process waits for the write as in 0.3.
+**Test.** `TestAKillDuringSlowOutputIsAHoleOnlyIfTheLineWasWritten`, `TestAnExitDuringSlowOutputIsAHole` and `TestUnderAnOlderAgentOutputIsRecordedFirst` in `test/conformance`; `TestWhetherASlowPrintMayHaveReachedItsFile` in `internal/hostdir`; `TestAPrintThatTheAgentHasTakenStaysRecorded` in `internal/shim/live`
+**Cost.** There is still a hole if the write was made and not yet recorded, if the agent cannot read the file, if the write was by a duplicate of the descriptor, and for an exit or a panic.
+In the same trial, 1 of 60 kills made a hole, and 59 replayed just what the file held; with 0.3.0, 19 replayed one line more, which it marks as unconfirmed.
