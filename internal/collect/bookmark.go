@@ -42,7 +42,8 @@ type mark struct {
 	Damaged   bool         // the ring is of no more use, so the Gap lasts until the process dies
 	Unborn    bool         // the process died before its first event, and so did nothing
 	Stillborn bool         // it was killed with no event after its first checkpoint
-	Died      int64        // when it was first found dead with its Gap open
+	Died      int64        // when it was first found dead with its Gap open, or during a slow print
+	Unprinted bool         `json:",omitempty"` // the file then had none of that print
 
 	Wary   int64        // as in its ring
 	Far    abi.FarWrite // likewise

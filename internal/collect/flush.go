@@ -169,8 +169,16 @@ func (f *flush) settle(id format.ProcessID) error {
 	// The end must be stamped above every promise that had the process alive. It is made from the
 	// ring, and not the clock, so that a collector which says it again says the same.
 	end := abi.Record{Seq: m.Next, Time: max(m.Time, min(v.Floor, f.time)+1, f.saved.Promised+1), Mono: m.Mono, Wall: m.Wall}
-	if m.Gap == nil && ring != nil && ring.MayHavePrinted() {
-		m.Gap = &format.Hole{First: m.Next, From: end.Time, Cause: abi.EndedPrinting}
+	if m.Gap == nil && v.Printing != 0 {
+		if m.Died == 0 { // the file may change, so it is searched only once
+			m.Unprinted = !ring.MayHavePrinted()
+			if err := f.noteDeath(&m); err != nil {
+				return err
+			}
+		}
+		if !m.Unprinted {
+			m.Gap = &format.Hole{First: m.Next, From: end.Time, Cause: abi.EndedPrinting}
+		}
 	}
 	if gap := m.Gap; gap != nil {
 		if m.Died == 0 {
@@ -202,7 +210,7 @@ func (f *flush) settle(id format.ProcessID) error {
 func (f *flush) noteDeath(m *mark) error {
 	m.Died = f.now
 	saved := f.saved.Marks[m.Process.ID]
-	saved.Process, saved.Died = m.Process, m.Died
+	saved.Process, saved.Died, saved.Unprinted = m.Process, m.Died, m.Unprinted
 	f.saved.Marks[m.Process.ID] = saved
 	return f.save(f.saved)
 }

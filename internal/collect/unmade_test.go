@@ -60,3 +60,32 @@ func TestAWriteThatMayNotHaveLeftIsFlagged(t *testing.T) {
 		})
 	}
 }
+
+// Another process may append to the file, or empty it, before a collector says the same events again.
+func TestADeathDuringASlowPrintIsJudgedOnce(t *testing.T) {
+	const line = "tick\n"
+	for _, holds := range [][2]string{{"", line}, {line, ""}} {
+		h, path := newHost(t), filepath.Join(t.TempDir(), "out")
+		p := h.start("a")
+		h.drain()
+		ok(t, os.WriteFile(path, []byte(holds[0]), 0o600))
+		var stat unix.Stat_t
+		ok(t, unix.Stat(path, &stat))
+		file, slow := &p.Header.Files[0], &p.Header.Slow[0]
+		file.Device, file.Inode, p.Header.Printing, slow.Started = stat.Dev, stat.Ino, 1, 1
+		copy(file.Path[:], path)
+		slow.Known = uint64(copy(slow.Head[:], line))
+		p.Kill()
+		h.failWith(func(step string) error { return map[string]error{"committed": os.ErrClosed}[step] })
+		if h.collector.Flush(t.Context()) == nil {
+			t.Fatal("the flush did not fail")
+		}
+		h.failWith(nil)
+		ok(t, os.WriteFile(path, []byte(holds[1]), 0o600))
+		h.restart(h.last())
+		h.drain()
+		if hole := h.stored()[p.ID][2].Kind == abi.Hole; hole != (holds[0] == line) {
+			t.Errorf("with %q in the file, hole is %v", holds[0], hole)
+		}
+	}
+}

@@ -130,6 +130,7 @@ type State struct {
 	// These are as in abi.Ring.
 	Wary, SetBack int64
 	Rewound       uint64
+	Printing      uint64
 	Signal        uint64
 	Far           abi.FarWrite
 
@@ -150,7 +151,7 @@ func (r *Ring) State() (s State) {
 		s.Making = atomic.LoadUint64(&h.Making) // after the head, since it is set before the commit
 		s.SetBack = atomic.LoadInt64(&h.SetBack)
 		s.Wary, s.Rewound = atomic.LoadInt64(&h.Wary), atomic.LoadUint64(&h.Rewound)
-		s.Signal = atomic.LoadUint64(&h.Signal)
+		s.Printing, s.Signal = atomic.LoadUint64(&h.Printing), atomic.LoadUint64(&h.Signal)
 		s.Far = h.Far // if it is torn, the next reading is not
 		s.TagBytes, s.TaggedWrites = atomic.LoadUint64(&h.TagBytes), atomic.LoadUint64(&h.TaggedWrites)
 		s.Vitals = h.Vitals
