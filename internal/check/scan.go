@@ -65,7 +65,7 @@ func (sc *scan) begin(s *window.Segment) error {
 	if err != nil {
 		return err
 	}
-	sc.cursor, sc.parts, sc.position = sc.window.Records(s), contents.Logs, format.Position{Next: s.First}
+	sc.cursor, sc.parts, sc.position = sc.window.Records(s).WithAllTags(), contents.Logs, format.Position{Next: s.First}
 	sc.links = nil
 	for i := range contents.Logs {
 		sc.links = slices.AppendSeq(sc.links, contents.Logs[i].Links())

@@ -46,16 +46,16 @@ func (in *Inspector) pairedIn(s *window.Segment) *paired {
 
 // writeOf returns the write that an event read from, if a tag or the window's tables name it.
 func (in *Inspector) writeOf(s *window.Segment, r *abi.Record) (write causal.ID, known bool) {
-	if r.Kind == abi.Read && r.Flags&abi.Tagged != 0 {
-		write, known = causal.ID{Process: r.Peer, Seq: r.Sent}, true
-	}
-	if known && r.Flags&abi.Kept == 0 || r.Kind != abi.Read && !isBlockingRead(r) {
-		return write, known
+	switch {
+	case r.Kind == abi.Read && r.Flags&abi.Tagged != 0:
+		return causal.ID{Process: r.Peer, Seq: r.Sent}, true
+	case r.Kind != abi.Read && !isBlockingRead(r):
+		return write, false
 	}
 	links := in.pairedIn(s).links
 	i := sort.Search(len(links), func(i int) bool { return links[i].Seq >= r.Seq })
 	if i == len(links) || links[i].Seq != r.Seq {
-		return write, known
+		return write, false
 	}
 	return causal.ID{Process: links[i].Peer, Seq: links[i].Sent}, true
 }

@@ -5,9 +5,12 @@ import (
 	"testing"
 
 	"reprise.dev/reprise/internal/causal"
+	"reprise.dev/reprise/internal/check"
 	"reprise.dev/reprise/internal/inspect"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+	"reprise.dev/reprise/internal/window/windowtest"
 )
 
 // wantDoubt wants no claim that an effect is before its cause, or concurrent with it.
@@ -118,6 +121,22 @@ func TestAReadThatNamesARefusedWriteIsLinkedToTheTrueOne(t *testing.T) {
 		f := newSkewed(t)
 		write, read := misname(f, taken, abi.Kept)
 		f.whole().wantLink(write, read)
+	}
+}
+
+// A rerun reads the records, and shares their chunks with the window that it derives.
+func TestAMisnamedReadIsUnlinkedForAllWhoReadIt(t *testing.T) {
+	f := newSkewed(t)
+	_, read := misname(f, "", abi.Kept)
+	w := f.whole()
+	derived := windowtest.Open(t, windowtest.Rewrite(t, w.Dir(), windowtest.Edit{Manifest: func(m *window.Manifest) { m.Derived = "nothing changed" }}))
+	for _, w := range []*window.Window{w.Window, derived} {
+		if _, err := check.Window(t.Context(), w, nil); err != nil {
+			t.Error(err)
+		}
+		if r := must.Get(inspect.New(w).Event(read.Event(read.Seq))).Record; r.Flags != abi.Kept|abi.Unlinked || r.Sent != 0 {
+			t.Errorf("the read is %+v", r)
+		}
 	}
 }
 

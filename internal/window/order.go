@@ -131,7 +131,7 @@ func (p *Process) adopt(found pairing.Findings) {
 		before := s.From
 		for i := range s.Logs {
 			part := &s.Logs[i]
-			var raises, links encoder
+			var raises encoder
 			var raise pairing.Raise
 			for _, r := range applying(s.Begins(s, i), part.Last) {
 				if r.Time > before {
@@ -139,13 +139,9 @@ func (p *Process) adopt(found pairing.Findings) {
 					raise = r
 				}
 			}
-			var link pairing.Link
-			for ; len(found.Links) > 0 && found.Links[0].Seq <= part.Last; found.Links = found.Links[1:] {
-				l := found.Links[0]
-				links.ints(int64(l.Seq-link.Seq), int64(l.Peer-link.Peer), int64(l.Sent-link.Sent))
-				link = l
-			}
-			before, part.To, part.raises, part.links = part.To, max(part.To, raise.Time), raises, links
+			n := sort.Search(len(found.Links), func(i int) bool { return found.Links[i].Seq > part.Last })
+			part.links, found.Links = encodeLinks(found.Links[:n]), found.Links[n:]
+			before, part.To, part.raises = part.To, max(part.To, raise.Time), raises
 		}
 		for _, r := range applying(s.First, s.First) {
 			s.From = max(s.From, r.Time)
@@ -179,14 +175,46 @@ func (p *Part) HasLinks() bool { return len(p.links) > 0 }
 // Links yields the part's links, in order.
 func (p *Part) Links() iter.Seq[Link] {
 	return func(yield func(Link) bool) {
-		var l Link
-		for d := (decoder{b: p.links}); len(d.b) > 0; {
-			l = Link{Seq: l.Seq + uint64(d.int()), Peer: l.Peer + uint64(d.int()), Sent: l.Sent + uint64(d.int())}
-			if d.failed || l.Seq > p.Last || !yield(l) {
-				return
-			}
+		for links := (linkReader{rest: decoder{b: p.links}}); links.next() && links.last.Seq <= p.Last && yield(links.last); {
 		}
 	}
+}
+
+// A linkReader decodes a part's links, in order.
+type linkReader struct {
+	rest decoder
+	last Link
+}
+
+func (l *linkReader) next() bool {
+	d := &l.rest
+	if len(d.b) == 0 {
+		return false
+	}
+	l.last = Link{Seq: l.last.Seq + uint64(d.int()), Peer: l.last.Peer + uint64(d.int()), Sent: l.last.Sent + uint64(d.int())}
+	return !d.failed
+}
+
+// overrides reports whether a record is a read that has both a tag and a link. Records must come in order.
+func (l *linkReader) overrides(r *abi.Record) bool {
+	if r.Kind != abi.Read || r.Flags&(abi.Tagged|abi.Kept) != abi.Tagged|abi.Kept {
+		return false
+	}
+	for l.last.Seq < r.Seq && l.next() {
+	}
+	return l.last.Seq == r.Seq
+}
+
+// untag makes a read whose tag names the wrong write into one whose tag was lost.
+func untag(r *abi.Record) { r.Flags, r.Sent, r.Offset = r.Flags&^abi.Tagged|abi.Unlinked, 0, 0 }
+
+func encodeLinks(links []Link) (e encoder) {
+	var last Link
+	for _, l := range links {
+		e.ints(int64(l.Seq-last.Seq), int64(l.Peer-last.Peer), int64(l.Sent-last.Sent))
+		last = l
+	}
+	return e
 }
 
 // A raiser applies a part's raises to its records, in order.
@@ -214,11 +242,19 @@ func (c Contents) corrected() bool {
 }
 
 // unlink drops the links and pairs. A rerun takes both ends of such a connection for outside peers, and
-// its events' numbers are not those that were linked.
-func (c *Contents) unlink() {
-	c.Pairs, c.Logs = nil, slices.Clone(c.Logs)
-	for i := range c.Logs {
-		c.Logs[i].links = nil
+// its events' numbers are not those that were linked. Links that override tags stay.
+func (s *Segment) unlink(logs *cache) {
+	s.Pairs, s.Logs = nil, slices.Clone(s.Logs)
+	for i := range s.Logs {
+		part := &s.Logs[i]
+		var kept []Link
+		c := Cursor{logs: logs, segment: s, parts: s.Logs[i : i+1], next: s.Begins(s, i)}
+		for part.HasLinks() && len(part.Heard) > 0 && c.Next() { // damage is left for the part's readers to report
+			if c.links.overrides(&c.Record) {
+				kept = append(kept, c.links.last)
+			}
+		}
+		part.links = encodeLinks(kept)
 	}
 }
 

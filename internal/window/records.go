@@ -22,6 +22,8 @@ type Cursor struct {
 	log     *format.Log // which this keeps in the cache
 	reader  *format.LogReader
 	raiser  raiser
+	links   linkReader
+	untags  bool // see untag
 	next    uint64
 	err     error
 	lacking error // for the end of the parts, if that is not the segment's
@@ -43,7 +45,13 @@ func (w *Window) RecordsFrom(s *Segment, seq uint64) *Cursor {
 // Read is RecordsFrom for one who has the Contents. It reads some of their Logs, the first of
 // which holds seq.
 func (w *Window) Read(s *Segment, parts []Part, seq uint64) *Cursor {
-	return &Cursor{logs: &w.logs, segment: s, parts: parts, next: max(seq, s.First)}
+	return &Cursor{logs: &w.logs, segment: s, parts: parts, next: max(seq, s.First), untags: true}
+}
+
+// WithAllTags makes c leave on each read the tag that was recorded, even a wrong one, as a Part's tally counts it.
+func (c *Cursor) WithAllTags() *Cursor {
+	c.untags = false
+	return c
 }
 
 // Next reads the next record. It returns false at the segment's end, or after an error. No event
@@ -65,12 +73,15 @@ func (c *Cursor) Next() bool {
 		}
 		c.log, c.reader = log, log.Records(c.segment.Process.ID)
 		c.raiser = raiser{rest: decoder{b: c.parts[0].raises}}
+		c.links = linkReader{rest: decoder{b: c.parts[0].links}}
 	}
 	// A chunk may begin with events of the segment before, or with some that were sent twice.
 	for c.reader.Next(&c.Record) && c.Record.Seq <= c.next {
 		if c.Record.Seq == c.next {
 			c.next++
-			c.raiser.apply(&c.Record)
+			if c.raiser.apply(&c.Record); c.untags && c.links.overrides(&c.Record) {
+				untag(&c.Record)
+			}
 			return true
 		}
 	}

@@ -112,10 +112,11 @@ func (w *Writer) store(m *Manifest) (bytes int64, err error) {
 		return 0, fmt.Errorf("writing the manifest: %w", err)
 	}
 	m.Version = Version
+	logs := &cache{chunk: w.packs.Get, limit: orderCacheBytes}
 	for _, p := range m.Processes {
 		for _, s := range p.Segments {
 			if m.Derived != "" {
-				s.unlink()
+				s.unlink(logs)
 			}
 			if s.corrected() {
 				m.Version = correctedVersion

@@ -230,6 +230,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a rerun lists names as assumed that no change can have touched](N-rerun-assumes-unrelated-names.md)
 - [N: a request that the change did not touch gets other random numbers, and nothing says so](N-rerun-deals-other-numbers.md)
 - [N: a rerun ends at a restart, for want of a file whose bytes it knows](N-rerun-ends-at-a-file-it-had-read.md)
+- [N: a rerun goes by a tag that the window has corrected](N-rerun-goes-by-a-wrong-tag.md)
 - [N: an outside client can overrun HTTP/2's flow control in a rerun, and that is not listed](N-rerun-ignores-flow-control.md)
 - [N: a rerun does not find the folder of a file that it has just made](N-rerun-lacks-a-new-files-folder.md)
 - [N: a rerun lists the live run's files in a folder](N-rerun-lists-live-folders.md)
