@@ -248,6 +248,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a rerun takes an idle process for a paused one](N-rerun-takes-an-idle-process-for-paused.md)
 - [N: timers run ahead in a rerun, and jobs go to other workers](N-rerun-timers-drift.md)
 - [N: a rerun wakes a process whose pause began in the window's last second](N-rerun-wakes-a-late-pause.md)
+- [N: a rerun loses or repeats bytes whose tags were lost around a checkpoint](N-rerun-with-lost-tags-at-a-checkpoint.md)
 - [N: a `reset` fault drops datagrams](N-reset-drops-datagrams.md)
 - [N: an event that is restamped past a cut can be in neither of two adjacent windows](N-restamped-event-in-no-window.md)
 - [N: two pulls of one span, or a window and its parts, could hold different events](N-restamping-differs-between-pulls.md)

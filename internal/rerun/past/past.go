@@ -110,6 +110,8 @@ type Opening struct {
 	// Arrivals are the inputs that no simulated process will send, and that wait for no question:
 	// bytes in flight at the sender's checkpoint, datagrams from outside, what a device gave.
 	Arrivals []Input
+	// CaughtUp says that the counts of bytes show that all which the peer sent before its checkpoint was read.
+	CaughtUp bool
 	// Exchanges are a connection with the outside.
 	Exchanges []*Exchange
 	// FreeFrom is the event from which the outside peer no longer waited its turn: that of the
@@ -140,6 +142,8 @@ type Opening struct {
 	firstLinked uint64  // its first read that names a write
 	firstNamed  uint64  // and that write
 	settled     bool    // it is sure to have a Peer, which its Conn will find
+	taken       uint64  // the bytes that it has read in the log
+	early       []earlyWrite
 	position    int64
 	descriptors int
 }
@@ -176,6 +180,7 @@ type Job struct {
 type step struct {
 	write bool
 	Input
+	taken uint64 // of the Opening, after a read
 }
 
 // A receipt is a read of a write that a rerun makes again.

@@ -27,7 +27,9 @@ const quiet = 100_000
 func Study(w *window.Window, lives []*Life, from, until int64) error {
 	c := &course{change: from, from: from - margin, until: until + margin, lives: map[uint64]*Life{}}
 	for _, l := range lives {
-		c.lives[uint64(l.Process.ID)] = l
+		if c.lives[uint64(l.Process.ID)] = l; l.Segments[0].First > 0 {
+			c.begun = max(c.begun, l.Segments[0].From)
+		}
 	}
 	var g errgroup.Group
 	g.SetLimit(runtime.GOMAXPROCS(0))
@@ -47,6 +49,7 @@ func Study(w *window.Window, lives []*Life, from, until int64) error {
 // A course is what all the students share.
 type course struct {
 	change      int64
+	begun       int64            // the last checkpoint from which a life resumes
 	from, until int64            // with their margins
 	lives       map[uint64]*Life // by process
 }
@@ -283,6 +286,9 @@ func (st *student) syscall(r *abi.Record) {
 			o.Begun = append(o.Begun, r.Seq)
 		}
 		o := st.opening(r)
+		if r.Kind == abi.Read && r.Flags&abi.Peeked == 0 {
+			o.taken += uint64(r.Result)
+		}
 		switch o.noteLink(r); {
 		case r.Flags&abi.Unlinked != 0:
 			o.unlinked = append(o.unlinked, r.Time)
@@ -398,7 +404,7 @@ func (o *Opening) read(r *abi.Record) {
 		} else if r.Result <= 0 {
 			o.EndedAt = cmp.Or(o.EndedAt, r.Time)
 		}
-		o.steps = append(o.steps, step{Input: in})
+		o.steps = append(o.steps, step{Input: in, taken: o.taken})
 	case r.Result >= 0:
 		at := int64(r.Offset)
 		if r.Op != unix.SYS_PREAD64 && r.Op != unix.SYS_PREADV {
@@ -430,6 +436,9 @@ func (o *Opening) learn(at int64, b []byte) {
 }
 
 func (st *student) write(o *Opening, r *abi.Record) {
+	if o.Type == abi.Stream && r.Result > 0 && r.Time <= st.begun {
+		o.noteEarlyWrite(r)
+	}
 	switch {
 	case r.Kind != abi.Write && r.Result <= 0:
 	case r.Kind == abi.Write:

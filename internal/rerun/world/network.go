@@ -131,7 +131,7 @@ func (n *network) connect(s *socket) {
 		read = o.Arrivals[len(o.Arrivals)-1].Sent
 	}
 	// If it has read a later write, it read that one too, and only the tag was lost.
-	if o.Peer.Wrote > read && !o.Drained(o.Peer.Wrote) {
+	if o.Peer.Wrote > read && !o.CaughtUp && !o.Drained(o.Peer.Wrote) {
 		s.inbox = append(s.inbox, &frame{
 			at: o.Peer.OpenedAt, recorded: true, end: true,
 			doubt: "bytes were sent before the window and not read within it, so the stream stops there",
