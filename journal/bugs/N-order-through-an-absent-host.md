@@ -8,4 +8,4 @@ State: partly fixed
 **Tried.** Between machines the order itself can still be wrong, and is marked. Two runs, in which the absent host wrote to B just before or just after it read from A, leave A and B the same logs if their clocks' errors differ. Refusing the time after a tag that is far behind would refuse any read that a cut link delayed. Left to try: a process that cannot follow a tag could pass its time on in a second field of its own tags, for readers to follow only if it is near their clocks. Every process of its host would have to pass that field on, since the cause may take several steps there.
 **Test.** `TestACauseThroughAnAbsentHostIsOrderedOrMarked` in `internal/inspect`; for what remains, `TestKnownIssueACauseThroughAnAbsentHostIsStoredOutOfOrder` there, and the seed in `TestKnownIssueAPartialWindowIsOutOfOrderThroughAHostThatIsBehind` in `test/simulation`
 **Cost.** More events of a partial window are marked (reasoned).
-**Checked.** The simulation had been changed to accept such an event if it is marked, which it was. But a cause is promised to be stored before its effect between any two recorded processes, so it refuses every misplaced event again, and the seed still fails.
+**Checked.** The simulation had been changed to accept such an event if it is marked, which it was. But a cause is promised to be stored before its effect between any two recorded processes, so it refuses every misplaced event again, and the seed still fails. A real partial window of Larkspur passed `check` and replayed, and 60 answers of `why` had the same counts as with 0.3.
