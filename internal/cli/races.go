@@ -40,6 +40,9 @@ Most races are harmless. Those between unlike requests are listed first, and a r
 			if inspect.LeavesOutClients(h.Events) {
 				fmt.Fprintln(a.stderr, "A message from outside was not tried against those that had been answered by then, since the answer may have caused it. They may have raced all the same.")
 			}
+			if inspect.SharesConnections(h.Events) {
+				fmt.Fprintln(a.stderr, "Requests that came by one connection were not tried against each other. If their client made them independently, as through a pool, they may have raced all the same.")
+			}
 			if len(races) == 0 {
 				fmt.Fprintf(a.stderr, "No deliveries raced among the %d events in the history of %q.\n", len(h.Events), args[0])
 			}

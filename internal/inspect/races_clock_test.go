@@ -15,19 +15,25 @@ func TestARaceIsSureIfOneClockRulesOutTheOutside(t *testing.T) {
 		name   string
 		steps  string // the Keeper gets the first; the watcher Reads, does Nothing, and Sends
 		clock  uint64 // the watcher's; the keeper's is 7
+		clone  bool   // the watcher is on another machine, whose wall clock was set apart
 		unsure bool
 	}{
-		{"sent before", "RSK", 7, false},
-		{"read before, and sent after", "RNKS", 7, false},
-		{"read after", "KRNS", 7, true},
-		{"the read may have been in progress", "RKS", 7, true},
-		{"sent before by another machine's clock", "RSK", 8, true},
-		{"read before by another machine's clock", "RNKS", 8, true},
+		{"sent before", "RSK", 7, false, false},
+		{"read before, and sent after", "RNKS", 7, false, false},
+		{"read after", "KRNS", 7, false, true},
+		{"the read may have been in progress", "RKS", 7, false, true},
+		{"sent before by another machine's clock", "RSK", 8, false, true},
+		{"read before by another machine's clock", "RNKS", 8, false, true},
+		{"sent before by a clone's clock", "RSK", 7, true, true},
 	} {
 		b := windowtest.New(t)
 		start := func(name string, clock uint64) *windowtest.Process {
 			p := b.Born(name)
-			p.CheckpointWith(1, abi.Record{Stream: clock})
+			setting := uint64(1)
+			if c.clone && name == "watcher" {
+				p.Host, setting = "clone", 2
+			}
+			p.CheckpointWith(1, abi.Record{Stream: clock, Sent: setting})
 			return p
 		}
 		keeper, claimant, watcher := start("keeper", 7), start("claimant", 7), start("watcher", c.clock)

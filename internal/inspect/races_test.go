@@ -57,3 +57,19 @@ func TestPairsThatAreLeftOutAreNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestsThatShareAConnectionAreNamed(t *testing.T) {
+	for _, c := range []struct {
+		name         string
+		conn, stream uint64 // of the second; the first has 1 and 1
+		named        bool
+	}{{"two calls", 1, 3, true}, {"two items of a stream", 1, 1, false}, {"two connections", 2, 3, false}} {
+		b := windowtest.New(t)
+		p := b.Start("p", 1)
+		p.Add(abi.Record{Kind: abi.Deliver, FD: 3, Conn: 1, Stream: 1 << 32, Data: []byte("Book")})
+		p.Add(abi.Record{Kind: abi.Deliver, FD: 2 + int32(c.conn), Conn: c.conn, Stream: c.stream<<32 + 1, Data: []byte("Book")})
+		if inspect.SharesConnections(whole(t, inspect.New(b.Window()))) != c.named {
+			t.Errorf("%s: named is not %v", c.name, c.named)
+		}
+	}
+}
