@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"slices"
 	"time"
 
 	"reprise.dev/reprise/internal/fault"
@@ -17,10 +18,11 @@ import (
 // A planner copies the fleet's faults to the host's page.
 type planner struct {
 	*agent
-	dir     *hostdir.Dir
-	aimed   map[uint64]int
-	senders map[uint64]int
-	receipt []byte
+	dir      *hostdir.Dir
+	aimed    map[uint64]int
+	senders  map[uint64]int
+	receipt  []byte
+	untagged []uint64
 }
 
 // spreadFaults keeps the host's plan up to date until ctx ends. Receipts go out by themselves,
@@ -54,38 +56,49 @@ func (p *planner) turn() []byte {
 		rules, receipt.Disabled = nil, len(rules) > 0
 	}
 	// Processes are counted first, since a fault may be the end of them.
-	var parties []judge.Party
+	var parties []party
 	for _, o := range bulletin.Orders {
 		n, counted := p.aimed[o.ID]
-		senders := p.senders[o.ID]
+		senders, untagged := p.senders[o.ID], slices.Contains(p.untagged, o.ID)
 		if rule := o.Rule(o.ID, o.Applied); !counted {
 			if parties == nil {
 				parties = p.parties()
 			}
 			for i := range parties {
-				if judge.Aims(&rule, &parties[i]) {
+				if judge.Aims(&rule, &parties[i].Party) {
 					n++
 				}
-				if judge.Sends(&rule, &parties[i]) {
+				if judge.Sends(&rule, &parties[i].Party) {
 					senders++
 				}
+				untagged = untagged || parties[i].unlisted && judge.NeedsTags(&rule, &parties[i].Party)
 			}
 		}
 		receipt.Aimed[o.ID], receipt.Senders[o.ID] = n, senders
+		if untagged {
+			receipt.Untagged = append(receipt.Untagged, o.ID)
+		}
 	}
-	p.aimed, p.senders = receipt.Aimed, receipt.Senders
+	p.aimed, p.senders, p.untagged = receipt.Aimed, receipt.Senders, receipt.Untagged
 	p.troubles.note("injecting faults", p.dir.SetPlan(rules))
 	encoded, _ := json.Marshal(receipt) // it holds nothing that can fail
 	return encoded
 }
 
+// A party is a living process, as faults know it.
+type party struct {
+	judge.Party
+	unlisted bool // it has a listener that gets no tags
+}
+
 // parties lists the host's living processes. One that cannot be read is the collector's to report.
-func (p *planner) parties() (parties []judge.Party) {
+func (p *planner) parties() (parties []party) {
 	ids, _, _ := p.dir.List()
 	for _, id := range ids {
 		if ring, err := p.dir.OpenRing(id); err == nil {
 			if ring.Alive() {
-				parties = append(parties, judge.Party{Name: abi.NameOf(ring.Name), Service: abi.NameOf(ring.Service), Cluster: abi.NameOf(p.Cluster)})
+				names := judge.Party{Name: abi.NameOf(ring.Name), Service: abi.NameOf(ring.Service), Cluster: abi.NameOf(p.Cluster)}
+				parties = append(parties, party{names, ring.Unlisted()})
 			}
 			_ = ring.Close()
 		}

@@ -86,6 +86,7 @@ type Receipt struct {
 	Aimed map[uint64]int `json:"aimed,omitempty"`
 	// Senders has how many of them each order names as a sender.
 	Senders  map[uint64]int `json:"senders,omitempty"`
+	Untagged []uint64       `json:"untagged,omitempty"` // orders that name a sender, and a process with a listener that gets no tags
 	NoRoom   []uint64       `json:"no_room,omitempty"`  // orders that are heard of and not in force
 	Disabled bool           `json:"disabled,omitempty"` // the host's config does not allow faults
 }

@@ -283,3 +283,9 @@ func (r *Ring) Remove() error {
 	defer r.dir.claims.mu.Unlock()
 	return errors.Join(r.Close(), r.dir.folders[processesFolder].remove(r.ID.String()+ringSuffix))
 }
+
+// Unlisted reports whether the process has had a listener that gets no tags.
+func (r *Ring) Unlisted() (is bool) {
+	r.touch(func(h *abi.Ring) { is = h.Unlisted != 0 })
+	return is
+}

@@ -52,11 +52,12 @@ func (c *Controller) Close() { c.fleet.Close() }
 // A Reach is how far a bulletin was seen to go.
 type Reach struct {
 	Hosts     int
-	Unreached []string       // hosts, and clusters whose hosts could not be listed; they may hear later
-	Disabled  []string       // hosts whose config does not allow faults
-	Aimed     map[uint64]int // how many processes each order names
-	Senders   map[uint64]int // and how many it names as a sender
-	noRoom    []uint64       // orders that some host has heard of, and not put in force
+	Unreached []string            // hosts, and clusters whose hosts could not be listed; they may hear later
+	Disabled  []string            // hosts whose config does not allow faults
+	Aimed     map[uint64]int      // how many processes each order names
+	Senders   map[uint64]int      // and how many it names as a sender
+	Untagged  map[uint64][]string // the hosts on which an order spares connections, since they have no tags to name their sender
+	noRoom    []uint64            // orders that some host has heard of, and not put in force
 }
 
 // Apply puts faults in force, and waits until every host that can be reached has them.
@@ -219,7 +220,7 @@ func members(ctx context.Context, cluster *client.Cluster) []string {
 }
 
 func tally(hosts []string, receipts map[string][]byte, heard func(fault.Receipt) bool) *Reach {
-	reach := &Reach{Aimed: map[uint64]int{}, Senders: map[uint64]int{}}
+	reach := &Reach{Aimed: map[uint64]int{}, Senders: map[uint64]int{}, Untagged: map[uint64][]string{}}
 	for _, host := range hosts {
 		var r fault.Receipt
 		switch {
@@ -232,6 +233,9 @@ func tally(hosts []string, receipts map[string][]byte, heard func(fault.Receipt)
 			for id, n := range r.Aimed {
 				reach.Aimed[id] += n
 				reach.Senders[id] += r.Senders[id]
+			}
+			for _, id := range r.Untagged {
+				reach.Untagged[id] = append(reach.Untagged[id], host)
 			}
 			reach.noRoom = append(reach.noRoom, r.NoRoom...)
 		}

@@ -226,6 +226,10 @@ type Ring struct {
 	// Signal is the one by which the process ended itself while Printing was not 0. It then records no
 	// Exit, since only the agent can see what came of the writes.
 	Signal uint64
+
+	// Unlisted is not 0 once the process has received at an address that has no entry in the directory.
+	// Its clients there send no tags, so a fault knows neither end by name.
+	Unlisted uint64
 }
 
 // A SlowPrint is a write of output that has been started, and has no Output record yet.

@@ -236,6 +236,9 @@ func (d *driver) handOver(control []byte) {
 
 // share ends the tags of a socket that another process may use.
 func (d *driver) share(s *socket) {
+	if s.entry != 0 && s.kind == listener {
+		ring().Unlisted = 1
+	}
 	d.withdraw(s)
 	d.stopCounting(s)
 }

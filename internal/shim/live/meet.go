@@ -34,6 +34,9 @@ func (d *driver) list(s *socket, fixed bool) {
 	}
 	last, ok := d.claim(s, &a)
 	if !ok {
+		if s.entry == 0 && fixed {
+			ring().Unlisted = 1
+		}
 		return
 	}
 	d.announce(s)
@@ -64,6 +67,9 @@ func (d *driver) accept(x *exchange, l *socket) {
 		s.connected, s.refused, s.target, s.packets = true, false, d.stagedAddress(), l.packets
 		if kind == stream {
 			d.meet(s)
+			if l.entry == 0 && d.begun { // as when it was inherited
+				ring().Unlisted = 1
+			}
 		}
 		if s.named {
 			s.disguise(st, true)
