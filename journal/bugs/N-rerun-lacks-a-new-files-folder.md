@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The working folder exists, and so does one that holds a file of the scratch layer. Listing it is still unanswered.
 **Test.** `TestTheFolderOfANewFileExists` in `internal/rerun/world`
 **Cost.** None.
+**Checked.** Such a folder could be removed with its file in it, [which is fixed](N-rerun-ignores-the-rules-of-folders.md).

@@ -8,3 +8,4 @@ Reprise itself needs no change. An inherited claim can only add a hole, which en
 **Fix.** `openHost` waits until a new folder has no claim. The checks for a note first wait for the claim to end. The tests of a successor now require a hole at each check once the parent's claim has ended, where they accepted any one sighting within two minutes.
 **Test.** The twelve tests of claims in `test/conformance` passed 100 runs side by side.
 **Cost.** None.
+**Checked.** By reading: `openHost` waits only for a folder that it has just made, before any process of the test can have claimed it, and fails if the claim outlasts its deadline. No check became weaker.

@@ -219,6 +219,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a setuid or setcap service that reaches the host folder by another path is left out](N-privileged-binary-by-another-path.md)
 - [N: `pull` is refused when every recorder's disk is full](N-pull-refused-on-full-disks.md)
 - [Pull and check took a window's closure from the seal](N-pull-trusted-the-seal.md)
+- [N: `races` does not say that it leaves out two requests on one connection](N-races-is-silent-about-one-connection.md)
 - [N: `races` calls a pair a race where the first may have caused the second](N-races-says-more-than-it-knows.md)
 - [N: `races` calls every race unsure, though one clock rules out a cause](N-races-unsure-on-one-machine.md)
 - [N-raw-read-fails-with-input-waiting: a direct read gets EAGAIN from a socket that has input](N-raw-read-fails-with-input-waiting.md)
@@ -229,9 +230,11 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-reply-to-a-duplicate-has-no-tag: the reply to a duplicated datagram had no tag](N-reply-to-a-duplicate-has-no-tag.md)
 - [N: a rerun lists names as assumed that no change can have touched](N-rerun-assumes-unrelated-names.md)
 - [N: a request that the change did not touch gets other random numbers, and nothing says so](N-rerun-deals-other-numbers.md)
+- [N: a rerun serves a pooled, untagged client's requests twice, or never](N-rerun-doubles-pooled-untagged-requests.md)
 - [N: a rerun ends at a restart, for want of a file whose bytes it knows](N-rerun-ends-at-a-file-it-had-read.md)
 - [N: a rerun goes by a tag that the window has corrected](N-rerun-goes-by-a-wrong-tag.md)
 - [N: an outside client can overrun HTTP/2's flow control in a rerun, and that is not listed](N-rerun-ignores-flow-control.md)
+- [N: a rerun removes a folder that is not empty, and takes any two new files for one](N-rerun-ignores-the-rules-of-folders.md)
 - [N: a rerun does not find the folder of a file that it has just made](N-rerun-lacks-a-new-files-folder.md)
 - [N: a rerun lists the live run's files in a folder](N-rerun-lists-live-folders.md)
 - [N: a rerun misses the pause of a process to which nothing is sent](N-rerun-misses-a-pause.md)
@@ -242,6 +245,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a rerun reads what only the live run wrote](N-rerun-reads-a-later-file.md)
 - [N: a rerun serves each request twice if its connection had no tags](N-rerun-serves-untagged-requests-twice.md)
 - [N: in a rerun of the stand-in, a new connection across clusters takes a round trip that it did not take live](N-rerun-slows-handshakes.md)
+- [N: in a rerun, an outside client that pipelines HTTP/1 requests stops for good](N-rerun-stops-a-pipelining-client.md)
 - [N-rerun-stops-at-late-tags: a rerun stops a connection whose tags began late](N-rerun-stops-at-late-tags.md)
 - [N: clock_gettime does not follow simulated time in a rerun](N-rerun-stops-the-kernels-clock.md)
 - [N: a rerun swaps two messages that the change did not touch, and does not say so](N-rerun-swaps-messages-silently.md)

@@ -18,8 +18,10 @@ type Change struct {
 	Keeps  int64  // how many of a file's first bytes it is taken to leave alone
 }
 
-// IsLink reports whether a call makes a hard or a symbolic link, as package os does it.
-func IsLink(op abi.Op) bool { return op == unix.SYS_LINKAT || op == unix.SYS_SYMLINKAT }
+// IsLink reports whether a call makes a name that is no new file or folder: a hard or a symbolic link, or a node such as a FIFO.
+func IsLink(op abi.Op) bool {
+	return slices.Contains([]abi.Op{unix.SYS_LINKAT, unix.SYS_SYMLINKAT, unix.SYS_MKNODAT, unix.SYS_LINK, unix.SYS_SYMLINK, unix.SYS_MKNOD}, op)
+}
 
 // noteChange keeps r if it may have changed a file or a name. The opening is that of its descriptor, if any.
 func (st *student) noteChange(r *abi.Record, o *Opening) {
@@ -29,7 +31,7 @@ func (st *student) noteChange(r *abi.Record, o *Opening) {
 	c, id := Change{Seq: r.Seq, Time: r.Time}, o.FileID()
 	switch r.Op {
 	case unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_UNLINK, unix.SYS_UNLINKAT, unix.SYS_RMDIR, unix.SYS_MKDIR, unix.SYS_MKDIRAT,
-		unix.SYS_LINKAT, unix.SYS_SYMLINKAT:
+		unix.SYS_LINKAT, unix.SYS_SYMLINKAT, unix.SYS_MKNODAT, unix.SYS_LINK, unix.SYS_SYMLINK, unix.SYS_MKNOD:
 		c.Digest = r.Digest
 		st.nameChanges = append(st.nameChanges, c)
 		return

@@ -117,6 +117,7 @@ type Opening struct {
 	// FreeFrom is the event from which the outside peer no longer waited its turn: that of the
 	// first message, if the connection carries many calls at once. It is 0 otherwise.
 	FreeFrom uint64
+	HTTP1    bool     // it has carried an HTTP/1 message
 	EndedAt  int64    // when the end of the stream was read, if it was
 	Trips    Trips    // of what was read at this end
 	Begun    []uint64 // the reads during the rerun that take the first byte of a recorded process's write

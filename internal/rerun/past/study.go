@@ -155,6 +155,8 @@ func (st *student) read(r *abi.Record) {
 		if stream := r.Stream >> 32; r.FD >= 0 && (stream&http1 == 0 || stream%2 == 1) {
 			o := st.opening(r)
 			o.FreeFrom = cmp.Or(o.FreeFrom, r.Seq)
+		} else if r.FD >= 0 {
+			st.opening(r).HTTP1 = true
 		}
 	case abi.Output:
 		if r.Offset != 0 {

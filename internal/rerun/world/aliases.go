@@ -7,12 +7,16 @@ import (
 	"path"
 	"slices"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
 // Two paths may lead to one folder, through a symbolic link, a bind mount or the working folder. A log has no identity for the
 // folder of a call, so the model takes them for two folders. The functions here list the answers that would differ if they were one.
 
 const mayBeAlias = "it was taken to differ from %s, where only one of the two runs had changed a name; a link or a mount may join the two"
+
+const mayBeLink = "a name that was missing in the recording was taken not to be a link to one that only the live run had removed"
 
 // A difference is a name that only one of the two runs changed.
 type difference struct {
@@ -101,14 +105,16 @@ func (w *World) doubtAliases() {
 		if differences := byHost[p.Process.Host]; len(differences) > 0 {
 			p.doubtAliasedListings(differences, inodes)
 			p.doubtAliasedLookups(differences, inodes)
+			p.doubtMissingNames(differences, inodes)
 		}
 	}
 }
 
-// doubtAliasedListings lists a folder that showed the name of a difference, or lacked one that p's own rerun has elsewhere.
+// doubtAliasedListings lists a folder that showed the name of a difference, or lacked one that the rerun has elsewhere.
 func (p *process) doubtAliasedListings(differences []difference, inodes folderInodes) {
 	for _, folder := range slices.Sorted(maps.Keys(p.disk.listings)) {
 		elsewhere := slices.DeleteFunc(slices.Clone(differences), func(d difference) bool { return !inodes.mayJoin(p, folder, &d) })
+		apart := p.foldersApartFrom(folder, elsewhere)
 		for _, l := range p.disk.listings[folder] {
 			if len(elsewhere) == 0 || l.listing == nil || len(l.listing.Listings) == 0 {
 				continue
@@ -118,7 +124,8 @@ func (p *process) doubtAliasedListings(differences []difference, inodes folderIn
 			liveAt := l.listing.Listings[0].Time
 			i := slices.IndexFunc(elsewhere, func(d difference) bool {
 				_, shown := slices.BinarySearch(names, d.base)
-				lacked := d.inRerun && !d.isLiveAt(liveAt) && d.owner.Process.Name == p.Process.Name
+				lacked := d.inRerun && !d.isLiveAt(liveAt) &&
+					(d.owner.Process.Name == p.Process.Name || len(d.live) > 0 && !apart[folderOf{d.owner.Process.Name, d.folder}])
 				return d.since <= max(liveAt, l.time) && (shown || lacked)
 			})
 			if i >= 0 {
@@ -143,6 +150,61 @@ func (p *process) doubtAliasedLookups(differences []difference, inodes folderIno
 			if i := slices.IndexFunc(like, func(d difference) bool { return inodes.mayJoin(p, path.Dir(name), &d) }); i >= 0 {
 				p.doubt(p.disk.firstUses[used], path.Dir(name), fmt.Sprintf(mayBeAlias, like[i].folder))
 				break
+			}
+		}
+	}
+}
+
+// foldersApartFrom returns the folders of differences that are not p's folder, since one of its listings lacked a name that they then had.
+func (p *process) foldersApartFrom(folder string, differences []difference) map[folderOf]bool {
+	apart := map[folderOf]bool{}
+	for _, l := range p.disk.listings[folder] {
+		_, names, whole := recordedEntries(l.listing)
+		if !whole {
+			continue
+		}
+		slices.Sort(names)
+		at := l.listing.Listings[0].Time
+		for _, d := range differences {
+			// A call is stamped when it ends, so a name may be gone a little earlier.
+			had := at >= d.owner.departure.Time.UnixMicro() && d.isLiveAt(at) && d.isLiveAt(at+longWait)
+			if _, shown := slices.BinarySearch(names, d.base); had && !shown {
+				apart[folderOf{d.owner.Process.Name, d.folder}] = true
+			}
+		}
+	}
+	return apart
+}
+
+// followsLink reports whether a call on a path follows a symbolic link at its end.
+func followsLink(q *Question) bool {
+	return q.Op == unix.SYS_OPENAT && q.Args[2]&unix.O_NOFOLLOW == 0 || q.Op == unix.SYS_NEWFSTATAT && q.Args[3]&unix.AT_SYMLINK_NOFOLLOW == 0
+}
+
+// doubtMissingNames lists a name that p began to find missing after only the live run had removed another. It may be a symbolic link to
+// that, or the same name by another process's path. A name that p itself makes or removes, in either run, is taken to be neither.
+func (p *process) doubtMissingNames(differences []difference, inodes folderInodes) {
+	removals := slices.DeleteFunc(slices.Clone(differences), func(d difference) bool { return !d.inRerun || len(d.live) == 0 })
+	own := func(name string) bool {
+		f := p.disk.files[name]
+		return f != nil && f.touched || len(p.liveNames()[name]) > 0
+	}
+	for _, name := range slices.Sorted(maps.Keys(p.disk.missing)) {
+		for _, l := range p.disk.missing[name] {
+			if l.found || own(name) || own(path.Dir(name)) {
+				continue
+			}
+			for _, d := range removals {
+				if d.since > l.time || d.isLiveAt(l.time) || mayBeSame(name, path.Join(d.folder, d.base)) {
+					continue
+				}
+				if d.base == path.Base(name) && inodes.mayJoin(p, path.Dir(name), &d) {
+					p.doubt(l.seq, path.Dir(name), fmt.Sprintf(mayBeAlias, d.folder))
+					break
+				} else if l.follows {
+					p.doubt(l.seq, "symbolic links", mayBeLink)
+					break
+				}
 			}
 		}
 	}

@@ -152,3 +152,92 @@ func TestANameThatVanishesAsAnotherIsRemovedLiveIsAssumed(t *testing.T) {
 		t.Errorf("it is not found, and the rerun assumes %v", w.outcome.Assumed)
 	}
 }
+
+// The name "latest" is a symbolic link to "v1", from before the window. Only the live run removes "v1".
+func TestALinkToANameThatOnlyTheLiveRunRemovedIsAssumed(t *testing.T) {
+	for flags, assumed := range map[uint64]bool{0: true, unix.AT_SYMLINK_NOFOLLOW: false} {
+		stat := onPath(unix.SYS_NEWFSTATAT, toStat, "latest")
+		stat.Args[3] = flags
+		looks := func(l fileLog) { l.call(stat.Op, abi.Record{FD: -1, Digest: toStat, Result: failure(unix.ENOENT)}) }
+		w, p, now := afterLiveChanges(t, false, looks, onPath(unix.SYS_UNLINKAT, toChange, "v1"))
+		if p.model(now, stat); w.assumes("") != assumed {
+			t.Errorf("flags %#x: the rerun assumes %v", flags, w.outcome.Assumed)
+		}
+	}
+}
+
+// The name "next" is a symbolic link to "v2". Live, the process does not find it, makes "v2", and finds it.
+func TestANameThatAppearsAsAnotherIsMadeLiveIsAssumed(t *testing.T) {
+	b := windowtest.New(t)
+	log, stat := fileLog{b.Start("a", 1)}, onPath(unix.SYS_NEWFSTATAT, toStat, "next")
+	log.call(stat.Op, abi.Record{FD: -1, Digest: toStat, Result: failure(unix.ENOENT)})
+	change := log.Add(abi.Record{Kind: abi.Clock, Op: abi.OpClock})
+	made := log.change(onPath(unix.SYS_MKDIRAT, toChange, "v2"))
+	log.change(stat)
+	w, ps := studied(t, b, change)
+	ps[0].PathCalls, ps[0].PathsKnown = []past.PathCall{made}, true
+	if r := ps[0].model(b.Now, stat); r.Result == 0 && !w.assumes("renamed or removed") {
+		t.Errorf("it is found, and the rerun assumes %v", w.outcome.Assumed)
+	}
+}
+
+// Only live, a process removes "/out/job". Another has that folder as "/in", or else a folder of its own.
+func TestAnotherProcessesRemovalByAnotherPathIsAssumed(t *testing.T) {
+	lstat, list := onPath(unix.SYS_NEWFSTATAT, toStat, "/in/job"), onPath(unix.SYS_OPENAT, toList, "/in")
+	lstat.Args[3] = unix.AT_SYMLINK_NOFOLLOW
+	for _, c := range []struct {
+		name           string
+		look           *Question
+		apart, assumed bool
+	}{{"a lookup", lstat, false, true}, {"a listing", list, false, true}, {"a listing that lacked it before", list, true, false}} {
+		b := windowtest.New(t)
+		remover, looker := fileLog{b.Start("a", 1)}, fileLog{b.Start("b", 1)}
+		change := remover.Add(abi.Record{Kind: abi.Clock, Op: abi.OpClock})
+		var times []int64
+		if c.apart {
+			looker.list()
+			times, b.Now = append(times, b.Now), b.Now+1e6
+		}
+		call := remover.change(onPath(unix.SYS_UNLINKAT, toRemove, "/out/job"))
+		looker.list()
+		looker.call(lstat.Op, abi.Record{FD: -1, Digest: toStat, Result: failure(unix.ENOENT)})
+		w, ps := studied(t, b, change)
+		ps[0].PathCalls, ps[0].PathsKnown, ps[1].PathsKnown = []past.PathCall{call}, true, true
+		for _, now := range append(times, b.Now) {
+			if fd := ps[1].model(now, c.look).Result; fd >= 0 {
+				ps[1].model(now, question(unix.SYS_GETDENTS64, fd, ""))
+			}
+		}
+		if w.assumes("a link or a mount") != c.assumed {
+			t.Errorf("%s: the rerun assumes %v", c.name, w.outcome.Assumed)
+		}
+	}
+}
+
+// Live, a process removes an empty folder. Its parent had been moved there only live, or is moved away only in the rerun.
+func TestTheNextLifeIsGivenNothingUnderAFolderThatOneRunMoved(t *testing.T) {
+	removal := withFlags(onPath(unix.SYS_UNLINKAT, toRemove, "new/part"), unix.AT_REMOVEDIR)
+	for _, inRerun := range []bool{false, true} {
+		b := windowtest.New(t)
+		log := fileLog{b.Start("a", 1)}
+		change := log.Add(abi.Record{Kind: abi.Clock, Op: abi.OpClock})
+		var calls []past.PathCall
+		if !inRerun {
+			calls = append(calls, log.change(onTwoPaths(unix.SYS_RENAMEAT, "old", "new")))
+		}
+		calls = append(calls, log.change(removal))
+		log.Add(abi.Record{Kind: abi.Exit})
+		b.Start("a", 1)
+		w, ps := studied(t, b, change)
+		ps[0].PathCalls, ps[0].PathsKnown, ps[1].PathsKnown = calls, true, true
+		if inRerun {
+			ps[0].changePath(onTwoPaths(unix.SYS_RENAMEAT, "new", "old"), true)
+		}
+		ps[0].pass(&abi.Record{Kind: abi.Exit})
+		ps[1].succeed(b.Now)
+		ps[1].leave(b.Now, "")
+		if stat := onPath(unix.SYS_NEWFSTATAT, toStat, "new/part"); !ps[1].endsRun(stat, b.Now) && ps[1].model(b.Now, stat).Result == 0 {
+			t.Errorf("moved in the rerun: %v; the next life finds it, and the rerun assumes %v", inRerun, w.outcome.Assumed)
+		}
+	}
+}

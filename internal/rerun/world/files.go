@@ -53,6 +53,7 @@ type file struct {
 	remembered  bool   // only the live run replaced or removed it, and it holds what that run had last found in it
 	inherited   bool   // from an earlier life
 	uses        []use
+	number      []byte // the device and inode that it was last given; see numberFile
 }
 
 // A handle is an open file.
@@ -89,14 +90,24 @@ func atForm(q *Question) *Question {
 	switch op {
 	case unix.SYS_OPEN:
 		op = unix.SYS_OPENAT
-	case unix.SYS_STAT, unix.SYS_LSTAT:
-		op = unix.SYS_NEWFSTATAT
-	case unix.SYS_UNLINK, unix.SYS_RMDIR:
-		op = unix.SYS_UNLINKAT
+	case unix.SYS_STAT:
+		op, args[3] = unix.SYS_NEWFSTATAT, 0
+	case unix.SYS_LSTAT:
+		op, args[3] = unix.SYS_NEWFSTATAT, unix.AT_SYMLINK_NOFOLLOW
+	case unix.SYS_UNLINK:
+		op, args[2] = unix.SYS_UNLINKAT, 0
+	case unix.SYS_RMDIR:
+		op, args[2] = unix.SYS_UNLINKAT, unix.AT_REMOVEDIR
 	case unix.SYS_MKDIR:
 		op = unix.SYS_MKDIRAT
 	case unix.SYS_RENAME:
 		op, args = unix.SYS_RENAMEAT, [6]uint64{here, q.Args[0], here, q.Args[1]}
+	case unix.SYS_LINK:
+		op, args = unix.SYS_LINKAT, [6]uint64{here, q.Args[0], here, q.Args[1]}
+	case unix.SYS_SYMLINK:
+		op, args = unix.SYS_SYMLINKAT, [6]uint64{q.Args[0], here, q.Args[1]}
+	case unix.SYS_MKNOD:
+		op = unix.SYS_MKNODAT
 	default:
 		return q
 	}
@@ -169,7 +180,7 @@ func (f *file) truncate(size int64) {
 func (p *process) changePath(q *Question, succeeds bool) bool {
 	switch q.Op {
 	case unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_UNLINKAT, unix.SYS_MKDIRAT:
-	case unix.SYS_LINKAT, unix.SYS_SYMLINKAT:
+	case unix.SYS_LINKAT, unix.SYS_SYMLINKAT, unix.SYS_MKNODAT:
 		if succeeds {
 			p.noteLink(q)
 		}
@@ -205,14 +216,7 @@ func (d *disk) move(f *file, to string) {
 }
 
 // isFolder reports whether a name is known to be a folder, since it is the working one or holds a file of the scratch layer.
-func (d *disk) isFolder(name string) bool {
-	for inner, f := range d.files {
-		if f.known() && !f.gone && strings.HasPrefix(inner, name+"/") {
-			return true
-		}
-	}
-	return name == "."
-}
+func (d *disk) isFolder(name string) bool { return name == "." || d.holdsFiles(name) }
 
 // known reports whether the scratch layer can speak for f by itself.
 func (f *file) known() bool { return f != nil && f.under == 0 }
@@ -227,11 +231,12 @@ func isPathCall(q *Question) bool {
 
 // pathCall answers q if it is about a path.
 func (p *process) pathCall(q *Question, r *abi.Record) bool {
-	asked := q.Op
-	if q = atForm(q); past.IsLink(q.Op) {
+	if past.IsLink(q.Op) {
 		p.recall(q, r)
-		return p.changePath(q, r.Result == 0)
-	} else if !isPathCall(q) {
+		return p.changePath(atForm(q), r.Result == 0)
+	}
+	asked := q.Op
+	if q = atForm(q); !isPathCall(q) {
 		return false
 	}
 	name := p.pathOf(q, 0, 0)
@@ -247,17 +252,26 @@ func (p *process) pathCall(q *Question, r *abi.Record) bool {
 		recorded = p.withoutLiveChanges(q, name, recorded)
 	}
 
-	switch {
+	switch refusal := p.refusal(q, name, creates, ok && recorded.Result >= 0); {
 	case f != nil && f.gone && !creates:
 		r.Result = failure(unix.ENOENT)
+	case refusal != 0:
+		r.Result = failure(refusal)
 	case f != nil && !f.gone && exclusive:
 		r.Result = failure(unix.EEXIST)
 	case f.known():
+	case f != nil && f.gone && p.disk.files[path.Dir(name)].known() && recorded.Result == failure(unix.ENOENT): // its folder has since been made
 	case ok:
 		r.Result = min(recorded.Result, 0)
 		p.noteLookup(q, r)
 	case f != nil:
+		if q.Op == unix.SYS_UNLINKAT && f.id == 0 && !f.touched {
+			p.assume(name, "it was removed, though it may be a folder that holds something; the recording never tried")
+		}
 	case creates:
+		if folder := path.Dir(name); !p.disk.wasSeen(folder) {
+			p.assume(folder, "it was taken to exist, since a new name was made in it; the recording had not shown that")
+		}
 		if !exclusive && q.Args[2]&unix.O_TRUNC == 0 {
 			p.assume(name, "it was taken not to exist, since the recording never opened it")
 		}
@@ -300,6 +314,7 @@ func (f *file) stat(recorded []byte, p *process) []byte {
 			p.cannotAnswer(f.name, "its size was given as 0, since the recording never asked")
 		}
 	}
+	p.numberFile(f, stat)
 	length := f.size
 	if length < 0 {
 		length = max(f.least, int64(binary.LittleEndian.Uint64(stat[sizeAt:])))

@@ -176,3 +176,12 @@ func (h *handle) lock(q *Question, r *abi.Record) {
 		r.Data = pieces(append([]byte{unix.F_UNLCK}, asked[1:]...))
 	}
 }
+
+// numberFile gives a description with no inode the one that f last had, or else a new one. Otherwise os.SameFile would be true of any two.
+func (p *process) numberFile(f *file, stat []byte) {
+	if binary.LittleEndian.Uint64(stat[inodeAt:]) == 0 {
+		binary.LittleEndian.PutUint64(stat[inodeAt:], uint64(p.Process.ID)-p.seq)
+		copy(stat, f.number)
+	}
+	f.number = slices.Clone(stat[:inodeAt+8])
+}

@@ -22,12 +22,15 @@ func IsPathCall(r *abi.Record) bool {
 	return r.Kind == abi.Syscall && (past.IsLink(r.Op) || isPathCall(atForm(&Question{Record: *r})))
 }
 
-// linkFolderArg is the argument of linkat or symlinkat that says which folder the new name is in.
-func linkFolderArg(q *Question) int {
-	if q.Op == unix.SYS_SYMLINKAT {
-		return 1
+// linkArgs says which of the paths of linkat, symlinkat or mknodat is the new name, and which argument is its folder.
+func linkArgs(q *Question) (i, folderArg int) {
+	switch q.Op {
+	case unix.SYS_MKNODAT:
+		return 0, 0
+	case unix.SYS_SYMLINKAT:
+		return 1, 1
 	}
-	return 2
+	return 1, 2
 }
 
 // noteMade notes that a call on a path has succeeded.
@@ -40,7 +43,10 @@ func (p *process) noteMade(q *Question) {
 // noteLink applies a link that has been made. Only the recording can say what the new name holds.
 func (p *process) noteLink(q *Question) {
 	p.noteMade(q)
-	delete(p.disk.files, p.pathOf(q, 1, linkFolderArg(q)))
+	i, folderArg := linkArgs(q)
+	name := p.pathOf(q, i, folderArg)
+	delete(p.disk.files, name)
+	p.fileAt(name)
 }
 
 // A presence says whether a name exists.
@@ -93,7 +99,7 @@ func (p *process) liveNames() map[string][]liveChange {
 		}
 		switch {
 		case past.IsLink(q.Op):
-			if name = pathOf(1, linkFolderArg(q)); c.Result == 0 && !ofTheKernel(name) {
+			if name = pathOf(linkArgs(q)); c.Result == 0 && !ofTheKernel(name) {
 				change(name, absent, present)
 			}
 		case c.Result == failure(unix.ENOENT) && !renames:
@@ -167,6 +173,7 @@ func (p *process) inheritNames() {
 	before, files := p.before, p.disk.files
 	for name, changes := range before.liveNames() {
 		f, madeAll := files[name], !slices.ContainsFunc(changes, func(c liveChange) bool { return !before.disk.madeInRerun[c.digest] })
+		inPlace := (f == nil || !f.touched) && before.staysInPlace(path.Dir(name), changes[0].seq)
 		switch {
 		case f.known():
 			f.asLive = madeAll
@@ -174,9 +181,9 @@ func (p *process) inheritNames() {
 			continue
 		case f == nil && changes[0].before == absent:
 			f = &file{name: name, gone: true}
-		case (f == nil || !f.touched) && changes[0].emptyFolder: // so it held just the names that the live run took out of it
+		case inPlace && changes[0].emptyFolder: // so it held just the names that the live run took out of it
 			f = &file{name: name, folder: true, remembered: true}
-		case (f == nil || !f.touched) && before.readWhole(name, changes[0].seq) != nil:
+		case inPlace && before.readWhole(name, changes[0].seq) != nil:
 			o := before.readWhole(name, changes[0].seq)
 			f = &file{name: name, size: o.Size, remembered: true}
 			b, _ := o.Known.Read(0, o.Size)
@@ -191,6 +198,16 @@ func (p *process) inheritNames() {
 			files[folder] = &file{name: folder, size: -1, under: never, folder: true, inherited: true}
 		}
 	}
+}
+
+// staysInPlace reports whether a folder and those above it were moved neither live, before an event, nor in the rerun.
+func (p *process) staysInPlace(folder string, before uint64) bool {
+	for name := folder; name != path.Dir(name); name = path.Dir(name) {
+		if f := p.disk.files[name]; f != nil && f.altered {
+			return false
+		}
+	}
+	return p.unchangedLive(folder, before)
 }
 
 // readWhole returns the live run's last opening of a name before an event, if that came after p left its log and read every byte

@@ -58,6 +58,10 @@ func TestAListingLacksANameOfTheLiveRunOrSaysSo(t *testing.T) {
 	}{
 		{"a hard link", onTwoPaths(unix.SYS_LINKAT, "snapshots/old", "snapshots/new"), ""},
 		{"a symbolic link", onTwoPaths(unix.SYS_SYMLINKAT, "old", "snapshots/new"), ""},
+		{"a FIFO", onPath(unix.SYS_MKNODAT, toChange, "snapshots/new"), ""},
+		{"by mknod", onPath(unix.SYS_MKNOD, toChange, "snapshots/new"), ""},
+		{"by link", onTwoPaths(unix.SYS_LINK, "snapshots/old", "snapshots/new"), ""},
+		{"by symlink", onTwoPaths(unix.SYS_SYMLINK, "old", "snapshots/new"), ""},
 		{"a file that may have been there", withFlags(onPath(unix.SYS_OPENAT, toChange, "snapshots/new"), unix.O_CREAT|unix.O_TRUNC), "may have made"},
 		{"by an absolute path", onPath(unix.SYS_MKDIRAT, toChange, "/srv/snapshots/new"), "only one of the two is absolute"},
 	} {

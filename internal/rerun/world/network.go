@@ -1,6 +1,7 @@
 package world
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -194,6 +195,9 @@ func (s *socket) resolve(address []byte) []byte {
 	return past.Sockaddr(s.family, netip.AddrPortFrom(ip, to.Port()))
 }
 
+// reaches is the address that s has dialled, as a recorded connection has it.
+func (s *socket) reaches() string { return past.Address(s.resolve(s.remote)) }
+
 func loopbackFor(to netip.AddrPort) netip.Addr {
 	if to.Addr().Is4() {
 		return netip.AddrFrom4([4]byte{127, 0, 0, 1})
@@ -337,9 +341,16 @@ func (s *socket) dial(q *Question, now int64) int64 {
 	// Live numbers count up from the process's id, so these count down.
 	s.conn = uint64(p.Process.ID) - p.seq
 	latency := int64(nearby)
-	switch listener, ours := s.find(address, abi.Listening); {
-	case listener != nil:
+	listener, ours := s.find(address, abi.Listening)
+	if listener != nil {
 		s.findTwin(now)
+	}
+	switch {
+	case listener != nil && s.staysOutside():
+		s.callOutside(now)
+		s.talk.addPeer(s.chooseListener(listener).owner)
+		latency = cmp.Or(s.untaggedLatency(), latency)
+	case listener != nil:
 		listener = s.chooseListener(listener)
 		server := &socket{owner: listener.owner, kind: abi.Stream, family: listener.family, peer: s, conn: s.conn, local: listener.local}
 		if to, ok := past.AddrPort(s.resolve(address)); ok {
@@ -356,7 +367,7 @@ func (s *socket) dial(q *Question, now int64) int64 {
 			s.connectErr = unix.ECONNREFUSED
 		}
 	}
-	if s.connectErr == 0 && s.peer == nil {
+	if s.connectErr == 0 && listener == nil {
 		s.findTwin(now)
 	}
 	if s.family == unix.AF_UNIX {

@@ -280,6 +280,15 @@ func (t *talk) reply(same func(*abi.Record) bool, now int64) {
 	}
 }
 
+// finishRequest is told that the process has read a lone byte. While a handler runs, package http reads one byte of a pipelined
+// request. The rest was read after the reply, but the client did not wait for that, and the rerun may have written it already.
+func (t *talk) finishRequest(now int64) {
+	if x := t.script.Exchanges; t.with == nil && t.script.HTTP1 && t.next < len(x) && len(x[t.next].Asks) > 0 {
+		t.next++
+		t.answer(x[t.next-1], x[t.next-1].Asks[0].Time, now)
+	}
+}
+
 // choose finds the recorded exchange that a write begins: this connection's next one, if that
 // is the same; or the same question on another, as pools hand out connections in any order; or
 // this connection's next one after all, if it is of about the same size and so may differ only
@@ -369,7 +378,7 @@ func (s *socket) outage(q *Question, now int64) unix.Errno {
 // it in the recording. It reports false if that server is not known.
 func (s *socket) callOutside(now int64) bool {
 	p, address := s.owner, past.Address(s.remote)
-	server := p.world.outside[address]
+	server := cmp.Or(p.world.outside[address], p.world.outside[s.reaches()])
 	if server == nil {
 		if !p.world.network.refused[address] {
 			p.cannotAnswer(address, "the recording holds no connection to it, so it refused")

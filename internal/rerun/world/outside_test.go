@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"reprise.dev/reprise/internal/rerun/past"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -84,5 +86,32 @@ func TestHandlersRunDuringALargeBurstFromAClientOfManyCalls(t *testing.T) {
 	}
 	if want := []bool{true, false, true, false, true}; !slices.Equal(turns, want) {
 		t.Errorf("the reads that wait for the process are %v, want %v", turns, want)
+	}
+}
+
+// Live, the server read one byte of a pipelined request before it replied to the last. In the rerun it replies first.
+func TestAPipelinedRequestIsSentWholeThoughOneByteWasReadAhead(t *testing.T) {
+	o := opening(3, abi.Stream)
+	o.HTTP1 = true
+	for i, text := range []string{"GET /a", "G", "ET /b"} {
+		read := abi.Record{Seq: uint64(2*i + 2), Time: int64(i) * ms, Result: int64(len(text))}
+		x := &past.Exchange{Answers: []past.Input{{Record: read, Payload: []byte(text)}}}
+		if i > 0 {
+			x.Asks = []abi.Record{{Seq: read.Seq - 1, Time: read.Time - 1}}
+		}
+		o.Exchanges = append(o.Exchanges, x)
+	}
+	_, ps := changed(lifeOf("a", "h", o))
+	p, got := ps[0], ""
+	p.leave(0, "")
+	for _, op := range []abi.Op{unix.SYS_READ, unix.SYS_WRITE, unix.SYS_WRITE, unix.SYS_READ, unix.SYS_READ} {
+		p.sockets[0].paused = false
+		if r := p.model(p.last.Time+10*ms, question(op, 3, "a buffer")); op == unix.SYS_READ {
+			read, _, _ := abi.NextPiece(r.Data)
+			got, p.last.Time = got+string(read), p.last.Time+10*ms
+		}
+	}
+	if got != "GET /aGET /b" {
+		t.Errorf("the server reads %q", got)
 	}
 }

@@ -42,6 +42,7 @@ func (p *process) succeed(now int64) {
 	default:
 		p.omitted, p.dead, p.left, before.outlivedRestart = true, true, true, true
 		p.departure = Departure{p.Process.Name, p.Process.Event(p.seq), window.Time(now), "it was not restarted"}
+		p.world.network.withdrawDials(p)
 		before.assume("its supervisor", "a recorded restart was left out, with what outside clients asked of the next life, since this life had not ended")
 	}
 }

@@ -113,8 +113,8 @@ func (p *process) withoutLiveChanges(q *Question, name string, recorded abi.Reco
 			after = previous.Seq
 		}
 	}
-	vanished := after != 0 && answer.Result == failure(unix.ENOENT) // it may be a link to a name that was removed
-	if p.renamedLive(after, answers[first].Seq) && (vanished || !p.unchangedLive(name, answer.Seq)) {
+	altered := after != 0 // it may be a link to a name that was made, replaced or removed
+	if p.renamedLive(after, answers[first].Seq) && (altered || !p.unchangedLive(name, answer.Seq)) {
 		p.assume(name, namedLive)
 	}
 	return answer
@@ -144,6 +144,8 @@ type lookup struct {
 	time  int64
 	found bool
 
+	follows bool // it would have followed a symbolic link at the end of its path
+
 	listing *past.Opening // if it lists a folder: the recorded one that it was answered from, or nil
 }
 
@@ -152,7 +154,7 @@ func (p *process) noteLookup(q *Question, r *abi.Record) {
 	name, found := p.pathOf(q, 0, 0), r.Result != failure(unix.ENOENT)
 	earlier := p.disk.missing[name]
 	if wasFound := len(earlier) == 0 || earlier[len(earlier)-1].found; found != wasFound && !ofTheKernel(name) {
-		p.disk.missing[name] = append(earlier, lookup{seq: p.seq, time: r.Time, found: found})
+		p.disk.missing[name] = append(earlier, lookup{seq: p.seq, time: r.Time, found: found, follows: followsLink(q)})
 	}
 }
 

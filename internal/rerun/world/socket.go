@@ -180,6 +180,9 @@ func (s *socket) read(q *Question, r *abi.Record) []byte {
 
 	offset := f.offset + f.read
 	payload := s.take(f, int(q.Result), peeks(q))
+	if s.talk != nil && len(s.inbox) == 0 && len(f.bytes) == 1 {
+		s.talk.finishRequest(r.Time)
+	}
 	s.paused = len(s.inbox) > 0 && s.inbox[0] != f && s.inbox[0].turn
 	r.Result, r.Data = int64(len(payload)), pieces(payload)
 	if s.kind == abi.Datagrams || s.kind == abi.Stream && len(payload) > 0 {

@@ -15,12 +15,13 @@ import (
 // this time, or failing that with the latest before it that the rerun has not made.
 func (s *socket) findTwin(now int64) {
 	const near = 20_000 // µs
-	p, address := s.owner, past.Address(s.remote)
+	p, address := s.owner, s.reaches()
 	if p.undialled == nil {
 		p.undialled = map[string][]*past.Opening{}
 		for _, o := range p.Openings {
 			if o.Dialled() && !o.Refused && max(o.Opened, o.DialSeq) >= p.leftAt {
-				p.undialled[past.Address(o.Remote)] = append(p.undialled[past.Address(o.Remote)], o)
+				to := past.Address(s.resolve(o.Remote))
+				p.undialled[to] = append(p.undialled[to], o)
 			}
 		}
 	}

@@ -24,6 +24,8 @@ func (w *World) findUntagged() {
 		}
 	}
 	translated := map[*past.Opening][]*process{} // the clients of each listener whose addresses it does not know
+	var dials []*past.Opening
+	ends := map[*past.Opening][]*socket{}
 	for _, p := range w.processes {
 		for _, o := range p.Openings {
 			s := w.network.sockets[o]
@@ -36,8 +38,13 @@ func (w *World) findUntagged() {
 					s.talk.addPeer(server.owner)
 					server.talk.addPeer(p)
 					matched = true
-					w.network.noteUntagged(o, server, listeners)
+					if o.DialSeq != 0 && w.network.mayHaveAccepted(o, server, listeners) {
+						ends[o] = append(ends[o], server)
+					}
 				}
+			}
+			if len(ends[o]) > 0 {
+				dials = append(dials, o)
 			}
 			if matched {
 				continue
@@ -53,6 +60,7 @@ func (w *World) findUntagged() {
 			}
 		}
 	}
+	w.network.pairUntagged(dials, ends)
 }
 
 // listenerOf is the listener that accepted o. If that was before the checkpoint, it is known by its port.
