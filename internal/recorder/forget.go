@@ -11,10 +11,14 @@ import (
 const largeRoster = 256 << 10
 
 // forgetHosts has a large roster drop the hosts that left before every window that is kept, given the horizon
-// of retention. An archive keeps every window.
+// of retention. An archive keeps every window, so the roster says for good that there has been one.
 func (r *recorder) forgetHosts(ctx context.Context, kept retention.Kept) error {
 	known := r.lastManifest().Roster
-	if r.Config.Archive != "" || len(known.Encode()) < largeRoster || known.Forget(firstKept(kept.Horizon, kept.Pins)-r.pinMargin()).Horizon == known.Horizon {
+	if r.Config.Archive != "" && !known.Archived { // the changes so far were made by recorders whose configs lack it
+		_, err := r.awaitChange(ctx, func(ro roster.Roster) roster.Roster { return ro })
+		return err
+	}
+	if len(known.Encode()) < largeRoster || known.Forget(firstKept(kept.Horizon, kept.Pins)-r.pinMargin()).Horizon == known.Horizon {
 		return nil
 	}
 	pins, err := retention.Advance(ctx, r.cluster, kept.Horizon) // so that no pin can race with this

@@ -232,7 +232,7 @@ func (r *recorder) changeRoster(ctx context.Context, change func(roster.Roster) 
 	if !listing.Complete {
 		return roster.Roster{}, errors.New("too few recorders know that they have lost no roster; start all of the cluster's, on an empty folder if need be")
 	}
-	var stored roster.Roster
+	stored := roster.Roster{Archived: r.Config.Archive != ""}
 	for _, e := range listing.Entries {
 		one, err := roster.Decode(e.Summary)
 		if err != nil {

@@ -11,7 +11,7 @@ import (
 // Forget drops the hosts that left before a time. No window from before that may be judged afterwards.
 // The first host stays, since its joining is when the cluster's recording began.
 func (r Roster) Forget(before int64) Roster {
-	if before <= r.Horizon || before > r.Through || len(r.Members) == 0 {
+	if r.Archived || before <= r.Horizon || before > r.Through || len(r.Members) == 0 {
 		return r
 	}
 	first := slices.MinFunc(r.Members, func(a, b Member) int { return cmp.Compare(a.Since, b.Since) })

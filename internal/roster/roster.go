@@ -28,6 +28,8 @@ type Roster struct {
 	// Horizon, if not 0, says that hosts which left before this time may have been dropped; see Forget.
 	Horizon int64 `json:"horizon,omitempty"`
 	Dropped int64 `json:"dropped,omitempty"` // what that has taken from Height
+	// Archived says that a recorder has had an archive in its config. That keeps every window, so no host may be dropped.
+	Archived bool `json:"archived,omitempty"`
 }
 
 // A Member is one stretch of time for which a host must account: after Since, through Until.
@@ -107,6 +109,7 @@ func (r Roster) Merge(other Roster) Roster {
 	members = slices.CompactFunc(members, same)
 	return Roster{
 		Through: max(r.Through, other.Through), Members: members, Horizon: max(r.Horizon, other.Horizon), Dropped: max(r.Dropped, other.Dropped),
+		Archived:     r.Archived || other.Archived,
 		Incarnations: mergeIncarnations(r.Incarnations, other.Incarnations), Removals: mergeRemovals(r.Removals, other.Removals),
 		Declarations: mergeDeclarations(r.Declarations, other.Declarations), Addresses: mergeAddresses(r.Addresses, other.Addresses),
 	}
@@ -115,6 +118,9 @@ func (r Roster) Merge(other Roster) Roster {
 // Height orders the rosters of one cluster: every change raises it. It is close to Through.
 func (r Roster) Height() int64 {
 	height := r.Through + r.Dropped + int64(len(r.Members))
+	if r.Archived {
+		height++
+	}
 	for _, m := range r.Members {
 		if m.Until != 0 {
 			height++
