@@ -32,7 +32,7 @@ func (a *agent) enlistOrAdmit(ctx context.Context) (joined int64, ok bool) {
 			a.Log.Warn("cannot make the host folder", "error", err)
 		}
 	})
-	stopNoting := together(ctx, a.keepEarlyNote, a.askForRelay)
+	stopNoting := together(ctx, a.keepEarlyNote)
 	joined, ok = a.enlist(ctx)
 	stopNoting()
 	if !admit.Stop() {

@@ -74,6 +74,7 @@ type agent struct {
 	succeeds    uint64 // as in a roster.Applicant
 	witness     witness
 	departure   departure
+	hasJoined   atomic.Bool // since this agent started
 
 	pageClock atomic.Pointer[pageClock]
 	opened    chan struct{} // closed once there is a pageClock
@@ -130,6 +131,8 @@ func Run(ctx context.Context, o Options) (err error) {
 		func(ctx context.Context) { a.ship(ctx, spool.Pieces, "shipping checkpoints", a.sendPieces) },
 		func(ctx context.Context) { a.ship(ctx, spool.Summaries, "shipping summaries", a.sendSummaries) },
 	)()
+	last := a.sink.last()
+	defer together(ctx, func(ctx context.Context) { a.askForRelay(ctx, last) })()
 	if joined, ok := a.enlistOrAdmit(ctx); ok {
 		return a.record(ctx, joined)
 	}

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
@@ -73,10 +74,13 @@ func (a *agent) recorderAddresses(ctx context.Context, name string) (addresses [
 	return addresses, failures
 }
 
+var errNoAnswer = errors.New("no recorder answers")
+
 // sendStartNotice does what a starting service would, but asks one recorder at a time.
 func sendStartNotice(ctx context.Context, recorders []netip.AddrPort, message []byte) error {
 	const toConnect, toAnswer = time.Second, 4 * time.Second
 	dialer := net.Dialer{Timeout: toConnect}
+	failure := errNoAnswer
 	for _, address := range recorders {
 		conn, err := dialer.DialContext(ctx, "tcp", address.String())
 		if err != nil {
@@ -89,7 +93,9 @@ func sendStartNotice(ctx context.Context, recorders []netip.AddrPort, message []
 		_ = conn.Close()
 		if answer[0] == abi.StartNoticeTaken {
 			return nil
+		} else if answer[0] != 0 {
+			failure = errors.New("the notice was refused")
 		}
 	}
-	return errors.New("no recorder could be told that the host must stay on the roster")
+	return fmt.Errorf("no recorder could be told that the host must stay on the roster: %w", failure)
 }

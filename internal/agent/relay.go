@@ -7,6 +7,7 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -17,11 +18,12 @@ import (
 	"sync"
 	"time"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/hostdir"
 	"reprise.dev/reprise/internal/recorder/client"
 )
 
-// A host that is new, or has left, may reach its services' peers and no recorder. No seal awaits it. So
+// A host that is new, has left or was removed may reach its services' peers and no recorder. No seal awaits it. So
 // while it runs services and has yet to join, its agent sends a start notice to the machines that it has
 // traffic with, at the first companion port, and to its own machine at a Unix socket. An agent there passes the
 // notice on to the recorders, which check the host's signature. The datagram is encrypted under a key that
@@ -33,8 +35,10 @@ const (
 	// relayEvery spaces the rounds of datagrams, of which there are at most mostRelays in each.
 	relayEvery = 250 * time.Millisecond
 	mostRelays = 128
-	// relayAgain is how long an agent ignores a notice that it has passed on.
-	relayAgain = 5 * time.Second
+	// relayAgain is how long an agent ignores a notice that it has passed on, and relayRetry one that it could not.
+	relayAgain, relayRetry = 5 * time.Second, time.Second
+	// mostRelaying bounds the notices that are being passed on at once.
+	mostRelaying = 64
 )
 
 // relaysFar reports whether there are other machines, and a port to spare.
@@ -62,17 +66,28 @@ func (a *agent) relayCipher() (cipher.AEAD, error) {
 	return cipher.NewGCMWithRandomNonce(block)
 }
 
-// askForRelay runs until the host has joined. A host that has a past and said no farewell is awaited already.
-func (a *agent) askForRelay(ctx context.Context) {
+// askForRelay does nothing more once the host has joined. Last is its last summary from before this agent started, or
+// nil. A host that said no farewell in it is awaited already unless it was removed, so its notice is only against that.
+func (a *agent) askForRelay(ctx context.Context, last *format.Summary) {
 	var farewell int64
-	if last := a.sink.last(); a.Config.Network != nil || last != nil && !last.Farewell {
+	switch {
+	case a.Config.Network != nil:
 		return
-	} else if last != nil {
+	case last != nil && last.Farewell:
 		farewell = last.Time
+	case last != nil:
+		farewell = -last.Time
 	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	var datagram []byte
 	every(ctx, relayEvery, func() {
-		if since, _ := hostdir.RunningSince(a.HostDir, a.ServiceUsers...); since == 0 { // noteEarly reports a failure
+		if a.hasJoined.Load() {
+			stop()
+			return
+		}
+		since, _ := hostdir.RunningSince(a.HostDir, a.ServiceUsers...) // noteEarly reports a failure
+		if since == 0 && (farewell >= 0 || !hostdir.HasServices(a.HostDir)) {
 			return
 		}
 		var err error
@@ -190,12 +205,17 @@ func (a *agent) relayNotices(ctx context.Context) {
 	listeners.Wait()
 }
 
-// relayFrom handles one notice at a time. A datagram from a stranger costs one failed decryption. It returns
-// if no recorder answers, so that another agent of the machine can take its place.
+// relayFrom passes on each notice by itself, since anyone who has seen a datagram can send it again. One that
+// a stranger made costs one failed decryption. It returns if none of the agent's own recorders answers, so that
+// another agent of the machine can take its place.
 func (a *agent) relayFrom(ctx context.Context, conn net.PacketConn, aead cipher.AEAD) {
+	var relaying sync.WaitGroup
+	defer relaying.Wait()
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	passed := map[[sha256.Size]byte]time.Time{}
+	var mu sync.Mutex
+	ignored := map[[sha256.Size]byte]time.Time{} // until when; the zero time while it is being passed on
+	slots := make(chan struct{}, mostRelaying)
 	for buffer := make([]byte, 4096); ; {
 		n, _, err := conn.ReadFrom(buffer)
 		if err != nil {
@@ -205,19 +225,42 @@ func (a *agent) relayFrom(ctx context.Context, conn net.PacketConn, aead cipher.
 		if err != nil {
 			continue
 		}
-		maps.DeleteFunc(passed, func(_ [sha256.Size]byte, at time.Time) bool { return time.Since(at) > relayAgain })
 		id := sha256.Sum256(plain)
-		if _, repeated := passed[id]; repeated {
+		mu.Lock()
+		maps.DeleteFunc(ignored, func(_ [sha256.Size]byte, until time.Time) bool { return !until.IsZero() && time.Now().After(until) })
+		_, repeated := ignored[id]
+		if !repeated {
+			ignored[id] = time.Time{}
+		}
+		mu.Unlock()
+		if repeated {
 			continue
 		}
-		cluster, notice, _ := bytes.Cut(plain, []byte{0})
-		recorders, _ := a.recorderAddresses(ctx, string(cluster)) // any that are found will do
-		if len(recorders) > 0 {
-			if err := sendStartNotice(ctx, recorders, notice); err != nil {
-				a.Log.Warn("cannot pass on another host's start notice", "error", err)
-				return
+		slots <- struct{}{}
+		relaying.Go(func() {
+			pause := relayAgain
+			cluster, notice, _ := bytes.Cut(plain, []byte{0})
+			if err := a.relay(ctx, string(cluster), notice); err != nil {
+				if pause = relayRetry; errors.Is(err, errNoAnswer) && string(cluster) == a.Cluster {
+					_ = conn.Close() // which ends the loop
+				}
 			}
-		}
-		passed[id] = time.Now()
+			mu.Lock()
+			ignored[id] = time.Now().Add(pause)
+			mu.Unlock()
+			<-slots
+		})
 	}
+}
+
+func (a *agent) relay(ctx context.Context, cluster string, notice []byte) error {
+	recorders, _ := a.recorderAddresses(ctx, cluster) // any that are found will do
+	if len(recorders) == 0 {
+		return nil
+	}
+	err := sendStartNotice(ctx, recorders, notice)
+	if err != nil && ctx.Err() == nil {
+		a.Log.Warn("cannot pass on another host's start notice", "error", err)
+	}
+	return err
 }

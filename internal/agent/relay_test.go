@@ -59,3 +59,42 @@ func TestPeersAreReadFromTheKernelsTables(t *testing.T) {
 		}
 	}
 }
+
+// A stranger sends again what it once saw: a revoked host's notice, and one for a cluster that does not answer.
+func TestANoticeThatIsNotTakenLeavesTheRelayOpen(t *testing.T) {
+	recorder, silent := must.Get(net.Listen("tcp", "127.0.0.1:0")), must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	defer recorder.Close()
+	defer silent.Close()
+	a := &agent{Options: Options{Config: recordertest.New(t, "us", "eu").Config, Cluster: "us", Log: slog.New(slog.DiscardHandler)}}
+	a.Config.Clusters[0].Recorders = []config.Recorder{{Address: recorder.Addr().String()}}
+	a.Config.Clusters[1].Recorders = []config.Recorder{{Address: silent.Addr().String()}}
+	aead := must.Get(a.relayCipher())
+	conn := must.Get(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer together(t.Context(), func(ctx context.Context) {
+		a.relayFrom(ctx, conn, aead)
+		_, _ = recorder.Close(), silent.Close() // so that the test fails, and does not wait
+	})()
+
+	const alert = 21
+	sender := must.Get(net.Dial("udp", conn.LocalAddr().String()))
+	defer sender.Close()
+	for _, step := range []struct {
+		to       net.Listener
+		datagram string
+		answer   []byte
+	}{
+		{recorder, "us\x00revoked", []byte{alert}},
+		{silent, "eu\x00nothing", nil},
+		{recorder, "us\x00genuine", []byte{abi.StartNoticeTaken}},
+	} {
+		must.Get(sender.Write(aead.Seal(nil, nil, []byte(step.datagram), nil)))
+		call, err := step.to.Accept()
+		if err != nil {
+			t.Fatalf("the relay closed before %q", step.datagram)
+		}
+		_, _ = call.Write(step.answer)
+		_ = call.(*net.TCPConn).CloseWrite()
+		_, _ = io.Copy(io.Discard, call)
+		_ = call.Close()
+	}
+}

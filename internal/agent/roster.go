@@ -35,6 +35,7 @@ func (a *agent) join(ctx context.Context) (roster.Roster, error) {
 	}
 	if err == nil {
 		a.early, a.ran = 0, 0
+		a.hasJoined.Store(true)
 		a.dropEarlyNote()
 		a.dropStartNotice()
 	}

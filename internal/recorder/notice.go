@@ -34,6 +34,12 @@ func (r *recorder) withStartNotices(secure *tls.Config) *tls.Config {
 }
 
 func (r *recorder) noteStart(ctx context.Context, host, address string, farewell int64) error {
+	m, ifRemoved := r.lastManifest(), farewell < 0
+	if ifRemoved {
+		if farewell = -farewell; m.Roster.Awaits(host) || !m.Roster.Knows(host) {
+			return nil
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, rosterTimeout)
 	defer cancel()
 	now, err := r.cluster.AgreedNow(ctx)
@@ -44,10 +50,13 @@ func (r *recorder) noteStart(ctx context.Context, host, address string, farewell
 		return errors.New("the farewell is in the future")
 	}
 	// Anyone who has seen a notice can send it again, so one is void once its agent has been back.
-	m := r.lastManifest()
 	r.Log.Warn("a service runs on a host whose agent has stopped or cannot reach the recorders; start or reconnect that agent", "host", host)
 	_, err = r.awaitChange(ctx, func(ro roster.Roster) roster.Roster {
 		switch old, replaced := ro.ReplacedAt(host, address, farewell); {
+		case ifRemoved:
+			if !ro.Awaits(host) && ro.Knows(host) && m.Stored[host] <= farewell {
+				return ro.Started(host, farewell, now)
+			}
 		case replaced && m.Chains[roster.Key(host, old.ID)] <= farewell:
 			return ro.StartedAt(host, address, farewell, now)
 		case !replaced && m.Stored[host] <= farewell:

@@ -68,3 +68,22 @@ func TestAStartNoticeIsVoidOnceItsAgentHasBeenBack(t *testing.T) {
 		t.Errorf("the roster is %+v", r)
 	}
 }
+
+// Any agent with services sends one of these while it starts, if its recorders are slow to answer.
+func TestANoticeAgainstARemovalLeavesAMemberAlone(t *testing.T) {
+	f, c := start(t)
+	joined, _ := join(t, c, "web").Latest("web")
+	notice := must.Get(client.StartNotice(must.Get(f.Config.Keys.AgentTLS("web")), "us", -joined.Since))
+	must.Eventually(t, "the notice", func() error {
+		conn, answer := must.Get(net.Dial("tcp", f.Config.Clusters[0].Recorders[0].Address)), make([]byte, 1)
+		defer conn.Close()
+		must.Get(conn.Write(notice))
+		if _, err := conn.Read(answer); answer[0] != abi.StartNoticeTaken {
+			return errors.Join(errors.New("it was refused"), err)
+		}
+		return nil
+	})
+	if r := join(t, c, "other"); len(r.Fenced())+len(r.Removals) > 0 {
+		t.Errorf("the roster is %+v", r)
+	}
+}

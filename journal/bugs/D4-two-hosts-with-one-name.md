@@ -9,7 +9,7 @@ State: partly fixed
 **Fix.** Each host folder has a random incarnation for each boot, and each must cover its own time. A new one replaces an old one only if it has the old one's data folder or address; otherwise the old one is awaited like any silent host. One that was wrongly replaced joins again, and until then an answer from its address makes that time partial ([A1](A1-a-host-can-never-leave.md)).
 A clone of a running machine keeps its incarnation, and any number that its agent chose. So an agent numbers its summaries, and two whose numbers and times disagree show a clone, or a machine that was rolled back; so do two runs of one incarnation at once. That incarnation's time is then a hole, since both copies' processes have the same ids.
 
-**Tried.** What is left cannot be told from a restart. In one run a machine restarts. In the other its agent is cut off from every node, its services exchange nothing with a recorded process, and a copy of its disk boots (or a machine that calls from the same address, as on loopback). The recorders get the same requests in both, and the first must go on sealing. Likewise a clone that ships nothing looks like no clone. An agent that is cut off only from the recorders could say through its peers that it still runs, as a new one does ([S4](S4-host-that-never-joined.md)); that is left to try. If either copy's agent is restarted before it ships anything, the clone is noticed only once both have run for a minute.
+**Tried.** What is left cannot be told from a restart. In one run a machine restarts. In the other its agent is cut off from every node, its services exchange nothing with a recorded process, and a copy of its disk boots (or a machine that calls from the same address, as on loopback). The recorders get the same requests in both, and the first must go on sealing. Likewise a clone that ships nothing looks like no clone. An agent that is cut off only from the recorders could say through its peers that it still runs, as a new one does ([S4](S4-host-that-never-joined.md)). That has not been tried. It needs a new signed notice that names the incarnation and is renewed every few seconds, and every agent would send it throughout an outage of the recorders. A notice from just before a real restart, dated by an unconfirmed clock, must not make the old incarnation absent for good. If either copy's agent is restarted before it ships anything, the clone is noticed only once both have run for a minute.
 
 **Test.** `TestEachMachineOfOneNameIsAwaited`, `TestASilentMachineIsNotTakenAsReplacedByAnotherOfItsName` and `TestAClonedIncarnationIsAHoleUntilItIsReplaced` in `internal/seal`, `TestACloneOfARunningMachineIsNoticed` and `TestACloneWhoseAgentWasRestartedIsNoticed` in `internal/catalog`, `TestIncarnationsReplaceEachOtherUnlessBothRun` in `internal/roster`, `TestTwoMachinesOfOneNameAreBothOnTheRoster` in `internal/agent`, `TestACopyOfAFolderIsAnotherIncarnation` in `internal/hostdir`; open: `TestKnownIssueASilentMachineIsTakenAsReplacedByACopyOfItsDisk` in `internal/seal`
 

@@ -19,6 +19,9 @@ import (
 // form of a TLS ClientHello, so that it needs no port of its own. The list of protocols holds, in pieces:
 //
 //	the farewell's time (8 bytes) | the signature's length (1) | the signature | the agent's certificates
+//
+// An agent that starts again without having said farewell gives its last promise, negated. That notice counts only
+// if the host has been removed.
 
 // startNoticeName is the server name that marks a start notice.
 const startNoticeName = "start-notice.invalid"
