@@ -54,10 +54,11 @@ func (f *flush) readTime() error {
 
 // checkDialled looks for an orphan among the peers that the host's processes have dialled.
 func (f *flush) checkDialled() error {
-	var dialled []netip.AddrPort
+	var dialled []hostdir.Dialled
 	for key, p := range f.traffic.peers {
 		if key.port != 0 && p.Answered && p.Outside {
-			dialled = append(dialled, netip.AddrPortFrom(key.prefix.Addr(), key.port))
+			at := netip.AddrPortFrom(key.prefix.Addr(), key.port)
+			dialled = append(dialled, hostdir.Dialled{AddrPort: at, Stream: !f.traffic.datagrams[at]})
 		}
 	}
 	met, err := f.dir.CheckDialled(dialled, slices.Collect(maps.Keys(f.traffic.paths)))

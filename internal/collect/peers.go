@@ -33,14 +33,16 @@ type socket struct {
 	remote   netip.AddrPort // the port is 0 unless this end dialled
 	path     string         // the name of a Unix socket's other end
 	dialling bool           // a stream that has not been seen to connect
+	stream   bool           // it is known to be one
 	tagged   bool
 }
 
 // traffic is what a flush has read since its last commit.
 type traffic struct {
-	changed map[format.ProcessID]*sockets // copies, so that a flush that fails changes nothing
-	peers   map[peerKey]format.Peer
-	paths   map[string]bool // the named Unix sockets with which bytes were exchanged without tags
+	changed   map[format.ProcessID]*sockets // copies, so that a flush that fails changes nothing
+	peers     map[peerKey]format.Peer
+	paths     map[string]bool         // the named Unix sockets with which bytes were exchanged without tags
+	datagrams map[netip.AddrPort]bool // the peers that have answered on a socket which may not be a stream
 }
 
 type peerKey struct {
@@ -98,7 +100,7 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 		}
 	case unix.SYS_GETPEERNAME: // package net asks this of every connection that it has dialled
 		if remote := firstAddress(r.Data); r.Result >= 0 && remote.IsValid() && !s.remote.IsValid() {
-			if f.setSocket(id, r.FD, socket{remote: remote}); s.dialling {
+			if f.setSocket(id, r.FD, socket{remote: remote, stream: s.dialling}); s.dialling {
 				f.notePeer(keyOf(remote), format.Peer{From: r.Time, To: r.Time, Answered: true})
 			}
 		} else if path := firstPath(r.Data); r.Result >= 0 && path != "" {
@@ -141,6 +143,12 @@ func (f *flush) noteRead(m *mark, r *abi.Record, known sockets) {
 	read := format.Peer{From: r.Time, To: r.Time, Answered: true, Outside: true}
 	if remote.IsValid() {
 		f.notePeer(keyOf(remote), read)
+		if remote.Port() != 0 && !known.byFD[r.FD].stream {
+			if f.traffic.datagrams == nil {
+				f.traffic.datagrams = map[netip.AddrPort]bool{}
+			}
+			f.traffic.datagrams[remote] = true
+		}
 	} else if r.Kind == abi.Read && !known.whole { // it may be any socket that was open when the last collector stopped
 		for _, prefix := range m.Remotes {
 			f.notePeer(peerKey{prefix: prefix}, read)
@@ -169,7 +177,7 @@ func (f *flush) noteDescriptors(id format.ProcessID, data []byte) {
 		if data = rest; !ok {
 			return
 		}
-		s := socket{remote: parseAddress(address), dialling: d.Traits&abi.IsDialling != 0, tagged: d.Traits&abi.IsTagged != 0}
+		s := socket{remote: parseAddress(address), stream: d.Type == abi.Stream, dialling: d.Traits&abi.IsDialling != 0, tagged: d.Traits&abi.IsTagged != 0}
 		if d.Traits&abi.IsDialled == 0 && d.Type == abi.Stream {
 			s.remote = netip.AddrPortFrom(s.remote.Addr(), 0)
 		}

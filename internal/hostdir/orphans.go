@@ -64,9 +64,10 @@ type claims struct {
 	owed      bool // a note was in a file that has been replaced
 	prevented bool // a foreignLock was seen, and a process that it left with no claim may still run
 
-	contacts  *os.File         // an abi.ContactSocket, or nil
-	contacted bool             // a datagram has come since the listeners were last checked
-	strays    map[int64]*stray // by tag: those that have sent to that, or have had traffic with this host
+	contacts   *os.File         // an abi.ContactSocket, or nil
+	contacted  bool             // a datagram has come since the listeners were last checked
+	flushBegun bool             // a flush has checked since the strays were last aged
+	strays     map[int64]*stray // by tag: those that have sent to that, or have had traffic with this host
 
 	// The orphan that was last looked for in /proc, so that a lasting one is looked for just once.
 	namedTag int64

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -19,19 +20,34 @@ import (
 // A stray (see abi.StrayKey) that has had traffic with one of this host's processes is an orphan of this
 // host from then until it ends.
 type stray struct {
-	pid, user int64                 // as the kernel gave them with its datagram; pid is 0 if none came
-	keys      map[abi.ClaimKey]bool // those in its datagrams
-	met       bool                  // it has had traffic with this host
+	pid, user int64                     // as the kernel gave them with its datagram; pid is 0 if none came
+	keys      map[abi.ClaimKey]*contact // those in its datagrams
+	met       bool                      // it has had traffic with this host
 	sighted   bool
 	ended     bool
-	summaries int // how many have been made since it ended
+	flushes   int // how many have begun since it ended
+}
+
+// A contact is a claim that came in a datagram.
+type contact struct {
+	dialled int64 // the Unix time in seconds, or 0 if the stray serves there
+	flushes int   // how many have begun since a claim to serve was withdrawn
+}
+
+// A Dialled is an address that has answered one of the host's processes.
+type Dialled struct {
+	netip.AddrPort
+	Stream bool // it surely did so only over TCP
 }
 
 const (
 	// mostStrays bounds those that are known only by their datagrams.
 	mostStrays = 1024
-	// strayOutlives is how many summaries an ended stray is kept for. The first may have been read before its end.
-	strayOutlives = 2
+	// strayOutlives is how many flushes an ended stray or a withdrawn claim is kept into. The first may have been
+	// read before that end, and the second may take several summaries.
+	strayOutlives = 3
+	// entryLag allows for a listener whose entry is written after its first connection.
+	entryLag = 100 * time.Millisecond
 )
 
 // openContacts returns nil if no socket can be had. Strays are then found only while they live.
@@ -54,7 +70,7 @@ func openContacts() *os.File {
 // readContacts takes the datagrams that are waiting. There is room for no descriptor beside the sender's ids.
 func (c *claims) readContacts() {
 	const word = 8
-	message, control := make([]byte, 3*word), make([]byte, unix.CmsgSpace(unix.SizeofUcred))
+	message, control := make([]byte, 4*word), make([]byte, unix.CmsgSpace(unix.SizeofUcred))
 	for i := 0; c.contacts != nil && i < mostStrays; i++ {
 		n, m, _, _, err := unix.Recvmsg(int(c.contacts.Fd()), message, control, unix.MSG_DONTWAIT)
 		if err != nil {
@@ -62,7 +78,7 @@ func (c *claims) readContacts() {
 		}
 		c.contacted = true
 		parts, _ := unix.ParseSocketControlMessage(control[:m]) // a failure leaves none
-		if len(parts) == 0 || n < 2*word || n%word != 0 {
+		if len(parts) == 0 || n < 3*word || n%word != 0 {
 			continue
 		}
 		sender, err := unix.ParseUnixCredentials(&parts[0])
@@ -72,9 +88,9 @@ func (c *claims) readContacts() {
 		}
 		s := c.stray(tag)
 		s.pid, s.user = int64(sender.Pid), int64(sender.Uid)
-		for key := range slices.Chunk(message[word:n], word) {
-			if len(s.keys) < 2*abi.MostContacts {
-				s.keys[abi.ClaimKey(binary.LittleEndian.Uint64(key))] = true
+		for b := range slices.Chunk(message[2*word:n], word) {
+			if key := abi.ClaimKey(binary.LittleEndian.Uint64(b)); s.keys[key] != nil || len(s.keys) < 2*abi.MostContacts {
+				s.keys[key] = &contact{dialled: int64(binary.LittleEndian.Uint64(message[word:]))}
 			}
 		}
 	}
@@ -82,7 +98,7 @@ func (c *claims) readContacts() {
 
 func (c *claims) stray(tag int64) *stray {
 	if c.strays[tag] == nil {
-		c.strays[tag] = &stray{keys: map[abi.ClaimKey]bool{}}
+		c.strays[tag] = &stray{keys: map[abi.ClaimKey]*contact{}}
 	}
 	return c.strays[tag]
 }
@@ -105,25 +121,34 @@ func (d *Dir) anyStrays() (bool, error) {
 // That takes a search of the locks for each listener of the machine, so a frequent check waits for a datagram.
 func (d *Dir) checkStrays(frequent bool) error {
 	c := &d.claims
+	c.flushBegun = c.flushBegun || !frequent
 	if some, err := d.anyStrays(); !some || frequent && c.contacts != nil && !c.contacted {
 		return err
 	}
 	c.contacted = false
 	entries, err := os.ReadDir(d.file(listenersFolder))
-	if err != nil {
+	if ignoreMissing(err) != nil { // List reports a folder that was deleted
 		return err
 	}
 	names := make([]string, len(entries))
 	for i, e := range entries {
 		names[i] = e.Name()
 	}
-	_, err = d.meet(abi.Dials, names, d.ownsListener)
+	_, err = d.meet(abi.Dials, names, d.reachedListener)
 	return err
 }
 
-// ownsListener reports whether an entry is that of one of this host's processes. Hosts that share a
-// machine share the folder.
-func (d *Dir) ownsListener(name string) bool {
+// reachedListener reports whether an entry is that of one of this host's processes, since hosts that share a
+// machine share the folder, and whether it was there when a stray last dialled its address.
+func (d *Dir) reachedListener(name string, key abi.ClaimKey, tag int64) bool {
+	info, err := os.Lstat(d.file(listenersFolder, name))
+	if err == nil && !info.ModTime().After(time.Now()) { // or else the clock has been set back
+		began, s := max(info.ModTime().Add(-entryLag).Unix(), 1), d.claims.strays[tag]
+		lock, err := findLock(d.claims.file, abi.DialledLock(key, tag)+began-1, 1)
+		if lock == nil && err == nil && (s == nil || s.keys[key] == nil || s.keys[key].dialled < began) {
+			return false
+		}
+	}
 	l, counts := d.listener(name)
 	rings, _, err := d.List()
 	return counts && (err != nil || slices.Contains(rings, format.ProcessID(l.Process)))
@@ -131,7 +156,7 @@ func (d *Dir) ownsListener(name string) bool {
 
 // CheckDialled is told, for each summary, of the addresses and Unix sockets that have answered the host's
 // processes. It reports whether it has changed Sighting, as it does if a stray serves one.
-func (d *Dir) CheckDialled(addresses []netip.AddrPort, paths []string) (bool, error) {
+func (d *Dir) CheckDialled(addresses []Dialled, paths []string) (bool, error) {
 	c := &d.claims
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -144,30 +169,49 @@ func (d *Dir) CheckDialled(addresses []netip.AddrPort, paths []string) (bool, er
 	}
 	machine := sync.OnceValues(net.InterfaceAddrs)
 	for _, a := range addresses {
-		names = append(names, fmt.Sprintf("%x-%d", a.Addr().As16(), a.Port()))
+		places := []string{fmt.Sprintf("%x-%d", a.Addr().As16(), a.Port())}
 		own, _ := machine() // failing that, only loopback addresses count
 		if a.Addr().IsLoopback() || slices.ContainsFunc(own, func(own net.Addr) bool {
 			network, ok := own.(*net.IPNet)
 			return ok && network.IP.Equal(a.Addr().AsSlice())
 		}) {
-			names = append(names, fmt.Sprint("any-", a.Port()))
+			places = append(places, fmt.Sprint("any-", a.Port()))
+		}
+		for _, place := range places {
+			if names = append(names, "tcp-"+place); !a.Stream {
+				names = append(names, "udp-"+place)
+			}
 		}
 	}
-	sighted, err := d.meet(abi.Serves, names, func(string) bool { return true })
-	if err != nil {
-		return false, err
+	sighted, err := d.meet(abi.Serves, names, func(string, abi.ClaimKey, int64) bool { return true })
+	if err == nil && c.flushBegun {
+		c.flushBegun = false
+		c.ageStrays()
 	}
-	maps.DeleteFunc(c.strays, func(_ int64, s *stray) bool {
+	return sighted, err
+}
+
+// ageStrays drops the strays that have ended, and the claims to serve that were withdrawn, once their traffic has been read.
+func (c *claims) ageStrays() {
+	maps.DeleteFunc(c.strays, func(tag int64, s *stray) bool {
+		maps.DeleteFunc(s.keys, func(key abi.ClaimKey, claim *contact) bool {
+			if claim.dialled != 0 {
+				return false
+			}
+			if lock, err := findLock(c.file, key.Start()+tag, 1); lock == nil && err == nil {
+				claim.flushes++
+			}
+			return claim.flushes >= strayOutlives
+		})
 		if s.ended {
-			s.summaries++
+			s.flushes++
 		}
-		return s.summaries >= strayOutlives
+		return s.flushes >= strayOutlives
 	})
-	return sighted, nil
 }
 
 // meet notes the strays that have a role at any of the names that count, and reports whether it made a sighting.
-func (d *Dir) meet(role string, names []string, counts func(name string) bool) (bool, error) {
+func (d *Dir) meet(role string, names []string, counts func(name string, key abi.ClaimKey, tag int64) bool) (bool, error) {
 	c := &d.claims
 	unrecorded := sync.OnceValues(c.unrecordedTags) // a lock does not say whose it is
 	for _, name := range names {
@@ -178,15 +222,16 @@ func (d *Dir) meet(role string, names []string, counts func(name string) bool) (
 		}
 		tags = slices.DeleteFunc(tags, func(tag int64) bool { return tag == foreignLock })
 		for tag, s := range c.strays {
-			if s.keys[key] {
+			if s.keys[key] != nil {
 				tags = append(tags, tag)
 			}
 		}
-		if len(tags) == 0 || !counts(name) {
-			continue
-		}
 		for _, tag := range tags {
-			believed := c.users == nil || c.strays[tag] != nil && (c.strays[tag].met || c.strays[tag].keys[key])
+			s := c.strays[tag]
+			if s != nil && s.met || !counts(name, key, tag) {
+				continue
+			}
+			believed := c.users == nil || s != nil && s.keys[key] != nil
 			if !believed {
 				found, err := unrecorded()
 				believed = err != nil || found[tag] // in doubt it is

@@ -43,3 +43,12 @@ func TestAStrangerCannotPassARecordedProcessOffAsAStray(t *testing.T) {
 		t.Error("an unrecorded process was not")
 	}
 }
+
+func TestAStrayDoesNotHideThatTheFolderWasDeleted(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "host")
+	d := must.Get(Open(path, Config{Name: path}))
+	defer d.Close()
+	d.claims.stray(1)
+	must.Do(t, os.RemoveAll(path))
+	must.Do(t, d.checkStrays(false)) // so that List is reached, and says what to do
+}

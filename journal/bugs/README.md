@@ -137,12 +137,16 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a call that was never recorded is not taken for a possible cause](N-a-call-that-is-never-recorded.md)
 - [N: a host that poses as its own clone breaks all earlier time](N-a-false-clone-breaks-all-time.md)
 - [N: a roster's horizon that only another cluster knows makes a false seal](N-a-foreign-horizon-drops-hosts.md)
+- [N: a recorder whose config has lost its archive takes archived windows away](N-a-lost-archive-setting-drops-hosts.md)
 - [N: a paused process moves its machine's events up to 5 s later](N-a-pause-raises-the-whole-machine.md)
+- [N: a notice that the recorders refuse shuts the relay](N-a-refused-notice-shuts-the-relay.md)
 - [N: a service with no agent runs on for 0.5 s after its exit](N-a-service-with-no-agent-outlives-its-exit.md)
 - [N: under `--service-users`, a stranger can make a hole as a service with no agent](N-a-stranger-poses-as-a-service-with-no-agent.md)
+- [N: a service with no agent hides that an agent's host folder was deleted](N-a-stray-hides-a-deleted-folder.md)
 - [N: an effect through an outside client is stored before a read that a tag lifted](N-a-tags-lift-is-taken-for-a-pause.md)
 - [N: `--host-dir /tmp` takes every other user's right to write there](N-agent-locks-others-out-of-tmp.md)
 - [N: the Kubernetes agent cannot start, and misses tainted nodes](N-agent-manifest-cannot-start.md)
+- [N: a port that a service with no agent once used makes a hole in another fleet](N-an-old-claim-makes-a-false-hole.md)
 - [N: an old start notice voids stored seals](N-an-old-start-notice.md)
 - [N-batch-moves-one-datagram: sendmmsg and recvmmsg move only their first datagram](N-batch-moves-one-datagram.md)
 - [N-blocked-goroutines: 300,000 blocked goroutines cost 21.7 ms a round trip](N-blocked-goroutines.md)

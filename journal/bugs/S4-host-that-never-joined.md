@@ -14,10 +14,10 @@ State: partly fixed
 
 **Tried.** Most of what is left cannot be fixed without a key on that machine, or a path to it.
 *No agent, on another machine.* In one run such a service calls a recorded one. In the other a stranger runs the same binary there, or sends the same packets. The service has no key, so every node receives the same in both. Refusing both would spare the ordinary path, but would let anyone who can reach a service stop sealing, so it is not done. Its address is among the window's `outside_peers`, and `hosts add` can declare its range.
-*No agent, in another network namespace of an agent's machine.* That argument does not hold here, since the agent can see its claims. It cannot tell what the addresses in them mean, as each namespace has its own, and a bridge may translate them. Next: claim the addresses that are not on loopback under a key of the whole machine.
+*No agent, in another network namespace of an agent's machine.* That argument does not hold here, since the agent can see its claims. It cannot tell what the addresses in them mean, as each namespace has its own, and a bridge may translate them. Claims on addresses under a key of the whole machine were considered, and not built: separate networks on one machine reuse private addresses and ports, so those would make holes in fleets that had no such traffic. Not tried: a claim for each connection, with both its addresses and ports, which is nearly unique but costs a lock each and fails behind translation.
 *No traffic.* A machine that reaches neither a recorder nor an agent looks like no machine. That includes one whose peers are all at public addresses of other networks, or behind a firewall that blocks the companion ports.
-Narrower gaps could still be closed. In one network namespace, a service is missed if it uses sockets that package `net` did not make; on a Unix datagram socket with no connection; or beyond its first 256 claims. So is one that ends before the next check, if the agent was down, or its queue was full (10 datagrams on some kernels), or the namespace has over 256 agents.
+Narrower gaps could still be closed. In one network namespace, a service is missed if it uses sockets that package `net` did not make; on a Unix datagram socket with no connection; or beyond 256 claims. So is one that ends before the next check, if the agent was down, or its queue was full (10 datagrams on some kernels), or the namespace has over 256 agents, or it had made 32 other claims in that second.
 **Test.** `TestANewHostThatReachesOnlyItsPeersIsAwaited`, `TestAServiceWithNoAgentThatTalksToARecordedOneIsAHole`, `TestAServiceWithNoAgentThatIsKilledUnseenIsAHole` and `TestTrafficFromARemovedHostIsNotSealed` in `test/fleet`; `TestANewHostIsAwaitedOnTheWordOfItsNeighbour` and `TestOnlyTheFleetsOwnDatagramsAreRelayed` in `internal/agent`; `TestADeclaredHostIsAbsentUntilItJoins` and `TestTimeInWhichAHostRanBeforeItJoinedIsPartial` in `internal/seal`; `TestADeclaredHostJoinsWithNoHole`, `TestAHostThatRestartsBeforeItJoinsSaysThatItRanServices` and `TestAHostThatStartsWhileCutOffRecordsItsServices` in `internal/agent`; `TestALateAgentLearnsSinceWhenAServiceHasRun` in `test/conformance`; for what is left, `TestKnownIssueAHostThatNeverJoinedIsLeftOut` in `internal/seal`
 **Cost.** All reasoned. The time from a declaration to the host's join is partial for good, as is a declared host's time while it is off. Declarations are lost if all of a cluster's recorders lose their disks. Time that was shown as sealed can become partial, from up to a second before the service began, or 5 s after a restart. `status` reads 30 s of summaries more.
-Protocol, since 0.4: one agent on each machine listens at an abstract Unix socket, and in a fleet of several machines at the first of the `companion_ports`. A local user who takes either first stops that machine from relaying. An agent that has services and cannot join sends up to 512 encrypted datagrams a second. A recorder of 0.3 ignores the notice of a host that it has never known. The first companion port is no longer free for a process. Every agent has one more abstract socket. A service with no agent takes one descriptor, and makes 256 more system calls for each new local address. Its claims last until it ends, so a recorded process that later takes such a port is taken to have had traffic with it.
-**Checked.** `hosts` was right in `pull`, `check` and `status` as hosts came and went. `outside_peers` [was not](N-recorded-peers-listed-as-outside.md). The tests of declarations and of the note on disk fail without their fixes, as do those of the relay between machines and of a service with no agent. The outside checker's `TestKnownFaultNewHostWithoutRecorders` passes. By hand, a job that made one call and exited was a hole, through a wildcard listener and through a Unix path, and the same binary with no host folder was an outside peer. With two fleets in one namespace, on Go 1.26 and 1.27, these made no hole, and every window replayed: `record: false` clients and servers that were built for recording, clients with no host folder, one fleet's calls to the other, `reprise record`, junk at each abstract socket, and two services with no agent that called each other. This found [a late exit](N-a-service-with-no-agent-outlives-its-exit.md) and [a stranger's hole](N-a-stranger-poses-as-a-service-with-no-agent.md). Services that were killed at once, and servers at a Unix path, are now holes.
+Protocol, since 0.4: one agent on each machine listens at an abstract Unix socket, and in a fleet of several machines at the first of the `companion_ports`. A local user who takes either first stops that machine from relaying. An agent that has services and cannot join sends up to 512 encrypted datagrams a second. A recorder of 0.3 ignores the notice of a host that it has never known. The first companion port is no longer free for a process. Every agent has one more abstract socket. A service with no agent takes one descriptor, and makes 256 more system calls for each new local address. Its claims [are dated or withdrawn](N-an-old-claim-makes-a-false-hole.md).
+**Checked.** `hosts` was right in `pull`, `check` and `status` as hosts came and went. `outside_peers` [was not](N-recorded-peers-listed-as-outside.md). The tests of declarations and of the note on disk fail without their fixes, as do those of the relay between machines and of a service with no agent. The outside checker's `TestKnownFaultNewHostWithoutRecorders` passes. By hand, a job that made one call and exited was a hole, through a wildcard listener and through a Unix path, and the same binary with no host folder was an outside peer. With two fleets in one namespace, on Go 1.26 and 1.27, these made no hole, and every window replayed: `record: false` clients and servers that were built for recording, clients with no host folder, one fleet's calls to the other, `reprise record`, junk at each abstract socket, and two services with no agent that called each other. This found [a late exit](N-a-service-with-no-agent-outlives-its-exit.md) and [a stranger's hole](N-a-stranger-poses-as-a-service-with-no-agent.md). Services that were killed at once, and servers at a Unix path, are now holes. A second attack found [false holes on reused ports](N-an-old-claim-makes-a-false-hole.md), [a relay that could be kept shut](N-a-refused-notice-shuts-the-relay.md) and [a hidden error](N-a-stray-hides-a-deleted-folder.md). Only one test needs a datagram to reach an agent, and it has a network namespace to itself.

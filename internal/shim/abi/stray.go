@@ -6,10 +6,13 @@ package abi
 //
 //	StrayKey(network)                   once it has any of the others
 //	ContactKey(network, Dials, name)    it has connected or sent to a local address, named as in a Listener
-//	ContactKey(network, Serves, name)   it has listened at an address; the name has no protocol, or is "unix-" and a path
+//	ContactKey(network, Serves, name)   it listens at an address, named likewise, or at "unix-" and a path
 //
-// A claim ends with its process, which may be before any agent has looked. So the stray also sends the
-// claim's tag and keys, as little-endian words, to each agent's ContactSocket.
+// Ports are reused. So a claim to serve is withdrawn once the socket and its connections are closed, and a claim
+// to have dialled has a DialledLock, which says until when.
+//
+// A claim ends with its process, which may be before any agent has looked. So the stray also sends it to each
+// agent's ContactSocket, as little-endian words: the tag, the Unix time of a dial in seconds or else 0, and the keys.
 //
 // An agent whose processes are at the other end counts the stray as one of its host's unrecorded processes.
 
@@ -28,6 +31,14 @@ const (
 
 // MostContacts bounds a stray's claims, since every lock slows each search of them on the machine.
 const MostContacts = 256
+
+// StillDialling is the length of a DialledLock while a connected UDP socket is open, which may send at any time.
+const StillDialling = 1<<33 - 1
+
+// DialledLock is the offset of a lock whose length is the Unix time, in seconds, of the last dial under a claim.
+func DialledLock(key ClaimKey, tag int64) int64 {
+	return 3<<61 + int64(Mix(Mix(uint64(key), uint64(tag)), 0)>>36)<<33
+}
 
 // StrayKey is claimed by the strays of a network namespace, which is named by the inode of its NetworkFile.
 func StrayKey(network uint64) ClaimKey { return ClaimKey(Mix(Mix(2, network), 0)) }

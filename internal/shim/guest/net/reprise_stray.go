@@ -7,7 +7,8 @@ import (
 	"net/netip"
 	"sync"
 	"syscall"
-	_ "unsafe" // for linkname
+	"time"
+	"unsafe"
 
 	shim "reprise.dev/reprise/internal/shim/abi"
 )
@@ -20,9 +21,23 @@ var repriseStray uint64
 var repriseContacts struct {
 	sync.Mutex
 	network uint64
-	fd      int    // an eventfd that holds the claims
-	inode   uint64 // its inode, or 0 if there is none
-	claimed map[[2]string]bool
+	fd      int                           // an eventfd that holds the claims
+	inode   uint64                        // its inode, or 0 if there is none
+	claimed map[[2]string]*repriseContact // by role and name
+	holders map[uintptr][]*repriseContact // by the address of an open netFD, which must stay free to be finalized
+	second  int64                         // in which the agents were last told of a claim
+	told    int                           // how often in that second
+}
+
+// repriseMostTold bounds the cost to a service that binds a socket for each request. Its claims are still locked.
+const repriseMostTold = 32
+
+// A repriseContact is one claim.
+type repriseContact struct {
+	id      [2]string
+	key     shim.ClaimKey
+	holders int
+	second  int64 // of the last dial
 }
 
 // repriseDialled is told of a socket that has connected.
@@ -30,16 +45,16 @@ func repriseDialled(fd *netFD) {
 	switch to := fd.raddr.(type) {
 	case *TCPAddr:
 		from, _ := fd.laddr.(*TCPAddr)
-		repriseReach("tcp-", from.AddrPort(), to.AddrPort())
+		repriseReach(nil, "tcp-", from.AddrPort(), to.AddrPort())
 	case *UDPAddr:
 		from, _ := fd.laddr.(*UDPAddr)
-		repriseReach("udp-", from.AddrPort(), to.AddrPort())
+		repriseReach(fd, "udp-", from.AddrPort(), to.AddrPort())
 	case *UnixAddr:
 		var stat syscall.Stat_t
 		if to.Name != "" && to.Name[0] == '@' {
-			repriseClaim(shim.Dials, "unix-00"+repriseHex([]byte(to.Name[1:])...))
+			repriseClaim(nil, shim.Dials, "unix-00"+repriseHex([]byte(to.Name[1:])...))
 		} else if syscall.Stat(to.Name, &stat) == nil {
-			repriseClaim(shim.Dials, "unix-"+repriseHexWord(stat.Dev)[8:]+repriseHexWord(stat.Ino))
+			repriseClaim(nil, shim.Dials, "unix-"+repriseHexWord(stat.Dev)[8:]+repriseHexWord(stat.Ino))
 		}
 	}
 }
@@ -47,14 +62,14 @@ func repriseDialled(fd *netFD) {
 // repriseSends is told of a datagram that is sent on a socket with no connection.
 func repriseSends(fd *netFD, to netip.AddrPort) {
 	from, _ := fd.laddr.(*UDPAddr)
-	repriseReach("udp-", from.AddrPort(), to)
+	repriseReach(nil, "udp-", from.AddrPort(), to)
 }
 
 // repriseReach claims the addresses at which a process of this machine could receive what goes to one.
-func repriseReach(protocol string, from, to netip.AddrPort) {
+func repriseReach(holder *netFD, protocol string, from, to netip.AddrPort) {
 	ip, own := to.Addr().Unmap(), from.Addr().Unmap()
 	if ip.IsLoopback() || ip == own || own.IsUnspecified() && repriseIsOwn(ip) {
-		repriseClaim(shim.Dials, protocol+repriseName(to), protocol+repriseName(netip.AddrPortFrom(netip.Addr{}, to.Port())))
+		repriseClaim(holder, shim.Dials, protocol+repriseName(to), protocol+repriseName(netip.AddrPortFrom(netip.Addr{}, to.Port())))
 	}
 }
 
@@ -77,11 +92,53 @@ func repriseIsOwn(ip netip.Addr) bool {
 
 // repriseListens is told of a socket that listens, or is bound with no connection.
 func repriseListens(fd *netFD) {
-	if at, ok := fd.laddr.(interface{ AddrPort() netip.AddrPort }); ok {
-		repriseClaim(shim.Serves, repriseName(at.AddrPort()))
-	} else if at, ok := fd.laddr.(*UnixAddr); ok && at != nil {
-		repriseClaim(shim.Serves, "unix-"+at.Name)
+	switch at := fd.laddr.(type) {
+	case *TCPAddr:
+		repriseClaim(fd, shim.Serves, "tcp-"+repriseName(at.AddrPort()))
+	case *UDPAddr:
+		repriseClaim(fd, shim.Serves, "udp-"+repriseName(at.AddrPort()))
+	case *UnixAddr:
+		if at != nil {
+			repriseClaim(fd, shim.Serves, "unix-"+at.Name)
+		}
 	}
+}
+
+// repriseShares has a connection hold its listener's claims. With no connection, as for a copy of the
+// descriptor, they are held for good.
+func repriseShares(fd, conn *netFD) {
+	c := &repriseContacts
+	c.Lock()
+	defer c.Unlock()
+	for _, contact := range c.holders[uintptr(unsafe.Pointer(fd))] {
+		contact.holdFor(conn)
+	}
+}
+
+func (contact *repriseContact) holdFor(fd *netFD) {
+	c, holder := &repriseContacts, uintptr(unsafe.Pointer(fd))
+	if contact.holders++; fd != nil {
+		c.holders[holder] = append(c.holders[holder], contact)
+	}
+}
+
+// repriseCloses ends the claims that only this socket holds.
+func repriseCloses(fd *netFD) {
+	c, holder := &repriseContacts, uintptr(unsafe.Pointer(fd))
+	c.Lock()
+	defer c.Unlock()
+	for _, contact := range c.holders[holder] {
+		switch contact.holders--; {
+		case contact.holders > 0 || !repriseHasLocks():
+		case contact.id[0] == shim.Dials:
+			contact.second = time.Now().Unix()
+			contact.date()
+		default:
+			repriseLock(syscall.F_UNLCK, contact.key.Start()+int64(repriseStray-1), 1)
+			delete(c.claimed, contact.id)
+		}
+	}
+	delete(c.holders, holder)
 }
 
 // repriseName spells an address as the name of a listener's entry does.
@@ -116,41 +173,81 @@ func repriseHex(bytes ...byte) string {
 	return string(text)
 }
 
-// repriseClaim takes the claims on an address's names, unless they have been taken. A failure changes
-// nothing for the service.
-func repriseClaim(role string, names ...string) {
-	c := &repriseContacts
+// repriseClaim takes or renews the claims on an address's names. They last while the holder is open, if there
+// is one. A failure changes nothing for the service.
+func repriseClaim(holder *netFD, role string, names ...string) {
+	c, tag := &repriseContacts, int64(repriseStray-1)
+	var now int64
+	if role == shim.Dials {
+		now = time.Now().Unix()
+	}
 	c.Lock()
 	defer c.Unlock()
-	if c.claimed[[2]string{role, names[0]}] || len(c.claimed) >= shim.MostContacts {
+	old := c.claimed[[2]string{role, names[0]}]
+	if old == nil && len(c.claimed) >= shim.MostContacts || old != nil && holder == nil && old.second == now {
 		return
 	}
-	var stat syscall.Stat_t
 	if c.claimed == nil {
+		var stat syscall.Stat_t
 		_ = syscall.Stat(shim.NetworkFile, &stat) // or else it is unknown, as it may be to the agent
-		c.network, c.claimed = stat.Ino, map[[2]string]bool{}
+		c.network, c.claimed, c.holders = stat.Ino, map[[2]string]*repriseContact{}, map[uintptr][]*repriseContact{}
 	}
-	// The service may have closed every descriptor since the last claim.
-	if c.inode == 0 || syscall.Fstat(c.fd, &stat) != nil || stat.Ino != c.inode {
+	if !repriseHasLocks() {
+		var stat syscall.Stat_t
 		fd, _, errno := syscall.RawSyscall(syscall.SYS_EVENTFD2, 0, syscall.O_CLOEXEC, 0)
 		if errno != 0 || syscall.Fstat(int(fd), &stat) != nil {
 			return
 		}
 		c.fd, c.inode = int(fd), stat.Ino
 	}
-	lock := func(key shim.ClaimKey) {
-		const openSetLock = 37
-		_ = syscall.FcntlFlock(uintptr(c.fd), openSetLock, &syscall.Flock_t{Type: syscall.F_RDLCK, Start: key.Start() + int64(repriseStray-1), Len: 1})
-	}
-	lock(shim.StrayKey(c.network))
-	message := byteorder.LEAppendUint64(nil, repriseStray-1)
+	news := old == nil || now > old.second+1 // steady traffic only renews its locks
+	repriseLock(syscall.F_RDLCK, shim.StrayKey(c.network).Start()+tag, 1)
+	message := byteorder.LEAppendUint64(byteorder.LEAppendUint64(nil, uint64(tag)), uint64(now))
 	for _, name := range names {
-		key := shim.ContactKey(c.network, role, name)
-		lock(key)
-		message = byteorder.LEAppendUint64(message, uint64(key))
-		c.claimed[[2]string{role, name}] = true
+		id := [2]string{role, name}
+		if c.claimed[id] == nil {
+			c.claimed[id] = &repriseContact{id: id, key: shim.ContactKey(c.network, role, name)}
+		}
+		contact := c.claimed[id]
+		if holder != nil {
+			contact.holdFor(holder)
+		}
+		if contact.second = now; role == shim.Dials {
+			contact.date()
+		}
+		repriseLock(syscall.F_RDLCK, contact.key.Start()+tag, 1)
+		message = byteorder.LEAppendUint64(message, uint64(contact.key))
 	}
-	repriseTellAgents(message)
+	if second := time.Now().Unix(); second != c.second {
+		c.second, c.told = second, 0
+	}
+	if news && c.told < repriseMostTold {
+		c.told++
+		repriseTellAgents(message)
+	}
+}
+
+// date sets the claim's shim.DialledLock.
+func (contact *repriseContact) date() {
+	start, until := shim.DialledLock(contact.key, int64(repriseStray-1)), min(max(contact.second, 1), shim.StillDialling-1)
+	if contact.holders > 0 {
+		until = shim.StillDialling
+	} else {
+		repriseLock(syscall.F_UNLCK, start+until, shim.StillDialling-until)
+	}
+	repriseLock(syscall.F_RDLCK, start, until)
+}
+
+// repriseHasLocks is false before the first claim, and if the service has closed every descriptor since the last.
+func repriseHasLocks() bool {
+	var stat syscall.Stat_t
+	c := &repriseContacts
+	return c.inode != 0 && syscall.Fstat(c.fd, &stat) == nil && stat.Ino == c.inode
+}
+
+func repriseLock(kind int16, start, length int64) {
+	const openSetLock = 37
+	_ = syscall.FcntlFlock(uintptr(repriseContacts.fd), openSetLock, &syscall.Flock_t{Type: kind, Start: start, Len: length})
 }
 
 // repriseTellAgents never waits. An agent whose queue is full still finds the claim while the process lives.
@@ -159,6 +256,7 @@ func repriseTellAgents(message []byte) {
 	if err != nil {
 		return
 	}
+	_ = syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_SNDBUF, 1<<20) // each unread datagram counts against it
 	for n := range uint16(shim.ContactSockets) {
 		_ = syscall.Sendto(fd, message, syscall.MSG_NOSIGNAL, &syscall.SockaddrUnix{Name: shim.ContactSocket + repriseDecimal(n)})
 	}

@@ -60,6 +60,7 @@ func main() {
 		"unmodelled": unmodelledCall,
 		"reexec":     executesItself,
 		"closer":     closesDescriptors,
+		"ports":      usesPorts,
 		"abrupt":     endsAbruptly,
 		"successor":  handsOver,
 		"daemon":     daemon,
