@@ -11,9 +11,8 @@ import (
 // See journal/bugs/N-mask-misses-a-value-apart-from-its-name.md.
 func TestKnownIssueTheMaskMissesAValueInALaterWriteOrAnUnknownEncoding(t *testing.T) {
 	for _, writes := range [][]string{
-		{"id,password", "1,first", "2,SECRET"},
-		{"password = <<EOF", "SECRET", "EOF"},
-		{"2027/01/01 10:00:00 UPDATE u SET password=$1", "2027/01/01 10:00:00 args [SECRET]"},
+		{"password = first line", "SECRET"},
+		{"2027/01/01 10:00:00 UPDATE u SET password=$1", "2027/01/01 10:00:00 with [SECRET]"},
 	} {
 		if got := outputOf(writes...); strings.Contains(got, "SECRET") {
 			t.Errorf("%q became %q", writes, got)

@@ -11,7 +11,7 @@ import (
 // After a masked name in text that cannot be parsed, the stream hides everything while a quote or a bracket
 // is open, those around the name included. After that, it stops at a line that begins a new log record, or
 // once a write has ended with a line and the next is not indented. A write of whole lines may be one
-// record, so hiding stops inside one only after a quoted value.
+// record, so hiding stops inside one only after a quoted value. Some lines announce more; see sequel.
 type Stream struct {
 	mask    Mask
 	partial string // the end of the unfinished line, if there is one
@@ -22,6 +22,9 @@ type Stream struct {
 	beforePiece state  // at the start of that line
 
 	wrapped string // the last line, if it may be base64 that goes on in the next
+
+	sequel sequel
+	named  bool // the line that was last read holds a masked name
 }
 
 type state struct {
@@ -41,6 +44,9 @@ func (m Mask) Resume() *Stream { return &Stream{mask: m, state: state{hiding: le
 // Outlasts reports whether s is inside a masked value of which another stream, that has been given the
 // same latest writes, does not know the start.
 func (s *Stream) Outlasts(other *Stream) bool {
+	if s.sequel.active() && s.sequel != other.sequel {
+		return true
+	}
 	return s.hiding && (!other.hiding || (s.value.open() || s.value.doubted) && s.value != other.value)
 }
 
@@ -101,18 +107,26 @@ func (s *Stream) piece(text string, continues bool) (shown string) {
 	first, last := s.partial == "", strings.HasSuffix(text, "\n")
 	if first && last {
 		defer s.noteWrapped(text)
-		return s.line(text, continues)
+		shown = s.line(text, continues)
+		if s.sequel.read(s.mask, strings.TrimSuffix(text, "\n"), s.named) {
+			return ""
+		}
+		return shown
 	}
 	if first {
 		s.pieces, s.beforePiece = nil, s.state
 	}
 	s.pieces = append(s.pieces, text[:min(len(text), longestLine+1-len(s.pieces))]...)
 	shown = s.line(text, continues)
+	if s.sequel.active() { // only the whole line could show that it is no part of that
+		shown = ""
+	}
 	if last && len(s.pieces) <= longestLine {
 		s.state = s.beforePiece
 		s.line(string(s.pieces), false)
 	}
 	if last {
+		s.sequel.read(s.mask, strings.TrimSuffix(string(s.pieces), "\n"), s.named)
 		s.noteWrapped(string(s.pieces))
 		s.pieces = nil
 	}
@@ -156,6 +170,7 @@ func (s *Stream) line(line string, continues bool) (shown string) {
 	if s.wrapped != "" && s.mask.encoded([]byte(s.wrapped+before+text), 1) == 0 {
 		safe, found = 0, true
 	}
+	s.named = found
 	if found && !s.hiding && before == "" && ended {
 		if masked, ok := s.mask.record(text); ok {
 			return masked + "\n"
