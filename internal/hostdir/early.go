@@ -73,7 +73,9 @@ func admittedSince(path string) (int64, error) {
 func HasServices(path string) bool {
 	files, err := os.ReadDir(filepath.Join(path, processesFolder))
 	note, noteErr := os.Stat(filepath.Join(path, abi.UnrecordedFile))
-	return len(files) > 0 || ignoreMissing(err) != nil || noteErr == nil && note.Size() > 0 || wasTouched(filepath.Join(path, abi.TouchedFile))
+	touched, touchedErr := os.Stat(filepath.Join(path, abi.TouchedFile))
+	noted := noteErr == nil && (note.Size() > 0 || touchedErr == nil && isNoted(note, touched))
+	return len(files) > 0 || ignoreMissing(err) != nil || noted || wasTouched(filepath.Join(path, abi.TouchedFile))
 }
 
 func wasTouched(path string) bool {

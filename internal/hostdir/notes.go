@@ -40,7 +40,7 @@ func (d *Dir) openNote(name string, rights uint16, size int64) (f *os.File, err 
 			return nil, err
 		}
 	}
-	if size > 0 {
+	if now, statErr := f.Stat(); size > 0 && (statErr != nil || now.Size() != size) { // it would change the date; see dateNotes
 		err = errors.Join(err, f.Truncate(size))
 	}
 	const accessACL = "system.posix_acl_access"
@@ -59,25 +59,59 @@ func (d *Dir) readNotes() error {
 		c.owed = false
 		d.sight(0, unknownUser)
 	}
-	if err := d.readNotesElsewhere(); err != nil {
-		return err
+	if time.Since(c.checkedAt) >= abi.CheckPatience*time.Microsecond/2 { // a claim may have come and gone
+		if err := d.readNotesElsewhere(); err != nil {
+			return err
+		}
 	}
 	touched, err := hasPage(c.touched)
 	if err != nil {
 		return err
 	}
-	if touched {
-		d.sight(0, unknownUser)
-		if err := errors.Join(c.touched.Truncate(0), c.touched.Truncate(abi.PageSize)); err != nil {
-			return err
-		}
-	}
+	sparse, sparseErr := c.touched.Stat()
 	note, err := c.note.Stat()
-	if err != nil || note.Size() == 0 {
+	if err := errors.Join(sparseErr, err); err != nil || !touched && !isNoted(note, sparse) {
 		return err
 	}
 	d.sight(note.Size(), unknownUser)
-	return c.note.Truncate(0)
+	if touched {
+		err = errors.Join(c.touched.Truncate(0), c.touched.Truncate(abi.PageSize))
+	}
+	if note.Size() > 0 {
+		err = errors.Join(err, c.note.Truncate(0))
+	}
+	return errors.Join(err, c.dateNotes())
+}
+
+// Whoever may leave a note in abi.UnrecordedFile may also empty that file, but only its owner can give it a date in
+// the past. So the agent gives it the same such date as abi.TouchedFile, which no one else can change. The fraction
+// of a second shows that an agent chose the date, as 0.3's did not. Where it is rounded, only the size counts.
+const datedFraction = 271_828_000 // ns
+
+func (c *claims) dateNotes() error {
+	date := unix.Timeval{Sec: time.Now().Unix() - 60, Usec: datedFraction / 1000}
+	for _, f := range []*os.File{c.note, c.touched} {
+		if err := unix.Futimes(int(f.Fd()), []unix.Timeval{date, date}); err != nil {
+			return os.NewSyscallError("futimes", err)
+		}
+	}
+	return nil
+}
+
+// dateNotesOnce dates the files unless an earlier agent has, whose date may show a note.
+func (c *claims) dateNotesOnce() error {
+	sparse, err := c.touched.Stat()
+	if err != nil || isDated(sparse) {
+		return err
+	}
+	return c.dateNotes()
+}
+
+func isDated(touched fs.FileInfo) bool { return touched.ModTime().Nanosecond() == datedFraction }
+
+// isNoted reports whether abi.UnrecordedFile holds a note, or has held one since it was dated.
+func isNoted(note, touched fs.FileInfo) bool {
+	return note.Size() > 0 || isDated(touched) && !note.ModTime().Equal(touched.ModTime())
 }
 
 // hasPage reports whether a sparse file has any data.
@@ -90,13 +124,10 @@ func hasPage(f *os.File) (bool, error) {
 	return err == nil && stat.Blocks > 0, nil
 }
 
-// readNotesElsewhere looks in abi.NotesFolder, if checks have not been frequent enough to see every claim.
+// readNotesElsewhere looks in abi.NotesFolder.
 // Those files are their users' own, and so stay; the page has a hash of how they last stood.
 func (d *Dir) readNotesElsewhere() error {
 	c := &d.claims
-	if time.Since(c.checkedAt) < abi.CheckPatience*time.Microsecond/2 {
-		return nil
-	}
 	entries, err := os.ReadDir(abi.NotesFolder)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
 		return nil

@@ -99,6 +99,9 @@ func (d *Dir) openClaims(c Config) error {
 	if d.claims.touched, err = d.openNote(abi.TouchedFile, aclRead, abi.PageSize); err != nil {
 		return err
 	}
+	if err := d.claims.dateNotesOnce(); err != nil {
+		return err
+	}
 	if d.claims.file, err = eventFile(); err != nil {
 		return err
 	}
@@ -220,6 +223,9 @@ func (d *Dir) CheckClaims(scope Scope) error {
 		return err
 	}
 	if orphans = append(orphans, successors...); len(orphans) > 0 {
+		if err := d.readNotesElsewhere(); err != nil { // or its note would make a second hole later
+			return err
+		}
 		if err := d.sightOrphan(scope, slices.Max(orphans)); err != nil {
 			return err
 		}

@@ -12,3 +12,4 @@ Totals begin afresh when the agent restarts. An older kernel may say that a file
 A service can also occupy all eight workers. That makes holes in neighbours with limits, but it can break the same windows with a hole of its own. No service waits for a worker, except as it starts.
 **Test.** `TestTheAgentAllocatesNothingOutsideItsFolderOrBeyondItsRoom`, `TestACgroupHasNoMoreAllocatedThanItsAllowance`, `TestACallerThatHasEndedIsGrantedNothing` and `TestACallerCannotKeepTheAgentFromStopping` in `internal/hostdir`. `TestKnownIssueTheAgentAllocatesMoreThanItsCallerCouldNeed` shows what is left.
 **Cost.** A service with a limit takes no large checkpoint while the machine has under 1 GB, or a thirty-second of its memory, available. Each request reads a few files in `/proc` and `/sys`, and each file takes an inotify watch. Several processes in one small cgroup have holes sooner while their agent cannot empty their rings. Reasoned.
+**Checked.** Under a real limit (cgroup v1), all of these sealed and replayed exactly: 40 restarts of a 90 MB heap in 128 MB, 100 quick restarts in 64 MB, 24 services in 256 MB, six of 140 MB in 1 GB, and six whose agent was stopped for 4 s. No inotify watch was left. `TestACallerThatHasEndedIsGrantedNothing` fails once the refusal is taken out. The known issue's test still shows what is left: its agent cannot read the caller's cgroup.

@@ -4,9 +4,9 @@ State: partly fixed
 
 **How it showed.** By reading, as what is left of [K3](K3-service-without-rights.md).
 **Cause.** It can write nothing in the folder, and its claim ends with it.
-**Fix.** Claims cover every life that overlaps a running agent. For the rest, the service leaves a note in the first of three ways that works. It resizes a file in the folder that anyone may write. On a read-only mount it reads a sparse file there through a mapping, which makes tmpfs allocate a page. If it may not search the path, it makes a file in `/dev/shm` that is named for the path and its user. And while no agent runs, a recorded process that reads without a tag looks for the claims of such processes and of successors, and leaves the note for them.
+**Fix.** Claims cover every life that overlaps a running agent. For the rest, the service leaves a note in one or two of three ways. It resizes a file in the folder that anyone may write. On a read-only mount it reads a sparse file there through a mapping, which makes tmpfs allocate a page. If it may not search the path, it makes a file in `/dev/shm` that is named for the path and its user. And while no agent runs, a recorded process that reads without a tag looks for the claims of such processes and of successors, and leaves the note for them.
 **Tried.** What is left is a process that sends nothing that a recorded process of its host reads while it lives, and that can do none of the three: it cannot see the folder (or sees it read-only, and not on tmpfs), and has a `/dev/shm` of its own or none. So is a [successor](N-graceful-restart.md), which is not told the folder's path. Such a process changes nothing that outlasts it and that the agent can see, so the agent finds the same state whether or not it ran. The only answers that are always right are to call each of the agent's absences a hole, which loses every restart's events, and to keep the service from running until an agent is there. A System V semaphore belongs to one IPC namespace, and a watching child ends with the service's cgroup, so both fail in the same containers.
-By reading, a hostile local user can put two more kinds of process in that position while the agent is down. One that cannot reach the folder takes that user's lock for a running agent's, and leaves no note; a lock does not say whose it is, and the user could as well take the note's name in `/dev/shm` first. And where the host folder is not on tmpfs, the user can erase the one note that works, unless the agent has `--service-users`.
+A hostile local user [can no longer erase or prevent a note](N-stranger-hides-an-unrecorded-process.md), except by using up the inodes of `/dev/shm`, which leaves a process that cannot reach the folder with none.
 With `--service-users`, a lock does not say whose it is, so a process leaves a note only for one whose label it can read, as the agent does: of its own user, which is not root, and in its own PID namespace. It is not told the list of users.
 **Test.** `TestAServiceThatLeavesNoRingWhileTheAgentIsDownIsAHole` and `TestAServiceThatCannotReachTheFolderWhileTheAgentIsDownIsAHole`, `TestARecordedProcessLeavesANoteForAnUnrecordedCaller` and `TestARecordedProcessLeavesANoteOnlyForAListedUsersSuccessor` in `test/conformance`; for what is left, `TestKnownIssueAnUnrecordedProcessComesAndGoesWhileTheAgentIsDown` in `internal/collect`
 **Cost.** Reasoned: a file with no contents stays in `/dev/shm` for each such user, until the machine restarts. The host folder has a new file, `touched`, and its page two more words; a folder of 0.2 is taken over as it is. A process that reads from outside peers makes one more `fcntl` in each millisecond in which it does, or five while its agent is down.

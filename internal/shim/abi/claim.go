@@ -16,12 +16,12 @@ package abi
 // A recorded process claims the keys in Host.Claims once its ring has its name. A process that
 // cannot be recorded may be unable to read those, so it claims the PathKey and the InodeKey of its
 // host folder. If it could leave no ring either, it leaves a note that outlasts it, in both of the first two
-// of these ways, or else in the first of the others that works:
+// of these ways, or else in both of the others:
 //
 //	it sets the size of UnrecordedFile to its pid
 //	it reads TouchedFile through a mapping, which on tmpfs allocates a page even if the mount is read-only
-//	it waits until a running agent has checked for claims, which needs no note
-//	it sets the size of NotesFolder/NotePrefixKEY.UID to its pid, where KEY is its PathKey in hex
+//	it sets the size of NotesFolder/NotePrefixKEY.UID to its pid, where KEY is its PathKey in hex; if that name is taken, it adds its id
+//	it waits until a running agent has checked for claims
 //
 // A descendant of a recorded process is not recorded, unless it is given a host folder. If it was built for
 // recording, it claims Host.Successors with its ancestor's tag, so that the agent can tell when it has

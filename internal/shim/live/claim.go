@@ -159,8 +159,12 @@ func claimUnrecorded(given uintptr, folder int64, process uint64, marked bool) (
 		noted = noteByReading(folder) // whoever may leave the other note may also erase it
 		noted = noteUnrecorded(folder) || noted
 	}
-	if !noted && !awaitCheck(keys, abi.CheckPatience) && !noteElsewhere(keys[1]) {
-		awaitCheck(keys, 10*abi.CheckPatience)
+	if !noted {
+		patience := abi.CheckPatience
+		if !noteElsewhere(keys[1], process) { // even if an agent seems to run, since anyone can take its lock
+			patience *= 11
+		}
+		awaitCheck(keys, patience) // the agent may have another /dev/shm
 	}
 	return stray
 }

@@ -42,7 +42,7 @@ func noteByReading(folder int64) bool {
 }
 
 // noteElsewhere is for a process that cannot reach the folder. The file is made afresh, so that it differs from the last.
-func noteElsewhere(key abi.ClaimKey) bool {
+func noteElsewhere(key abi.ClaimKey, process uint64) bool {
 	const getuid = 102
 	if int64(kernel.User()) != kernel.Call3(getuid, 0, 0, 0) { // the file would pass for that of the binary's owner
 		return false
@@ -53,7 +53,13 @@ func noteElsewhere(key abi.ClaimKey) bool {
 	name.Add(".")
 	name.AddDecimal(uint64(kernel.User()))
 	name.Remove(0)
-	fd := name.Open(0, kernel.OWriteOnly|kernel.OCreate|kernel.ONoFollow|kernel.ONonblock)
+	const flags = kernel.OWriteOnly | kernel.OCreate | kernel.ONoFollow | kernel.ONonblock
+	fd := name.Open(0, flags)
+	if fd < 0 { // another user may have taken the name, but cannot guess this one
+		name.Add(".")
+		name.AddHex(process, 16)
+		fd = name.Open(0, flags)
+	}
 	resizeToPid(fd)
 	kernel.Close(fd)
 	return fd >= 0
