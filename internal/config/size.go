@@ -37,15 +37,21 @@ func (s Size) String() string {
 // MarshalYAML writes s in the largest unit that divides it.
 func (s Size) MarshalYAML() (any, error) { return s.String(), nil }
 
-// UnmarshalYAML reads a whole number and an optional unit.
-func (s *Size) UnmarshalYAML(n *yaml.Node) error {
+// UnmarshalYAML is Set.
+func (s *Size) UnmarshalYAML(n *yaml.Node) error { return s.Set(n.Value) }
+
+// Type names the value of a flag.
+func (*Size) Type() string { return "size" }
+
+// Set reads a whole number and an optional unit.
+func (s *Size) Set(text string) error {
 	for _, u := range units {
-		digits, ok := strings.CutSuffix(n.Value, u.name)
+		digits, ok := strings.CutSuffix(text, u.name)
 		count, err := strconv.ParseInt(strings.TrimSpace(digits), 10, 64)
 		if ok && err == nil && count >= 0 && Size(count) <= math.MaxInt64/u.size {
 			*s = Size(count) * u.size
 			return nil
 		}
 	}
-	return fmt.Errorf("%q is not a size; write one like 512KiB, 64MiB or 4GiB", n.Value)
+	return fmt.Errorf("%q is not a size; write one like 512KiB, 64MiB or 4GiB", text)
 }

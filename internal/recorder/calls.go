@@ -43,6 +43,9 @@ func (r *recorder) Put(ctx context.Context, request *api.PutRequest) (*api.PutRe
 		}
 		return &api.PutResponse{Disk: r.disk.ID()}, nil
 	}
+	if err := r.chargeHost(callerOf(ctx), request.Items); err != nil {
+		return nil, unavailable(err) // as for a full disk: the agent keeps the items, and tries again
+	}
 	put := r.disk.Put
 	if len(request.Items) == 1 && retention.Owns(request.Items[0].Label.Topic) {
 		put = r.disk.PutVital

@@ -10,7 +10,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-assembly-loop-holds-the-thread: a loop in assembly holds up every other goroutine](N-assembly-loop-holds-the-thread.md)
 - [N: an agent that lies can make earlier time partial](N-false-claim-to-have-run-early.md)
 - [N-fault-misses-a-sender-with-no-tags: a fault that names a recorded sender spares its connections that have no tags](N-fault-misses-a-sender-with-no-tags.md)
-- [N: one host can fill its cluster's recorders](N-one-host-fills-the-recorders.md)
 
 ## Partly fixed
 
@@ -26,6 +25,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: with a faulty clock, an effect is stored before its cause and not marked](N-faulty-clock-is-not-marked.md)
 - [N: a root service waits 80 ms for each helper that was built for recording](N-helper-of-root-exits-slowly.md)
 - [N: `export --mask` misses a value that is apart from its name](N-mask-misses-a-value-apart-from-its-name.md)
+- [N: one host can fill its cluster's recorders](N-one-host-fills-the-recorders.md)
 - [N: a partial window can hold an effect before its cause](N-order-through-an-absent-host.md)
 - [N: a cause that passes through an outside peer can be stored after its effect](N-order-through-an-outside-peer.md)
 - [N-overflowed-tags-invert-order: after a pause, reads are stored before their writes](N-overflowed-tags-invert-order.md)

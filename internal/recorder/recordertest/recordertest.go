@@ -28,8 +28,9 @@ type Fleet struct {
 	// FS may hold a file system for it in the same way.
 	FS map[string]vfs.FS
 	// These are given to each recorder as it starts; see recorder.Options.
-	Judge    func(ctx context.Context, fleet *client.Fleet, settings config.Recording, from, to int64) error
-	Archived func(ctx context.Context, cluster *client.Cluster, settings config.Recording) (int64, error)
+	Judge     func(ctx context.Context, fleet *client.Fleet, settings config.Recording, from, to int64) error
+	Archived  func(ctx context.Context, cluster *client.Cluster, settings config.Recording) (int64, error)
+	HostQuota config.Size
 
 	t       testing.TB
 	running map[string]*node
@@ -100,7 +101,7 @@ func (f *Fleet) Start(name string) {
 	go func() {
 		defer close(n.done)
 		log := slog.New(slog.NewTextHandler(f.t.Output(), nil)).With("recorder", name)
-		o := recorder.Options{Config: f.Config, Name: name, Dir: f.Dir(name), RunDir: f.Dir("run"), Log: log, Monotonic: monotonic, FS: fsys, Judge: f.Judge, Archived: f.Archived}
+		o := recorder.Options{Config: f.Config, Name: name, Dir: f.Dir(name), RunDir: f.Dir("run"), Log: log, Monotonic: monotonic, FS: fsys, Judge: f.Judge, Archived: f.Archived, HostQuota: f.HostQuota}
 		o.Serve = func(context.Context, *client.Fleet, *client.Cluster, int) { close(n.ready) }
 		if err := recorder.Run(ctx, o); err != nil {
 			f.t.Errorf("recorder %s: %v", name, err)
