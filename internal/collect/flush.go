@@ -187,6 +187,9 @@ func (f *flush) settle(id format.ProcessID) error {
 			}
 		}
 		end.Time = max(end.Time, gap.From, m.Died)
+		if m.Damaged { // what could not be read may be stamped ahead of the clock
+			end.Time = max(end.Time, m.Died+f.dir.MaxAhead())
+		}
 		if m.Astray == 0 { // the effects of a tag from the future outlive its reader
 			end.Time = max(end.Time, min(v.Wary, m.Died+f.dir.MaxAhead()*abi.LongestWait))
 		}

@@ -1,6 +1,9 @@
 package collect_test
 
 import (
+	"bytes"
+	"errors"
+	"os"
 	"testing"
 
 	"reprise.dev/reprise/internal/format"
@@ -114,5 +117,32 @@ func TestAnUnfollowedWriteIsReportedUntilItsTime(t *testing.T) {
 	}
 	if s := h.last(); s.Unfollowed != nil {
 		t.Errorf("after its time, got %+v", s)
+	}
+}
+
+func TestTheHoleOfAnUnreadableRingCoversStampsThatWereAhead(t *testing.T) {
+	for name, spoil := range map[string]func(h *host, ring string){
+		"damaged": func(h *host, ring string) {
+			file, err := os.OpenFile(ring, os.O_WRONLY, 0)
+			ok(h.t, err)
+			_, err = file.WriteAt(bytes.Repeat([]byte{0xff}, 64<<10), abi.RingHeader)
+			ok(h.t, errors.Join(err, file.Close()))
+		},
+		"deleted": func(h *host, ring string) {
+			ok(h.t, os.Remove(ring))
+			h.restart(h.last())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t)
+			p := h.start("a")
+			h.drain()
+			lost := p.Add(abi.Record{Kind: abi.Clock, Time: p.Now() + 4e6})
+			p.Kill()
+			spoil(h, p.RingFile())
+			if hole := h.flush().Reports[0].Runs[0].Hole; hole.To < lost.Time {
+				t.Errorf("the hole ends %d µs before the stamp of a lost event", lost.Time-hole.To)
+			}
+		})
 	}
 }

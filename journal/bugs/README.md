@@ -288,6 +288,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-unix-packet-read-before-its-write: a packet on a Unix socket is stored as read before it is written](N-unix-packet-read-before-its-write.md)
 - [N-unix-packets-taken-for-outside: recorded processes on a Unix packet socket take each other for outside peers](N-unix-packets-taken-for-outside.md)
 - [Seed 400811: a pull refused time that had been shown as sealed](N-unknown-sender-takes-back-a-seal.md)
+- [N: the hole of an unreadable ring ends before the stamps that were in it](N-unreadable-rings-hole-ends-early.md)
 - [N: `TestWithNoAgentProgramsWork/wal` fails when its folder is on tmpfs](N-wal-test-fails-on-tmpfs.md)
 - [N: after the whole fleet was down for hours, `windows` takes minutes](N-windows-hangs-after-a-long-outage.md)
 - [P1: sealed time is shown as open while the first cluster is away](P1-sealed-time-shown-as-open.md)
