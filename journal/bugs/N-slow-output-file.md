@@ -11,7 +11,7 @@ The file could then hold a line that no record has, so the agent looks there if 
 The first three cannot park their goroutine; `println` holds the runtime's lock as it writes. The next two cannot be replaced by the standby, which would run Go on the wrong thread.
 Next, for those two: record first, give the write to a worker, and amend the record if it has not ended in a millisecond. That adds two changes of thread to each line.
 **Test.** `TestASlowOutputFileHoldsUpOnlyItsGoroutine` in `test/conformance`; `TestKnownIssueASlowPrintlnHoldsUpEveryGoroutine` there shows what is left.
-**Cost.** A hole at a process's last instant if it exits while its output is blocked, or is killed and the file may hold the line; time before that still seals. A hole for a `println` to a file that another write is blocked on.
+**Cost.** A hole at a process's last instant if it is killed while its output is blocked, and the file may hold the line; time before that still seals. An exit or a `println` waits for such a write ([N-crash-during-slow-output](N-crash-during-slow-output.md)).
 A line that follows a quiet 2 ms wakes the standby, as other file calls do, which L5 measured at about 8 µs. The ring's header and the host's page have new words, which 0.3 ignores.
 **Checked.** 200 kills of a process that logs to ext4 beside a loop of syncs, on a busy machine, all replayed exactly, as with 0.3.0. With the file's lock held half the time, the first fix made holes
 ([N-slow-output-makes-holes](N-slow-output-makes-holes.md)) and reordered lines ([N-slow-output-out-of-order](N-slow-output-out-of-order.md)); both are now fixed.

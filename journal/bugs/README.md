@@ -165,6 +165,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: an expired chunk that is copied from a peer is kept for another `keep_for`](N-copied-chunk-passes-for-new.md)
 - [N: -cover -coverpkg=all does not build](N-cover-all-does-not-build.md)
 - [N-cpuprofile-replies-meet-checkpoints: `TestExact/cpuprofile` failed by chance](N-cpuprofile-replies-meet-checkpoints.md)
+- [N-crash-during-slow-output: a panic, an exit or a println during slow output makes a hole](N-crash-during-slow-output.md)
 - [N: TestRerunCarriesOn/crowd could fail by chance on a busy machine](N-crowd-test-had-few-rounds.md)
 - [N: a cured crash still resets a connection that it had not accepted](N-cured-crash-still-resets-a-backlog.md)
 - [N: with a damaged cache, a player shows another message's payload](N-damaged-inputs-are-half-used.md)

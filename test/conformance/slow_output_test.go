@@ -86,21 +86,32 @@ func TestAKillDuringSlowOutputIsAHoleOnlyIfTheLineWasWritten(t *testing.T) {
 	}
 }
 
-func TestAnExitDuringSlowOutputIsAHole(t *testing.T) {
+// None of these can wait for a job, so each waits for the earlier writes, and records them first.
+func TestAnExitOrAPrintlnDuringSlowOutputReplays(t *testing.T) {
 	t.Parallel()
-	r, c, release := startSlowPrints(t, "leave", "out", 1)
-	must(t, os.WriteFile(r.in("work/next"), nil, 0o600))
-	r.waitUntil("the process ends", func() bool { return runsNoGo(c.Process.Pid) })
-	release()
-	r.wait(0)
-	r.resumeCollector()
-	reprise(t, "replay", r.finish().Dir()).expect(t, 3, abi.EndedPrinting)
+	for name, want := range map[string]struct {
+		status int
+		after  string
+	}{"leave": {3, ""}, "crash": {2, "panic: after\n"}, "overtake": {0, "after\n"}, "rawprint": {0, "after\n"}} {
+		t.Run(name, func(t *testing.T) {
+			r, _, release := startSlowPrints(t, name, "err", 3)
+			must(t, os.WriteFile(r.in("work/next"), nil, 0o600))
+			r.awaitFile("work/doing")
+			release()
+			r.wait(want.status)
+			r.resumeCollector()
+			live := read(t, r.in(name+".err"))
+			if again := replay(t, r.finish().Dir()); len(again) != 1 || again[0].stderr != live || !strings.HasPrefix(live, "line 0\nline 1\nline 2\n"+want.after) {
+				t.Errorf("it printed %q, and its replay is %+v", live, again)
+			}
+		})
+	}
 }
 
 // It cannot wait for its turn, so its record would come before that of a line that it follows in the file.
-func TestAPrintlnDuringSlowOutputIsAHole(t *testing.T) {
+func TestARawWriteByAnotherDescriptorDuringSlowOutputIsAHole(t *testing.T) {
 	t.Parallel()
-	r, c, release := startSlowPrints(t, "overtake", "err", 1)
+	r, c, release := startSlowPrints(t, "rawdup", "err", 3)
 	must(t, os.WriteFile(r.in("work/next"), nil, 0o600))
 	r.waitUntil("a hole begins", func() bool { return r.ringOf(c.Process.Pid).LostSince != 0 })
 	release()

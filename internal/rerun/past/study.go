@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"hash/crc32"
+	"maps"
 	"math"
 	"runtime"
 	"slices"
@@ -127,6 +128,7 @@ func (st *student) read(r *abi.Record) {
 	case abi.Signal:
 		st.Fates = append(st.Fates, own(r))
 	case abi.Exit:
+		st.endPrints(r)
 		// A kill is stamped with the last time at which the agent knew the process to be alive.
 		if st.Ends = true; r.Op != abi.OpExit {
 			killed := *r
@@ -194,6 +196,15 @@ func (st *student) poll(r *abi.Record) {
 				st.durations[began.Op] = append(st.durations[began.Op], r.Time-began.Time)
 			}
 			st.Jobs = append(st.Jobs, Job{Number: n, Began: began.Seq, End: r.Seq, EndedAt: r.Time})
+		}
+	}
+}
+
+// endPrints ends the slow prints that an exit has collected before their Wakeups. A rerun may not exit there.
+func (st *student) endPrints(exit *abi.Record) {
+	for _, n := range slices.Sorted(maps.Keys(st.pending)) {
+		if began := st.pending[n]; began.Flags&abi.Dry != 0 {
+			st.Jobs = append(st.Jobs, Job{Number: n, Began: began.Seq, End: exit.Seq, EndedAt: exit.Time})
 		}
 	}
 }

@@ -68,3 +68,22 @@ func TestOnlyCallsThatWouldBlockLiveBlockInARerun(t *testing.T) {
 		}
 	}
 }
+
+// Otherwise a rerun that avoids the crash would leave the goroutine that printed blocked for ever.
+func TestASlowPrintThatAnExitCollectedEndsInARerun(t *testing.T) {
+	b := windowtest.New(t)
+	recorded := b.Start("a", 1)
+	recorded.Add(abi.Record{Kind: abi.Pending, Op: unix.SYS_WRITE, FD: 1, Flags: abi.Late | abi.Dry, Result: 3})
+	recorded.Add(abi.Record{Kind: abi.Output, Op: unix.SYS_WRITE, FD: 1, Flags: abi.Collect, Result: 5})
+	recorded.Add(abi.Record{Kind: abi.Exit, Op: abi.OpExit, Result: 2})
+	logs := b.Window()
+	lives, err := past.Lives(logs, b.Now, b.Now)
+	if err != nil || past.Study(logs, lives, b.Now, b.Now) != nil {
+		t.Fatal("the window cannot be studied")
+	}
+	for _, life := range lives {
+		if len(life.Jobs) != 1 || life.Jobs[0].Number != 3 {
+			t.Errorf("its jobs are %+v", life.Jobs)
+		}
+	}
+}

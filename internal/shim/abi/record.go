@@ -86,7 +86,8 @@ const (
 	// and the end of a stream included, and OpWatch and OpInstruction.
 	Syscall
 	// Pending says that a system call blocks, and is running as job number Result. After the
-	// job's Wakeup the process asks again, with Collect, and gets the real answer.
+	// job's Wakeup the process asks again, with Collect, and gets the real answer. With Dry the call
+	// prints to a file, and an exit or a write that cannot wait for a job may collect it before the Wakeup.
 	Pending
 	// Write is Result bytes given to a socket. It is stored before they leave.
 	Write
@@ -112,7 +113,7 @@ type Flags uint16
 const (
 	Tagged  Flags = 1 << iota // the other end is a recorded process
 	Kept                      // a Read's payload is in Data, since a replay cannot regenerate it
-	Dry                       // the socket has nothing more to read until its next Wakeup; or this is the last part of a long call
+	Dry                       // the socket has nothing more to read until its next Wakeup; or this is the last part of a long call; and see Pending
 	Carrier                   // the connection carries RPCs, so its Sends and Delivers are the messages
 	Collect                   // the question is the second asking of a Pending one
 	Reply                     // an RPC message goes from the server to the client

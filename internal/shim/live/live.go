@@ -106,7 +106,7 @@ func (s span) bytes() []byte { return kernel.Bytes(s.addr, s.size) }
 func Answer(c *port.Call) {
 	d := kernel.At[driver](port.State)
 	switch {
-	case c.Op == abi.OpBody:
+	case c.Op == abi.OpBody, d.forked && c.Flags&abi.Collect != 0: // a child has none of its parent's jobs
 		return
 	case d.forked && c.Op == kernel.SysExecve:
 		call := *c
@@ -128,6 +128,9 @@ func Answer(c *port.Call) {
 	case c.Op == port.OpLeaveFirst:
 		d.handBack()
 		d.leaveFirstThread()
+		return
+	case c.Op == port.OpFreeJob:
+		d.workers.collect(int64(c.Args[0]))
 		return
 	case c.Op == port.OpMirror:
 		c.Result = d.mirror(&c.Args)

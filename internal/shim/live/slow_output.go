@@ -50,14 +50,47 @@ func (d *driver) queuePrint(x *exchange) bool {
 			d.addPrint(x, n)
 			d.workers.state[n].print.queued = true
 			d.workers.pend(x, n)
+			x.record.Flags |= abi.Dry
 			return true
 		}
 	}
+	d.printOutOfTurn()
+	return false
+}
+
+func (d *driver) printOutOfTurn() {
 	var cause kernel.Text
 	cause.Add("the process printed during a slow write to the same file, and could not wait for its turn")
 	d.lose(&cause)
 	d.abandonCopier()
-	return false
+}
+
+// collectPrintEarly waits for job n, and records it. The job keeps its number, and has its Wakeup as usual.
+func (d *driver) collectPrintEarly(x *exchange, n int64) {
+	w, wk := &d.workers, workerAt(n)
+	if w.state[n].print.queued { // behind a later print, since dup2 has given its descriptor another file
+		d.printOutOfTurn()
+		wk.job.Result = wk.stage.Run()
+		wk.job.State, w.rung = kernel.JobDone, true
+	}
+	d.awaitJob(n)
+	if x.shape.Wild {
+		d.unmodelled(x)
+	} else {
+		d.took(x, &wk.stage, wk.job.Result)
+	}
+	d.record(x)
+	d.endPrint(n)
+}
+
+// awaitJob keeps every goroutine waiting until job n is done.
+func (d *driver) awaitJob(n int64) {
+	for kernel.Load(&workerAt(n).job.State) != kernel.JobDone {
+		kernel.Sleep(standbyPeriod)
+	}
+	if d.standby.awayJob == n {
+		d.standby.awayJob = -1
+	}
 }
 
 // printGuarded records a write to a file and makes it, while the standby watches. If the write blocks, its
@@ -81,12 +114,7 @@ func (d *driver) printGuarded(x *exchange) bool {
 	if blocks(writer, job) && d.amendPrint(x, n) {
 		return true
 	}
-	for kernel.Load(&job.State) != kernel.JobDone {
-		kernel.Sleep(standbyPeriod)
-	}
-	if s.awayJob == n {
-		s.awayJob = -1
-	}
+	d.awaitJob(n)
 	_, result := w.collect(n)
 	d.settle(x, result)
 	return true
@@ -101,7 +129,7 @@ func agentChecksPrints() bool {
 // amendPrint makes job n of a write that is recorded as done. It reports false if the agent has taken that record.
 func (d *driver) amendPrint(x *exchange, n int64) bool {
 	pending := x.record
-	pending.Kind, pending.Result, pending.Flags, pending.Offset = abi.Pending, n, pending.Flags|abi.Late, 0
+	pending.Kind, pending.Result, pending.Flags, pending.Offset = abi.Pending, n, pending.Flags|abi.Late|abi.Dry, 0
 	pending.Digest = x.call.Digest(&x.shape, &pending)
 	d.addPrint(x, n)
 	d.announcePrint(n)
@@ -175,7 +203,9 @@ func (d *driver) announcePrint(n int64) {
 // endPrint comes once job n has its last record. It starts the writes whose turn has come.
 func (d *driver) endPrint(n int64) {
 	p, w := &d.prints, &d.workers
-	ring().Slow[w.state[n].print.stream].Started = 0
+	if job := &w.state[n].print; !job.queued {
+		ring().Slow[job.stream].Started = 0
+	}
 	w.state[n].print = printJob{}
 	p.count--
 	ring().Printing = p.count

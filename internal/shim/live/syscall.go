@@ -221,6 +221,10 @@ func (d *driver) collect(x *exchange) {
 		return
 	}
 	n := c.Result
+	if !c.MayPark {
+		d.collectPrintEarly(x, n)
+		return
+	}
 	if d.standby.awayJob == n {
 		d.standby.awayJob = -1
 	}

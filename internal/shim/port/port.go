@@ -67,6 +67,7 @@ const (
 	OpDropMirror                         // an address and a length: that part of a copy is being unmapped
 	OpReplaceMirror                      // the same: begin a hole, and move the real mapping there
 	OpLeaveFirst                         // the main goroutine is to have the process's first thread to itself
+	OpFreeJob                            // a print that was collected before its Wakeup was heeded: its number may be used again
 )
 
 // Waiting is the argument of OpWait and OpPreempt that tells how many goroutines want the one

@@ -198,7 +198,10 @@ func repriseTimerFires() {
 // repriseExit stands in for exit.
 //
 //go:nosplit
-func repriseExit(code int32) { repriseNote(shim.OpExit, uintptr(uint8(code))) }
+func repriseExit(code int32) {
+	repriseCollectPrints()
+	repriseNote(shim.OpExit, uintptr(uint8(code)))
+}
 
 //go:nosplit
 func repriseDie(signal uint32) { repriseNote(shim.OpExit, -uintptr(signal)) }

@@ -212,6 +212,7 @@ func repriseTend(woken *gList) {
 type repriseJob struct {
 	done   bool
 	waiter guintptr
+	print  uintptr // its repriseRequest, if it is a slow print that has yet to be collected
 }
 
 var repriseJobs [shim.MaxJobs]repriseJob

@@ -165,6 +165,9 @@ func (r *repriseRequest) run(nr uintptr, gp *g) int64 {
 		if f.watcher != 0 {
 			repriseReplies(gp)
 		}
+		if !r.MayPark && (a1 == 1 || a1 == 2) {
+			repriseCollectPrints()
+		}
 	case kernel.SysClose:
 		*f = repriseFile{watcher: f.watcher}
 	case kernel.SysDup2, kernel.SysDup3:
@@ -191,6 +194,7 @@ type repriseRequest struct {
 	port.Call
 	stack  stack   // as it was when the arguments were made
 	offset uintptr // in a mirrored file, before which a write cannot begin
+	turn   uint64  // among the slow prints
 }
 
 // follow moves the arguments that point into the stack to where the stack is now.
@@ -236,11 +240,18 @@ func (r *repriseRequest) await() int64 {
 		repriseGrowth.direct.Add(-1)
 	}
 	if r.Kind == shim.Pending {
+		j, prints := &repriseJobs[job%shim.MaxJobs], r.Flags&shim.Dry != 0
+		if r.Flags = flags | shim.Collect; prints {
+			j.notePrint(r)
+		}
 		repriseAwaited.Add(1)
-		repriseJobs[job%shim.MaxJobs].await()
+		j.await()
 		repriseAwaited.Add(-1)
-		r.Flags = flags | shim.Collect
-		r.ask()
+		if !prints || j.takePrint() {
+			r.ask()
+		} else {
+			repriseNote(port.OpFreeJob, uintptr(job))
+		}
 	}
 	gp.reprisePinned = false
 	return r.Result
@@ -396,6 +407,9 @@ func repriseRawSyscall(nr, a1, a2, a3, a4, a5, a6 uintptr) int64 {
 
 //go:nosplit
 func repriseWrite(fd uintptr, p unsafe.Pointer, n int32) int32 {
+	if fd == 1 || fd == 2 {
+		repriseCollectPrints()
+	}
 	return int32(repriseRawSyscall(kernel.SysWrite, fd, uintptr(p), uintptr(min(n, port.MaxPayload)), 0, 0, 0))
 }
 

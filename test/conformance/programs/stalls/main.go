@@ -5,6 +5,7 @@ package main
 
 import (
 	"flag"
+	"os"
 	"time"
 )
 
@@ -15,8 +16,11 @@ var programs = map[string]func(){
 	"print":     slowPrint,
 	"prints":    slowPrints,
 	"println":   slowPrintln,
-	"overtake":  printlnDuringASlowPrint,
-	"leave":     exitDuringASlowPrint,
+	"overtake":  duringSlowPrints(func() { println("after") }),
+	"rawprint":  duringSlowPrints(func() { rawPrint(2) }),
+	"rawdup":    duringSlowPrints(rawPrintByADuplicate),
+	"leave":     duringSlowPrints(func() { os.Exit(3) }),
+	"crash":     duringSlowPrints(func() { panic("after") }),
 	"leases":    slowOpensAndAnotherUser,
 	"linger":    lingeringClose,
 	"semaphore": unmodelledWait,

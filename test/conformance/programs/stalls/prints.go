@@ -6,6 +6,7 @@ import (
 	"sync"
 	"syscall"
 	"time"
+	"unsafe"
 
 	. "example.com/programs/program"
 )
@@ -40,17 +41,31 @@ func slowPrintln() {
 	println("done")
 }
 
-func printlnDuringASlowPrint() {
-	awaitTurnToPrint()
-	var printing sync.WaitGroup
-	printing.Go(func() { fmt.Fprintln(os.Stderr, "first") })
-	awaitFile("next")
-	println("second")
-	printing.Wait()
+// duringSlowPrints does something, on the file "next", while three writes to stderr wait for their file.
+func duringSlowPrints(do func()) func() {
+	return func() {
+		descriptors := []int{2, Must(syscall.Dup(2)), 2}
+		awaitTurnToPrint()
+		var printing sync.WaitGroup
+		for i, fd := range descriptors {
+			line := fmt.Appendln(nil, "line", i)
+			printing.Go(func() {
+				if n := Must(syscall.Write(fd, line)); n != len(line) {
+					os.Exit(1)
+				}
+			})
+			time.Sleep(50 * time.Millisecond)
+		}
+		awaitFile("next")
+		Check(os.Mkdir("doing", 0o700))
+		do()
+		printing.Wait()
+	}
 }
 
-func exitDuringASlowPrint() {
-	awaitTurnToPrint()
-	go fmt.Println("line")
-	awaitFile("next")
+func rawPrint(fd int) {
+	line := []byte("after\n")
+	_, _, _ = syscall.RawSyscall(syscall.SYS_WRITE, uintptr(fd), uintptr(unsafe.Pointer(&line[0])), uintptr(len(line))) // the test reads the file
 }
+
+func rawPrintByADuplicate() { rawPrint(Must(syscall.Dup(2))) }
