@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The copy is read from the offset before the call, or with `O_APPEND` from the size that the file then had, to the offset after it (`guest/runtime/reprise_mirrors.go`).
 **Test.** `TestACopyBehavesAsAMappingOfItsFile` (`mapped-two-writers`) in `test/conformance`
 **Cost.** One more `lseek`, and event, for each `write` to a mapped file; none for `pwrite`, which bbolt uses (reasoned).
+**Checked.** bbolt with three writers and three readers stayed exact on tmpfs and ext4. The range that is read again was checked by reading alone.

@@ -172,6 +172,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a flipped bit in an agent's `peers` file keeps its host from ever joining](N-damaged-peers-file-prevents-joining.md)
 - [N: another user can lock a node's data folder, and read audit entries there](N-data-folder-open-to-other-users.md)
 - [N-data-from-before-an-upgrade: pull writes a window of 0.1's data that no version can read](N-data-from-before-an-upgrade.md)
+- [N-database-on-tmpfs-is-unrecorded: bbolt on tmpfs is one long hole in a container](N-database-on-tmpfs-is-unrecorded.md)
 - [N-deadlock-in-pull: a deadlock inside iter.Pull hangs, where stock Go dies](N-deadlock-in-pull.md)
 - [N: behind a firewall, `diff` calls every request of a rerun new](N-diff-behind-a-firewall.md)
 - [N: `doctor --host` passes with another fleet's `hash.key`](N-doctor-overlooks-the-hash-key.md)
@@ -194,6 +195,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-ipv6-packet-passes-for-loopback: another machine can pass for a peer on this one](N-ipv6-packet-passes-for-loopback.md)
 - [N: a host that dies just after reporting a loss leaves time open for ever](N-last-loss-stays-open.md)
 - [Late logs of a removed or replaced host leave its seals standing](N-late-logs-leave-seals-standing.md)
+- [N-lease-fails-a-readers-open: a process that reads a mapped file on tmpfs gets `EWOULDBLOCK`](N-lease-fails-a-readers-open.md)
 - [N-light-load-makes-a-hole: a service at a tenth of a core takes all cores](N-light-load-makes-a-hole.md)
 - [N-limit-loses-the-first-image: a service with a memory limit is never recorded](N-limit-loses-the-first-image.md)
 - [N-lost-tag-test-let-it-be-repeated: `TestAReadWhoseTagIsLostSaysSo` failed by chance](N-lost-tag-test-let-it-be-repeated.md)

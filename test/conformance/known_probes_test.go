@@ -4,9 +4,9 @@ package conformance
 
 import "testing"
 
-// K9: on tmpfs, a store by a process that has the service's own open file leaves no trace but its bytes.
-func TestKnownIssueAMappingOnTmpfsShowsStoresThroughAnInheritedDescriptor(t *testing.T) {
-	tryProbes(t, probe{name: "mapped-inherited-in-memory", anyHoles: true})
+// K9: on tmpfs, only fanotify tells of a process that opens the file later, reads a page and then stores to it.
+func TestKnownIssueAMappingOnTmpfsShowsStoresWhereFanotifyIsForbidden(t *testing.T) {
+	tryWithoutFanotify(t, probe{name: "mapped-opened-in-memory", anyHoles: true})
 }
 
 // N-assembly-loop-holds-the-thread

@@ -91,19 +91,46 @@ func TestAMappingShowsStoresThatIgnoreTheLock(t *testing.T) {
 		{name: "mapped-opened-in-memory", hole: "mapping", lasting: true},
 		{name: "mapped-unpolled", hole: "mapping", lasting: true},
 		{name: "mapped-read-in-memory"},
+		{name: "mapped-inherited-in-memory", hole: "mapping", lasting: true},
+		{name: "mapped-sent-in-memory", hole: "mapping", lasting: true},
+		{name: "mapped-given-in-memory", hole: "mapping", lasting: true},
 	}
-	var fs unix.Statfs_t
-	if unix.Access("/var/tmp", unix.W_OK) == nil && unix.Statfs("/var/tmp", &fs) == nil && (fs.Type == unix.EXT4_SUPER_MAGIC || fs.Type == unix.XFS_SUPER_MAGIC) {
+	if hasDisk() {
 		all = append(all, probe{name: "mapped-stored-again", hole: "mapping", lasting: true}) // it needs a disk
 	}
 	tryProbes(t, all...)
 }
 
+func hasDisk() bool {
+	var fs unix.Statfs_t
+	return unix.Access("/var/tmp", unix.W_OK) == nil && unix.Statfs("/var/tmp", &fs) == nil && (fs.Type == unix.EXT4_SUPER_MAGIC || fs.Type == unix.XFS_SUPER_MAGIC)
+}
+
+func TestADatabaseOnTmpfsIsExact(t *testing.T) {
+	tryProbes(t, probe{name: "mapped-alone-in-memory"}, probe{name: "mapped-twice-in-memory"})
+}
+
+func TestADatabaseOnTmpfsIsExactWhereFanotifyIsForbidden(t *testing.T) {
+	tryWithoutFanotify(t, probe{name: "mapped-alone-in-memory"})
+}
+
+func TestNoLeaseFollowsAReaderOfADatabaseOnTmpfs(t *testing.T) {
+	tryProbes(t, probe{name: "mapped-copied-in-memory", anyHoles: true})
+}
+
 func TestAMappingShowsAWriterWhereFanotifyIsForbidden(t *testing.T) {
+	tryWithoutFanotify(t, probe{name: "mapped-overwritten", hole: "mapping", lasting: true})
+}
+
+func TestAMappingOnTmpfsShowsAnEarlierWriterWhereFanotifyIsForbidden(t *testing.T) {
+	tryWithoutFanotify(t, probe{name: "mapped-stored-in-memory", hole: "mapping", lasting: true})
+}
+
+func tryWithoutFanotify(t *testing.T, p probe) {
 	t.Parallel()
 	probes.build(t)
 	forbid(t, unix.SYS_FANOTIFY_INIT, unix.SECCOMP_RET_ERRNO|uint32(unix.EPERM))
-	probe{name: "mapped-overwritten", hole: "mapping", lasting: true}.try(t, probes.stock.path(t), probes.shimmed.path(t))
+	p.try(t, probes.stock.path(t), probes.shimmed.path(t))
 }
 
 func TestALockedMainGoroutineKeepsTheFirstThread(t *testing.T) {
@@ -112,7 +139,8 @@ func TestALockedMainGoroutineKeepsTheFirstThread(t *testing.T) {
 }
 
 func TestAServiceMayTakeTheShimsDescriptors(t *testing.T) {
-	tryProbes(t, probe{name: "high-descriptors"})
+	tryProbes(t, probe{name: "high-descriptors"},
+		probe{name: "high-descriptors-outgrown", hole: "outgrew", flags: []string{"--outgrow-after=-500ms"}})
 }
 
 func TestSignalsAreTheKernels(t *testing.T) {

@@ -226,9 +226,11 @@ func (d *driver) handOver(control []byte) {
 			return
 		}
 		for at := uint64(head); at+4 <= h.size && h.level == kernel.SolSocket && h.kind == rights; at += 4 {
-			if s := d.socketOf(*kernel.At[int32](kernel.Base(control[at:]))); s != nil {
+			fd := *kernel.At[int32](kernel.Base(control[at:]))
+			if s := d.socketOf(fd); s != nil {
 				d.share(s)
 			}
+			d.give(uintptr(fd))
 		}
 		control = control[min((h.size+7)&^7, uint64(len(control))):]
 	}

@@ -18,6 +18,7 @@ type file struct {
 	compared  bool  // standard is known
 	standard  uint8 // 1 or 2, if this is another descriptor for stdout or stderr
 	described bool  // the driver's description of it is from after the last call on it
+	given     bool  // another process has had it, or has opened its mapped file on tmpfs
 	mapped    mapped
 	changing  uint16 // how many calls that change its file have yet to be collected
 }

@@ -11,7 +11,7 @@ import (
 // process makes. It has two sources. Fanotify reports writes, and says whose they are. The file's
 // time of modification also shows stores through a mapping, and is there where fanotify is forbidden;
 // but a change that falls within one of this process's own is taken for that. On tmpfs a store may set
-// no time, so there a shared copy lasts only while no other open file could write.
+// no time; see tmpfs.go.
 type writers struct {
 	group       int64   // fanotify's descriptor; 0 until it is needed, and negative if it cannot be had
 	overwritten bool    // the runtime has yet to be told
@@ -31,6 +31,7 @@ type watchedFile struct {
 	modified      kernel.Timespec
 	timed         bool // its time changes only during a write; a server sets it again later
 	inMemory      bool // it is on tmpfs, and the mapping is shared
+	writable      bool // it is in memory, and fd can write
 }
 
 // A mapped says whether a descriptor is of a watchedFile.
@@ -63,9 +64,12 @@ func (d *driver) watchWriters(start, size, fd uintptr, shared bool) bool {
 	}
 	if f.inMemory = shared && fs[0] == tmpfs; f.inMemory {
 		events |= onOpen | onCloseWrite
+		f.writable = canWrite(fd)
 	}
 	w.copied += size
-	marked := w.group > 0 && kernel.Call(sysFanotifyMark, uintptr(w.group), markAdd, events, fd, 0, 0) == 0
+	if w.group > 0 {
+		kernel.Call(sysFanotifyMark, uintptr(w.group), markAdd, events, fd, 0, 0)
+	}
 	var stat kernel.Stat
 	if w.count == len(w.files) || kernel.Call3(kernel.SysFstat, fd, kernel.Addr(&stat), 0) != 0 {
 		w.unlisted = true
@@ -74,26 +78,7 @@ func (d *driver) watchWriters(start, size, fd uintptr, shared bool) bool {
 	f.device, f.inode, f.modified = stat.Dev, stat.Inode, stat.Modified
 	w.files[w.count] = f
 	w.count, w.era = w.count+1, w.era+1
-	return !f.inMemory || marked && hasNoOtherWriter(fd)
-}
-
-// hasNoOtherWriter takes a lease and gives it back. Linux grants one only if no other open file can write; and to
-// a descriptor that can, only if there is no other at all. An open that falls between the two calls waits for the second.
-func hasNoOtherWriter(fd uintptr) bool {
-	const setSignal, setLease, getLease, sigUrgent, accessMode = 10, 1024, 1025, 23, 3
-	const toRead, toWrite, none = 0, 1, 2
-	if held := kernel.Call3(kernel.SysFcntl, fd, getLease, 0); held != none {
-		return held >= 0
-	}
-	lease := uintptr(toRead)
-	if kernel.Call3(kernel.SysFcntl, fd, kernel.FGetFlags, 0)&accessMode != 0 {
-		lease = toWrite
-	}
-	kernel.Call3(kernel.SysFcntl, fd, setSignal, sigUrgent) // that open sends it, and every Go program gets it anyway
-	granted := kernel.Call3(kernel.SysFcntl, fd, setLease, lease) == 0
-	kernel.Call3(kernel.SysFcntl, fd, setLease, none)
-	kernel.Call3(kernel.SysFcntl, fd, setSignal, 0)
-	return granted
+	return !f.inMemory || !d.hasEarlierWriter(&f)
 }
 
 // unwatch is told that part of a copy is gone.
@@ -306,7 +291,7 @@ func (w *writers) read() {
 		}
 		at += int64(r.size)
 	}
-	for i := 0; i < w.count && opened && !w.overwritten; i++ {
-		w.overwritten = w.files[i].inMemory && !hasNoOtherWriter(w.files[i].fd)
+	if opened {
+		kernel.At[driver](port.State).afterOthersOpen()
 	}
 }

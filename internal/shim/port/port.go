@@ -19,7 +19,7 @@ type Call struct {
 	More    bool      // of the answer: it is one part of a long call, and the asker must ask for the next
 	Direct  bool      // the asker can make the call on its own thread; see OwnThread
 	Aside   bool      // the call may not block the process's first thread, which an init function can yet lock
-	Flushes bool      // it is a readahead in name only, and starts to write the range back; no fault applies to it
+	Flushes bool      // it is a readahead in name only, and writes the file back; no fault applies to it
 	Lock    Lock
 	Args    [6]uintptr
 

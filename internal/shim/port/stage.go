@@ -24,8 +24,10 @@ type Stage struct {
 func (st *Stage) Load(c *Call, s *Shape) {
 	st.Nr, st.Args, st.shift = uintptr(c.Op), c.Args, 0
 	if c.Flushes {
-		const syncFileRange, startWriting = 277, 2 // without waiting, it takes no error from the file's next fsync
-		st.Nr, st.Args[3] = syncFileRange, startWriting
+		// FIEMAP's flag for this reaches an overlay's upper file, and takes no error from the file's next fsync.
+		const fiemap, writeBackFirst = 0xc020660b, 1
+		*kernel.At[[4]uint64](kernel.Addr(&st.buffers)) = [4]uint64{0, 1, writeBackFirst} // one byte, and room for no extent
+		st.Nr, st.Args[1], st.Args[2] = kernel.SysIoctl, fiemap, kernel.Addr(&st.buffers)
 	}
 	if s.Traits&message != 0 {
 		st.Msg = *kernel.At[kernel.Msghdr](c.Args[1])

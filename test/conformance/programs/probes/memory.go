@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -30,6 +31,11 @@ func init() {
 	probes["mapped-stored-in-memory"] = func() { storeAgain(fmt.Sprint("/dev/shm/probe-", os.Getpid()), true) }
 	probes["mapped-opened-in-memory"] = func() { storeUnseen(false) }
 	probes["mapped-inherited-in-memory"] = func() { storeUnseen(true) }
+	probes["mapped-sent-in-memory"] = mappedSent
+	probes["mapped-given-in-memory"] = mappedAfterGiving
+	probes["mapped-alone-in-memory"] = func() { mappedAlone(false) }
+	probes["mapped-twice-in-memory"] = func() { mappedAlone(true) }
+	probes["mapped-copied-in-memory"] = mappedCopied
 	probes["mapped-read-in-memory"] = mappedReadInMemory
 	probes["mapped-unpolled"] = mappedUnpolled
 	probes["mapped-earlier"] = mappedEarlier
@@ -312,7 +318,7 @@ func storeAgain(path string, inMemory bool) {
 		return
 	}
 	if !inMemory {
-		folder := Must(os.MkdirTemp("/var/tmp", "probe"))
+		folder := Must(os.MkdirTemp(cmp.Or(os.Getenv("DISK"), "/var/tmp"), "probe"))
 		defer os.Remove(folder)
 		path = folder + "/" + path
 	}

@@ -14,11 +14,15 @@ import (
 	. "example.com/programs/program"
 )
 
+// mappedInMemory keeps a collection from closing the file, which would end its copy.
+var mappedInMemory *os.File
+
 // mapInMemory locks and maps a new file on tmpfs.
 func mapInMemory(mode int) (f *os.File, price []byte) {
 	path := fmt.Sprint("/dev/shm/probe-", os.Getpid())
 	Check(os.WriteFile(path, []byte("100"), 0o600))
 	f = Must(os.OpenFile(path, mode, 0))
+	mappedInMemory = f
 	Check(unix.Flock(int(f.Fd()), unix.LOCK_EX))
 	return f, Must(unix.Mmap(int(f.Fd()), 0, 3, unix.PROT_READ, unix.MAP_SHARED))
 }
@@ -40,9 +44,67 @@ func storeUnseen(inherited bool) {
 	f, price := mapInMemory(os.O_RDWR)
 	defer os.Remove(f.Name())
 	child := exec.Command(Must(os.Executable()), os.Args[1:]...)
-	child.Env, child.ExtraFiles = []string{"STORE=" + f.Name()}, []*os.File{f}
+	if child.Env = []string{"STORE=" + f.Name()}; inherited {
+		child.ExtraFiles = []*os.File{f}
+	}
 	Check(child.Run())
 	say(string(price))
+}
+
+// mappedSent sends the descriptor of a mapped file.
+func mappedSent() {
+	f, price := mapInMemory(os.O_RDWR)
+	defer os.Remove(f.Name())
+	pair := Must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0))
+	Check(unix.Sendmsg(pair[0], []byte("."), unix.UnixRights(int(f.Fd())), nil, 0))
+	pause()
+	say(string(price))
+}
+
+// mappedAfterGiving maps a file whose descriptor a child has had.
+func mappedAfterGiving() {
+	f, price := mapInMemory(os.O_RDWR)
+	defer os.Remove(f.Name())
+	Check(unix.Munmap(price))
+	child := exec.Command("true")
+	child.ExtraFiles = []*os.File{f}
+	Check(child.Run())
+	say(string(Must(unix.Mmap(int(f.Fd()), 0, 3, unix.PROT_READ, unix.MAP_SHARED))))
+}
+
+// mappedAlone does as bbolt does with a file that no other process has. It may have opened it twice.
+func mappedAlone(twice bool) {
+	f, price := mapInMemory(os.O_RDWR)
+	defer os.Remove(f.Name())
+	if twice {
+		defer Must(os.Open(f.Name())).Close()
+	}
+	Check(unix.Munmap(price))
+	price = Must(unix.Mmap(int(f.Fd()), 0, 3, unix.PROT_READ, unix.MAP_SHARED))
+	Must(f.WriteAt([]byte("25"), 0))
+	Check(exec.Command("true").Run())
+	pause()
+	say(string(price))
+}
+
+// mappedCopied has another process read the file, and shows whether a lease followed: that would clear the descriptor's owner.
+func mappedCopied() {
+	f, price := mapInMemory(os.O_RDWR)
+	defer os.Remove(f.Name())
+	Must(unix.FcntlInt(f.Fd(), unix.F_SETOWN, os.Getpid()))
+	reader := exec.Command("sh", "-c", `read order; : < "$0"; echo`, f.Name())
+	orders, closed := Must(reader.StdinPipe()).(*os.File).Fd(), Must(reader.StdoutPipe()).(*os.File).Fd()
+	Check(reader.Start())
+	// No poll comes before the reader has closed the file.
+	line := []byte("\n")
+	_, _, _ = syscall.RawSyscall(syscall.SYS_WRITE, orders, uintptr(unsafe.Pointer(&line[0])), 1)
+	for n := uintptr(0); n != 1; {
+		n, _, _ = syscall.RawSyscall(syscall.SYS_READ, closed, uintptr(unsafe.Pointer(&line[0])), 1)
+	}
+	Check(reader.Wait())
+	Check(unix.Munmap(price))
+	price = Must(unix.Mmap(int(f.Fd()), 0, 3, unix.PROT_READ, unix.MAP_SHARED))
+	say(string(price), Must(unix.FcntlInt(f.Fd(), unix.F_GETOWN, 0)) == os.Getpid())
 }
 
 // mappedReadInMemory has another process keep the file open for reading.
