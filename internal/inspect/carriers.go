@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"reprise.dev/reprise/internal/causal"
@@ -60,10 +61,11 @@ func inTextOrder(found []*utterance, next, to int64) []*utterance {
 		slices.SortStableFunc(found, func(a, b *utterance) int { return causal.Compare(a.stamp(), b.stamp()) })
 		var listed []*utterance
 		split := false
-		leastFirst, leastLast := causal.Stamp{Time: next}, causal.Stamp{Time: next} // of all that follow
+		leastFirst, leastLast := causal.Stamp{Time: math.MaxInt64}, causal.Stamp{Time: math.MaxInt64} // of all that follow
 		for _, u := range slices.Backward(found) {
 			first, last := u.textSpan()
 			overtaken := causal.Compare(leastFirst, first) < 0 || causal.Compare(leastLast, last) < 0
+			overtaken = overtaken || u.record.Time < next && last.Time >= next // a later head is judged again in its own round
 			if overtaken && u.carriers != nil {
 				split = true
 				for _, part := range slices.Backward(u.carriers) {

@@ -45,3 +45,38 @@ func TestABodyIsNotListedBeforeWhatItsTextFollowed(t *testing.T) {
 		}
 	}
 }
+
+func TestARangeThatBeginsAfterAHeadHasItsBodysText(t *testing.T) {
+	for _, traits := range []abi.PartTraits{0, abi.Sized} {
+		s := newScript(t)
+		sent := s.add(abi.Record{Kind: abi.Send, FD: 5, Data: []byte("GET /feed")}, "head")
+		var writes []*abi.Record
+		for _, text := range []string{"item one, it", "em two", "no more"} {
+			s.add(abi.Record{Kind: abi.Timer}, "")
+			s.part(sent, traits|abi.Outgoing, text)
+			write := s.Add(abi.Record{Kind: abi.Write, Flags: abi.Carrier, Op: syscall.SYS_WRITE, FD: 5})
+			s.last, writes = write.Seq, append(writes, new(write))
+		}
+		s.part(sent, traits|abi.Outgoing|abi.Ended, "")
+		s.add(abi.Record{Kind: abi.Timer}, "")
+		w := s.b.Window()
+		for i, want := range [][]uint64{{writes[0].Seq, writes[1].Seq}, {writes[1].Seq}, nil} {
+			if got := s.search(t, w, Search{Text: "item", From: writes[i].Time}); !slices.Equal(got, want) {
+				t.Errorf("traits %d, from write %d: found %v, want %v", traits, i, got, want)
+			}
+		}
+	}
+}
+
+func TestABodyThatAwaitsTheNextRoundStaysWhole(t *testing.T) {
+	s := newScript(t)
+	s.add(abi.Record{Kind: abi.Timer}, "")
+	segment := s.b.Window().Processes[0].Segments[0]
+	for next, whole := range map[int64]bool{5: true, 15: false, 25: true} {
+		part := &utterance{segment: segment, record: abi.Record{Seq: 2, Time: 20}, part: true}
+		head := &utterance{segment: segment, record: abi.Record{Seq: 1, Time: 10}, carriers: []*utterance{part}}
+		if got := inTextOrder([]*utterance{head}, next, until(0)); len(got) != 1 || (got[0] == head) != whole {
+			t.Errorf("with the next round at %d: whole should be %v", next, whole)
+		}
+	}
+}

@@ -130,7 +130,7 @@ func (f *finder) hear(search *segmentSearch, u *utterance) error {
 		}
 	}
 	if !f.chooses(r) {
-		return nil
+		return f.hearLater(u)
 	}
 	if whole := search.bodies[u.head]; whole != nil {
 		if len(whole.said) < maxBody {
@@ -167,10 +167,33 @@ func (f *finder) hear(search *segmentSearch, u *utterance) error {
 	if u = u.clone(); f.q.WholeBodies && u.head != 0 {
 		search.bodies[u.head] = u
 	}
+	return f.keep(u)
+}
+
+// hearLater keeps those parts of a whole body that hold the text and are in the range, where its head is not.
+func (f *finder) hearLater(u *utterance) error {
+	if f.q.WholeBodies || u.record.Time >= f.q.From {
+		return nil
+	}
+	for _, part := range u.partsWith(f.text) {
+		if !f.chooses(&part.record) {
+			continue
+		}
+		if f.q.Unsearched != nil {
+			f.q.Unsearched.strays.listed(u.segment, &part.record, occurrences(part.before, part.said, f.text)+bytes.Count(part.metadata, f.text))
+		}
+		if err := f.keep(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *finder) keep(u *utterance) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if !u.linking {
-		f.latest = max(f.latest, r.Time)
+		f.latest = max(f.latest, u.record.Time)
 	}
 	if f.found = append(f.found, u); f.q.Most > 0 && len(f.found) > f.q.Most {
 		return ErrCrowded
