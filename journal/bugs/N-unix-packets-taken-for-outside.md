@@ -8,3 +8,4 @@ State: fixed
 A server's `recvmsg` on any tagged Unix connection also returned the name that the shim gives the client's end. That is now hidden, as it was from `accept`.
 **Test.** `TestPacketsOnAUnixSocketAreLinkedAndRerun` and `TestSocketsAnswerAsInStockGo/packets` in `test/conformance`
 **Cost.** A tag for each packet, as on other streams. A checkpoint's descriptors have a new trait, which 0.3 ignores. What an earlier version recorded stays outside, and its reruns list their accepts as assumed.
+**Checked.** Twelve kinds of exchange (empty, truncated, peeked, measured, discarded and long packets, descriptors, credentials, full buffers), under injected delays, against stock, outside and 0.3.0 peers. No delay merged or split a packet. It found [a divergence](N-discarded-packet-keeps-its-tag.md), [long packets split](N-long-packet-is-split.md), [refused reruns](N-rerun-fails-where-tags-end.md) and [wrong ones](N-rerun-repeats-peeked-bytes.md).

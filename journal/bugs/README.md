@@ -175,6 +175,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-database-on-tmpfs-is-unrecorded: bbolt on tmpfs is one long hole in a container](N-database-on-tmpfs-is-unrecorded.md)
 - [N-deadlock-in-pull: a deadlock inside iter.Pull hangs, where stock Go dies](N-deadlock-in-pull.md)
 - [N: behind a firewall, `diff` calls every request of a rerun new](N-diff-behind-a-firewall.md)
+- [N-discarded-packet-keeps-its-tag: a packet that a read with no room discards is replayed as the next one](N-discarded-packet-keeps-its-tag.md)
 - [N: `doctor --host` passes with another fleet's `hash.key`](N-doctor-overlooks-the-hash-key.md)
 - [N-dup2-onto-the-shims-descriptor: `dup2` onto some numbers from 232 fails](N-dup2-onto-the-shims-descriptor.md)
 - [N: an effect of a system call is stored before it, if its process was stopped in that call](N-effect-of-a-stopped-call.md)
@@ -198,6 +199,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-lease-fails-a-readers-open: a process that reads a mapped file on tmpfs gets `EWOULDBLOCK`](N-lease-fails-a-readers-open.md)
 - [N-light-load-makes-a-hole: a service at a tenth of a core takes all cores](N-light-load-makes-a-hole.md)
 - [N-limit-loses-the-first-image: a service with a memory limit is never recorded](N-limit-loses-the-first-image.md)
+- [N-long-packet-is-split: a packet of over 1 MiB on a Unix socket is split or truncated](N-long-packet-is-split.md)
 - [N-lost-tag-test-let-it-be-repeated: `TestAReadWhoseTagIsLostSaysSo` failed by chance](N-lost-tag-test-let-it-be-repeated.md)
 - [N-main-goroutine-leaves-first-thread: a locked main goroutine's changes are not the first thread's](N-main-goroutine-leaves-first-thread.md)
 - [N-mapped-copy-follows-wrongly: three calls leave a copied or shared mapping wrong](N-mapped-copy-follows-wrongly.md)
@@ -229,6 +231,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: `races` does not say that it leaves out two requests on one connection](N-races-is-silent-about-one-connection.md)
 - [N: `races` calls a pair a race where the first may have caused the second](N-races-says-more-than-it-knows.md)
 - [N: `races` calls every race unsure, though one clock rules out a cause](N-races-unsure-on-one-machine.md)
+- [N-range-misses-a-later-part: `find --from` misses text whose body began before the range](N-range-misses-a-later-part.md)
 - [N-raw-read-fails-with-input-waiting: a direct read gets EAGAIN from a socket that has input](N-raw-read-fails-with-input-waiting.md)
 - [N-read-names-the-wrong-write: a read takes another write's tag](N-read-names-the-wrong-write.md)
 - [N-read-passes-a-short-write: a read takes more bytes than its write had](N-read-passes-a-short-write.md)
@@ -239,6 +242,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a request that the change did not touch gets other random numbers, and nothing says so](N-rerun-deals-other-numbers.md)
 - [N: a rerun serves a pooled, untagged client's requests twice, or never](N-rerun-doubles-pooled-untagged-requests.md)
 - [N: a rerun ends at a restart, for want of a file whose bytes it knows](N-rerun-ends-at-a-file-it-had-read.md)
+- [N-rerun-fails-where-tags-end: no rerun is possible after a connection has lost its tags](N-rerun-fails-where-tags-end.md)
 - [N: a rerun goes by a tag that the window has corrected](N-rerun-goes-by-a-wrong-tag.md)
 - [N: an outside client can overrun HTTP/2's flow control in a rerun, and that is not listed](N-rerun-ignores-flow-control.md)
 - [N: a rerun removes a folder that is not empty, and takes any two new files for one](N-rerun-ignores-the-rules-of-folders.md)
@@ -250,6 +254,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: on a connection with no tags, a rerun reads a request before it is sent, and lists nothing](N-rerun-of-an-untagged-connection.md)
 - [N-rerun-overruns-flow-control: a rerun resets a gRPC stream from an outside client](N-rerun-overruns-flow-control.md)
 - [N: a rerun reads what only the live run wrote](N-rerun-reads-a-later-file.md)
+- [N-rerun-repeats-peeked-bytes: a rerun delivers twice what was peeked at, and hides truncation](N-rerun-repeats-peeked-bytes.md)
 - [N: a rerun serves each request twice if its connection had no tags](N-rerun-serves-untagged-requests-twice.md)
 - [N: in a rerun of the stand-in, a new connection across clusters takes a round trip that it did not take live](N-rerun-slows-handshakes.md)
 - [N: in a rerun, an outside client that pipelines HTTP/1 requests stops for good](N-rerun-stops-a-pipelining-client.md)

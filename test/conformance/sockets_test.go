@@ -46,6 +46,8 @@ func TestSocketsAnswerAsInStockGo(t *testing.T) {
 		"options":       "user timeout 5000",
 		"listeners":     "listeners: 1",
 		"packets":       `read "whole" 5`,
+		"discarded":     "third",
+		"roomyreads":    "short",
 		"rawread":       "wrong 0",
 		"batches":       "moved 3 0 3 c\nmoved 3 0 3 c\n",
 	} {

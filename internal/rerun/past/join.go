@@ -118,7 +118,14 @@ func (o *Opening) Outside() bool {
 // converse cuts a connection's writes and reads into exchanges.
 func (o *Opening) converse() {
 	var x *Exchange
+	var peeked int64
 	for _, s := range o.steps {
+		if s.Flags&abi.Peeked != 0 { // a later read has the same bytes
+			peeked = max(peeked, s.Result)
+			continue
+		} else if !s.write {
+			s.Measured, peeked = peeked, 0
+		}
 		if x == nil || s.write && len(x.Answers) > 0 {
 			x = &Exchange{Opening: o, Index: len(o.Exchanges)}
 			o.Exchanges = append(o.Exchanges, x)

@@ -153,6 +153,7 @@ type Opening struct {
 type Input struct {
 	abi.Record
 	Payload, Pieces []byte
+	Measured        int64 // the most that a peek before it returned
 }
 
 // A Write is one to a recorded peer. Those on a stream that are far from the change are not listed.

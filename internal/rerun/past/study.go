@@ -266,6 +266,16 @@ func (in *Input) Sender() []byte {
 	return address
 }
 
+// Truncated reports whether the read is known to have left out the end of a packet or a datagram.
+func (in *Input) Truncated() bool {
+	var piece []byte
+	rest := in.Pieces
+	for range 4 { // the last of recvmsg's outputs is the control's length and the flags
+		piece, rest, _ = abi.NextPiece(rest)
+	}
+	return in.Result > int64(len(in.Payload)) || in.Op == unix.SYS_RECVMSG && len(piece) == 12 && piece[8]&unix.MSG_TRUNC != 0
+}
+
 // remark notes what else a call shows, besides what syscall makes of it.
 func (st *student) remark(r *abi.Record) {
 	o := st.open[r.FD]

@@ -195,7 +195,9 @@ func (s *socket) follow(r *abi.Record, q *Question) []byte {
 		}
 	case r.Kind == abi.Read || past.IsRead(r.Op) && r.Result > 0:
 		if f := s.expected(r); f != nil {
-			f.read = int(r.Offset) - f.offset
+			if f.read = int(r.Offset) - f.offset; f.afterTags {
+				s.passTags(f)
+			}
 			payload = s.take(f, int(r.Result), peeks(q))
 		}
 	case r.Op == unix.SYS_CONNECT:
@@ -221,6 +223,14 @@ func (s *socket) follow(r *abi.Record, q *Question) []byte {
 }
 
 // peeks reports whether a read leaves its bytes to be read again.
-func peeks(q *Question) bool {
-	return q != nil && (q.Op == unix.SYS_RECVFROM && q.Args[3]&unix.MSG_PEEK != 0 || q.Op == unix.SYS_RECVMSG && q.Args[2]&unix.MSG_PEEK != 0)
+func peeks(q *Question) bool { return q != nil && readFlags(q)&unix.MSG_PEEK != 0 }
+
+func readFlags(q *Question) uint64 {
+	switch q.Op {
+	case unix.SYS_RECVFROM:
+		return q.Args[3]
+	case unix.SYS_RECVMSG:
+		return q.Args[2]
+	}
+	return 0
 }

@@ -22,6 +22,10 @@ type frame struct {
 	event        uint64 // the reader's recorded event, if nobody sent it
 	recordedAt   int64  // when the recording has it read, or a write that was made at about the same time; or 0
 
+	size      int64 // of a packet, as far as that event and the peeks before it show
+	truncated bool  // that event left out the end of the packet
+	afterTags bool  // that event read it from a recorded peer, after the connection's tags had ended
+
 	// turn is set if an outside client said this only after the process had written to it. The
 	// process gets the chance to do so first, or a burst could break the protocol's manners.
 	turn bool
@@ -40,6 +44,7 @@ func (s *socket) replayed(in *past.Input, at int64) *frame {
 	return &frame{
 		at: at, recorded: true, bytes: in.Payload, sender: in.Sender(), event: in.Seq, recordedAt: in.Time,
 		process: in.Peer, seq: in.Sent, offset: int(in.Offset), epoch: -1, end: in.Result < 0 || in.Result == 0 && s.kind != abi.Datagrams, result: min(in.Result, 0),
+		size: max(in.Result, in.Measured), truncated: in.Truncated() || in.Measured > in.Result, afterTags: s.recorded.ReadAfterTags(&in.Record),
 	}
 }
 
@@ -53,11 +58,26 @@ func (s *socket) receive(f *frame) {
 		for i > 0 && s.inbox[i-1].at > f.at {
 			i--
 		}
-	} else if i > 0 {
+	} else if i = s.placeOnStream(f); i > 0 {
 		f.at = max(f.at, s.inbox[i-1].at)
 	}
 	s.inbox = slices.Insert(s.inbox, i, f)
 	s.owner.notify(f.at, f.recorded)
+}
+
+// placeOnStream returns where in the inbox a frame belongs. What was read after the tags ended is there from the
+// start, so a recorded write with a tag goes ahead of it, until the reading has got that far.
+func (s *socket) placeOnStream(f *frame) int {
+	i := slices.IndexFunc(s.inbox, func(f *frame) bool { return f.afterTags })
+	if i < 0 || !f.recorded || f.end || s.pastTags {
+		return len(s.inbox)
+	}
+	return i
+}
+
+// passTags drops what is ahead of a frame that was read after the tags ended. Those bytes have been read, or have such frames too.
+func (s *socket) passTags(f *frame) {
+	s.inbox, s.pastTags = s.inbox[slices.Index(s.inbox, f):], true
 }
 
 // expected is the frame that a recorded read took, if it has come.
@@ -66,7 +86,7 @@ func (s *socket) expected(r *abi.Record) *frame {
 		if f.recorded && !f.end && (f.event == r.Seq || f.event == 0 && f.process == r.Peer && f.seq == r.Sent) {
 			return f
 		}
-		if s.kind != abi.Datagrams && i == 0 {
+		if s.kind != abi.Datagrams && i == 0 && !s.recorded.ReadAfterTags(r) {
 			break
 		}
 	}

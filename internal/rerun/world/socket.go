@@ -20,6 +20,7 @@ type socket struct {
 	descriptors int
 	kind        abi.DescriptorType
 	packets     bool // SOCK_SEQPACKET: a stream in which a read takes one whole write
+	pastTags    bool // it has read some of what came after its connection's tags ended
 	family      uint16
 	local       []byte
 	remote      []byte
@@ -172,8 +173,12 @@ func (s *socket) read(q *Question, r *abi.Record) []byte {
 	p.doubtOrder(s, f, r.Time)
 	if f.end {
 		s.broken = s.broken || f.result < 0
-		if r.Result, f.result = f.result, 0; s.kind == abi.Datagrams {
-			s.take(f, 0, false) // an error there is only news of one lost datagram
+		// An error on a datagram socket is only news of one lost datagram. A recorded end that more follows was an empty packet.
+		if r.Result, f.result = f.result, 0; s.kind == abi.Datagrams || s.packets && f.event != 0 && len(s.inbox) > 1 && !peeks(q) {
+			s.take(f, 0, false)
+		}
+		if r.Result == 0 && q.Op == unix.SYS_RECVMSG {
+			r.Data = append(pieces(nil), s.senderPieces(q, &frame{end: true}, false)...)
 		}
 		return nil
 	}
@@ -185,18 +190,22 @@ func (s *socket) read(q *Question, r *abi.Record) []byte {
 	}
 	s.paused = len(s.inbox) > 0 && s.inbox[0] != f && s.inbox[0].turn
 	r.Result, r.Data = int64(len(payload)), pieces(payload)
-	if s.kind == abi.Datagrams || s.kind == abi.Stream && len(payload) > 0 {
+	truncated := (s.kind == abi.Datagrams || s.packets) && (len(payload) < len(f.bytes) || f.truncated)
+	if truncated && readFlags(q)&unix.MSG_TRUNC != 0 {
+		r.Result = max(int64(len(f.bytes)), f.size)
+	}
+	if s.kind == abi.Datagrams || s.kind == abi.Stream && r.Result > 0 {
 		r.Kind, r.Conn = abi.Read, s.conn
 		if f.process != 0 {
 			r.Flags, r.Peer, r.Sent, r.Offset = r.Flags|abi.Tagged, f.process, f.seq, uint64(offset)
 		}
-		if f.epoch == p.actor.Epoch() {
+		if f.epoch == p.actor.Epoch() && r.Result == int64(len(payload)) {
 			r.Data = pieces(nil)
 		} else {
 			r.Flags |= abi.Kept
 		}
 	}
-	r.Data = append(r.Data, s.senderPieces(q, f)...)
+	r.Data = append(r.Data, s.senderPieces(q, f, truncated)...)
 	if len(r.Data) == abi.PieceOverhead {
 		r.Data = nil
 	}
@@ -207,17 +216,24 @@ func (s *socket) read(q *Question, r *abi.Record) []byte {
 }
 
 // senderPieces is the outputs of recvfrom and recvmsg besides the payload.
-func (s *socket) senderPieces(q *Question, f *frame) []byte {
+func (s *socket) senderPieces(q *Question, f *frame, truncated bool) []byte {
 	switch q.Op {
 	case unix.SYS_RECVFROM:
 		if q.Args[4] != 0 && q.Args[5] != 0 {
 			return pieces(f.sender, int32Bytes(len(f.sender)))
 		}
 	case unix.SYS_RECVMSG:
-		var header [12]byte                                      // where the name goes, and its room
+		var header [48]byte                                      // a msghdr, as far as the room for control messages
 		_, _ = s.owner.actor.ReadAt(header[:], int64(q.Args[1])) // if it cannot be read there is no room
 		sender := f.sender[:min(len(f.sender), int(binary.LittleEndian.Uint32(header[8:])))]
-		return pieces(sender, nil, int32Bytes(len(sender)), make([]byte, 12))
+		if s.family == unix.AF_UNIX && !f.end && binary.LittleEndian.Uint64(header[40:]) > 0 {
+			s.owner.assume("a Unix socket", "no descriptors or credentials came with what it read")
+		}
+		controlAndFlags := make([]byte, 12)
+		if truncated {
+			controlAndFlags[8] = unix.MSG_TRUNC
+		}
+		return pieces(sender, nil, int32Bytes(len(sender)), controlAndFlags)
 	}
 	return nil
 }

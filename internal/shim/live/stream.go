@@ -116,7 +116,12 @@ func (d *driver) readStream(x *exchange, s *socket) {
 		return
 	}
 	if flags&kernel.MsgErrorQueue != 0 || x.shape.Room == 0 {
-		d.readOutside(x, s)
+		if s.skipsPacket(x) {
+			d.stopCounting(s)
+		}
+		if d.readOutside(x, s); r.Kind == abi.Read && flags&(kernel.MsgPeek|kernel.MsgErrorQueue) == kernel.MsgPeek {
+			r.Flags |= abi.Peeked
+		}
 		return
 	}
 	if flags&(kernel.MsgOutOfBand|kernel.MsgTruncated) != 0 || d.mayWait(x) {

@@ -86,6 +86,9 @@ func (d *driver) syscall(x *exchange) {
 	if c.Op == kernel.SysSendmsg {
 		d.handOver(kernel.Bytes(d.stage.Msg.Control, d.stage.Msg.ControlLen))
 	}
+	if x.shape.Room == port.MaxPayload && x.shape.Size() > port.MaxPayload && d.longPacket(x) {
+		return
+	}
 	switch c.Op {
 	case kernel.SysSendfile, kernel.SysSplice, kernel.SysCopyFileRange:
 		d.transfer(x)

@@ -29,6 +29,7 @@ func main() {
 		"listenerfile": listenerFile, "ownepoll": ownEpoll, "options": options, "listeners": listeners,
 		"madeblocking": madeBlocking, "firstlisten": firstListen, "firstbind": firstBind,
 		"rawread": rawRead, "batches": batches, "unixcalls": unixCalls, "packets": packets,
+		"discarded": discarded, "longpackets": longPackets, "roomyreads": roomyReads,
 		"bigwrite": func() { bigWrite(false) }, "lowwater": func() { bigWrite(true) },
 	} {
 		programs[name] = func(context.Context) { f() }
@@ -36,6 +37,8 @@ func main() {
 	Main(programs, map[string]Pair{
 		"lines":       {Server: lineServer, Client: lineClient},
 		"packetcalls": {Server: packetServer, Client: packetClient},
+		"peeks":       {Server: peekServer, Client: peekClient},
+		"files":       {Server: fileServer, Client: fileClient},
 		"lost":        {Server: lateServer, Client: oneWriteClient},
 		"steps":       {Server: lineServer, Client: stepClient},
 		"killed":      {Server: hangUpServer, Client: killedClient},
