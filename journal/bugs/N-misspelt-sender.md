@@ -11,3 +11,4 @@ State: fixed
 **Test.** `TestAFaultDoesJustWhatItsFileSays` in `test/fleet`
 
 **Cost.** Protocol: a new field in receipts. Reasoned.
+**Checked.** `rerun --faults` refused a misspelt sender, and `fault apply` accepted `outside` and `*` without a warning.

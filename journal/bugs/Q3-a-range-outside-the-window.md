@@ -11,3 +11,4 @@ State: fixed
 **Test.** `TestAQuestionThatTheWindowCannotAnswerIsBadUsage` in `internal/cli`
 
 **Cost.** None.
+**Checked.** Ranges before, after, around and reversed, at 1970 and before it, for `find`, `events` and `export`, and two malformed ids. All were answered as described. The zero time of year 1 is taken for no limit.

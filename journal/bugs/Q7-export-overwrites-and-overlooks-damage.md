@@ -11,3 +11,4 @@ State: fixed
 **Test.** `TestExportKeepsAFileUnlessForced` and `TestExportRefusesDamageToWhatItDoesNotRead` in `internal/cli`
 
 **Cost.** A script that exports twice to one path needs `--force`. Reasoned: a narrow export reads the whole window once.
+**Checked.** An existing file, a link to one and the manifest itself were refused. With each kind of file in the window damaged, `export --force` exited 5 and left the old file as it was.

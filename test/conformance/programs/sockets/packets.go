@@ -83,7 +83,7 @@ func roomyReads() {
 	client, server := pair("unixpacket")
 	b := make([]byte, 2<<20)
 	for range 3 {
-		time.AfterFunc(time.Millisecond, func() { write(client, "short") })
+		time.AfterFunc(time.Millisecond, func() { Must(client.Write([]byte("short"))) })
 		fmt.Printf("%s\n", b[:Must(server.Read(b))])
 	}
 }
