@@ -11,3 +11,4 @@ State: fixed
 **Test.** `TestRerunChangesJustWhatItIsAskedTo` in `test/conformance`
 
 **Cost.** None.
+**Checked.** SIGINT and SIGTERM at two moments of a rerun left nothing. SIGHUP ends it at once, as a kill does, and the folder that is left is refused as damaged.
