@@ -7,4 +7,4 @@ State: fixed
 **Fix.** Once 300 µs of simulated time have passed since the last poll, the process is preempted at its next check. Such a poll takes only the time of its checks, since the pace of the other events already includes the polls. The five windows now give 0.99 to 1.06. The test is unchanged.
 **Test.** `TestAGoroutineThatKeepsAskingIsPreemptedEachSlice` in `internal/rerun/world`
 **Cost.** A busy process has one more poll for each 300 µs of a rerun, as it has live. The same change to the same window can give another rerun than 0.3 did. Reasoned.
-**Checked.** At first these polls also let an outside client take its next turn. A gRPC server then read several pings before its writer had run, and closed the connection: `TestRerunKeepsServingOutsideClients/grpc` failed in most runs on a quieter machine. A client's turn now comes only at the polls at which it came before. Then outside clients of HTTP/1, TLS, HTTP/2, gRPC and duplex streams were rerun with 1 µs, beside a goroutine that made calls for 150 ms of each second. Each request was served within 6 ms of its time, but for [an older bug](N-rerun-stops-a-pipelining-client.md).
+**Checked.** At first these polls also let an outside client take its next turn. A gRPC server then read several pings before its writer had run, and closed the connection: `TestRerunKeepsServingOutsideClients/grpc` failed in most runs on a quieter machine. A client's turn now comes only at the polls at which it came before. [The pings have an older cause too](N-rerun-sends-pings-before-their-cause.md). Then outside clients of HTTP/1, TLS, HTTP/2, gRPC and duplex streams were rerun with 1 µs, beside a goroutine that made calls for 150 ms of each second. Each request was served within 6 ms of its time, but for [an older bug](N-rerun-stops-a-pipelining-client.md).

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** If a recorded handshake between those clusters was quicker than one trip, a new one takes the recorded median. If none was recorded, one to a local address takes no trip. Otherwise it takes two, as before. A handshake that is under way when its process leaves its log now ends when it did live, and not at once.
 **Test.** `TestAHandshakeAcrossClustersTakesAsLongAsItDidLive` in `internal/rerun/world`. On the window that showed it, no such rerun now has a bid that is newly late.
 **Cost.** None.
+**Checked.** Four processes made new HTTP and gRPC connections across a link of 15 ms. Three reruns with 1 µs served every request once, with no error. Their times were not compared.

@@ -10,6 +10,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-assembly-loop-holds-the-thread: a loop in assembly holds up every other goroutine](N-assembly-loop-holds-the-thread.md)
 - [N: an agent that lies can make earlier time partial](N-false-claim-to-have-run-early.md)
 - [N-fault-misses-a-sender-with-no-tags: a fault that names a recorded sender spares its connections that have no tags](N-fault-misses-a-sender-with-no-tags.md)
+- [N: in a rerun, a gRPC server can drop an outside client for too many pings](N-rerun-sends-pings-before-their-cause.md)
 
 ## Partly fixed
 
