@@ -156,6 +156,9 @@ func (p *Process) Lose(events uint64, cause string) {
 		p.time = s.Time
 		done = atomic.CompareAndSwapUint64(&p.Header.Commit, s.commit, s.commit&^turns|(s.commit+1)&turns)
 	}
+	if events > 0 { // as in the shim, a lost event moves the process's clock too
+		p.time = p.Stamp(abi.Record{}).Time
+	}
 	p.next += events
 }
 
