@@ -28,6 +28,9 @@ type Config struct {
 	Sources  []Source
 	Recorder bool          // a recorder has a say in the fleet's time; an agent only follows
 	WallSkew time.Duration // added to the wall clock; for the stand-in
+	// Alike is how many recorders' wall clocks may be wrong in the same way, and yet be outvoted:
+	// those of the largest cluster, in a fleet of several.
+	Alike int
 	// File keeps the offset, so that a node that restarts goes on from where it was, even if it
 	// can reach nobody. It is of no use after the machine restarts, and so is never synced.
 	File string
@@ -140,7 +143,7 @@ func (c *Clock) view() view {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := c.Monotonic()
-	v := view{peers: len(c.Sources), votes: c.Recorder, wall: c.Wall() - now}
+	v := view{peers: len(c.Sources), alike: c.Alike, votes: c.Recorder, wall: c.Wall() - now}
 	if c.Past != 0 {
 		v.least = c.Past - now
 	}

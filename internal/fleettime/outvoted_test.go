@@ -72,3 +72,42 @@ func TestACutOffClusterOnEmptyDisksDoesNotBelieveItsWallClocks(t *testing.T) {
 		t.Errorf("once the link was back, it began %d µs out", got-epoch)
 	}
 }
+
+// No recorder knows the fleet's time, and some of the nine are not yet heard.
+func TestOneClustersWallClocksDoNotFoundTheFleetsTime(t *testing.T) {
+	for _, wrong := range []int64{epoch + 40e6, epoch + day, epoch - 40e6, epoch - day} {
+		for name, c := range map[string]struct {
+			right         int
+			lastCut, want int64
+		}{
+			"no last cut":                {2, 0, 0},
+			"an old last cut":            {2, epoch - 3600e6, 0},
+			"a recent last cut":          {2, epoch - 10e6, epoch},
+			"one cluster against one":    {3, 0, 0},
+			"one cluster against more":   {4, 0, epoch},
+			"the same, after a long gap": {4, epoch - 3600e6, epoch},
+			"all are heard":              {6, 0, epoch},
+		} {
+			heard := slices.Concat(slices.Repeat([]sample{{Wall: wrong}}, 2), slices.Repeat([]sample{{Wall: epoch}}, c.right))
+			v := view{peers: 8, alike: 3, votes: true, wall: wrong, least: c.lastCut, heard: heard}
+			if got := v.begin(0, 2*foundAfter); got != c.want {
+				t.Errorf("%s, with wall clocks %d µs out: it began at %d, not %d", name, wrong-epoch, got, c.want)
+			}
+		}
+	}
+}
+
+func TestWallClocksThatAreNotDisputedFoundTheFleetsTime(t *testing.T) {
+	right, wrong := []sample{{Wall: epoch}}, []sample{{Wall: epoch + day}}
+	for name, v := range map[string]view{
+		"five of nine":              {peers: 8, heard: slices.Repeat(right, 4)},
+		"five of nine, one wild":    {peers: 8, heard: slices.Concat(slices.Repeat(right, 3), wrong)},
+		"two whole clusters of two": {peers: 5, heard: slices.Concat(slices.Repeat(right, 2), slices.Repeat(wrong, 3))},
+		"a cluster that is most":    {peers: 4, heard: slices.Concat(slices.Repeat(right, 2), wrong)},
+	} {
+		v.alike, v.votes, v.wall = 3, true, epoch
+		if got := v.begin(0, 2*foundAfter); got != epoch {
+			t.Errorf("%s: it began at %d", name, got)
+		}
+	}
+}

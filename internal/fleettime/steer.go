@@ -85,6 +85,7 @@ func (h history) best() sample {
 type view struct {
 	heard []sample // the best of each recorder that was heard lately
 	peers int      // how many it asks
+	alike int      // as in Config
 	votes bool     // whether it is a recorder itself
 	wall  int64    // the offset of its own wall clock
 	least int64    // if not 0, the offset that gives the last cut on its disk, which is in the past
@@ -136,12 +137,29 @@ func (v view) wallFavours(one, other int64) bool {
 	return distance(v.wall, one) < distance(v.wall, other)
 }
 
+// disputed reports whether the median of the wall clocks that were heard may be that of one cluster
+// with wrong clocks, which those that were not heard would outvote.
+func (v view) disputed(median int64) bool {
+	agreeing := len(slices.DeleteFunc(v.walls(), func(wall int64) bool { return distance(wall, median) > MaxAhead.Microseconds() }))
+	return len(v.heard) < v.peers && 2*agreeing <= v.peers+1 && agreeing <= v.alike
+}
+
+// firstWallAfterCut returns the earliest wall clock that is soon after the last cut, or 0.
+func (v view) firstWallAfterCut() int64 {
+	walls := slices.DeleteFunc(v.walls(), func(wall int64) bool { return wall < v.least || wall-v.least > longestGuess })
+	if v.least == 0 || len(walls) == 0 {
+		return 0
+	}
+	return slices.Min(walls)
+}
+
 // begin chooses a first offset after some wait, or 0 if it is too soon. Where the fleet has a time,
 // that is it; but a node goes on from the offset that it saved, if that is near, or if nobody says
 // otherwise. Failing both, recorders found a time on the wall clocks of all of them, or in the end
 // of those that they can hear, if that is enough to show up a wild one: three, or two that agree.
 // That time is never before their last cut, nor long after it unless they are a majority. With no
-// last cut, they must be a majority.
+// last cut, they must be a majority. Where a majority's wall clocks are disputed, the last cut decides
+// between them, or else they wait to hear more.
 func (v view) begin(saved int64, waited time.Duration) int64 {
 	fleets := v.fleets()
 	switch {
@@ -159,6 +177,8 @@ func (v view) begin(saved int64, waited time.Duration) int64 {
 	enough := len(walls) >= 3 || len(walls) == 2 && distance(walls[0], walls[1]) < MaxAhead.Microseconds()
 	if v.votes && (waited > foundAfter && enough || len(v.heard) == v.peers) {
 		switch founded := median(walls); {
+		case v.hearsMajority() && v.disputed(founded):
+			return v.firstWallAfterCut()
 		case v.least == 0 && v.hearsMajority():
 			return founded
 		case v.least == 0: // on empty disks, a minority has nothing to check its wall clocks against

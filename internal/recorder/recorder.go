@@ -212,6 +212,9 @@ func (r *recorder) sources() []*client.Recorder { return slices.Concat(r.peers, 
 func (r *recorder) meet(fleet *client.Fleet) (others []*client.Recorder) {
 	clock := fleettime.Config{Recorder: true, WallSkew: r.WallSkew, File: filepath.Join(r.Dir, "clock"), Monotonic: r.Monotonic}
 	for _, cluster := range fleet.Clusters {
+		if len(fleet.Clusters) > 1 {
+			clock.Alike = max(clock.Alike, len(cluster.Recorders))
+		}
 		for _, other := range cluster.Recorders {
 			if other.Name == r.Name {
 				continue

@@ -26,6 +26,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: with a faulty clock, an effect is stored before its cause and not marked](N-faulty-clock-is-not-marked.md)
 - [N: a root service waits 80 ms for each helper that was built for recording](N-helper-of-root-exits-slowly.md)
 - [N: `export --mask` misses a value that is apart from its name](N-mask-misses-a-value-apart-from-its-name.md)
+- [N: one cluster's wrong wall clocks became the whole fleet's time](N-one-clusters-clocks-set-the-time.md)
 - [N: one host can fill its cluster's recorders](N-one-host-fills-the-recorders.md)
 - [N: a partial window can hold an effect before its cause](N-order-through-an-absent-host.md)
 - [N: a cause that passes through an outside peer can be stored after its effect](N-order-through-an-outside-peer.md)

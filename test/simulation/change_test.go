@@ -37,8 +37,11 @@ var changes = []change{
 	{name: "a cluster restarts cut off, with wrong clocks", clusters: 3, lasts: 160 * time.Second, make: restartClusterWithWrongClocks},
 }
 
+// This seed once showed a bug: one cluster's wrong wall clocks became the whole fleet's time.
+var keptChanges = []int{3701303}
+
 func TestTheFleetChanges(t *testing.T) {
-	var all []int
+	all := slices.Clone(keptChanges)
 	for i := range *changing {
 		all = append(all, firstChange+*first+i)
 	}
