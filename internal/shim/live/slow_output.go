@@ -137,7 +137,8 @@ func (d *driver) amendPrint(x *exchange, n int64) bool {
 		d.endPrint(n)
 		return false
 	}
-	x.record = pending
+	r := &x.record // not assigned whole, which would call the runtime's write barrier
+	r.Kind, r.Result, r.Flags, r.Offset, r.Digest = pending.Kind, pending.Result, pending.Flags, pending.Offset, pending.Digest
 	d.workers.pend(x, n)
 	made()
 	return true
