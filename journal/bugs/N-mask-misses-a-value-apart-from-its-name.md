@@ -9,4 +9,4 @@ Three kinds of line also hide later writes. A here-document is hidden up to its 
 **Tried.** What is left is a value in a later write with nothing to show that it belongs to the name. `password = a` and then `listening` cannot be told from `password = a` and then more of the password. Only hiding all output after the first masked name is always right, and `--no-bodies` does that. So is a table or a here-document that began before the window: its name is not in the export's input. Beside a mention, a field with some other key is shown too, and a heading in lower case with single spaces is taken for a sentence. More encodings can be added one at a time, such as base32, HTML's entities and lists of runes, but never all.
 **Test.** `TestAValueApartFromItsNameIsHidden`, `TestAValueThatAnEarlierLineAnnouncesIsHiddenWhereverItIsCut`, `TestALineThatAnnouncesNoValueHidesNoLaterOne` and `TestATableOrAHereDocumentOutlastsACheckpoint` in `internal/export/mask`; for what is left, `TestKnownIssueTheMaskMissesAValueInALaterWriteOrAnUnknownEncoding`
 **Cost.** More is hidden. A here-document that never ends hides the rest of its output, and so does a table that goes on for 256 writes after a checkpoint. Time is still linear, measured on five hostile texts at two sizes.
-**Checked.** 12,000 lines of prose and code, and 3,000 arrays of random numbers, with no masked name were all kept. Twelve more hostile texts took 7 to 11 times as long at 8 times the size.
+**Checked.** 12,000 lines of prose and code, and 3,000 arrays of random numbers, with no masked name were all kept. Twelve more hostile texts took 7 to 11 times as long at 8 times the size. Of twenty more tables and here-documents, `<<EOF;` and `<<~EOS)` got out, and are now hidden. A terminator in lower case such as `<<text_end`, and a row that begins with `time=`, still get out.

@@ -29,7 +29,7 @@ const (
 )
 
 var (
-	hereDocument = regexp.MustCompile(`[ =:]<<[-~]?(?:['"\\](\w+)['"]?|([A-Z][A-Z\d_]*|eo[a-z]|end))(?:\s|$)`)
+	hereDocument = regexp.MustCompile(`[ =:]<<[-~]?(?:['"\\](\w+)['"]?|([A-Z][A-Z\d_]*|eo[a-z]|end))(?:[\s;,)]|$)`)
 	queryVerb    = regexp.MustCompile(`(?i)\b(?:select|insert|update|delete|upsert|replace|merge|call|alter|create)\s`)
 	placeholder  = regexp.MustCompile(`[=(,\s](?:\?|[$:@]\w)`)
 	arguments    = regexp.MustCompile(`(?i)\b(?:args?|arguments|params|parameters?|binds?|binding|bindings|vars|values)\b`)

@@ -23,6 +23,8 @@ func TestAValueThatAnEarlierLineAnnouncesIsHiddenWhereverItIsCut(t *testing.T) {
 		"password\n--------\n" + rows("a SECRET"),
 		logged + "id,password\n" + rows(logged+"1,SECRET"),
 		"password = <<EOF\n" + rows("SECRET\n\n"+logged+"SECRET") + "EOF\n",
+		"$password = <<EOF;\n" + rows("SECRET") + "EOF\n",
+		"set(password, <<~EOS)\n" + rows("SECRET") + "EOS\n",
 		"cat >password.txt <<-'end'\n" + rows("SECRET") + "\tend\n",
 		logged + "UPDATE u SET password=$1\n" + logged + "args [SECRET]\n",
 		`{"msg":"INSERT INTO u(id,password) VALUES(?,?)"}` + "\nlevel=INFO msg=between\n" + `{"msg":"bind","params":[1,"SECRET"]}` + "\n",
