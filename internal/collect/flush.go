@@ -187,8 +187,11 @@ func (f *flush) settle(id format.ProcessID) error {
 			}
 		}
 		end.Time = max(end.Time, gap.From, m.Died)
-		if m.Damaged { // what could not be read may be stamped ahead of the clock
-			end.Time = max(end.Time, m.Died+f.dir.MaxAhead())
+		// What was lost may be stamped ahead of the clock. A ring that is damaged, or of 0.3, does not say how far.
+		if limit := m.Died + f.dir.MaxAhead(); m.Damaged || v.Gap != nil && v.LostLatest == 0 {
+			end.Time = max(end.Time, limit)
+		} else if v.Gap != nil {
+			end.Time = max(end.Time, min(v.LostLatest, limit))
 		}
 		if m.Astray == 0 { // the effects of a tag from the future outlive its reader
 			end.Time = max(end.Time, min(v.Wary, m.Died+f.dir.MaxAhead()*abi.LongestWait))

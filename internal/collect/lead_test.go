@@ -146,3 +146,32 @@ func TestTheHoleOfAnUnreadableRingCoversStampsThatWereAhead(t *testing.T) {
 		})
 	}
 }
+
+func TestADeathInAHoleEndsItAfterTheLostStamps(t *testing.T) {
+	for name, c := range map[string]struct {
+		lead, most int64
+		old        bool
+	}{
+		"no lead":             {},
+		"a lead":              {lead: 4e6, most: 4e6},
+		"a service of 0.3":    {lead: 4e6, most: 5e6, old: true},
+		"an impossible stamp": {lead: hour, most: 5e6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t)
+			p := h.start("a")
+			p.Lose(1, "its ring was full")
+			h.drain()
+			read := p.Now()
+			p.Follow(read + c.lead - 1)
+			if p.Lose(1, "its ring was full"); c.old {
+				p.Header.LostLatest = 0
+			}
+			p.Kill()
+			hole := h.flush().Reports[0].Runs[0].Hole
+			if least, most := read+min(c.lead, c.most), h.dir.Now()+c.most+1; hole.To < least || hole.To > most {
+				t.Errorf("the hole ends at %d, want %d to %d", hole.To, least, most)
+			}
+		})
+	}
+}

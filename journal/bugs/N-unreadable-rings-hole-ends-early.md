@@ -7,3 +7,4 @@ State: fixed
 **Fix.** Such a hole lasts 5 s beyond the death.
 **Test.** `TestTheHoleOfAnUnreadableRingCoversStampsThatWereAhead` in `internal/collect`. Both of its cases fail without the fix.
 **Cost.** 5 s more of broken time after such a process dies (reasoned).
+**Checked.** The other holes that end at a host's clock were read. [That of a full ring](N-death-in-a-hole-ends-it-early.md) had the same fault. A lost spool's and a lost folder's allow for the lead.

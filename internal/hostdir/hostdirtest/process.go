@@ -159,6 +159,7 @@ func (p *Process) Lose(events uint64, cause string) {
 	if events > 0 { // as in the shim, a lost event moves the process's clock too
 		p.time = p.Stamp(abi.Record{}).Time
 	}
+	atomic.StoreInt64(&p.Header.LostLatest, max(p.Header.LostLatest, p.time))
 	p.next += events
 }
 

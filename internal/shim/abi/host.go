@@ -230,6 +230,9 @@ type Ring struct {
 	// Unlisted is not 0 once the process has received at an address that has no entry in the directory.
 	// Its clients there send no tags, so a fault knows neither end by name.
 	Unlisted uint64
+
+	// LostLatest is the greatest stamp that a lost event has had. It is set before LostSince, except by 0.3.
+	LostLatest int64
 }
 
 // A SlowPrint is a write of output that has been started, and has no Output record yet.

@@ -170,6 +170,7 @@ func (l *log) commit(r *abi.Record, data []byte, c *clock) {
 			l.time = max(l.time, now)
 		}
 		if r.Time = l.time; l.lost {
+			ring().LostLatest = max(ring().LostLatest, l.time)
 			return
 		}
 		whole := *r
@@ -201,6 +202,7 @@ func (l *log) lose(cause []byte, now int64) {
 	r.LostFrom = l.lostFrom
 	for {
 		before := l.stamp(now)
+		r.LostLatest = max(r.LostLatest, l.time)
 		l.lostAt, r.LostSince = l.time, l.time
 		if kernel.Swap(&r.Commit, before, before&^turnMask|(before+1)&turnMask) {
 			return
