@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"reprise.dev/reprise/internal/format"
@@ -69,10 +70,25 @@ func (p *publisher) expired(key string, promise, now int64) bool {
 	return p.settings.RemoveAfter > 0 && p.silentFor(p.settings.RemoveAfter, key, promise, now)
 }
 
+// unreported reports whether some recorder has answered, and none has had a report from a host's agent for
+// remove_after. An agent that cannot ship still reports.
+func (p *publisher) unreported(health []client.Health, host string, now int64) (answered bool) {
+	for _, h := range health {
+		answered = answered || h.HealthResponse != nil
+		for _, agent := range h.GetAgents() {
+			if agent.GetHost() == host && now-agent.GetTime() <= max(p.settings.RemoveAfter, client.DeadAfter).Microseconds() {
+				return false
+			}
+		}
+	}
+	return answered
+}
+
 // removeHosts removes the hosts that said farewell, and those that have been silent for remove_after.
 func (p *publisher) removeHosts(ctx context.Context, now int64) error {
 	before := p.manifest.Roster
 	decided := p.markClones(before)
+	health := sync.OnceValue(func() []client.Health { return p.cluster.Health(ctx) })
 	for i, m := range before.Members {
 		latest := i+1 == len(before.Members) || before.Members[i+1].Host != m.Host
 		if !latest || p.manifest.Removal(m).After != 0 {
@@ -82,7 +98,7 @@ func (p *publisher) removeHosts(ctx context.Context, now int64) error {
 		case p.leaving(m.Host) && p.silentFor(leaveAfter, m.Host, last, now):
 			p.log.Info("a host has left", "host", m.Host)
 			decided = decided.Remove(m.Host, last, true)
-		case m.Until != 0 && p.expired(m.Host, last, now) && !before.IsDeclared(m.Host):
+		case m.Until != 0 && p.expired(m.Host, last, now) && !before.IsDeclared(m.Host) && p.unreported(health(), m.Host, now):
 			p.log.Warn("removing a silent host", "host", m.Host, "last_heard", time.UnixMicro(last).UTC())
 			decided = decided.Remove(m.Host, now, false)
 		case m.Until == 0:

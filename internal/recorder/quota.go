@@ -12,7 +12,7 @@ import (
 	"reprise.dev/reprise/internal/recorder/api"
 )
 
-var errQuotaWithRemoval = errors.New("--host-quota needs \"remove_after: 0s\" in the config; otherwise a host that is over its quota would be removed as silent, and time sealed without it")
+var errQuotaWithRemoval = errors.New("--host-quota needs \"remove_after: 0s\" in the config; otherwise a host that is over its quota could be removed as silent, and time sealed without it")
 
 // A quota is a leaky bucket for each host, which holds limit bytes and empties in one period. It is kept only in memory.
 type quota struct {

@@ -142,6 +142,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a recorder whose config has lost its archive takes archived windows away](N-a-lost-archive-setting-drops-hosts.md)
 - [N: a paused process moves its machine's events up to 5 s later](N-a-pause-raises-the-whole-machine.md)
 - [N: a notice that the recorders refuse shuts the relay](N-a-refused-notice-shuts-the-relay.md)
+- [N: a host whose agent runs but cannot ship is removed as silent](N-a-reporting-host-is-removed.md)
 - [N: a service with no agent runs on for 0.5 s after its exit](N-a-service-with-no-agent-outlives-its-exit.md)
 - [N: under `--service-users`, a stranger can make a hole as a service with no agent](N-a-stranger-poses-as-a-service-with-no-agent.md)
 - [N: a service with no agent hides that an agent's host folder was deleted](N-a-stray-hides-a-deleted-folder.md)
@@ -176,6 +177,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-data-from-before-an-upgrade: pull writes a window of 0.1's data that no version can read](N-data-from-before-an-upgrade.md)
 - [N-database-on-tmpfs-is-unrecorded: bbolt on tmpfs is one long hole in a container](N-database-on-tmpfs-is-unrecorded.md)
 - [N-deadlock-in-pull: a deadlock inside iter.Pull hangs, where stock Go dies](N-deadlock-in-pull.md)
+- [N: the hole of a process that dies in it ends before its lost stamps](N-death-in-a-hole-ends-it-early.md)
 - [N: behind a firewall, `diff` calls every request of a rerun new](N-diff-behind-a-firewall.md)
 - [N-discarded-packet-keeps-its-tag: a packet that a read with no room discards is replayed as the next one](N-discarded-packet-keeps-its-tag.md)
 - [N: `doctor --host` passes with another fleet's `hash.key`](N-doctor-overlooks-the-hash-key.md)
