@@ -252,6 +252,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a rerun removes a folder that is not empty, and takes any two new files for one](N-rerun-ignores-the-rules-of-folders.md)
 - [N: a rerun does not find the folder of a file that it has just made](N-rerun-lacks-a-new-files-folder.md)
 - [N: a rerun lists the live run's files in a folder](N-rerun-lists-live-folders.md)
+- [N-rerun-misses-a-close-before-the-checkpoint: in a rerun, writes never fail on a connection that was closed before the checkpoint](N-rerun-misses-a-close-before-the-checkpoint.md)
 - [N: a rerun misses the pause of a process to which nothing is sent](N-rerun-misses-a-pause.md)
 - [N: a rerun never preempts a goroutine that keeps making calls](N-rerun-never-preempts-a-goroutine-that-makes-calls.md)
 - [N: a rerun of a rerun gives two callers the same random numbers, or the same port](N-rerun-of-a-rerun-repeats-itself.md)

@@ -119,6 +119,7 @@ type Opening struct {
 	FreeFrom uint64
 	HTTP1    bool     // it has carried an HTTP/1 message
 	EndedAt  int64    // when the end of the stream was read, if it was
+	Broke    bool     // a write failed because the peer had closed
 	Trips    Trips    // of what was read at this end
 	Begun    []uint64 // the reads during the rerun that take the first byte of a recorded process's write
 	Randoms  []Input

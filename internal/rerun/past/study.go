@@ -459,6 +459,7 @@ func (o *Opening) learn(at int64, b []byte) {
 }
 
 func (st *student) write(o *Opening, r *abi.Record) {
+	o.Broke = o.Broke || r.Kind == abi.Syscall && (r.Result == -int64(unix.EPIPE) || r.Result == -int64(unix.ECONNRESET))
 	if o.Type == abi.Stream && r.Result > 0 && r.Time <= st.begun {
 		o.noteEarlyWrite(r)
 	}

@@ -424,3 +424,20 @@ func TestAProcessThatLeavesItsLogAsItStartsLearnsOfItsProcessor(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteFailsIfThePeerClosedBeforeItsCheckpoint(t *testing.T) {
+	for _, recorded := range []bool{true, false} {
+		server, o := lifeOf("server", "h", listening("127.0.0.1:80")), outsideConnection("127.0.0.1:80")
+		server.Process.ID = 41
+		o.Conn, o.Broke, o.Traits, o.Descriptor.Peer = 7, true, o.Traits|abi.IsTagged, 42
+		if recorded {
+			o.Descriptor.Peer = 41
+		}
+		_, ps := changed(server, lifeOf("client", "h", o))
+		ps[1].leave(0, "")
+		write := question(unix.SYS_WRITE, int64(o.FD), "x")
+		if first, second := ps[1].model(10*ms, write).Result, ps[1].model(20*ms, write).Result; first != 1 || (second == failure(unix.EPIPE)) != recorded {
+			t.Errorf("with the peer in the rerun %v, the writes gave %d and %d", recorded, first, second)
+		}
+	}
+}

@@ -114,6 +114,7 @@ func (n *network) connect(s *socket) {
 		n.sockets[o.Listener].ring(call{o.OpenedAt, s}, true)
 	}
 	if o.Peer == nil {
+		s.peerClosed = s.owner.world.closedBeforeCheckpoint(o)
 		return
 	}
 	n.oneMachine = n.oneMachine || o.Dialled() && isLocal(o.Remote) && o.Life.Process.Host != o.Peer.Life.Process.Host
@@ -138,6 +139,14 @@ func (n *network) connect(s *socket) {
 			doubt: "bytes were sent before the window and not read within it, so the stream stops there",
 		})
 	}
+}
+
+// closedBeforeCheckpoint reports whether o, which has no other end in the logs, was closed by a simulated process
+// before that one's checkpoint, and its writes were seen to fail.
+func (w *World) closedBeforeCheckpoint(o *past.Opening) bool {
+	return o.Broke && o.Opened == 0 && o.Type == abi.Stream && o.Traits&abi.IsTagged != 0 && slices.ContainsFunc(w.processes, func(p *process) bool {
+		return uint64(p.Process.ID) == o.Descriptor.Peer && !slices.ContainsFunc(p.Openings, func(end *past.Opening) bool { return end != o && end.Conn == o.Conn })
+	})
 }
 
 // A WriteID names a write by its process and event.

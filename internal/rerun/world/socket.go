@@ -20,6 +20,7 @@ type socket struct {
 	descriptors int
 	kind        abi.DescriptorType
 	packets     bool // SOCK_SEQPACKET: a stream in which a read takes one whole write
+	peerClosed  bool // before its checkpoint, so that no frame says so
 	pastTags    bool // it has read some of what came after its connection's tags ended
 	family      uint16
 	local       []byte
@@ -280,12 +281,17 @@ func (s *socket) closing() *frame {
 func (s *socket) provokeReset(now int64) {
 	if s.resetAt == 0 && s.peer != nil && s.closing() != nil {
 		s.resetAt = now + 2*s.latencyTo(s.peer, now)
+	} else if s.resetAt == 0 && s.peerClosed {
+		s.resetAt = now + 2*nearby
 	}
 }
 
 // isReset reports whether a write fails because the peer has closed. A reset is not ahead of the close, however
 // long that is held up: gRPC retries without a pause for as long as its writer has failed and its reader has not.
 func (s *socket) isReset(now int64) bool {
+	if s.peerClosed {
+		return s.recorded.EndedAt <= now && (s.family == unix.AF_UNIX || s.resetAt != 0 && s.resetAt <= now)
+	}
 	f := s.closing()
 	return f != nil && max(f.at, s.inbox[0].held) <= now && (s.family == unix.AF_UNIX || f.result < 0 || s.resetAt != 0 && s.resetAt <= now)
 }
