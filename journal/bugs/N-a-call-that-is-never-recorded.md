@@ -7,3 +7,4 @@ State: fixed
 **Fix.** A process's last event in a window, or its last before it was killed, counts as a way out if over 50 ms pass after it.
 **Test.** `TestACallThatWasNeverRecordedMayBeACause` in `internal/inspect`. `TestCauseThroughTheOutsideIsUnknown` wants the same answers as before, of processes that now show by a timer that they were not stopped.
 **Cost.** An idle process leaves the same log, so `why` says `unknown` of what led to its last event and what others learn from outside afterwards. On Larkspur no mark changed, nor any of 120 answers (measured).
+**Checked.** On real windows of streams, 200 answers are those of 0.3. A process that ticks each second is still `concurrent` with outside requests; one that falls silent for good is `unknown` against the later ones (45 of 53 pairs), as the cost says. The changed test still fails for each of five mistakes that were put in: an exit, or any call, is no way out; a read is one; no uncertainty; too much.

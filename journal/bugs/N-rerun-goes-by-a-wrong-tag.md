@@ -7,3 +7,4 @@ State: fixed
 **Fix.** Every reader of a window is given that read as one whose tag was lost. A derived window keeps the link.
 **Test.** `TestAMisnamedReadIsUnlinkedForAllWhoReadIt` in `internal/inspect`
 **Cost.** A rerun decodes once more each part of a log that has both links and tagged reads (reasoned).
+**Checked.** Real windows with live faults, and the windows derived from them, pass `check` and rerun with no difference. None had a misnamed read.

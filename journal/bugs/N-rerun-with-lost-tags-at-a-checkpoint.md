@@ -7,3 +7,4 @@ State: fixed
 **Fix.** Both are worked out from the checkpoints' counts of bytes. Of 27 such reruns, with 0, 10% and 40% of tags lost, none now differs.
 **Test.** `TestARerunKnowsWhichBytesWereInFlightThoughTagsWereLost` in `internal/rerun/world`
 **Cost.** A rerun holds 24 bytes for each write between the first checkpoint that it resumes and the last (reasoned). Windows of 0.2 have no such counts.
+**Checked.** Real streams older than the window were rerun with delays of 0 and 1 µs, and their reruns again: slow readers, sendfile, short writes, half-closes, resets, TLS, Unix streams and packets, live faults, a kill, and windows of 0.3. No byte was lost or repeated, as with 0.3. Three older bugs showed: [peeks](N-rerun-peeks-at-bytes-in-flight.md), [copied descriptors](N-rerun-of-a-copied-descriptor.md) and [tags that end](N-rerun-fails-where-tags-end.md).

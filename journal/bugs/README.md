@@ -255,9 +255,11 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-rerun-misses-a-close-before-the-checkpoint: in a rerun, writes never fail on a connection that was closed before the checkpoint](N-rerun-misses-a-close-before-the-checkpoint.md)
 - [N: a rerun misses the pause of a process to which nothing is sent](N-rerun-misses-a-pause.md)
 - [N: a rerun never preempts a goroutine that keeps making calls](N-rerun-never-preempts-a-goroutine-that-makes-calls.md)
+- [N: a rerun takes a connection's second descriptor for another connection](N-rerun-of-a-copied-descriptor.md)
 - [N: a rerun of a rerun gives two callers the same random numbers, or the same port](N-rerun-of-a-rerun-repeats-itself.md)
 - [N: on a connection with no tags, a rerun reads a request before it is sent, and lists nothing](N-rerun-of-an-untagged-connection.md)
 - [N-rerun-overruns-flow-control: a rerun resets a gRPC stream from an outside client](N-rerun-overruns-flow-control.md)
+- [N: a rerun fails if bytes that were in flight at a checkpoint are peeked at](N-rerun-peeks-at-bytes-in-flight.md)
 - [N: a rerun reads what only the live run wrote](N-rerun-reads-a-later-file.md)
 - [N-rerun-repeats-peeked-bytes: a rerun delivers twice what was peeked at, and hides truncation](N-rerun-repeats-peeked-bytes.md)
 - [N: a rerun serves each request twice if its connection had no tags](N-rerun-serves-untagged-requests-twice.md)

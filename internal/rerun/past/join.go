@@ -38,12 +38,13 @@ func (c *course) join(lives []*Life) {
 			if o.Peer != nil && o.Conn != 0 {
 				o.Life.readers[o.Conn] = append(o.Life.readers[o.Conn], o.Peer)
 			}
+			o.mergePeeks()
 			o.noteReadsBeforeTags()
 			o.correctHeard()
 			for _, s := range o.steps {
 				// A simulated peer ends a stream by closing it, and nothing else does. It also makes
 				// again the writes whose tags were lost.
-				if !s.write && (s.Result > 0 && s.Flags&abi.Unlinked == 0 && !o.ReadBeforeTags(&s.Record) || o.Type != abi.Stream) {
+				if !s.write && (s.Result > 0 && s.Flags&abi.Unlinked == 0 && !o.ReadBeforeTags(&s.Record) && !o.ReadAfterTags(&s.Record) || o.Type != abi.Stream) {
 					o.Arrivals = append(o.Arrivals, s.Input)
 				} else if s.Flags&abi.Unlinked != 0 {
 					o.noteUnlinkedArrival(s)

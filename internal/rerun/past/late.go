@@ -26,13 +26,6 @@ func (o *Opening) ReadBeforeTags(r *abi.Record) bool {
 	return o.seenFromItsStart() && r.Kind == abi.Read && r.Seq < o.firstLinked
 }
 
-// ReadAfterTags reports whether r is a read of o's that came after the connection's tags had ended, as they
-// do when it is made blocking or given to a child. Its record holds its bytes.
-func (o *Opening) ReadAfterTags(r *abi.Record) bool {
-	return o != nil && o.Peer != nil && IsRead(r.Op) && r.Result > 0 && r.Flags&(abi.Tagged|abi.Unlinked) == 0 &&
-		o.firstLinked != 0 && r.Seq > o.firstLinked
-}
-
 // WroteBeforeTags reports whether a write of o's is one that such reads took.
 func (o *Opening) WroteBeforeTags(write uint64) bool {
 	return o.seenFromItsStart() && o.Opened < write && write < o.Peer.firstNamed

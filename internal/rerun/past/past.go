@@ -99,6 +99,8 @@ type Opening struct {
 	ClosedAt       int64  // or 0
 	Local, Remote  []byte // as the kernel lays them out
 
+	Copies []int32 // its other descriptors at the checkpoint
+
 	Listener   *Opening // that accepted it
 	Peer       *Opening // the other end, if that is in a Life too
 	DialSeq    uint64
@@ -145,6 +147,8 @@ type Opening struct {
 	firstNamed  uint64  // and that write
 	settled     bool    // it is sure to have a Peer, which its Conn will find
 	taken       uint64  // the bytes that it has read in the log
+	reads       tagging
+	writes      tagging
 	early       []earlyWrite
 	position    int64
 	descriptors int

@@ -173,13 +173,24 @@ func (st *student) read(r *abi.Record) {
 }
 
 func (st *student) inherit(checkpoint *abi.Record) {
+	streams := map[end]*Opening{}
 	for data := slices.Clone(checkpoint.Data); ; {
 		d, local, remote, rest, ok := abi.NextDescriptor(data)
 		if data = rest; !ok {
 			return
 		}
+		at, named := end{d.Conn, d.Traits&abi.IsDialled != 0}, d.Type == abi.Stream && d.Conn != 0
+		if o := streams[at]; named && o != nil {
+			st.share(o, d.FD)
+			o.Copies = append(o.Copies, d.FD)
+			continue
+		}
 		o := st.add(d.FD, d.Type, &abi.Record{Time: checkpoint.Time})
+		if named {
+			streams[at] = o
+		}
 		o.Descriptor, o.Local, o.Remote, o.position = d, local, remote, d.Offset
+		o.reads, o.writes = tagging{began: d.Heard != 0, named: d.Heard}, tagging{began: d.Wrote != 0}
 		if d.Type == abi.File {
 			o.File = abi.FileIDOf(d.Conn, d.Peer)
 		}
@@ -280,6 +291,7 @@ func (in *Input) Truncated() bool {
 func (st *student) remark(r *abi.Record) {
 	o := st.open[r.FD]
 	st.noteChange(r, o)
+	st.noteCopy(r, o)
 	switch r.Op {
 	case unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_FTRUNCATE:
 		if o != nil {
@@ -304,7 +316,7 @@ func (st *student) syscall(r *abi.Record) {
 	st.remark(r)
 	switch ok := r.Result >= 0; {
 	case IsRead(r.Op):
-		if r.Kind == abi.Read && r.Flags&abi.Tagged != 0 && r.Offset == 0 && r.Time >= st.change && r.Time <= st.until {
+		if r.Kind == abi.Read && r.Flags&(abi.Tagged|abi.Peeked) == abi.Tagged && r.Offset == 0 && r.Time >= st.change && r.Time <= st.until {
 			o := st.opening(r)
 			o.Begun = append(o.Begun, r.Seq)
 		}
@@ -312,6 +324,7 @@ func (st *student) syscall(r *abi.Record) {
 		if r.Kind == abi.Read && r.Flags&abi.Peeked == 0 {
 			o.taken += uint64(r.Result)
 		}
+		o.reads.note(r)
 		switch o.noteLink(r); {
 		case r.Flags&abi.Unlinked != 0:
 			o.unlinked = append(o.unlinked, r.Time)
@@ -460,7 +473,7 @@ func (o *Opening) learn(at int64, b []byte) {
 
 func (st *student) write(o *Opening, r *abi.Record) {
 	o.Broke = o.Broke || r.Kind == abi.Syscall && (r.Result == -int64(unix.EPIPE) || r.Result == -int64(unix.ECONNRESET))
-	if o.Type == abi.Stream && r.Result > 0 && r.Time <= st.begun {
+	if o.writes.note(r); o.Type == abi.Stream && r.Result > 0 && r.Time <= st.begun {
 		o.noteEarlyWrite(r)
 	}
 	switch {

@@ -36,7 +36,7 @@ func (p *process) follow(recorded *abi.Record) error {
 	posted := len(p.posted)
 	payload := p.apply(&r, q)
 	var written *[]byte
-	if r.Kind == abi.Write && len(p.posted) > posted {
+	if r.Kind == abi.Write && len(p.posted) > posted && !p.posted[posted].frame.end {
 		written = &p.posted[posted].frame.bytes
 	}
 
@@ -179,7 +179,9 @@ func (s *socket) follow(r *abi.Record, q *Question) []byte {
 	}
 	switch {
 	case r.Kind == abi.Write && (r.Flags&abi.Tagged != 0 || s.recorded.WroteBeforeTags(r.Seq)) && !s.outside():
-		s.sendRecorded(r)
+		if s.sendRecorded(r); s.peer != nil && s.recorded.TagsEndAfter(r.Seq) {
+			p.post(s.peer, endOfTags(r.Time))
+		}
 	case r.Kind == abi.Write:
 		if x := p.Asks[r.Seq]; x != nil && s.talk != nil && s.talk.with != nil {
 			server := s.talk.with
@@ -189,15 +191,15 @@ func (s *socket) follow(r *abi.Record, q *Question) []byte {
 		s.talk.heard(r.Time)
 	case past.IsRead(r.Op) && s.kind == abi.Datagrams && r.Kind != abi.Read:
 		s.inbox = slices.DeleteFunc(s.inbox, func(f *frame) bool { return f.event == r.Seq })
+	case s.recorded.ReadAfterTags(r):
+		s.inbox = append(s.inbox[:0], endOfTags(r.Time))
 	case s.unlinked(r):
 		if !peeks(q) {
 			s.takeUnlinked(r)
 		}
 	case r.Kind == abi.Read || past.IsRead(r.Op) && r.Result > 0:
 		if f := s.expected(r); f != nil {
-			if f.read = int(r.Offset) - f.offset; f.afterTags {
-				s.passTags(f)
-			}
+			f.read = int(r.Offset) - f.offset
 			payload = s.take(f, int(r.Result), peeks(q))
 		}
 	case r.Op == unix.SYS_CONNECT:

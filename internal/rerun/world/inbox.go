@@ -24,7 +24,6 @@ type frame struct {
 
 	size      int64 // of a packet, as far as that event and the peeks before it show
 	truncated bool  // that event left out the end of the packet
-	afterTags bool  // that event read it from a recorded peer, after the connection's tags had ended
 
 	// turn is set if an outside client said this only after the process had written to it. The
 	// process gets the chance to do so first, or a burst could break the protocol's manners.
@@ -44,8 +43,13 @@ func (s *socket) replayed(in *past.Input, at int64) *frame {
 	return &frame{
 		at: at, recorded: true, bytes: in.Payload, sender: in.Sender(), event: in.Seq, recordedAt: in.Time,
 		process: in.Peer, seq: in.Sent, offset: int(in.Offset), epoch: -1, end: in.Result < 0 || in.Result == 0 && s.kind != abi.Datagrams, result: min(in.Result, 0),
-		size: max(in.Result, in.Measured), truncated: in.Truncated() || in.Measured > in.Result, afterTags: s.recorded.ReadAfterTags(&in.Record),
+		size: max(in.Result, in.Measured), truncated: in.Truncated() || in.Measured > in.Result,
 	}
+}
+
+// endOfTags stops a stream where the bytes begin that no log gives to a write.
+func endOfTags(at int64) *frame {
+	return &frame{at: at, recorded: true, end: true, doubt: "the connection's tags ended, so it is not known which writes its later bytes were"}
 }
 
 // receive queues a frame. On a stream it cannot arrive before those ahead of it.
@@ -58,26 +62,11 @@ func (s *socket) receive(f *frame) {
 		for i > 0 && s.inbox[i-1].at > f.at {
 			i--
 		}
-	} else if i = s.placeOnStream(f); i > 0 {
+	} else if i > 0 {
 		f.at = max(f.at, s.inbox[i-1].at)
 	}
 	s.inbox = slices.Insert(s.inbox, i, f)
 	s.owner.notify(f.at, f.recorded)
-}
-
-// placeOnStream returns where in the inbox a frame belongs. What was read after the tags ended is there from the
-// start, so a recorded write with a tag goes ahead of it, until the reading has got that far.
-func (s *socket) placeOnStream(f *frame) int {
-	i := slices.IndexFunc(s.inbox, func(f *frame) bool { return f.afterTags })
-	if i < 0 || !f.recorded || f.end || s.pastTags {
-		return len(s.inbox)
-	}
-	return i
-}
-
-// passTags drops what is ahead of a frame that was read after the tags ended. Those bytes have been read, or have such frames too.
-func (s *socket) passTags(f *frame) {
-	s.inbox, s.pastTags = s.inbox[slices.Index(s.inbox, f):], true
 }
 
 // expected is the frame that a recorded read took, if it has come.
@@ -86,7 +75,7 @@ func (s *socket) expected(r *abi.Record) *frame {
 		if f.recorded && !f.end && (f.event == r.Seq || f.event == 0 && f.process == r.Peer && f.seq == r.Sent) {
 			return f
 		}
-		if s.kind != abi.Datagrams && i == 0 && !s.recorded.ReadAfterTags(r) {
+		if s.kind != abi.Datagrams && i == 0 {
 			break
 		}
 	}
@@ -95,10 +84,13 @@ func (s *socket) expected(r *abi.Record) *frame {
 
 // lacks reports whether a recorded read is of a write that has not come.
 func (s *socket) lacks(r *abi.Record) bool {
+	if s.recorded.ReadAfterTags(r) {
+		return s.peer.owner.left
+	}
 	if s.unlinked(r) {
 		return s.lacksUnlinked(r)
 	}
-	return !s.outside() && !s.recorded.Drained(r.Sent) && s.expected(r) == nil
+	return !s.outside() && !s.recorded.Drained(r.Sent) && !s.recorded.PeeksAtArrival(r) && s.expected(r) == nil
 }
 
 func (s *socket) endedAsRecorded() bool {

@@ -83,6 +83,9 @@ func (n *network) add(p *process, o *past.Opening) {
 	}
 	if n.sockets[o] = s; o.Opened == 0 && o.Type != abi.Device {
 		p.bind(o.FD, s)
+		for _, fd := range o.Copies {
+			p.bind(fd, s)
+		}
 	}
 	if o.Traits&abi.IsDialling != 0 {
 		s.awaitRecordedHandshake(o.OpenedAt)
@@ -138,6 +141,9 @@ func (n *network) connect(s *socket) {
 			at: o.Peer.OpenedAt, recorded: true, end: true,
 			doubt: "bytes were sent before the window and not read within it, so the stream stops there",
 		})
+	}
+	if o.Peer.TagsEndAfter(0) {
+		s.inbox = append(s.inbox, endOfTags(o.Peer.OpenedAt))
 	}
 }
 

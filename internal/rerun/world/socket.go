@@ -21,7 +21,6 @@ type socket struct {
 	kind        abi.DescriptorType
 	packets     bool // SOCK_SEQPACKET: a stream in which a read takes one whole write
 	peerClosed  bool // before its checkpoint, so that no frame says so
-	pastTags    bool // it has read some of what came after its connection's tags ended
 	family      uint16
 	local       []byte
 	remote      []byte
@@ -199,6 +198,9 @@ func (s *socket) read(q *Question, r *abi.Record) []byte {
 		r.Kind, r.Conn = abi.Read, s.conn
 		if f.process != 0 {
 			r.Flags, r.Peer, r.Sent, r.Offset = r.Flags|abi.Tagged, f.process, f.seq, uint64(offset)
+		}
+		if s.kind == abi.Stream && peeks(q) {
+			r.Flags |= abi.Peeked
 		}
 		if f.epoch == p.actor.Epoch() && r.Result == int64(len(payload)) {
 			r.Data = pieces(nil)
