@@ -14,15 +14,15 @@ import (
 	. "example.com/programs/program"
 )
 
-// mappedInMemory keeps a collection from closing the file, which would end its copy.
-var mappedInMemory *os.File
+// MappedInMemory keeps a collection from closing the file, which would end its copy.
+var MappedInMemory *os.File
 
 // mapInMemory locks and maps a new file on tmpfs.
 func mapInMemory(mode int) (f *os.File, price []byte) {
 	path := fmt.Sprint("/dev/shm/probe-", os.Getpid())
 	Check(os.WriteFile(path, []byte("100"), 0o600))
 	f = Must(os.OpenFile(path, mode, 0))
-	mappedInMemory = f
+	MappedInMemory = f
 	Check(unix.Flock(int(f.Fd()), unix.LOCK_EX))
 	return f, Must(unix.Mmap(int(f.Fd()), 0, 3, unix.PROT_READ, unix.MAP_SHARED))
 }
