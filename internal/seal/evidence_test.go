@@ -242,3 +242,24 @@ func TestAHoleFromAnUnknownSenderAsksForLaterEvidence(t *testing.T) {
 		t.Errorf("got %+v, as a last word", v.Span(10, 90))
 	}
 }
+
+// An agent cannot count what a process lost before it died in a hole, so a read may name a write
+// beyond the exit. From a late horizon, only the exit is seen.
+func TestAReadBeyondAnExitAsksHowThatLogEnded(t *testing.T) {
+	hole := &format.Hole{First: 10, Last: 10, From: 30, To: 90, Cause: "its ring was full"}
+	for ending, want := range map[*format.Hole]seal.State{hole: seal.Sealed, nil: seal.Broken} {
+		f, sender := newFleet("a", "b"), born(8, "b", 10, 20)
+		f.say("a", 1, 100)
+		f.say("a", 100, 900, born(7, "a", 810, 890, format.Heard{Sender: 8, Highest: 50}))
+		sender.Next, sender.Exited = 12, true
+		sender.Runs = append(sender.Runs, format.Run{First: 10, Last: 11, From: 30, To: 90, Hole: ending})
+		f.say("b", 1, 100, sender)
+		f.say("b", 100, 750, format.Report{Process: sender.Process, Next: 12, Exited: true})
+		f.say("b", 750, 760)
+		f.say("b", 760, 900)
+		if v := f.judge(700); v.Span(820, 880).State == seal.Sealed || !v.WantsEarlier(820, 880) {
+			t.Errorf("from a late horizon, got %+v", v.Span(820, 880))
+		}
+		f.want(t, 820, 880, want)
+	}
+}

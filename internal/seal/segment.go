@@ -216,7 +216,11 @@ func (v *Verdict) checkCause(s *segment, run run, h format.Heard) {
 	if sender == nil || h.Highest == h.LastNeeded {
 		return
 	}
-	if i := sender.find(h.Highest); sender.parts[i].from >= run.To && sender.holeAt(i) == nil {
+	switch i := sender.find(h.Highest); {
+	case sender.parts[i].from < run.To || sender.holeAt(i) != nil:
+	case i > 0 && sender.parts[i].from == never && sender.parts[i-1].missing != nil && sender.parts[i-1].missing.earlier:
+		v.lacks(s, run.From, sender.earlierLog()) // which says whether it ended in a hole
+	default:
 		v.lacks(s, run.From, s.flaw(sender.denial()))
 	}
 }

@@ -237,6 +237,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: `races` calls every race unsure, though one clock rules out a cause](N-races-unsure-on-one-machine.md)
 - [N-range-misses-a-later-part: `find --from` misses text whose body began before the range](N-range-misses-a-later-part.md)
 - [N-raw-read-fails-with-input-waiting: a direct read gets EAGAIN from a socket that has input](N-raw-read-fails-with-input-waiting.md)
+- [N: a read from a hole that ended before the horizon took back a seal](N-read-from-a-hole-before-the-horizon.md)
 - [N-read-names-the-wrong-write: a read takes another write's tag](N-read-names-the-wrong-write.md)
 - [N-read-passes-a-short-write: a read takes more bytes than its write had](N-read-passes-a-short-write.md)
 - [N: a recorder hangs after a failed sync, and neither serves nor exits](N-recorder-hangs-after-a-failed-sync.md)

@@ -37,8 +37,9 @@ var changes = []change{
 	{name: "a cluster restarts cut off, with wrong clocks", clusters: 3, lasts: 160 * time.Second, make: restartClusterWithWrongClocks},
 }
 
-// This seed once showed a bug: one cluster's wrong wall clocks became the whole fleet's time.
-var keptChanges = []int{3701303}
+// These seeds once showed a bug: one cluster's wrong wall clocks became the whole fleet's time; and
+// a read from a hole that ended before the horizon took back a seal.
+var keptChanges = []int{3701303, 3701627}
 
 func TestTheFleetChanges(t *testing.T) {
 	all := slices.Clone(keptChanges)
