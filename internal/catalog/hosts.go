@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"reprise.dev/reprise/internal/fleettime"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/roster"
@@ -234,6 +235,8 @@ func (c *Catalog) RemoveHost(ctx context.Context, name string, release bool) err
 	defer cancel()
 	// A host that has only just died is refused until it has been silent for long enough.
 	patience := time.Now().Add(client.DeadAfter + 2*time.Second)
+	// Its last stamps may have led the clock, and no time that holds one may be sealed without it.
+	pastItsStamps := time.Now().Add(fleettime.MaxAhead)
 	for asked := map[string]bool{}; ; client.Sleep(ctx, poll) {
 		hosts, err := c.Hosts(ctx)
 		if err != nil {
@@ -248,6 +251,11 @@ func (c *Catalog) RemoveHost(ctx context.Context, name string, release bool) err
 		})
 		if i < 0 {
 			return nil
+		}
+		if state := hosts[i].State; state != "left" && state != "removed" && time.Now().Before(pastItsStamps) {
+			if !client.Sleep(ctx, time.Until(pastItsStamps)) {
+				return ctx.Err()
+			}
 		}
 		if cluster := c.fleet.Cluster(hosts[i].Cluster); !asked[cluster.Name] {
 			remove := cluster.Remove

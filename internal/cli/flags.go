@@ -49,7 +49,7 @@ func (a *app) timeFlags(cmd *cobra.Command) rangeReader {
 			}
 		}
 		from, to = times[0].UnixMicro(), times[1].UnixMicro()
-		hasFrom, hasTo := !times[0].IsZero(), !times[1].IsZero()
+		hasFrom, hasTo := cmd.Flags().Changed("from"), cmd.Flags().Changed("to")
 		holds := fmt.Sprintf("the window, which holds %s to %s", window.Time(begins).Format(time.RFC3339Nano), window.Time(m.To).Format(time.RFC3339Nano))
 		switch {
 		case hasFrom && hasTo && to < from:

@@ -1,9 +1,13 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"runtime/debug"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -32,6 +36,12 @@ Where a process could not keep up for a second or more, timeouts and races may c
 whatever the change. The new window's label then says so, and names the process.`,
 		Args: cobra.ExactArgs(1),
 		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
+			ctx := cmd.Context()
+			if !signal.Ignored(syscall.SIGHUP) { // unless it runs under nohup, a terminal that closes interrupts it
+				var stop func()
+				ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+				defer stop()
+			}
 			if sameFolder(in.Dir(), dir) {
 				return misuse("the new window must not replace the one that it is made from")
 			}
@@ -46,8 +56,10 @@ whatever the change. The new window's label then says so, and names the process.
 			debug.SetGCPercent(50) // the processes need the memory
 			say := a.progress()
 			options.Progress = func(done, total int64) { say("rerunning: %d%% of %v", 100*done/max(total, 1), showLength(total)) }
-			report, err := rerun.Run(cmd.Context(), in.Window, change, dir, options)
-			if err != nil {
+			report, err := rerun.Run(ctx, in.Window, change, dir, options)
+			if errors.Is(err, context.Canceled) && ctx.Err() != nil {
+				return errors.New("interrupted")
+			} else if err != nil {
 				return err
 			}
 			if a.json {

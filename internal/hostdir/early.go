@@ -72,10 +72,15 @@ func admittedSince(path string) (int64, error) {
 // for. If it cannot be read, it may. The folder need not be open.
 func HasServices(path string) bool {
 	files, err := os.ReadDir(filepath.Join(path, processesFolder))
+	return len(files) > 0 || ignoreMissing(err) != nil || hasNote(path)
+}
+
+// hasNote reports whether an unrecorded process has left a note in the folder at path that no agent has read.
+func hasNote(path string) bool {
 	note, noteErr := os.Stat(filepath.Join(path, abi.UnrecordedFile))
 	touched, touchedErr := os.Stat(filepath.Join(path, abi.TouchedFile))
 	noted := noteErr == nil && (note.Size() > 0 || touchedErr == nil && isNoted(note, touched))
-	return len(files) > 0 || ignoreMissing(err) != nil || noted || wasTouched(filepath.Join(path, abi.TouchedFile))
+	return noted || wasTouched(filepath.Join(path, abi.TouchedFile))
 }
 
 func wasTouched(path string) bool {

@@ -49,3 +49,16 @@ func TestTheDatesInAnEarlierReleasesFolderAreNoNote(t *testing.T) {
 		t.Error("a note was found")
 	}
 }
+
+func TestANoteThatWasErasedKeepsAHostFromLeaving(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "host")
+	must.Do(t, must.Get(Open(path, Config{Name: path})).Close())
+	if HasStarted(path) {
+		t.Fatal("a service is said to have started")
+	}
+	must.Do(t, os.Truncate(filepath.Join(path, abi.UnrecordedFile), 1234))
+	must.Do(t, os.Truncate(filepath.Join(path, abi.UnrecordedFile), 0))
+	if !HasStarted(path) {
+		t.Error("the note was missed")
+	}
+}

@@ -60,6 +60,5 @@ func HasStarted(path string) bool {
 			return true
 		}
 	}
-	note, noteErr := os.Stat(filepath.Join(path, abi.UnrecordedFile))
-	return err != nil || noteErr == nil && note.Size() > 0
+	return err != nil || hasNote(path)
 }

@@ -23,20 +23,29 @@ func (u *utterance) absorb(part *utterance) {
 	part.merged, u.later = true, append(u.later, laterPart{part, len(u.said), len(u.metadata)})
 }
 
+// split takes a whole body apart again: its head, and then each later part. They share its bytes.
+func (u *utterance) split() (parts []utterance) {
+	all := slices.Concat([]laterPart{{u, 0, 0}}, u.later, []laterPart{{nil, len(u.said), len(u.metadata)}})
+	for i, p := range all[:len(all)-1] {
+		part := utterance{segment: u.segment, record: p.record, head: u.head, part: p.part, trace: p.trace, before: p.before}
+		part.said, part.metadata = u.said[p.saidAt:all[i+1].saidAt], u.metadata[p.metadataAt:all[i+1].metadataAt]
+		parts = append(parts, part)
+	}
+	return parts
+}
+
 // partsWith returns the parts of a whole body in which a text ends, or nil if no later part is one.
 func (u *utterance) partsWith(text []byte) (parts []*utterance) {
 	if len(u.later) == 0 || len(text) == 0 {
 		return nil
 	}
-	all := slices.Concat([]laterPart{{u, 0, 0}}, u.later, []laterPart{{nil, len(u.said), len(u.metadata)}})
-	for i, p := range all[:len(all)-1] {
-		part := utterance{segment: u.segment, record: p.record, head: u.head, part: p.part, trace: p.trace, before: p.before}
-		part.said, part.metadata = u.said[p.saidAt:all[i+1].saidAt], u.metadata[p.metadataAt:all[i+1].metadataAt]
+	at := 0
+	for _, part := range u.split() {
 		holds := bytes.Contains(part.said, text) || bytes.Contains(part.metadata, text) || len(part.before) > 0
-		if before := u.said[max(0, p.saidAt-len(text)+1):p.saidAt]; !holds && completes(before, part.said, text) {
+		if before := u.said[max(0, at-len(text)+1):at]; !holds && completes(before, part.said, text) {
 			holds, part.before = true, slices.Clone(before)
 		}
-		if holds {
+		if at += len(part.said); holds {
 			parts = append(parts, part.clone())
 		}
 	}

@@ -98,6 +98,13 @@ func (t *transcriber) part(s *window.Segment, of *abi.Record, part []byte) error
 
 func (t *transcriber) pass(u *utterance) error {
 	r := &u.record
+	if r.Time < t.from && len(u.later) > 0 { // the later parts of a whole body may be in the range
+		for _, part := range u.split()[1:] {
+			if err := t.pass(&part); err != nil {
+				return err
+			}
+		}
+	}
 	if r.Time > t.to || r.Time < t.from && (!t.earlierOutput || r.Kind != abi.Output) {
 		return nil
 	}

@@ -11,4 +11,4 @@ State: fixed
 **Test.** `TestRerunChangesJustWhatItIsAskedTo` in `test/conformance`
 
 **Cost.** None.
-**Checked.** SIGINT and SIGTERM at two moments of a rerun left nothing. SIGHUP ends it at once, as a kill does, and the folder that is left is refused as damaged.
+**Checked.** SIGINT and SIGTERM at two moments of a rerun left nothing. SIGHUP left the folder, which is [fixed too](N-hang-up-leaves-a-reruns-folder.md).

@@ -184,10 +184,12 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-dup2-onto-the-shims-descriptor: `dup2` onto some numbers from 232 fails](N-dup2-onto-the-shims-descriptor.md)
 - [N: an effect of a system call is stored before it, if its process was stopped in that call](N-effect-of-a-stopped-call.md)
 - [N: strangers who send equal bytes were paired](N-equal-contents-are-no-proof.md)
+- [N: a host leaves though an unrecorded service has just left a note](N-erased-note-lets-a-host-leave.md)
 - [N: an `error` fault still runs a two-way stream's handler](N-error-runs-stream-handler.md)
 - [N: a host or a service can write to an operator's terminal](N-escapes-in-status.md)
 - [N: the embedded etcd still dials a recorder whose certificate is revoked](N-etcd-dials-a-revoked-recorder.md)
 - [N: every recorded process draws the same random numbers](N-every-process-draws-the-same-numbers.md)
+- [N: `export --from` omits the later parts of a body that began earlier](N-export-omits-a-body-begun-earlier.md)
 - [N: a recorder panics when a sync fails](N-failed-sync-panics.md)
 - [N-false-holes-from-mapped-files: a mapped copy is given up though nobody else changed its file](N-false-holes-from-mapped-files.md)
 - [A farewell is counted twice, or not at all](N-farewell-counted-twice-or-never.md)
@@ -196,6 +198,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-first-exchange-on-a-unix-stream: the first request and reply on a Unix stream have no tags](N-first-exchange-on-a-unix-stream.md)
 - [N: a node with another fleet's certificate starts, and waits for ever](N-foreign-certificate-starts.md)
 - [N: a service that restarts through a child leaves the record silently](N-graceful-restart.md)
+- [N: SIGHUP leaves an unfinished rerun's folder](N-hang-up-leaves-a-reruns-folder.md)
 - [N: an injector's certificate can make `fault clear` do nothing](N-injector-blocks-clear.md)
 - [N-ipv6-packet-passes-for-loopback: another machine can pass for a peer on this one](N-ipv6-packet-passes-for-loopback.md)
 - [N: a host that dies just after reporting a loss leaves time open for ever](N-last-loss-stays-open.md)
@@ -241,6 +244,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-read-names-the-wrong-write: a read takes another write's tag](N-read-names-the-wrong-write.md)
 - [N-read-passes-a-short-write: a read takes more bytes than its write had](N-read-passes-a-short-write.md)
 - [N: a recorder hangs after a failed sync, and neither serves nor exits](N-recorder-hangs-after-a-failed-sync.md)
+- [N: `hosts remove` can be dated before a dead host's last stamps](N-removal-precedes-a-hosts-last-stamps.md)
 - [N: a replay ignores a memory limit of cgroup v1](N-replay-ignores-cgroup-v1.md)
 - [N-reply-to-a-duplicate-has-no-tag: the reply to a duplicated datagram had no tag](N-reply-to-a-duplicate-has-no-tag.md)
 - [N: a rerun lists names as assumed that no change can have touched](N-rerun-assumes-unrelated-names.md)
@@ -301,6 +305,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-test-took-a-stamp-for-a-print: "printed less in replay" on a busy machine](N-test-took-a-stamp-for-a-print.md)
 - [N: three more tests failed by chance](N-tests-that-failed-by-chance.md)
 - [N-thread-self-after-outgrowing: a file of /proc/thread-self cannot be read once a process returns to one core](N-thread-self-after-outgrowing.md)
+- [N: `--to 0001-01-01T00:00:00Z` is taken for no limit](N-to-in-year-one-is-no-limit.md)
 - [N-unix-packet-read-before-its-write: a packet on a Unix socket is stored as read before it is written](N-unix-packet-read-before-its-write.md)
 - [N-unix-packets-taken-for-outside: recorded processes on a Unix packet socket take each other for outside peers](N-unix-packets-taken-for-outside.md)
 - [Seed 400811: a pull refused time that had been shown as sealed](N-unknown-sender-takes-back-a-seal.md)
