@@ -244,3 +244,12 @@ func events(t *testing.T, w *window.Window, p *window.Process) iter.Seq[*abi.Rec
 		}
 	}
 }
+
+func (s *stage) waitUntil(what string, done func() bool) {
+	s.t.Helper()
+	for start := time.Now(); !done(); time.Sleep(5 * time.Millisecond) {
+		if time.Since(start) > patience {
+			s.t.Fatalf("timed out waiting until %s", what)
+		}
+	}
+}

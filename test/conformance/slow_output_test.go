@@ -189,15 +189,6 @@ func startSlowPrints(t *testing.T, name, stream string, writes uint64) (r *recor
 
 func (r *recording) resumeCollector() { must(r.t, r.recorder.Process.Signal(syscall.SIGCONT)) }
 
-func (s *stage) waitUntil(what string, done func() bool) {
-	s.t.Helper()
-	for start := time.Now(); !done(); time.Sleep(5 * time.Millisecond) {
-		if time.Since(start) > patience {
-			s.t.Fatalf("timed out waiting until %s", what)
-		}
-	}
-}
-
 func (s *stage) awaitFile(name string) {
 	s.t.Helper()
 	s.waitUntil(name+" exists", func() bool { _, err := os.Stat(s.in(name)); return err == nil })
