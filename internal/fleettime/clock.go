@@ -5,7 +5,9 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,6 +20,7 @@ const (
 	sampleEvery = time.Second
 	callTimeout = 2 * time.Second
 	steerEvery  = 100 * time.Millisecond
+	warnAfter   = 2 * foundAfter
 )
 
 // A Source reads one recorder's clocks, in µs. The fleet's time is 0 if it does not know it.
@@ -38,6 +41,8 @@ type Config struct {
 	Past int64
 	// Monotonic, if not nil, stands in for CLOCK_MONOTONIC, in µs.
 	Monotonic func() int64
+	// Log, if not nil, is told once if a recorder is slow to learn the fleet's time.
+	Log *slog.Logger
 }
 
 // A Clock tells the fleet's time, once it is Known.
@@ -103,17 +108,28 @@ func (c *Clock) Run(ctx context.Context) {
 	for i := range c.Sources {
 		samplers.Go(func() { c.sample(ctx, i) })
 	}
-	saved := c.load()
+	saved, warned := c.load(), c.Log == nil
 	for began := time.Now(); sleep(ctx, steerEvery); {
 		if offset := c.Offset(); offset == 0 {
 			c.set(c.view().begin(saved, time.Since(began)))
 		} else {
 			c.set(c.view().steer(offset, steerEvery.Microseconds()))
 		}
+		if !warned && c.Offset() == 0 && time.Since(began) > warnAfter {
+			c.warn()
+			warned = true
+		}
 		if offset := c.Offset(); offset != 0 && distance(offset, saved) > 200 && c.save(offset) == nil {
 			saved = offset
 		}
 	}
+}
+
+// warn says why a recorder has not founded the fleet's time.
+func (c *Clock) warn() {
+	walls := c.view().walls()
+	c.Log.Warn("waiting for the fleet's time, since too few recorders' wall clocks agree; start the other recorders, or correct the clocks",
+		"heard", len(walls), "recorders", len(c.Sources)+1, "clocks_apart", time.Duration(slices.Max(walls)-slices.Min(walls))*time.Microsecond)
 }
 
 // savedForm is an offset, and a check that holds only for that offset and only until the machine

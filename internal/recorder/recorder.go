@@ -210,7 +210,7 @@ func (r *recorder) sources() []*client.Recorder { return slices.Concat(r.peers, 
 
 // meet sets up what depends on the other recorders, and returns those of all clusters.
 func (r *recorder) meet(fleet *client.Fleet) (others []*client.Recorder) {
-	clock := fleettime.Config{Recorder: true, WallSkew: r.WallSkew, File: filepath.Join(r.Dir, "clock"), Monotonic: r.Monotonic}
+	clock := fleettime.Config{Recorder: true, WallSkew: r.WallSkew, File: filepath.Join(r.Dir, "clock"), Monotonic: r.Monotonic, Log: r.Log}
 	for _, cluster := range fleet.Clusters {
 		if len(fleet.Clusters) > 1 {
 			clock.Alike = max(clock.Alike, len(cluster.Recorders))
