@@ -32,6 +32,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a cause that passes through an outside peer can be stored after its effect](N-order-through-an-outside-peer.md)
 - [N-overflowed-tags-invert-order: after a pause, reads are stored before their writes](N-overflowed-tags-invert-order.md)
 - [N: a whole pull holds 60 bytes for each message](N-pairing-holds-every-message.md)
+- [N: a read from a hole that ended before the horizon took back a seal](N-read-from-a-hole-before-the-horizon.md)
 - [N: recorded peers are listed as outside peers](N-recorded-peers-listed-as-outside.md)
 - [N: a rerun still shows some names that only the live run made, and lists nothing](N-rerun-shows-live-names-silently.md)
 - [N: a cluster's roster only grows](N-roster-only-grows.md)
@@ -240,7 +241,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: `races` calls every race unsure, though one clock rules out a cause](N-races-unsure-on-one-machine.md)
 - [N-range-misses-a-later-part: `find --from` misses text whose body began before the range](N-range-misses-a-later-part.md)
 - [N-raw-read-fails-with-input-waiting: a direct read gets EAGAIN from a socket that has input](N-raw-read-fails-with-input-waiting.md)
-- [N: a read from a hole that ended before the horizon took back a seal](N-read-from-a-hole-before-the-horizon.md)
 - [N-read-names-the-wrong-write: a read takes another write's tag](N-read-names-the-wrong-write.md)
 - [N-read-passes-a-short-write: a read takes more bytes than its write had](N-read-passes-a-short-write.md)
 - [N: a recorder hangs after a failed sync, and neither serves nor exits](N-recorder-hangs-after-a-failed-sync.md)
