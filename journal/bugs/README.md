@@ -7,7 +7,10 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 
 - [K18: recording holds up a service's start](K18-start-up-waits.md)
 - [K18: a first listen waits 1.5 s](K18-wait-before-a-first-listen.md)
+- [N: time that was sealed after a host left turns partial when the host is replaced](N-a-replaced-host-takes-back-a-seal.md)
+- [N: time after a tag from the future is sealed in some listings, and broken in others](N-a-seal-depends-on-a-far-tags-horizon.md)
 - [N-assembly-loop-holds-the-thread: a loop in assembly holds up every other goroutine](N-assembly-loop-holds-the-thread.md)
+- [N: time that could be pulled as partial is broken for a while, as recorders lose their disks](N-emptied-disks-take-back-a-partial-window.md)
 - [N: an agent that lies can make earlier time partial](N-false-claim-to-have-run-early.md)
 - [N-fault-misses-a-sender-with-no-tags: a fault that names a recorded sender spares its connections that have no tags](N-fault-misses-a-sender-with-no-tags.md)
 - [N: in a rerun, a gRPC server can drop an outside client for too many pings](N-rerun-sends-pings-before-their-cause.md)
