@@ -28,6 +28,9 @@ func (v *Verdict) gatherHosts(e Evidence) {
 		seen := Sight(e.Manifests, m.Cluster)
 		v.blockCluster(m, seen)
 		v.blockSplits(m)
+		if m.Roster.Through == 0 {
+			v.unreadable = m.Cluster
+		}
 		known := m.Known(seen)
 		for _, member := range known.Roster.Members {
 			if seen.IsFenced() && member.Until == 0 {

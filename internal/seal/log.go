@@ -161,6 +161,10 @@ func (v *Verdict) addHead(l *log, last uint64, to int64) {
 	// under its last promise.
 	o := l.earlierLog()
 	v.block(forever, to, o)
+	if latest := min(to, cmp.Or(l.reports[0].Latest, never)); latest > v.unread.to {
+		v.unread = o
+		v.unread.to = latest
+	}
 	l.parts = append(l.parts, part{last: last, from: forever, missing: &o})
 }
 

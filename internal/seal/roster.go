@@ -112,8 +112,9 @@ func (v *Verdict) checkRemoved(s *segment) {
 			o := obstacle{state: Partial, wait: Wait{Host: UnknownHost}}
 			if sender := v.logs[h.Sender]; sender == nil { // or else it died before the horizon
 				o.earlier = run.From-v.horizon < v.runUp
-			} else if sender.parts[sender.find(h.Highest)].missing != nil && sender.host.removedBy(run.To) {
+			} else if missing := sender.parts[sender.find(h.Highest)].missing; missing != nil && sender.host.removedBy(run.To) {
 				o.wait.Host = sender.Host
+				o.earlier = missing.earlier // the write may be stored, before the horizon
 			} else {
 				continue
 			}

@@ -103,6 +103,7 @@ type obstacle struct {
 	wait     Wait // if Open; if Partial, its Host is the absentee
 	earlier  bool // it stands only for want of evidence from before the horizon
 	unknown  bool // it comes of a sender that no summary names
+	unasked  bool // it would be Broken, but that sender may be in a cluster that could not be read
 }
 
 // A Verdict is what the evidence shows, for any time from its horizon on.
@@ -111,17 +112,19 @@ type Verdict struct {
 	Began int64
 
 	horizon, runUp int64
-	firstRemoval   int64 // no host was removed before this time
+	firstRemoval   int64  // no host was removed before this time
+	unreadable     string // a cluster that could not be read, if there is any
 	fencedClusters []fencedCluster
 	hosts          map[string]*host
 	logs           map[format.ProcessID]*log
 	segments       []*segment // by process, then in order
 	obstacles      []obstacle
+	unread         obstacle // of the events reported before the horizon, those that may be stamped latest
 }
 
 // Judge weighs the evidence.
 func Judge(e Evidence) *Verdict {
-	v := &Verdict{Began: never, horizon: e.Horizon, runUp: e.RunUp, firstRemoval: never}
+	v := &Verdict{Began: never, horizon: e.Horizon, runUp: e.RunUp, firstRemoval: never, unread: obstacle{to: forever}}
 	v.gatherHosts(e)
 	v.gatherLogs()
 	v.blockUnfollowed()
@@ -235,7 +238,9 @@ func (v *Verdict) WantsEarlier(from, to int64) bool {
 // WantsLater reports whether some hole between two times comes of an unknown sender. A host that lost
 // its spool may name that sender long afterwards, which can make the hole shorter.
 func (v *Verdict) WantsLater(from, to int64) bool {
-	return slices.ContainsFunc(v.obstacles, func(o obstacle) bool { return o.unknown && o.state == Broken && o.from <= to && o.to >= from })
+	return slices.ContainsFunc(v.obstacles, func(o obstacle) bool {
+		return o.unknown && (o.state == Broken || o.unasked) && o.from <= to && o.to >= from
+	})
 }
 
 // block notes that o stands in the way from one time through another.

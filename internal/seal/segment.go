@@ -237,6 +237,11 @@ func (v *Verdict) checkOrder(s *segment, disorder []obstacle) {
 	if s.from < v.horizon && v.horizon > v.Began {
 		v.lacks(s, s.from, s.log.earlierLog())
 	}
+	// A hole for a far tag can end after the horizon and yet be reported before it. This sets no limit
+	// on the run-up, as lacks would, since the segment itself begins after the horizon.
+	if s.from <= v.unread.to && v.horizon > v.Began && s.from < s.spoiled[Open].since {
+		s.spoiled[Open] = spoilage{s.from, &v.unread}
+	}
 	for _, o := range disorder {
 		if i := slices.IndexFunc(s.runs, func(r run) bool { return r.To >= o.from }); i >= 0 && s.runs[i].From <= o.to {
 			v.lacks(s, max(s.runs[i].From, o.from), o)
@@ -291,7 +296,11 @@ func (v *Verdict) blockSpoiled(s *segment) {
 			stretches = append(stretches, h)
 		}
 		for _, h := range stretches {
-			v.block(h.From, min(h.To, until), s.explain(state, *cause, h))
+			o := s.explain(state, *cause, h)
+			if o.state == Broken && o.unknown && v.unreadable != "" { // that cluster's summaries may name the sender
+				o = obstacle{state: Open, unknown: true, unasked: true, wait: Wait{Cluster: v.unreadable, For: "its manifest"}}
+			}
+			v.block(h.From, min(h.To, until), o)
 		}
 		if len(stretches) > 0 {
 			until = stretches[0].From - 1

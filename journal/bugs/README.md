@@ -7,10 +7,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 
 - [K18: recording holds up a service's start](K18-start-up-waits.md)
 - [K18: a first listen waits 1.5 s](K18-wait-before-a-first-listen.md)
-- [N: time that was sealed after a host left turns partial when the host is replaced](N-a-replaced-host-takes-back-a-seal.md)
-- [N: time after a tag from the future is sealed in some listings, and broken in others](N-a-seal-depends-on-a-far-tags-horizon.md)
 - [N-assembly-loop-holds-the-thread: a loop in assembly holds up every other goroutine](N-assembly-loop-holds-the-thread.md)
-- [N: time that could be pulled as partial is broken for a while, as recorders lose their disks](N-emptied-disks-take-back-a-partial-window.md)
 - [N: an agent that lies can make earlier time partial](N-false-claim-to-have-run-early.md)
 - [N-fault-misses-a-sender-with-no-tags: a fault that names a recorded sender spares its connections that have no tags](N-fault-misses-a-sender-with-no-tags.md)
 - [N: in a rerun, a gRPC server can drop an outside client for too many pings](N-rerun-sends-pings-before-their-cause.md)
@@ -146,7 +143,9 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a recorder whose config has lost its archive takes archived windows away](N-a-lost-archive-setting-drops-hosts.md)
 - [N: a paused process moves its machine's events up to 5 s later](N-a-pause-raises-the-whole-machine.md)
 - [N: a notice that the recorders refuse shuts the relay](N-a-refused-notice-shuts-the-relay.md)
+- [N: a late read from a host that has left makes sealed time partial for some windows](N-a-replaced-host-takes-back-a-seal.md)
 - [N: a host whose agent runs but cannot ship is removed as silent](N-a-reporting-host-is-removed.md)
+- [N: time after a tag from the future is sealed in some listings, and broken in others](N-a-seal-depends-on-a-far-tags-horizon.md)
 - [N: a service with no agent runs on for 0.5 s after its exit](N-a-service-with-no-agent-outlives-its-exit.md)
 - [N: under `--service-users`, a stranger can make a hole as a service with no agent](N-a-stranger-poses-as-a-service-with-no-agent.md)
 - [N: a service with no agent hides that an agent's host folder was deleted](N-a-stray-hides-a-deleted-folder.md)
@@ -187,6 +186,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: `doctor --host` passes with another fleet's `hash.key`](N-doctor-overlooks-the-hash-key.md)
 - [N-dup2-onto-the-shims-descriptor: `dup2` onto some numbers from 232 fails](N-dup2-onto-the-shims-descriptor.md)
 - [N: an effect of a system call is stored before it, if its process was stopped in that call](N-effect-of-a-stopped-call.md)
+- [N: sealed time is called broken while a fenced cluster cannot be read](N-emptied-disks-take-back-a-partial-window.md)
 - [N: strangers who send equal bytes were paired](N-equal-contents-are-no-proof.md)
 - [N: a host leaves though an unrecorded service has just left a note](N-erased-note-lets-a-host-leave.md)
 - [N: an `error` fault still runs a two-way stream's handler](N-error-runs-stream-handler.md)

@@ -37,9 +37,14 @@ var changes = []change{
 	{name: "a cluster restarts cut off, with wrong clocks", clusters: 3, lasts: 160 * time.Second, make: restartClusterWithWrongClocks},
 }
 
-// These seeds once showed a bug: one cluster's wrong wall clocks became the whole fleet's time; and
-// a read from a hole that ended before the horizon took back a seal.
-var keptChanges = []int{3701303, 3701627}
+// These seeds once showed a bug.
+var keptChanges = []int{
+	2300021, // a hole for a far tag that was reported before the horizon was missed
+	2300436, // a late read from a host that had left took back a seal
+	2300492, // a sender in a cluster that could not be read was taken for lost
+	3701303, // one cluster's wrong wall clocks became the whole fleet's time
+	3701627, // a read from a hole that ended before the horizon took back a seal
+}
 
 func TestTheFleetChanges(t *testing.T) {
 	all := slices.Clone(keptChanges)
