@@ -111,7 +111,7 @@ func name(op abi.Op) string {
 
 var questions = map[abi.Op]string{
 	abi.OpClock: "a reading of the clock", abi.OpTimer: "a timer firing", abi.OpWait: "a wait for something to do",
-	abi.OpCleared: "a check for cleared faults",
+	abi.OpCleared: "a check for cleared faults", abi.OpPings: "a client's excess of pings",
 	abi.OpPreempt: "a preemption", abi.OpWatch: "the start of polling", abi.OpUnwatch: "the end of polling",
 	abi.OpInstruction: "a question to the processor", abi.OpExit: "an exit", abi.OpSend: "a message sent",
 	abi.OpDeliver: "a message delivered",

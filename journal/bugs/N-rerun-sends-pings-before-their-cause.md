@@ -1,11 +1,9 @@
 # N: in a rerun, a gRPC server can drop an outside client for too many pings
 
-State: open
+State: fixed
 
-**How it showed.** `TestRerunKeepsServingOutsideClients/grpctls` failed once more with "transport is closing". That window was not kept, and several hundred reruns of others did not fail. So a build of grpc-go that prints its count of early pings was rerun; at a count of 3 it closes the connection.
-In eight windows the count was never above 0 live. In their reruns it reached 1 about 35 times and 2 twice, with or without [preemption by time](N-rerun-never-preempts-a-goroutine-that-makes-calls.md). At a third of the pace it reached 3 once, without that preemption.
-**Cause.** A gRPC client pings when it receives data. A rerun plays the client's bytes on schedule, whether or not the server has sent that data, and under TLS it cannot tell a ping from a request.
-**Tried.** Not letting a write release the client's next turn. At a third of the pace that cut counts of 1 from 346 to 42, but not the higher ones, and beside a busy goroutine it made requests 17 ms late. Releasing it only after an RPC reply made them 116 ms late. Neither was kept.
-Next: hold a turn for a millisecond or two while the server has sent fewer messages on that connection than it had live, and list that. It must not make every later request late once one reply is missing.
-**Test.** `TestKnownIssueAClientPingsWithNoReplyBetween` in `internal/rerun/world`
-**Cost.** None.
+**How it showed.** `TestRerunKeepsServingOutsideClients/grpctls` failed about once in 500 runs with "transport is closing". It happens every time if a delay holds up a stream's replies for several round trips.
+**Cause.** A gRPC client pings when it receives data, and a server drops one that pings four times with no data between. A rerun plays the client's bytes on schedule, whether or not the server has sent that data, and under TLS it cannot tell a ping from a request.
+**Fix.** The server asks the port before it drops a client for its pings. Live the answer is always to go ahead. A rerun keeps a client that it plays from the recording, and lists that as assumed, unless it has come to the place where the live server dropped it too. Two earlier changes to the order of the client's turns only made the fault rarer, and requests up to 116 ms late.
+**Test.** `TestRerunKeepsAnOutsideClientWhosePingsComeBeforeTheReplies` in `test/conformance`; `TestAClientThatPingsWithNoReplyBetweenIsDroppedOnlyWhereItWasLive` in `internal/rerun/world`
+**Cost.** Format: a new question, `OpPings`, which is one event for each client that is dropped. The fix is in the service's binary, so a window of one that was built with 0.4 or earlier reruns as before: the closed connection is listed as unanswered. Reasoned.

@@ -10,7 +10,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-assembly-loop-holds-the-thread: a loop in assembly holds up every other goroutine](N-assembly-loop-holds-the-thread.md)
 - [N: an agent that lies can make earlier time partial](N-false-claim-to-have-run-early.md)
 - [N-fault-misses-a-sender-with-no-tags: a fault that names a recorded sender spares its connections that have no tags](N-fault-misses-a-sender-with-no-tags.md)
-- [N: in a rerun, a gRPC server can drop an outside client for too many pings](N-rerun-sends-pings-before-their-cause.md)
 
 ## Partly fixed
 
@@ -270,6 +269,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a rerun fails if bytes that were in flight at a checkpoint are peeked at](N-rerun-peeks-at-bytes-in-flight.md)
 - [N: a rerun reads what only the live run wrote](N-rerun-reads-a-later-file.md)
 - [N-rerun-repeats-peeked-bytes: a rerun delivers twice what was peeked at, and hides truncation](N-rerun-repeats-peeked-bytes.md)
+- [N: in a rerun, a gRPC server can drop an outside client for too many pings](N-rerun-sends-pings-before-their-cause.md)
 - [N: a rerun serves each request twice if its connection had no tags](N-rerun-serves-untagged-requests-twice.md)
 - [N: in a rerun of the stand-in, a new connection across clusters takes a round trip that it did not take live](N-rerun-slows-handshakes.md)
 - [N: in a rerun, an outside client that pipelines HTTP/1 requests stops for good](N-rerun-stops-a-pipelining-client.md)

@@ -93,6 +93,21 @@ func TestRerunKeepsServingOutsideClients(t *testing.T) {
 	})
 }
 
+// The server sends no reply while an item is held, and the client's recorded pings keep coming.
+func TestRerunKeepsAnOutsideClientWhosePingsComeBeforeTheReplies(t *testing.T) {
+	t.Parallel()
+	_, w := program{name: "grpcpings", from: borrowed, pair: true}.record(t, usual, "client")
+	was := deliveries(t, w, "server")
+	until := func(i int) time.Duration { return time.Duration(was[i].Time-was[10].Time) * time.Microsecond }
+	d := rerun(t, w, process(w, "server").Event(was[10].Seq), until(50), "--for", until(250).String())
+	if is := deliveries(t, d.window, "server"); len(is) < 50 || len(d.Unanswered) > 0 {
+		t.Errorf("the server took %d of 250 items: %+v\n%.300s", len(is), d.Unanswered, d.processes[0].stderr)
+	}
+	if !slices.ContainsFunc(d.Assumed, func(d doubt) bool { return strings.Contains(d.Why, "pings") }) {
+		t.Errorf("the pings are not among what is assumed: %+v", d.Assumed)
+	}
+}
+
 // The program writes A and then B to one row, and reads it. If A is late enough to land last,
 // PostgreSQL would have answered A; the recording only knows B, and must not pass that off.
 func TestRerunOwnsUpToWhatItAssumes(t *testing.T) {

@@ -49,6 +49,8 @@ var GRPC = []Edit{
 	before(grpcServer, "t.finishStream(s, rst, http2.ErrCodeNo, trailingHeader, true)",
 		"s.repriseSendStatus(st, trailingHeader.hf); ",
 		"send the status"),
+	after(grpcServer, "if t.pingStrikes > maxPingStrikes", " && !t.reprise.ExcusesPings()",
+		"keep a client whose pings a rerun plays ahead of the replies"),
 
 	after(grpcUtil, "payload = compData", "; hdr = transport.RepriseHeader(hdr, data)",
 		"keep the plain bytes of a compressed message"),

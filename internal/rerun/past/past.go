@@ -119,14 +119,16 @@ type Opening struct {
 	// FreeFrom is the event from which the outside peer no longer waited its turn: that of the
 	// first message, if the connection carries many calls at once. It is 0 otherwise.
 	FreeFrom uint64
-	HTTP1    bool     // it has carried an HTTP/1 message
-	EndedAt  int64    // when the end of the stream was read, if it was
-	Broke    bool     // a write failed because the peer had closed
-	Trips    Trips    // of what was read at this end
-	Begun    []uint64 // the reads during the rerun that take the first byte of a recorded process's write
-	Randoms  []Input
-	Blocks   bool   // a device whose reads wait
-	Output   uint64 // 1 or 2, if it is another descriptor for stdout or stderr
+	// PingedOut is the last read before a gRPC server dropped the connection for too many pings, or 0.
+	PingedOut uint64
+	HTTP1     bool     // it has carried an HTTP/1 message
+	EndedAt   int64    // when the end of the stream was read, if it was
+	Broke     bool     // a write failed because the peer had closed
+	Trips     Trips    // of what was read at this end
+	Begun     []uint64 // the reads during the rerun that take the first byte of a recorded process's write
+	Randoms   []Input
+	Blocks    bool   // a device whose reads wait
+	Output    uint64 // 1 or 2, if it is another descriptor for stdout or stderr
 
 	File          abi.FileID   // with its size, as it was opened, in Size
 	LastOverwrite uint64       // the last event that may have changed it other than at its end
@@ -146,6 +148,7 @@ type Opening struct {
 	firstLinked uint64  // its first read that names a write
 	firstNamed  uint64  // and that write
 	settled     bool    // it is sure to have a Peer, which its Conn will find
+	lastRead    uint64  // its latest Read
 	taken       uint64  // the bytes that it has read in the log
 	reads       tagging
 	writes      tagging

@@ -323,6 +323,7 @@ func (st *student) syscall(r *abi.Record) {
 		o := st.opening(r)
 		if r.Kind == abi.Read && r.Flags&abi.Peeked == 0 {
 			o.taken += uint64(r.Result)
+			o.lastRead = r.Seq
 		}
 		o.reads.note(r)
 		switch o.noteLink(r); {
@@ -387,6 +388,10 @@ func (st *student) syscall(r *abi.Record) {
 		}
 	case r.Op == abi.OpInstruction:
 		st.Instructions = append(st.Instructions, own(r))
+	case r.Op == abi.OpPings:
+		if o := st.opening(r); r.Result == 0 {
+			o.PingedOut = cmp.Or(o.PingedOut, o.lastRead, r.Seq)
+		}
 	case r.Op == abi.OpCleared:
 		if n := len(st.Clears); n == 0 || st.Clears[n-1].Result != r.Result {
 			st.Clears = append(st.Clears, own(r))

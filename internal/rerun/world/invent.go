@@ -205,6 +205,10 @@ func (p *process) answer(q *Question, r *abi.Record) []byte {
 		p.instruct(q, r)
 	case abi.OpCleared:
 		r.Result = p.cleared(r.Time)
+	case abi.OpPings:
+		if s, ok := d.(*socket); ok && s.talk != nil && s.talk.excusePings() {
+			r.Result = 1
+		}
 	case unix.SYS_GETRANDOM:
 		r.Result, r.Data = q.Result, pieces(p.random(q))
 	case unix.SYS_SOCKET:

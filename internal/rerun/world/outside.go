@@ -39,8 +39,9 @@ type talk struct {
 	next    int            // the script's first exchange that has not begun
 	current *past.Exchange // one that still lacks some of its asks
 	asked   int
-	differs bool // a client has been told something that it was not told live
-	said    int  // how many writes it has been sent
+	differs bool   // a client has been told something that it was not told live
+	said    int    // how many writes it has been sent
+	reached uint64 // the recorded event up to which the process has read it
 	randoms []past.Input
 	peers   []*process // the recorded processes that may be at the other end after all; see findUntagged
 
@@ -138,8 +139,20 @@ func (t *talk) doubtFlowControl(f *frame) {
 	}
 }
 
+// excusePings reports whether a gRPC server keeps a client that has sent too many pings with no reply between. A client pings when
+// it receives data, but this one is played on schedule, however late the data is. So it is dropped only where it was live.
+func (t *talk) excusePings() bool {
+	if t.script.PingedOut != 0 && t.reached >= t.script.PingedOut {
+		return false
+	}
+	t.socket.owner.assume("clients of "+past.Address(t.socket.local),
+		"one sent its recorded pings ahead of the replies that they had followed, and the gRPC server was kept from dropping it for that")
+	return true
+}
+
 // resume takes the talk up where the process's log had come to.
 func (t *talk) resume(seq uint64) {
+	t.reached = seq - min(seq, 1)
 	t.randoms = slices.DeleteFunc(t.randoms, func(in past.Input) bool { return in.Seq < seq })
 	for _, x := range t.script.Exchanges {
 		made := 0

@@ -169,6 +169,7 @@ func (s *socket) read(q *Question, r *abi.Record) []byte {
 	case s.talk != nil:
 		s.talk.heard(f.recordedAt)
 		s.talk.doubtFlowControl(f)
+		s.talk.reached = f.event
 	}
 	p.doubtOrder(s, f, r.Time)
 	if f.end {

@@ -151,6 +151,7 @@ const (
 	OpAsk                          // only on a tape: see tape.go
 	OpBody                         // as OpSend: more of a message's body; no event, and never answered
 	OpCleared                      // none; what injected faults began before the event numbered Result has been cleared
+	OpPings                        // fd: a gRPC server is about to drop this client for too many pings; a Result of 1, which only a rerun gives, keeps it
 )
 
 // SharedDraw is the argument of OpWait and OpPreempt that is 1 if, since the last of them, a goroutine has drawn

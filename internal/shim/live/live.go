@@ -188,6 +188,7 @@ func (d *driver) ask(x *exchange) {
 		d.weigh(x)
 	case abi.OpCleared:
 		r.Result = int64(d.faults.cleared)
+	case abi.OpPings: // the answer is 0
 	case abi.OpWatch:
 		r.Result = d.watch(r.FD)
 	case abi.OpUnwatch:

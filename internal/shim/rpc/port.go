@@ -24,6 +24,9 @@ func show(m port.Message, method string, part []byte)
 //go:linkname runtimeCleared runtime.repriseCleared
 func runtimeCleared() int64
 
+//go:linkname excusePings runtime.repriseExcusePings
+func excusePings(fd uintptr) bool
+
 // These are variables so that a test can play a fault.
 var (
 	tell    = runtimeTell

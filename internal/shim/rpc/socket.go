@@ -52,6 +52,15 @@ func (s *Socket) Release() {
 	}
 }
 
+// ExcusesPings reports whether a gRPC server should keep a client that has sent too many pings. It does so only in a
+// rerun, for a client that is played from the recording: that one cannot wait for the replies which its pings followed.
+func (s *Socket) ExcusesPings() (excused bool) {
+	if s != nil {
+		_ = s.raw.Control(func(fd uintptr) { excused = excusePings(fd) }) // a closed socket has no client to keep
+	}
+	return excused
+}
+
 // mark reports whether the socket has been both read and written.
 func (s *Socket) mark(carrier bool) (exchanged bool) {
 	_ = s.raw.Control(func(fd uintptr) { s.fd, exchanged = fd, carry(fd, carrier) }) // a closed socket needs no mark

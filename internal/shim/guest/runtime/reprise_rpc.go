@@ -45,3 +45,6 @@ func repriseShow(m port.Message, method string, part []byte) {
 
 //go:linkname repriseCleared
 func repriseCleared() int64 { return repriseNote(shim.OpCleared, 0) }
+
+//go:linkname repriseExcusePings
+func repriseExcusePings(fd uintptr) bool { return repriseNote(shim.OpPings, fd) == 1 }

@@ -122,3 +122,17 @@ func grpcServer(ctx context.Context)       { serveGRPC(ctx, insecure.NewCredenti
 func grpcClient(ctx context.Context)       { callGRPC(ctx, insecure.NewCredentials()) }
 func secureGRPCServer(ctx context.Context) { serveGRPC(ctx, credentials.NewTLS(ServerTLS())) }
 func secureGRPCClient(ctx context.Context) { callGRPC(ctx, credentials.NewTLS(ClientTLS())) }
+
+// pingingGRPCClient makes round trips on one stream. Package grpc pings after each reply, to measure the connection.
+func pingingGRPCClient(context.Context) {
+	conn := Must(grpc.NewClient(Address(), grpc.WithTransportCredentials(credentials.NewTLS(ClientTLS()))))
+	defer conn.Close()
+	duplex := Must(pb.NewTestServiceClient(conn).FullDuplexCall(context.Background()))
+	for range 300 {
+		Check(duplex.Send(new(pb.StreamingOutputCallRequest)))
+		Must(duplex.Recv())
+		time.Sleep(2 * time.Millisecond)
+	}
+	Check(duplex.CloseSend())
+	each(duplex.Recv, func(*pb.StreamingOutputCallResponse) { Assert(false, "an item too many") })
+}

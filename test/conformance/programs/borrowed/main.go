@@ -12,6 +12,7 @@ func main() {
 	}, map[string]Pair{
 		"grpc":       {Server: grpcServer, Client: grpcClient},
 		"grpctls":    {Server: secureGRPCServer, Client: secureGRPCClient},
+		"grpcpings":  {Server: secureGRPCServer, Client: pingingGRPCClient},
 		"prometheus": {Server: exporter, Client: scraper},
 		"nats":       {Server: natsServer, Client: natsClient},
 		"raft":       {Server: raftFounder, Client: raftJoiners},
