@@ -206,7 +206,7 @@ func (c *Controller) spread(ctx context.Context, key string, b fault.Bulletin, n
 
 // members lists a cluster's hosts that are not fenced. It is nil if they cannot be learnt.
 func members(ctx context.Context, cluster *client.Cluster) []string {
-	roster, err := cluster.Roster(ctx, 0)
+	roster, err := cluster.AwaitRoster(ctx)
 	if err != nil {
 		return nil
 	}

@@ -94,6 +94,8 @@ type recorder struct {
 	repaired atomic.Int64
 	followed sync.Map // by peer, a time at which it held nothing that this disk has not fetched or wanted
 	agents   sync.Map // by host, the latest *api.AgentHealth
+
+	listening time.Time // since when agents could report
 }
 
 // Run runs a recorder until ctx ends or its disk fails. Running it again heals what can be healed.
@@ -170,6 +172,7 @@ func Run(ctx context.Context, o Options) (err error) {
 }
 
 func (r *recorder) run(ctx context.Context, others []*client.Recorder) error {
+	r.listening = time.Now()
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()

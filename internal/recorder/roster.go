@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 
@@ -48,8 +49,12 @@ func (r *recorder) Roster(ctx context.Context, request *api.RosterRequest) (*api
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
-	agent, reported := r.agents.Load(request.GetRemove())
-	running := reported && now-agent.(*api.AgentHealth).Time < client.DeadAfter.Microseconds()
+	var running bool
+	if host := request.GetRemove(); host != "" {
+		if running, err = r.agentRuns(ctx, host, now); err != nil {
+			return nil, unavailable(err)
+		}
+	}
 	var refusal error                                                                       // set by apply
 	if request.GetJoin() != "" || request.GetRemove() != "" || request.GetDeclare() != "" { // these store the present, and this recorder's clock may be wrong
 		reach, cancel := context.WithTimeout(ctx, rosterTimeout)
@@ -97,6 +102,27 @@ func (r *recorder) Roster(ctx context.Context, request *api.RosterRequest) (*api
 		return nil, refusal
 	}
 	return &api.RosterResponse{Roster: outcome}, nil
+}
+
+// agentRuns reports whether any of the cluster's recorders has lately had a report from a host's agent.
+// This one alone may have been paused, or be out of the agent's reach. It forgets its reports when it stops.
+func (r *recorder) agentRuns(ctx context.Context, host string, now int64) (bool, error) {
+	recent := func(agent *api.AgentHealth) bool {
+		return agent.GetHost() == host && now-agent.GetTime() < client.DeadAfter.Microseconds()
+	}
+	listened := time.Since(r.listening)
+	if agent, reported := r.agents.Load(host); reported && recent(agent.(*api.AgentHealth)) {
+		return true, nil
+	}
+	for _, h := range r.cluster.Health(ctx) {
+		if slices.ContainsFunc(h.GetAgents(), recent) {
+			return true, nil
+		}
+	}
+	if listened < client.DeadAfter {
+		return false, errors.New("it has only just started, and cannot tell yet whether that host's agent is running")
+	}
+	return false, ctx.Err()
 }
 
 // checkGrowth refuses a change by which one certificate could make the roster too large to store.

@@ -165,6 +165,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [A host that left cleanly makes a hole, or voids seals, when it returns](N-clean-return-costs-sealed-time.md)
 - [N: a client can pin all time, and so stop retention](N-client-pins-all-time.md)
 - [N: taking a cluster out of the config stops every reader for good](N-cluster-taken-out.md)
+- [N: `hosts add` fails just after one recorder is killed](N-commands-fail-during-an-election.md)
 - [N-compressed-body-limits: compressed bodies exhaust a search, or are missed silently](N-compressed-body-limits.md)
 - [N-connections-taken-for-a-queue: a burst of new connections makes a hole after one second](N-connections-taken-for-a-queue.md)
 - [N: an expired chunk that is copied from a peer is kept for another `keep_for`](N-copied-chunk-passes-for-new.md)
@@ -285,6 +286,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: two pulls of one span, or a window and its parts, could hold different events](N-restamping-differs-between-pulls.md)
 - [N: restamping puts an effect before its cause in a run-up](N-restamping-inverts-a-run-up.md)
 - [Seed 1070219: a run-up held an effect that was stamped before its cause](N-run-up-before-the-horizon.md)
+- [N: `hosts remove` drops a host whose agent is running](N-running-host-is-removed.md)
 - [N: a recorder with an old config seals time without a new cluster](N-seal-without-a-cluster.md)
 - [N: a second delay is not made if its message comes on a new connection](N-second-delay-on-a-new-connection.md)
 - [N: a seed of the simulation depended on the real date](N-seeds-depend-on-the-date.md)

@@ -17,6 +17,11 @@ func (c *Cluster) Roster(ctx context.Context, through int64) (roster.Roster, err
 	return c.changeRoster(ctx, &api.RosterRequest{Change: &api.RosterRequest_CloseThrough{CloseThrough: through}})
 }
 
+// AwaitRoster returns the roster as it is, and waits out an election if need be.
+func (c *Cluster) AwaitRoster(ctx context.Context) (roster.Roster, error) {
+	return c.changeRosterPatiently(ctx, &api.RosterRequest{Change: &api.RosterRequest_CloseThrough{}})
+}
+
 // Join puts a host on the roster, unless it is there already.
 func (c *Cluster) Join(ctx context.Context, host string) (roster.Roster, error) {
 	return c.changeRoster(ctx, &api.RosterRequest{Change: &api.RosterRequest_Join{Join: host}})
@@ -36,17 +41,17 @@ const DeadAfter = 5 * time.Second
 
 // Remove decides that time from now on is sealed without a host. It is refused while its agent runs.
 func (c *Cluster) Remove(ctx context.Context, host string) (roster.Roster, error) {
-	return c.changeRoster(ctx, &api.RosterRequest{Change: &api.RosterRequest_Remove{Remove: host}})
+	return c.changeRosterPatiently(ctx, &api.RosterRequest{Change: &api.RosterRequest_Remove{Remove: host}})
 }
 
 // Release is Remove for a host whose addresses now belong to other machines.
 func (c *Cluster) Release(ctx context.Context, host string) (roster.Roster, error) {
-	return c.changeRoster(ctx, &api.RosterRequest{Change: &api.RosterRequest_Remove{Remove: host}, Release: true})
+	return c.changeRosterPatiently(ctx, &api.RosterRequest{Change: &api.RosterRequest_Remove{Remove: host}, Release: true})
 }
 
 // Declare decides that no time is sealed without a host, from now until an operator removes it.
 func (c *Cluster) Declare(ctx context.Context, host string, addresses ...string) (roster.Roster, error) {
-	return c.changeRoster(ctx, &api.RosterRequest{Change: &api.RosterRequest_Declare{Declare: host}, Addresses: addresses})
+	return c.changeRosterPatiently(ctx, &api.RosterRequest{Change: &api.RosterRequest_Declare{Declare: host}, Addresses: addresses})
 }
 
 // Amend merges a recorder's decisions into the roster.
@@ -69,6 +74,24 @@ func (c *Cluster) changeRoster(ctx context.Context, request *api.RosterRequest) 
 		return roster.Roster{}, c.failed(failures)
 	}
 	return roster.Decode(answer.Roster)
+}
+
+// rosterPatience allows for a few of etcd's elections, and for a recorder that has only just started.
+const rosterPatience = 20 * time.Second
+
+// changeRosterPatiently is for an operator's commands, which have no loop of their own. Once etcd's leader
+// is lost, every recorder fails until there is another, so it tries again for as long as a quorum of them answers.
+// The change must be safe to repeat.
+func (c *Cluster) changeRosterPatiently(ctx context.Context, request *api.RosterRequest) (roster.Roster, error) {
+	for end := time.Now().Add(rosterPatience); ; Pause(ctx) {
+		changed, err := c.changeRoster(ctx, request)
+		if !errors.Is(err, ErrNoQuorum) || time.Now().After(end) || ctx.Err() != nil {
+			return changed, err
+		}
+		if _, down := c.AgreedNow(ctx); down != nil {
+			return changed, err
+		}
+	}
 }
 
 // Now returns the fleet's time in µs: the median of the recorders that answer. It is behind by as

@@ -1,0 +1,13 @@
+# N: `hosts add` fails just after one recorder is killed
+
+State: fixed
+
+**How it showed.** With one recorder of three killed, `hosts add` and `hosts remove` sometimes failed with "no quorum of recorders", and `fault apply` and `fault clear` could say that a cluster had not confirmed, without waiting for its hosts.
+
+**Cause.** If that recorder was etcd's leader, the other two fail every call for the roster until they have elected another, which takes 1.5 to 3 s. Agents and recorders try again by themselves. These commands asked each recorder once.
+
+**Fix.** They try again for up to 20 s, for as long as a quorum of recorders answers; the fault commands within their own 5 s. With no quorum they fail as soon as before.
+
+**Test.** `TestAnOperatorsCallsOutlastAnElection` in `internal/recorder/client`; `TestAClustersHostsAreListedDuringAnElection` in `internal/inject`
+
+**Cost.** If a quorum answers and still cannot change the roster, the error comes 20 s later (reasoned).
