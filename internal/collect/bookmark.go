@@ -43,7 +43,9 @@ type mark struct {
 	Unborn    bool         // the process died before its first event, and so did nothing
 	Stillborn bool         // it was killed with no event after its first checkpoint
 	Died      int64        // when it was first found dead with its Gap open, or during a slow print
-	Unprinted bool         `json:",omitempty"` // the file then had none of that print
+	Unprinted bool         `json:",omitempty"` // the file then had none of that print, or Prints has what it may have had
+
+	Prints []abi.Record `json:",omitempty"` // see hostdir.Ring.LastPrints
 
 	Wary   int64        // as in its ring
 	Far    abi.FarWrite // likewise

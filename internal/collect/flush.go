@@ -171,7 +171,7 @@ func (f *flush) settle(id format.ProcessID) error {
 	end := abi.Record{Seq: m.Next, Time: max(m.Time, min(v.Floor, f.time)+1, f.saved.Promised+1), Mono: m.Mono, Wall: m.Wall}
 	if m.Gap == nil && v.Printing != 0 {
 		if m.Died == 0 { // the file may change, so it is searched only once
-			m.Unprinted = !ring.MayHavePrinted()
+			m.Prints, m.Unprinted = ring.LastPrints(maps.Values(f.rings))
 			if err := f.noteDeath(&m); err != nil {
 				return err
 			}
@@ -179,6 +179,13 @@ func (f *flush) settle(id format.ProcessID) error {
 		if !m.Unprinted {
 			m.Gap = &format.Hole{First: m.Next, From: end.Time, Cause: abi.EndedPrinting}
 		}
+		for _, output := range m.Prints {
+			output.Seq, output.Time, output.Mono, output.Wall = m.Next, end.Time, end.Mono, end.Wall
+			if err := f.add(&m, &output); err != nil {
+				return err
+			}
+		}
+		m.Prints = nil
 	}
 	if gap := m.Gap; gap != nil {
 		if m.Died == 0 {
@@ -216,7 +223,7 @@ func (f *flush) settle(id format.ProcessID) error {
 func (f *flush) noteDeath(m *mark) error {
 	m.Died = f.now
 	saved := f.saved.Marks[m.Process.ID]
-	saved.Process, saved.Died, saved.Unprinted = m.Process, m.Died, m.Unprinted
+	saved.Process, saved.Died, saved.Unprinted, saved.Prints = m.Process, m.Died, m.Unprinted, m.Prints
 	f.saved.Marks[m.Process.ID] = saved
 	return f.save(f.saved)
 }

@@ -64,7 +64,7 @@ func TestAWriteThatMayNotHaveLeftIsFlagged(t *testing.T) {
 // Another process may append to the file, or empty it, before a collector says the same events again.
 func TestADeathDuringASlowPrintIsJudgedOnce(t *testing.T) {
 	const line = "tick\n"
-	for _, holds := range [][2]string{{"", line}, {line, ""}} {
+	for i, holds := range [][2]string{{"", line}, {line, ""}, {"", line}, {line, ""}} {
 		h, path := newHost(t), filepath.Join(t.TempDir(), "out")
 		p := h.start("a")
 		h.drain()
@@ -75,6 +75,14 @@ func TestADeathDuringASlowPrintIsJudgedOnce(t *testing.T) {
 		file.Device, file.Inode, p.Header.Printing, slow.Started = stat.Dev, stat.Ino, 1, 1
 		copy(file.Path[:], path)
 		slow.Known = uint64(copy(slow.Head[:], line))
+		want := abi.Hole // in a ring of 0.4
+		if i >= 2 {
+			want = abi.Output
+			p.Header.SlowWrites[0] = abi.SlowWrite{Size: slow.Known, Digest: abi.Checksum([]byte(line)), To: 1 << 62}
+		}
+		if holds[0] != line {
+			want = abi.Exit
+		}
 		p.Kill()
 		h.failWith(func(step string) error { return map[string]error{"committed": os.ErrClosed}[step] })
 		if h.collector.Flush(t.Context()) == nil {
@@ -84,8 +92,8 @@ func TestADeathDuringASlowPrintIsJudgedOnce(t *testing.T) {
 		ok(t, os.WriteFile(path, []byte(holds[1]), 0o600))
 		h.restart(h.last())
 		h.drain()
-		if hole := h.stored()[p.ID][2].Kind == abi.Hole; hole != (holds[0] == line) {
-			t.Errorf("with %q in the file, hole is %v", holds[0], hole)
+		if got := h.stored()[p.ID][2]; got.Kind != want || want == abi.Output && string(got.Data) != line {
+			t.Errorf("case %d: with %q in the file, event 2 is %+v", i, holds[0], got)
 		}
 	}
 }

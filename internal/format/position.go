@@ -85,5 +85,8 @@ func (run *Run) hear(r *abi.Record) {
 
 // IsAnswer reports whether an event answers a question, or only marks a place in the log.
 func IsAnswer(r *abi.Record) bool {
-	return r.Kind != abi.Start && r.Kind != abi.Checkpoint && r.Kind != abi.Hole && (r.Kind != abi.Exit || r.Op == abi.OpExit)
+	return r.Kind != abi.Start && r.Kind != abi.Checkpoint && r.Kind != abi.Hole && (r.Kind != abi.Exit || r.Op == abi.OpExit) && !IsLastPrint(r)
 }
+
+// IsLastPrint reports whether an event is an Output that the agent added for a process that died during the write.
+func IsLastPrint(r *abi.Record) bool { return r.Kind == abi.Output && r.Flags&abi.Kept != 0 }

@@ -2,6 +2,7 @@ package hostdir
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"os"
 	"sync/atomic"
@@ -36,36 +37,67 @@ func (r *Ring) files() (files [2]abi.OutputFile) {
 	return files
 }
 
-// MayHavePrinted reports whether a file may hold any of a write that a dead process had started, and had yet to record.
-func (r *Ring) MayHavePrinted() bool {
+// LastPrints returns an Output, with no number or time, for each write that a dead process had started and had yet to
+// record, unless its file is known to have none of it. One that is not known to be there whole is Unmade. Others are
+// as for Made. It reports false if there is such a write, and the ring is of 0.4, which says too little of it.
+func (r *Ring) LastPrints(others iter.Seq[*Ring]) (prints []abi.Record, ok bool) {
 	var slow [2]abi.SlowPrint
-	r.touch(func(h *abi.Ring) { slow = h.Slow })
+	var writes [2]abi.SlowWrite
+	r.touch(func(h *abi.Ring) { slow, writes = h.Slow, h.SlowWrites })
+	position := r.State().Head
 	for i, file := range r.files() {
-		if p := &slow[i]; p.Started != 0 && !lacks(&file, p.Head[:min(p.Known, uint64(len(p.Head)))]) {
-			return true
+		p, w := &slow[i], &writes[i]
+		if p.Started == 0 || w.Size != 0 && (position < w.From || position > w.To) {
+			continue
 		}
+		var since []byte
+		var known bool
+		head := p.Head[:min(cmp.Or(w.Size, p.Known), uint64(len(p.Head)))]
+		if p.Known != 0 {
+			since, known = readSince(&file)
+		}
+		if known && lacks(since, file.Latest, head) {
+			continue
+		}
+		if w.Size == 0 {
+			return nil, false
+		}
+		output := abi.Record{Kind: abi.Output, Op: unix.SYS_WRITE, Flags: abi.Kept, FD: int32(i + 1), Data: findWrite(since, head, w)}
+		if output.Data == nil || r.sharesSince(&file, others) {
+			output.Flags, output.Data, output.Sent = abi.Kept|abi.Unmade, head, w.Size
+		}
+		output.Result, output.Digest = int64(len(output.Data)), abi.Checksum(output.Data)
+		prints = append(prints, output)
 	}
-	return false
+	return prints, true
 }
 
-// lacks reports whether a file is known to have none of a write that begins with head. Other processes may have
-// appended before that write or after it, and a kill can cut a write short at the end of any of the file's pages.
-func lacks(file *abi.OutputFile, head []byte) bool {
+// readSince returns what a file holds from the place of its latest write on, and reports whether it could.
+func readSince(file *abi.OutputFile) ([]byte, bool) {
 	const most = 1 << 20 // bytes that are searched
 	f := openOutput(file)
 	if f == nil {
-		return false
+		return nil, false
 	}
 	defer f.Close()
 	info, err := f.Stat()
 	if err != nil || file.Latest < 0 || info.Size() < file.Latest || info.Size()-file.Latest > most {
-		return false
+		return nil, false
 	}
 	since := make([]byte, info.Size()-file.Latest)
-	if _, err := f.ReadAt(since, file.Latest); err != nil || bytes.Contains(since, head) {
+	if _, err := f.ReadAt(since, file.Latest); err != nil {
+		return nil, false
+	}
+	return since, true
+}
+
+// lacks reports whether a file's bytes from an offset on have none of a write that begins with head. Other processes may
+// have appended before that write or after it, and a kill can cut a write short at the end of any of the file's pages.
+func lacks(since []byte, offset int64, head []byte) bool {
+	if bytes.Contains(since, head) {
 		return false
 	}
-	for end := abi.PageSize - int(file.Latest%abi.PageSize); end <= len(since); end += abi.PageSize {
+	for end := abi.PageSize - int(offset%abi.PageSize); end <= len(since); end += abi.PageSize {
 		for n := 1; n < len(head); n++ {
 			if bytes.HasSuffix(since[:end], head[:n]) {
 				return false
@@ -73,6 +105,35 @@ func lacks(file *abi.OutputFile, head []byte) bool {
 		}
 	}
 	return true
+}
+
+// findWrite returns the bytes of a write that begins with head, or nil if they are not among the first places where they could be.
+func findWrite(since, head []byte, w *abi.SlowWrite) []byte {
+	const places = 16
+	for range places {
+		at := bytes.Index(since, head)
+		if at < 0 || uint64(len(since)-at) < w.Size {
+			return nil
+		}
+		if whole := since[at:][:w.Size]; abi.Checksum(whole) == w.Digest {
+			return whole
+		}
+		since = since[at+1:]
+	}
+	return nil
+}
+
+// sharesSince reports whether another process has printed to a file since this one's latest write was to begin.
+// The same bytes there could be its own.
+func (r *Ring) sharesSince(mine *abi.OutputFile, others iter.Seq[*Ring]) bool {
+	for other := range others {
+		for _, theirs := range other.files() {
+			if other != r && theirs.Device == mine.Device && theirs.Inode == mine.Inode && theirs.Latest >= mine.Latest {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // openOutput returns nil for a file that has been moved, or that lies in another mount namespace, or that the agent may not read.

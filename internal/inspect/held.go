@@ -94,8 +94,10 @@ func maySendFirst(r *abi.Record) bool {
 func (in *Inspector) mayPrecedeUnrecordedCall(s *window.Segment, r *abi.Record) bool {
 	last := s.Process.Segments[len(s.Process.Segments)-1]
 	switch {
-	case r.Seq+1 < last.Last, r.Kind == abi.Exit, in.Derived != "":
+	case r.Seq+3 < last.Last, r.Kind == abi.Exit, in.Derived != "":
 		return false
+	case r.Seq+1 < last.Last:
+		return last.To-r.Time > leastHeld && in.KilledAfter(last, r.Seq)
 	case r.Seq == last.Last:
 		return in.To-r.Time > leastHeld
 	case last.To-r.Time <= leastHeld:

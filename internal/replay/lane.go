@@ -146,6 +146,8 @@ func (l *lane) prepare(w *worker) (writer *lane, err error) {
 				return writer, err
 			}
 			l.readyBytes += len(s.bytes)
+		} else if format.IsLastPrint(&s.Record) {
+			s.bytes = s.Data
 		}
 		l.ready, l.awaitedWrites = l.ready+1, l.awaitedWrites || s.readers > 0
 	}

@@ -69,11 +69,15 @@ type Process struct {
 type Unconfirmed struct {
 	Event format.EventID `json:"event"`
 	Text  string         `json:"text,omitempty"` // if it is to stdout or stderr
+
+	Partial bool `json:"partial,omitempty"` // Text is only how it began
 }
 
 func (u Unconfirmed) String() string {
 	what := "its last write to a socket"
-	if u.Text != "" {
+	if u.Partial {
+		what = fmt.Sprintf("its last output, which began with %q,", u.Text)
+	} else if u.Text != "" {
 		what = fmt.Sprintf("its last output, %q,", u.Text)
 	}
 	return fmt.Sprintf("%v: the process was killed or stopped just then, so %s may never have been written live.", u.Event, what)
@@ -134,7 +138,8 @@ func (o *outcome) note(w *window.Window, s *window.Segment, r *abi.Record, bytes
 	}
 	if w.Unconfirmed(s, r) {
 		if o.unconfirmed.Event = s.Process.Event(r.Seq); r.Kind == abi.Output {
-			o.unconfirmed.Text = string(bytes)
+			o.unconfirmed.Text += string(bytes) // each stream may have one
+			o.unconfirmed.Partial = o.unconfirmed.Partial || r.Sent > uint64(r.Result)
 		}
 	} else if o.logging && r.Kind == abi.Output && !w.IsRunUp(s.Process, r.Seq, r.Time) {
 		if r.FD == 2 || r.Offset == 2 {

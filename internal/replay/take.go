@@ -127,6 +127,8 @@ func (t *take) read(through int) error {
 			return err
 		}
 		switch {
+		case format.IsLastPrint(&l.Record):
+			l.bytes = l.Data
 		case !needsWrite(&l.Record):
 			if l.Kind == abi.Read {
 				l.bytes, _, _ = abi.NextPiece(l.Data) // the process judges whether the data fits

@@ -113,6 +113,9 @@ func (a *actor) answer(r *abi.Record, payload []byte, checks uint64, written *[]
 	case abi.Start, abi.Checkpoint, abi.Hole:
 		return nil
 	}
+	if format.IsLastPrint(r) {
+		return nil
+	}
 	if a.puppet == nil || a.puppet.Queued() > maxQueued {
 		if _, err := a.Question(); err != nil {
 			return err

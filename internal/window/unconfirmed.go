@@ -1,6 +1,9 @@
 package window
 
-import "reprise.dev/reprise/internal/shim/abi"
+import (
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/shim/abi"
+)
 
 // Unconfirmed reports whether r, a record of s, is a write that may never have been made.
 //
@@ -9,15 +12,24 @@ import "reprise.dev/reprise/internal/shim/abi"
 // read. That leaves the last event of a process that was killed just then, or that the window's
 // end finds standing there. Damage proves nothing here, and is left for others to report.
 func (w *Window) Unconfirmed(s *Segment, r *abi.Record) bool {
-	if r.Flags&abi.Unmade == 0 || r.Seq+1 < s.Last || s.Next != nil {
+	if r.Flags&abi.Unmade == 0 || s.Next != nil || r.Seq < s.Last && !w.KilledAfter(s, r.Seq) {
 		return false
 	}
-	if r.Seq < s.Last {
-		if end := w.RecordsFrom(s, s.Last); !end.Next() || end.Record.Kind != abi.Exit || end.Record.Op != 0 {
-			return false
+	return r.Flags&abi.Tagged == 0 || !w.wasRead(s, r)
+}
+
+// KilledAfter reports whether all that follows an event in s is what the agent added at the process's death:
+// a last print for each stream at most, and the exit.
+func (w *Window) KilledAfter(s *Segment, seq uint64) bool {
+	if seq >= s.Last || seq+3 < s.Last || seq+1 < s.First {
+		return false
+	}
+	for c := w.RecordsFrom(s, seq+1); c.Next(); {
+		if r := &c.Record; !format.IsLastPrint(r) {
+			return r.Kind == abi.Exit && r.Op == 0
 		}
 	}
-	return r.Flags&abi.Tagged == 0 || !w.wasRead(s, r)
+	return false
 }
 
 // wasRead looks for a read of a write in the write's own epoch, which every part of a window that

@@ -1,9 +1,13 @@
 # N-assembly-loop-holds-the-thread: a loop in assembly holds up every other goroutine
 
-State: open
+State: fixed
 
-**How it showed.** A goroutine that spun in assembly until another set a word never saw it set. The stock build did at once. Nothing false is recorded: the replay does the same.
-**Cause.** Go runs on one thread, and is [preempted only at ticks](../preemption.md), which assembly lacks. Stock Go cannot preempt assembly either, but has other threads; it too hangs on one core, or if a collection must stop the world before the store.
-**Tried.** No fix has been written, since none that was found is small and safe. A tick at each backward jump is unsafe: assembly declares no pointers in registers, so a collection or a move of its stack would corrupt it, and it may have no stack to spare. Go's own asynchronous preemption would save the registers and scan them, but Go does not use it in assembly, which may have moved the stack pointer or hold a pointer past its object; it could be offered at `PAUSE` alone, which marks a wait, though the test's loop has none. Left to try: that; or let a watchdog open a hole and start a second thread for the other goroutines, as [outgrowing](../outgrowing.md) does. That now needs the world stopped, which this goroutine prevents, and the runtime's state for one thread is not safe to share until it has.
-**Test.** `TestKnownIssueALoopInAssemblyLetsOtherGoroutinesRun` in `test/conformance`
-**Cost.** None.
+**How it showed.** A goroutine that spun in assembly until another set a word never saw it set. The stock build did at once. Nothing false was recorded: the replay did the same.
+**Cause.** Go runs on one thread, and is [preempted only at ticks](../preemption.md), which assembly lacks. Stock Go cannot preempt assembly either, but has other threads.
+**Fix.** A timer on the thread's CPU time is put off by every poll, so it signals only a process that has stopped polling (`live/watchdog.go`). If its signals find one goroutine between the same two ticks for 0.1 s,
+and in assembly outside the runtime, the handler saves the registers and the goroutine yields from a spare stack (`guest/runtime/reprise_assembly.go`). It then takes turns of one kernel tick with the others, in a hole that ends at the first checkpoint after it has left the assembly.
+Its own stack is not moved or unwound meanwhile; the collector scans all of it, and the registers, conservatively. A tick at each backward jump was rejected, since assembly declares no pointers and may have no stack to spare. Outgrowing needs the world stopped, which this goroutine prevents.
+**Test.** `TestALoopInAssemblyLetsOtherGoroutinesRun` in `test/conformance`. `assembly-spin` is the known issue's program, and now also requires the hole.
+**Cost.** The other goroutines wait for 0.2 to 0.25 s of CPU time before the first turn, so this ends the hang and does not keep to 2 ms. One call into assembly that long now makes a hole, even if it would have ended.
+Two system calls every 50 ms while the process is active, and one POSIX timer (reasoned). There is no watchdog if the process starts under a seccomp filter that forbids POSIX timers, or sets the action of SIGFPE by a raw call.
+After the service installs a filter of its own, the timer repeats every 150 ms of CPU time, and a turn lasts that long.

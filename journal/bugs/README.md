@@ -7,7 +7,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 
 - [K18: recording holds up a service's start](K18-start-up-waits.md)
 - [K18: a first listen waits 1.5 s](K18-wait-before-a-first-listen.md)
-- [N-assembly-loop-holds-the-thread: a loop in assembly holds up every other goroutine](N-assembly-loop-holds-the-thread.md)
 - [N: an agent that lies can make earlier time partial](N-false-claim-to-have-run-early.md)
 - [N-fault-misses-a-sender-with-no-tags: a fault that names a recorded sender spares its connections that have no tags](N-fault-misses-a-sender-with-no-tags.md)
 
@@ -153,6 +152,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: the Kubernetes agent cannot start, and misses tainted nodes](N-agent-manifest-cannot-start.md)
 - [N: a port that a service with no agent once used makes a hole in another fleet](N-an-old-claim-makes-a-false-hole.md)
 - [N: an old start notice voids stored seals](N-an-old-start-notice.md)
+- [N-assembly-loop-holds-the-thread: a loop in assembly holds up every other goroutine](N-assembly-loop-holds-the-thread.md)
 - [N-batch-moves-one-datagram: sendmmsg and recvmmsg move only their first datagram](N-batch-moves-one-datagram.md)
 - [N-blocked-goroutines: 300,000 blocked goroutines cost 21.7 ms a round trip](N-blocked-goroutines.md)
 - [N-blocking-read-fails: a socket that was made to block gives `EAGAIN`](N-blocking-read-fails.md)
@@ -205,6 +205,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: SIGHUP leaves an unfinished rerun's folder](N-hang-up-leaves-a-reruns-folder.md)
 - [N: an injector's certificate can make `fault clear` do nothing](N-injector-blocks-clear.md)
 - [N-ipv6-packet-passes-for-loopback: another machine can pass for a peer on this one](N-ipv6-packet-passes-for-loopback.md)
+- [N-kill-during-slow-output: a kill while output is blocked on its file can make a hole](N-kill-during-slow-output.md)
 - [N: a host that dies just after reporting a loss leaves time open for ever](N-last-loss-stays-open.md)
 - [Late logs of a removed or replaced host leave its seals standing](N-late-logs-leave-seals-standing.md)
 - [N-lease-fails-a-readers-open: a process that reads a mapped file on tmpfs gets `EWOULDBLOCK`](N-lease-fails-a-readers-open.md)

@@ -8,8 +8,3 @@ import "testing"
 func TestKnownIssueAMappingOnTmpfsShowsStoresWhereFanotifyIsForbidden(t *testing.T) {
 	tryWithoutFanotify(t, probe{name: "mapped-opened-in-memory", anyHoles: true})
 }
-
-// N-assembly-loop-holds-the-thread
-func TestKnownIssueALoopInAssemblyLetsOtherGoroutinesRun(t *testing.T) {
-	tryProbes(t, probe{name: "assembly-spin", anyHoles: true, dump: "it saw the store"})
-}

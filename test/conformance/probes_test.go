@@ -161,6 +161,11 @@ func TestLockedGoroutinesHaveTheirOwnThreads(t *testing.T) {
 		probe{name: "thread-self", hole: "outgrew", flags: []string{"--outgrow-after=-50ms"}})
 }
 
+func TestALoopInAssemblyLetsOtherGoroutinesRun(t *testing.T) {
+	tryProbes(t, probe{name: "assembly-spin", hole: "assembly", dump: "it saw the store", env: "GOMAXPROCS=4"},
+		probe{name: "assembly-spinners", hole: "assembly", env: "GOMAXPROCS=4"})
+}
+
 func TestAPackageMayDeclareItsOwnInt32(t *testing.T) { tryProbes(t, probe{name: "own-int32"}) }
 
 // One build takes all these flags, since each build compiles the standard library again.

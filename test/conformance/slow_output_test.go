@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
 )
 
 // In these the test holds the output file's lock, by a write whose buffer is never paged in.
@@ -59,28 +60,42 @@ func TestSlowOutputReplaysInTheFilesOrder(t *testing.T) {
 	}
 }
 
-// No record has the line, so there is a hole just if the file has.
-func TestAKillDuringSlowOutputIsAHoleOnlyIfTheLineWasWritten(t *testing.T) {
+// The process has not recorded the line, so the agent does, if the file may have it.
+func TestAKillDuringSlowOutputReplaysWhatTheFileHolds(t *testing.T) {
 	t.Parallel()
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM} {
-		for name, written := range map[string]string{"written": "line 0\n", "not written": "", "restarted": "the next life\n"} {
+		for name, c := range map[string]struct{ file, printed string }{
+			"written": {"line 0\n", "line 0\n"}, "not written": {}, "restarted": {file: "the next life\n"}, "moved": {},
+		} {
 			t.Run(signal.String()+"/"+name, func(t *testing.T) {
-				r, c, release := startSlowPrints(t, "prints", "out", 3)
-				must(t, c.Process.Signal(signal))
-				r.waitUntil("the process ends", func() bool { return runsNoGo(c.Process.Pid) })
+				r, process, release := startSlowPrints(t, "prints", "out", 3)
+				must(t, process.Process.Signal(signal))
+				r.waitUntil("the process ends", func() bool { return runsNoGo(process.Process.Pid) })
 				release()
 				r.wait(-int(signal))
-				must(t, os.WriteFile(r.in("prints.out"), []byte(written), 0o600))
+				must(t, os.WriteFile(r.in("prints.out"), []byte(c.file), 0o600))
+				if name == "moved" {
+					must(t, os.Rename(r.in("prints.out"), r.in("rotated")))
+				}
 				r.resumeCollector()
 				window := r.finish().Dir()
-				if name == "written" {
-					reprise(t, "replay", window).expect(t, 3, abi.EndedPrinting)
-					return
-				}
-				if again := replay(t, window); len(again) != 1 || again[0].stdout != "" {
+				if again := replay(t, window); len(again) != 1 || again[0].stdout != c.printed {
 					t.Errorf("its replay is %+v", again)
 				}
+				reprise(t, "check", window).expect(t, 0)
 				reprise(t, "events", window, "--kind", "exit").expect(t, 0, unix.SignalName(signal))
+				switch name {
+				case "written":
+					reprise(t, "events", window, "--kind", "output").expect(t, 0, "line 0")
+					derived := r.in("derived")
+					must(t, os.WriteFile(r.in("faults.yaml"), []byte("faults: [{kind: delay, to: prints, by: 1ms}]"), 0o600))
+					reprise(t, "rerun", window, "--faults", r.in("faults.yaml"), "-o", derived).expect(t, 0)
+					if again := replay(t, derived); len(again) != 1 || again[0].stdout != c.printed {
+						t.Errorf("the replay of its rerun is %+v", again)
+					}
+				case "moved":
+					reprise(t, "replay", window).expect(t, 0, `"line 0\n", may never have been written`)
+				}
 			})
 		}
 	}
@@ -101,11 +116,31 @@ func TestAnExitOrAPrintlnDuringSlowOutputReplays(t *testing.T) {
 			r.wait(want.status)
 			r.resumeCollector()
 			live := read(t, r.in(name+".err"))
-			if again := replay(t, r.finish().Dir()); len(again) != 1 || again[0].stderr != live || !strings.HasPrefix(live, "line 0\nline 1\nline 2\n"+want.after) {
+			w := r.finish()
+			if again := replay(t, w.Dir()); len(again) != 1 || again[0].stderr != live || !strings.HasPrefix(live, "line 0\nline 1\nline 2\n"+want.after) {
 				t.Errorf("it printed %q, and its replay is %+v", live, again)
+			}
+			if n := collectedAfterMkdir(w); n != 3 {
+				t.Errorf("%d writes were collected early, so the others had ended already", n)
 			}
 		})
 	}
+}
+
+// collectedAfterMkdir counts the outputs that a process collects between its mkdir and its next poll.
+func collectedAfterMkdir(w *window.Window) (n int) {
+	after := false
+	for _, s := range w.Processes[0].Segments {
+		for c := w.Records(s); c.Next(); {
+			switch r := &c.Record; {
+			case r.Op == unix.SYS_MKDIRAT, r.Kind == abi.Poll:
+				after = r.Kind != abi.Poll
+			case after && r.Kind == abi.Output && r.Flags&abi.Collect != 0:
+				n++
+			}
+		}
+	}
+	return n
 }
 
 // It cannot wait for its turn, so its record would come before that of a line that it follows in the file.

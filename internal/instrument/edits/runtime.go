@@ -67,6 +67,8 @@ var outgrowing = []Edit{
 var scheduler = []Edit{
 	after("runtime/runtime2.go", "\tgcAssistBytes int64", "; repriseGauge repriseGauge",
 		"goroutines differ in how often they must check for preemption"),
+	after("runtime/runtime2.go", "\tstktopsp  uintptr", "; repriseSuspension uintptr", "one that stays in assembly is suspended by a signal"),
+	before(mark, "var state stackScanState", "repriseScanSuspended(gp, gcw); ", "and its own stack is then not the one that is unwound"),
 	{File: proc, Why: "a scheduler that is never idle must still hear of input",
 		Old: "\tnow, pollUntil, _ := pp.timers.check(0, nil)", New: "\trepriseSliceOver(); now, pollUntil, _ := pp.timers.check(0, nil)"},
 	before(proc, "if pp.schedtick%61 == 0 && !sched.runq.empty() {", "if gp := repriseOverdue(pp); gp != nil { return gp, false, false }; ",

@@ -81,6 +81,9 @@ func (l *Life) study(w *window.Window, course *course) error {
 	for _, s := range l.Segments {
 		c := w.Records(s)
 		for c.Next() {
+			if format.IsLastPrint(&c.Record) { // it has the time of the exit, and says nothing of the process's pace
+				continue
+			}
 			st.read(&c.Record)
 			if st.last = c.Record; c.Record.Time < st.change {
 				l.Resumes = c.Record.Seq + 1

@@ -233,6 +233,9 @@ type Ring struct {
 
 	// LostLatest is the greatest stamp that a lost event has had. It is set before LostSince, except by 0.3.
 	LostLatest int64
+
+	// SlowWrites tells the agent enough of each of Slow to record it, if the process dies first. 0.4 leaves it empty.
+	SlowWrites [2]SlowWrite
 }
 
 // A SlowPrint is a write of output that has been started, and has no Output record yet.
@@ -242,7 +245,16 @@ type SlowPrint struct {
 	Head    [96]byte // its first bytes
 }
 
-// EndedPrinting is the cause of the hole that a process makes if a file may hold its SlowPrint when it has ended.
+// A SlowWrite is the rest of what is known of a SlowPrint, whose Head then has its first bytes even if Known is 0.
+type SlowWrite struct {
+	Size   uint64
+	Digest uint32 // the Checksum of all its bytes
+	// The log lacks the write while the ring's head is from From through To.
+	From, To uint64
+}
+
+// EndedPrinting is the cause of the hole that a process makes if a file may hold its SlowPrint when it has ended,
+// and there is no SlowWrite; or if it exits by itself during one.
 const EndedPrinting = "the process ended during a slow write of its output, which the file may or may not hold"
 
 // A FarWrite is a write whose stamp its reader did not follow.

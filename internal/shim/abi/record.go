@@ -94,7 +94,9 @@ const (
 	// Read is Result bytes taken from a socket. If Tagged, they all come from one Write.
 	Read
 	// Output is Result bytes written to standard output or standard error. If FD is neither 1 nor 2, Offset is the
-	// one of those that has the same file.
+	// one of those that has the same file. The agent adds one that is Kept, just before its Exit, for a slow print
+	// that a process died in. It answers no question, and Data is its bytes. If it is Unmade they may be only the
+	// first, and Sent is the size of the whole.
 	Output
 	// Send is an RPC message leaving the application. Data is its method.
 	Send
@@ -112,7 +114,7 @@ type Flags uint16
 // The flags. Those from Show to ShowParts appear only on a tape, never in a log.
 const (
 	Tagged  Flags = 1 << iota // the other end is a recorded process
-	Kept                      // a Read's payload is in Data, since a replay cannot regenerate it
+	Kept                      // a Read's payload or an Output's bytes are in Data, since a replay cannot regenerate them
 	Dry                       // the socket has nothing more to read until its next Wakeup; or this is the last part of a long call; and see Pending
 	Carrier                   // the connection carries RPCs, so its Sends and Delivers are the messages
 	Collect                   // the question is the second asking of a Pending one

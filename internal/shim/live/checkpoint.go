@@ -21,7 +21,7 @@ type checkpoints struct {
 	allowed int64 // how long one may stop the process, in ns
 
 	recent   [backlog]uint64 // the latest checkpoints' events, oldest first
-	unshared int             // attached segments of shared memory, and unmodelled jobs; nothing is exact while there is one
+	unshared int             // attached segments of shared memory, unmodelled jobs and suspended goroutines; nothing is exact while there is one
 	never    bool            // a call has had an effect that no image describes, and whose end cannot be told
 
 	writer  int64 // the child that is writing an image, if any

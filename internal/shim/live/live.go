@@ -52,6 +52,7 @@ type driver struct {
 	writers      writers
 	longCalls    longCalls
 	standby      standby
+	watchdog     watchdog
 	sockets      sockets
 	resends      resends
 	channel      channel
@@ -132,6 +133,12 @@ func Answer(c *port.Call) {
 	case c.Op == port.OpFreeJob:
 		d.workers.collect(int64(c.Args[0]))
 		return
+	case c.Op == port.OpSuspend:
+		d.suspend()
+		return
+	case c.Op == port.OpResume:
+		d.resume()
+		return
 	case c.Op == port.OpMirror:
 		c.Result = d.mirror(&c.Args)
 		return
@@ -186,6 +193,7 @@ func (d *driver) ask(x *exchange) {
 		d.overran(abi.BySlice, d.clock.mono-d.clock.ran())
 		d.wait(x)
 		d.weigh(x)
+		d.watchdog.polled(d.clock.mono)
 	case abi.OpCleared:
 		r.Result = int64(d.faults.cleared)
 	case abi.OpPings: // the answer is 0
@@ -201,6 +209,7 @@ func (d *driver) ask(x *exchange) {
 		d.exit(x)
 	default:
 		began := d.clock.mono
+		d.watchdog.beforeCall(c)
 		d.beforeChange(c)
 		d.syscallOnItsThread(x)
 		d.afterChange(c, r.Kind == abi.Pending)

@@ -79,6 +79,14 @@ func (d *driver) collectPrintEarly(x *exchange, n int64) {
 	} else {
 		d.took(x, &wk.stage, wk.job.Result)
 	}
+	d.recordPrint(x, n)
+}
+
+// recordPrint records the end of job n.
+func (d *driver) recordPrint(x *exchange, n int64) {
+	if job := &d.workers.state[n].print; !job.queued {
+		ring().SlowWrites[job.stream].To = d.log.head
+	}
 	d.record(x)
 	d.endPrint(n)
 }
@@ -132,6 +140,7 @@ func (d *driver) amendPrint(x *exchange, n int64) bool {
 	pending.Kind, pending.Result, pending.Flags, pending.Offset = abi.Pending, n, pending.Flags|abi.Late|abi.Dry, 0
 	pending.Digest = x.call.Digest(&x.shape, &pending)
 	d.addPrint(x, n)
+	workerAt(n).write.From = d.log.head + 1 // until it is amended, the last record is this write's
 	d.announcePrint(n)
 	if !d.log.amend(&pending) {
 		d.endPrint(n)
@@ -145,7 +154,7 @@ func (d *driver) amendPrint(x *exchange, n int64) bool {
 }
 
 // blocks waits for a thread to end its job, and reports true if it is found asleep in it first. A thread that only lacks
-// a core is awaited, since a death during a slow print can make a hole, and a busy machine must not cause those.
+// a core is awaited, since a death during a slow print can leave its line in doubt, and a busy machine must not cause that.
 func blocks(thread int64, job *kernel.Job) bool {
 	const between, enough = 200, 2 // µs from one look to the next, and looks in a row
 	for asleep := 0; ; kernel.Sleep(between) {
@@ -184,9 +193,12 @@ func (d *driver) addPrint(x *exchange, n int64) {
 	p, fd, slow := &d.prints, x.record.FD, &workerAt(n).print
 	p.count, p.turns = p.count+1, p.turns+1
 	d.workers.state[n].print = printJob{turn: p.turns, fd: fd, stream: d.streamOf(fd)}
-	if slow.Known = 0; fd == 1 || fd == 2 {
-		slow.Known = uint64(len(x.shape.Gather(slow.Head[:])))
+	slow.Known = uint64(len(x.shape.Gather(slow.Head[:])))
+	if fd != 1 && fd != 2 {
+		slow.Known = 0
 	}
+	whole := abi.Record{Kind: abi.Output, Result: int64(x.shape.Room)}
+	workerAt(n).write = abi.SlowWrite{Size: uint64(x.shape.Room), Digest: x.call.Digest(&x.shape, &whole), To: 1<<64 - 1}
 	ring().Printing = p.count
 }
 
@@ -198,6 +210,7 @@ func (d *driver) announcePrint(n int64) {
 	file, slow := &d.prints.files[job.stream], &ring().Slow[job.stream]
 	file.device, file.inode = stat.Dev, stat.Inode
 	slow.Known, slow.Head = workerAt(n).print.Known, workerAt(n).print.Head
+	ring().SlowWrites[job.stream] = workerAt(n).write
 	kernel.Swap(&slow.Started, 0, 1)
 }
 

@@ -24,6 +24,18 @@ func TestAPrintThatTheAgentHasTakenStaysRecorded(t *testing.T) {
 	}
 }
 
+// The runtime collects its prints before it exits. If it ever did not, the file could hold a line that no record has.
+func TestAnExitThatLeavesASlowPrintIsInAHole(t *testing.T) {
+	b := newBench(t)
+	b.begun, b.log.size, b.log.allocated, b.prints.count = true, abi.MinRingSize, abi.MinRingSize, 1
+	reserve(t, ringBytes, abi.MinRingSize)
+	b.recordExit(&exchange{call: &port.Call{Op: abi.OpExit}}, 3)
+	first, _ := abi.Parse(kernel.Bytes(ringBytes, uintptr(b.log.head)))
+	if first.Kind != abi.Hole || string(first.Data) != abi.EndedPrinting {
+		t.Errorf("the log begins with %+v", first)
+	}
+}
+
 func TestOnAllCoresSyncsAndOutputAreLeftToTheAsker(t *testing.T) {
 	const sysFsync, sysFdatasync = 74, 75
 	b := newBench(t)

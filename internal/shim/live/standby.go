@@ -88,6 +88,7 @@ func (s *standby) run(n int64) bool {
 		s.away, s.awayJob = true, n
 	}
 	s.ready, s.counted = false, cpuTime(kernel.ClockThread)
+	kernel.At[driver](port.State).watchdog.postpone()
 	return false
 }
 
@@ -167,6 +168,7 @@ func (d *driver) handBack() {
 		d.poller.collectSignals() // each thread sees only those that were sent to it, or to the process
 		s.relay.HandBack(s.afterwards())
 		d.poller.collectSignals()
+		d.watchdog.postpone()
 		s.away = false
 	}
 }

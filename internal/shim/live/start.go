@@ -49,6 +49,7 @@ func (d *driver) open(setup *port.Setup) int64 {
 		d.checkpoints.open(setup)
 		d.keepTracker()
 		d.openBudget()
+		d.watchdog.open()
 		d.clock.read()
 		return 0
 	}
@@ -128,6 +129,7 @@ func (d *driver) begin() {
 	d.born = d.clock.mono
 	d.awaitPlans()
 	d.commit(&abi.Record{Kind: abi.Start}, kernel.CString(d.setup.Name))
+	d.watchdog.postpone()
 	d.clock.startSlice()
 }
 
@@ -140,6 +142,14 @@ func (d *driver) exit(x *exchange) {
 		awaitRelease()
 		die(code)
 	}
+	d.recordExit(x, code)
+	d.announceExit()
+	d.awaitCopier()
+	awaitRelease()
+	die(code)
+}
+
+func (d *driver) recordExit(x *exchange, code int64) {
 	if d.prints.count > 0 {
 		var cause kernel.Text
 		cause.Add(abi.EndedPrinting)
@@ -151,10 +161,6 @@ func (d *driver) exit(x *exchange) {
 	}
 	x.record.Kind, x.record.Result = abi.Exit, code
 	d.record(x)
-	d.announceExit()
-	d.awaitCopier()
-	awaitRelease()
-	die(code)
 }
 
 func die(code int64) {

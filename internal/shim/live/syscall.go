@@ -246,8 +246,7 @@ func (d *driver) collect(x *exchange) {
 		d.faultCollect(x, n)
 	}
 	if d.workers.state[n].print.turn != 0 {
-		d.record(x)
-		d.endPrint(n)
+		d.recordPrint(x, n)
 	}
 }
 

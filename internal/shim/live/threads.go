@@ -136,6 +136,7 @@ func (d *driver) leaveFirstThread() {
 	mask, spent := kernel.SetSignalMask(^uint64(0)), cpuTime(kernel.ClockThread)
 	if t.seat.Vacate() {
 		useSignalStack()
+		d.watchdog.postpone()
 		s.home, s.spent = kernel.Call3(sysGettid, 0, 0, 0), s.spent+spent
 		t.owner, t.heard, p.count = forMain, p.broadcasts, p.count+1
 	}

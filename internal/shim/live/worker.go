@@ -28,7 +28,8 @@ type worker struct {
 	job    kernel.Job
 	stage  port.Stage
 	slowed abi.Rule      // by this
-	print  abi.SlowPrint // for the ring, if it prints
+	print  abi.SlowPrint // these are for the ring, if it prints
+	write  abi.SlowWrite
 }
 
 const (

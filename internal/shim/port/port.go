@@ -68,6 +68,8 @@ const (
 	OpReplaceMirror                      // the same: begin a hole, and move the real mapping there
 	OpLeaveFirst                         // the main goroutine is to have the process's first thread to itself
 	OpFreeJob                            // a print that was collected before its Wakeup was heeded: its number may be used again
+	OpSuspend                            // the watchdog has interrupted a goroutine: begin a hole, which lasts at least until OpResume
+	OpResume
 )
 
 // Waiting is the argument of OpWait and OpPreempt that tells how many goroutines want the one
@@ -150,7 +152,19 @@ type Control struct {
 	Lent uint64 // not 0 while a child is running in the process's memory
 
 	HeapMapped abi.Span // outside this, the heap is only reserved; a restore does not set it
+
+	// Stuck is where the watchdog's signals have found the process since its last poll: the goroutine, and its
+	// place among the ticks. For is how long it has been there, and Interval the time between signals, in µs.
+	Stuck struct {
+		G             uintptr
+		Fuel          int32
+		Checks        uint64
+		For, Interval int64
+	}
 }
+
+// The watchdog's timer sends SIGFPE, which is never blocked or ignored, with a value that tells it from others.
+const WatchdogSignal, WatchdogValue = 8, 0x52505744
 
 // Slice is how long a live process runs before it looks for input, in µs. A request needs about
 // three turns to get through a server, and each can wait behind one busy goroutine.

@@ -149,6 +149,13 @@ TEXT ·repriseCatch(SB),NOSPLIT|NOFRAME,$0
 	JCC	sent
 	CMPL	siginfo_siginfoFields+siginfoFields_si_code(SI), $0
 	JGT	done // the processor raised it
+	CMPL	DI, $const_repriseWatchdogSignal
+	JNE	sent
+	CMPL	siginfo_siginfoFields+siginfoFields_si_code(SI), $-2 // SI_TIMER
+	JNE	sent
+	CMPL	24(SI), $const_repriseWatchdogValue
+	JNE	sent
+	JMP	watchdog<>(SB)
 sent:
 	CMPB	·repriseAlone(SB), $0
 	JNE	catch
@@ -179,6 +186,23 @@ caught:
 	MOVL	$1, AX
 done:
 	RET
+
+// watchdog ends repriseCatch. It may change any register, since sigreturn restores them all.
+TEXT watchdog<>(SB),NOSPLIT,$24-0
+	MOVQ	(TLS), AX
+	MOVL	20(SI), BX // the timer's overruns
+	MOVQ	DX, CX
+	MOVQ	$const_repriseFakeGAt, R14
+	XORPS	X15, X15
+	CALL	·repriseWatchdog<ABIInternal>(SB)
+	MOVL	$1, AX
+	RET
+
+TEXT ·repriseSigreturn(SB),NOSPLIT|NOFRAME,$0-8
+	MOVQ	context+0(FP), SP
+	MOVL	$15, AX // rt_sigreturn
+	SYSCALL
+	INT	$3
 
 DATA one<>(SB)/8, $1
 GLOBL one<>(SB), RODATA|NOPTR, $8

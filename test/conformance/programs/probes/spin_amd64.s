@@ -11,3 +11,24 @@ again:
 done:
 	MOVQ	CX, ret+16(FP)
 	RET
+
+TEXT ·spinHolding(SB),NOSPLIT,$0-32
+	MOVQ	word+0(FP), AX
+	MOVQ	spinning+8(FP), BX
+	MOVQ	value+16(FP), R14
+	MOVQ	R14, R9
+	MOVQ	R14, X15
+	VINSERTF128	$1, X15, Y3, Y3
+	LOCK
+	INCL	(BX)
+again:
+	CMPL	(AX), $0
+	JEQ	again
+	VEXTRACTF128	$1, Y3, X3
+	VZEROUPPER
+	PADDQ	X15, X3
+	MOVQ	X3, CX
+	ADDQ	R9, CX
+	ADDQ	R14, CX
+	MOVQ	CX, ret+24(FP)
+	RET

@@ -57,7 +57,8 @@ func duringSlowPrints(do func()) func() {
 			time.Sleep(50 * time.Millisecond)
 		}
 		awaitFile("next")
-		Check(os.Mkdir("doing", 0o700))
+		// A raw call lets no poll in, so the writes are still to be collected however soon the test releases them.
+		_, _, _ = syscall.RawSyscall(syscall.SYS_MKDIRAT, ^uintptr(99), uintptr(unsafe.Pointer(unsafe.StringData("doing\x00"))), 0o700) // the test waits for it
 		do()
 		printing.Wait()
 	}

@@ -1,0 +1,164 @@
+//go:build reprise
+
+package runtime
+
+import (
+	"internal/abi"
+	"internal/runtime/sys"
+	"internal/stringslite"
+	"unsafe"
+
+	shim "reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/port"
+)
+
+// Assembly has no ticks, so a goroutine that waits there for another would keep the one thread for ever.
+// The driver's watchdog signals a thread that has stopped polling. If one goroutine stays in assembly, the
+// handler saves its registers, and the goroutine yields from a spare stack, in a hole. Its own stack is
+// neither moved nor unwound meanwhile; the collector scans all of it, and the registers, conservatively.
+
+// repriseStuckAfter is the CPU time, in µs, for which signals must find a goroutine between the same two ticks.
+const repriseStuckAfter = 100_000
+
+// These give repriseCatch its numbers.
+const (
+	repriseWatchdogSignal = port.WatchdogSignal
+	repriseWatchdogValue  = port.WatchdogValue
+	repriseFakeGAt        = shim.DriverBase + unsafe.Offsetof(port.Control{}.FakeG)
+)
+
+// A repriseSuspension holds a suspended goroutine. It lies outside Go's memory.
+type repriseSuspension struct {
+	signalStack [port.SignalStackSize]byte // a copy, from context up
+	spareStack  [32 << 10]byte
+	context     uintptr
+	stack       stack // the goroutine's own
+	stackTop    uintptr
+	nextFree    uintptr
+}
+
+var repriseFreeSuspensions uintptr
+
+// repriseWatchdog handles the watchdog's signal, which may come anywhere. It runs on the driver's fake
+// goroutine, and may write to Go's memory only if it suspends gp.
+func repriseWatchdog(gp *g, overruns int32, context *ucontext) {
+	control := port.TheControl()
+	if !repriseAlone || control.Lent != 0 || uintptr(unsafe.Pointer(gp))-shim.DriverBase < shim.PageSize || gp != gp.m.curg {
+		return
+	}
+	stuck := &control.Stuck
+	if stuck.G != uintptr(unsafe.Pointer(gp)) || stuck.Fuel != repriseFuel || stuck.Checks != control.Checks {
+		repriseNoteStuck(gp, 0)
+		return
+	}
+	stuck.For += stuck.Interval * int64(1+overruns)
+	registers := (*sigcontext)(unsafe.Pointer(&context.uc_mcontext))
+	if stuck.For >= repriseStuckAfter && canPreemptM(gp.m) && readgstatus(gp) == _Grunning && repriseMaySuspendAt(uintptr(registers.rip)) {
+		repriseSuspend(gp, uintptr(unsafe.Pointer(context)))
+	}
+}
+
+func repriseNoteStuck(gp *g, micros int64) {
+	control := port.TheControl()
+	stuck := &control.Stuck
+	stuck.G, stuck.Fuel, stuck.Checks, stuck.For = uintptr(unsafe.Pointer(gp)), repriseFuel, control.Checks, micros
+}
+
+// repriseMaySuspendAt reports whether an instruction is in assembly that does not use the runtime's state.
+// It goes by files, since the names of local functions have no package.
+func repriseMaySuspendAt(pc uintptr) bool {
+	f := findfunc(pc)
+	if !f.valid() || f.flag&abi.FuncFlagAsm == 0 {
+		return false
+	}
+	library := stringslite.TrimSuffix(repriseFileOfFunc(findfunc(abi.FuncPCABIInternal(memmove))), "runtime/memmove_amd64.s")
+	name, _ := stringslite.CutPrefix(repriseFileOfFunc(f), library)
+	switch root, _, _ := stringslite.Cut(name, "/"); root {
+	case "runtime", "internal", "syscall", "reflect", "sync":
+		return false
+	}
+	return true
+}
+
+// repriseFileOfFunc is funcline's file, without the cache that funcline keeps in Go's memory.
+func repriseFileOfFunc(f funcInfo) string {
+	pc, file := f.entry(), int32(-1)
+	step(f.datap.pctab[f.pcfile:], &pc, &file, true)
+	return funcfile(f, file)
+}
+
+func repriseRegistersAt(context uintptr) *sigcontext {
+	return (*sigcontext)(unsafe.Pointer(&kernel.At[ucontext](context).uc_mcontext))
+}
+
+// repriseSuspend saves a signal's context, and changes it so that gp calls repriseSuspended on a spare stack.
+func repriseSuspend(gp *g, context uintptr) {
+	const directionFlag, defaultMXCSR = 1 << 10, 0x1f80
+	offset := context - port.SignalStack
+	if offset >= port.SignalStackSize {
+		return
+	}
+	at := repriseFreeSuspensions
+	if at == 0 {
+		mapped := kernel.Call(kernel.SysMmap, 0, unsafe.Sizeof(repriseSuspension{}), _PROT_READ|_PROT_WRITE, _MAP_PRIVATE|_MAP_ANON, ^uintptr(0), 0)
+		if mapped < 0 {
+			return
+		}
+		at = uintptr(mapped)
+	}
+	s := kernel.At[repriseSuspension](at)
+	repriseFreeSuspensions = s.nextFree
+	s.context, s.stack, s.stackTop = at+offset, gp.stack, gp.stktopsp
+	copy(s.signalStack[offset:], kernel.Bytes(context, port.SignalStackSize-offset))
+	*(*uintptr)(unsafe.Pointer(&repriseRegistersAt(s.context).fpstate)) += s.context - context
+
+	// The spare stack begins as that of a new goroutine does.
+	spare := kernel.Addr(&s.spareStack)
+	top := spare + uintptr(len(s.spareStack))
+	repriseUseStack(gp, stack{spare, top}, top-32)
+	gp.repriseSuspension = at
+	*kernel.At[uintptr](gp.stktopsp - 8) = abi.FuncPCABI0(goexit) + sys.PCQuantum
+	r := repriseRegistersAt(context)
+	r.rip, r.rsp, r.rbp = uint64(abi.FuncPCABIInternal(repriseSuspended)), uint64(gp.stktopsp-8), 0
+	r.r14, r.eflags = uint64(uintptr(unsafe.Pointer(gp))), r.eflags&^directionFlag
+	r.fpstate.mxcsr, r.fpstate._xmm[15] = defaultMXCSR, xmmreg1{}
+}
+
+//go:nosplit
+func repriseUseStack(gp *g, s stack, top uintptr) {
+	gp.stack, gp.stackguard0, gp.stktopsp = s, s.lo+stackGuard, top
+}
+
+// repriseSuspended lets other goroutines run, and then goes back to the interrupted instruction.
+func repriseSuspended() {
+	gp := getg()
+	pinned, panicking := gp.reprisePinned, gp._panic
+	gp.reprisePinned, gp._panic = true, nil // the collector expects a panic's record on the stack in use
+	repriseGrowth.claims.Add(1)             // the saved context holds this thread's signal mask and signal stack
+	repriseNote(port.OpSuspend, 0)
+	systemstack(reprisePreempt)
+	goschedguarded()
+	repriseNote(port.OpResume, 0)
+	repriseGrowth.claims.Add(-1)
+	repriseFuel = 1
+	repriseNoteStuck(gp, repriseStuckAfter)
+
+	s := kernel.At[repriseSuspension](gp.repriseSuspension)
+	gp.reprisePinned, gp._panic = pinned, panicking
+	s.nextFree, repriseFreeSuspensions, gp.repriseSuspension = repriseFreeSuspensions, gp.repriseSuspension, 0
+	repriseUseStack(gp, s.stack, s.stackTop)
+	repriseSigreturn(s.context)
+}
+
+func repriseSigreturn(context uintptr)
+
+// repriseScanSuspended is part of scanstack.
+func repriseScanSuspended(gp *g, gcw *gcWork) {
+	if gp.repriseSuspension == 0 {
+		return
+	}
+	s := kernel.At[repriseSuspension](gp.repriseSuspension)
+	scanConservative(s.context, kernel.Addr(&s.spareStack)-s.context, nil, gcw, nil)
+	scanConservative(s.stack.lo, s.stack.hi-s.stack.lo, nil, gcw, nil)
+}

@@ -1,0 +1,95 @@
+package live
+
+import (
+	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/port"
+)
+
+// The watchdog is a timer on the CPU time of the thread that runs Go. Polls keep putting it off, so its
+// signal comes only to a process that has stopped polling. The runtime then suspends a goroutine that is
+// stuck in assembly; see reprise_assembly.go there.
+type watchdog struct {
+	thread  int64 // whose timer it is, or 0 if there is none
+	timer   int32
+	armedAt int64
+	fixed   bool // the timer may not be made or changed
+}
+
+const (
+	sysTimerCreate, sysTimerSettime, sysTimerDelete = 222, 223, 226
+
+	// In µs: the time between two postponements, the CPU time until the first signal, and that between signals.
+	watchdogPeriod, watchdogDelay, watchdogInterval = 50_000, 150_000, 1000
+)
+
+func (w *watchdog) open() {
+	w.fixed = !kernel.Survives(sysTimerCreate, sysTimerSettime, sysTimerDelete)
+}
+
+// polled is part of each poll.
+func (w *watchdog) polled(now int64) {
+	port.TheControl().Stuck.G = 0
+	if now-w.armedAt >= watchdogPeriod {
+		w.armedAt = now
+		w.postpone()
+	}
+}
+
+// postpone must also follow each change of the thread that runs Go.
+func (w *watchdog) postpone() { w.arm(watchdogDelay, watchdogInterval) }
+
+func (w *watchdog) arm(delay, interval int64) {
+	if w.fixed {
+		return
+	}
+	if thread := kernel.Call3(sysGettid, 0, 0, 0); thread != w.thread {
+		const toThread = 4
+		w.remove()
+		event := [16]int32{0: port.WatchdogValue, 2: port.WatchdogSignal, 3: toThread, 4: int32(thread)}
+		if kernel.Call3(sysTimerCreate, kernel.ClockThread, kernel.Addr(&event), kernel.Addr(&w.timer)) != 0 {
+			return
+		}
+		w.thread = thread
+	}
+	port.TheControl().Stuck.Interval = interval
+	times := [2]kernel.Timespec{{Nsec: interval * 1000}, {Nsec: delay * 1000}}
+	kernel.Call(sysTimerSettime, uintptr(w.timer), 0, kernel.Addr(&times), 0, 0, 0)
+}
+
+func (w *watchdog) remove() {
+	if w.thread != 0 {
+		kernel.Call3(sysTimerDelete, uintptr(w.timer), 0, 0)
+		w.thread = 0
+	}
+}
+
+// beforeCall comes before each system call of the service. A new seccomp filter may forbid the timer's
+// calls, so the timer is left to repeat. A new action for its signal could end the process.
+func (w *watchdog) beforeCall(c *port.Call) {
+	const sysSeccomp, setSeccomp, setFilter = 317, 22, 1
+	switch {
+	case c.Op == sysSeccomp && c.Args[0] == setFilter, c.Op == kernel.SysPrctl && c.Args[0] == setSeccomp:
+		w.arm(watchdogDelay, watchdogDelay)
+		w.fixed = true
+	case c.Op == kernel.SysSigaction && c.Args[0] == port.WatchdogSignal && c.Args[1] != 0:
+		w.remove()
+		w.fixed = true
+	}
+}
+
+// suspend answers OpSuspend. No replay could find the instruction, and no image holds the registers.
+func (d *driver) suspend() {
+	var cause kernel.Text
+	cause.Add("a goroutine stayed in assembly for over 0.1 s, and was interrupted so that others could run")
+	d.clock.read()
+	d.lose(&cause)
+	d.abandonCopier()
+	d.checkpoints.unshared++
+}
+
+// resume answers OpResume. The goroutine is interrupted again after one interval, unless it polls first.
+func (d *driver) resume() {
+	d.checkpoints.unshared--
+	d.watchdog.armedAt = 0
+	d.watchdog.arm(watchdogInterval, watchdogInterval)
+}
