@@ -20,7 +20,7 @@ Each change of that copy's protection had interrupted every core. In a profile, 
 
 Keeping a worker that wakes others in the front lane was built, and showed no gain for etcd, so it was dropped.
 **Test.** `TestVerdicts`, `TestLateReplies`, `TestRequestsThatPileUpBehindAWorkerGetAllCoresSooner`, `TestRareLateRepliesOnABusyCore` and `TestAQueueThatKeepsGrowingGetsAllCoresSooner` in `internal/shim/strain`; `TestAFixedPoolOutgrowsItsCore`, `TestTwoCallersWhoseHandlersComputeGetTwoCores` and `TestBackgroundWorkThatWaitsForItselfStaysRecorded` in `test/conformance`.
-`TestKnownIssueRareLateRepliesNeverGetMoreCores` in `internal/shim/strain` shows what is left. `TestOnAllCoresSyncsAndOutputAreLeftToTheAsker` is in `internal/shim/live`. The other changes on all cores alter only speed, which `bench computing` shows; `TestOutgrowingAndRecordingAgain` runs that code.
+`TestKnownIssueRareLateRepliesNeverGetMoreCores` in `internal/shim/strain` shows what is left. `TestOnAllCoresSyncsAndOutputAreLeftToTheAsker` is in `internal/shim/live`. `TestOnAllCoresTheRuntimeDropsWhatOnlyAReplayNeeds` in `test/conformance` has the generator, the collector and `/proc/self/mem`.
 **Cost.** More holes. A service whose computing handlers often overlap is now in a hole for as long as that load lasts, unless `outgrow_after` is `0s`. An overload of 1 s can now make a hole. So can one that fills its core with three callers, or whose traffic has queued for 30 s on a crowded host.
 So can a second in which a process with a full core keeps starting goroutines faster than they end, and long handlers that overlap every few seconds.
 **Checked.** New connections were taken for a queue ([N-connections-taken-for-a-queue](N-connections-taken-for-a-queue.md)), which is now fixed. A starved process cannot meet the rules for goroutines or for rare late replies, which need 85% and 40% of a core.

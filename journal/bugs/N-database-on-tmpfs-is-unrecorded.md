@@ -6,4 +6,4 @@ State: fixed
 **Cause.** A fix of [K9](K9-mapped-file.md) refused a copy wherever it could not prove that there was no other writer.
 **Fix.** A copy is refused only on evidence of another process (`live/tmpfs.go`). Where there can be none, the lock is trusted, as in 0.3.0.
 **Test.** `TestADatabaseOnTmpfsIsExact` and `TestADatabaseOnTmpfsIsExactWhereFanotifyIsForbidden` in `test/conformance`
-**Cost.** That part of K9 is open again, and its page says so. It needs a process that stores to the file in spite of the lock.
+**Cost.** That part of K9 was open again, and its page says what is left; a copy is now also refused where there is neither fanotify nor inotify. It needs a process that stores to the file in spite of the lock.

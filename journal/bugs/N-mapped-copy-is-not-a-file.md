@@ -7,4 +7,4 @@ State: fixed
 **Fix.** The driver makes the real mapping too, outside Go's memory, and moves it into the copy's place when that is needed (`live/mirrors.go`). So a private copy goes on following its file after the close. A copy's pages past the end are inaccessible, and are opened as the file grows. Reading one puts the real mapping there, in a hole, and repeats the instruction, so the kernel decides whether it faults.
 **Test.** `TestACopyBehavesAsAMappingOfItsFile` in `test/conformance`
 **Cost.** Twice the address space for such a mapping, and no memory. A private mapping that is made writable after its descriptor is closed is now a hole, as it was before the close (reasoned).
-**Checked.** bbolt growing under readers and writers, with `NoGrowSync`, with `Mlock` and on all cores, a file that shrinks and grows beside a large heap, nil pointers and guard pages all behaved as stock Go. Two writes at once did not: [N-mapped-copy-misses-a-concurrent-write](N-mapped-copy-misses-a-concurrent-write.md). By reading, if two threads faulted past the end at once, the second panicked even if the file had grown; it now repeats its read too. No test stages that.
+**Checked.** bbolt growing under readers and writers, with `NoGrowSync`, with `Mlock` and on all cores, a file that shrinks and grows beside a large heap, nil pointers and guard pages all behaved as stock Go. Two writes at once did not: [N-mapped-copy-misses-a-concurrent-write](N-mapped-copy-misses-a-concurrent-write.md). By reading, if two threads faulted past the end at once, the second panicked even if the file had grown; it now repeats its read too. `TestOnAllCoresTheRuntimeDropsWhatOnlyAReplayNeeds` in `test/conformance` gives the handler both faults.

@@ -4,7 +4,7 @@ package conformance
 
 import "testing"
 
-// K9: on tmpfs, only fanotify tells of a process that opens the file later, reads a page and then stores to it.
-func TestKnownIssueAMappingOnTmpfsShowsStoresWhereFanotifyIsForbidden(t *testing.T) {
-	tryWithoutFanotify(t, probe{name: "mapped-opened-in-memory", anyHoles: true})
+// K9: the service's own second open file keeps a lease from showing another process that had mapped the file before.
+func TestKnownIssueAMappingOnTmpfsShowsAnEarlierWriterBesideASecondOpen(t *testing.T) {
+	tryProbes(t, probe{name: "mapped-stored-beside-an-open", anyHoles: true})
 }

@@ -94,6 +94,9 @@ func TestAMappingShowsStoresThatIgnoreTheLock(t *testing.T) {
 		{name: "mapped-inherited-in-memory", hole: "mapping", lasting: true},
 		{name: "mapped-sent-in-memory", hole: "mapping", lasting: true},
 		{name: "mapped-given-in-memory", hole: "mapping", lasting: true},
+		{name: "mapped-duplicate-in-memory", hole: "mapping", lasting: true},
+		{name: "mapped-handed-down-in-memory", hole: "mapping", lasting: true},
+		{name: "mapped-inherited-outgrown", hole: "outgrew", flags: []string{"--outgrow-after=-500ms"}},
 	}
 	if hasDisk() {
 		all = append(all, probe{name: "mapped-stored-again", hole: "mapping", lasting: true}) // it needs a disk
@@ -112,6 +115,22 @@ func TestADatabaseOnTmpfsIsExact(t *testing.T) {
 
 func TestADatabaseOnTmpfsIsExactWhereFanotifyIsForbidden(t *testing.T) {
 	tryWithoutFanotify(t, probe{name: "mapped-alone-in-memory"})
+}
+
+func TestAServicesOwnOpensOfItsDatabaseMakeNoHoleWhereFanotifyIsForbidden(t *testing.T) {
+	tryWithoutFanotify(t, probe{name: "mapped-reopened-in-memory"})
+}
+
+func TestAMappingOnTmpfsShowsStoresWhereFanotifyIsForbidden(t *testing.T) {
+	tryWithoutFanotify(t, probe{name: "mapped-opened-in-memory", hole: "mapping", lasting: true})
+}
+
+func TestAMappingOnTmpfsIsRealWhereInotifyIsForbiddenToo(t *testing.T) {
+	t.Parallel()
+	probes.build(t)
+	forbid(t, unix.SYS_FANOTIFY_INIT, unix.SECCOMP_RET_ERRNO|uint32(unix.EPERM))
+	forbid(t, unix.SYS_INOTIFY_INIT1, unix.SECCOMP_RET_ERRNO|uint32(unix.EMFILE))
+	probe{name: "mapped-opened-in-memory", hole: "mapping", lasting: true}.try(t, probes.stock.path(t), probes.shimmed.path(t))
 }
 
 func TestNoLeaseFollowsAReaderOfADatabaseOnTmpfs(t *testing.T) {

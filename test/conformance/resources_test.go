@@ -2,6 +2,9 @@ package conformance
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
 	"syscall"
 	"testing"
 	"time"
@@ -66,6 +69,25 @@ func TestManyFilesAreDescribedWhileTheProcessRuns(t *testing.T) {
 	if !ranMeanwhile {
 		t.Error("all the files were described while the process stood still")
 	}
+}
+
+// A table never shrinks, so a copier that was started with a copy of every descriptor would have a large one.
+// One other thread may have a small table: that which holds the process's claim.
+func TestACopierIsNotGivenEveryDescriptor(t *testing.T) {
+	t.Parallel()
+	r := startStalls(t, "files")
+	small, size := map[string]bool{}, regexp.MustCompile(`FDSize:\s(256|512)\n`)
+	r.waitUntil("three threads have had a small table", func() bool {
+		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", r.processes["files"].Process.Pid)) // the pattern is sound
+		for _, path := range threads {
+			if status, err := os.ReadFile(path); err == nil && size.Match(status) {
+				small[path] = true
+			}
+		}
+		return len(small) >= 3
+	})
+	r.end("files", syscall.SIGTERM)
+	r.finish()
 }
 
 func TestBlockedGoroutinesDoNotSlowAWait(t *testing.T) {

@@ -19,7 +19,12 @@ func (d *driver) startCopier(began int64) {
 	ring().User = uint64(kernel.User())
 	stood := d.standBack()
 	*heldByHelper() = 1
-	if k.copying = c.thread.Start(copyAhead); !k.copying {
+	if k.unshares {
+		k.copying = c.thread.StartSharingFiles(copyAhead)
+	} else {
+		k.copying = c.thread.Start(copyAhead)
+	}
+	if !k.copying {
 		*heldByHelper() = 0
 	}
 	stepForward(stood)

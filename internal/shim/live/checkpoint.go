@@ -27,6 +27,7 @@ type checkpoints struct {
 	writer  int64 // the child that is writing an image, if any
 	askedAt int64
 
+	unshares     bool // the kernel has CLOSE_RANGE_UNSHARE, so a copier can make its own table of descriptors
 	mayStandBack bool // no seccomp filter forbids a change of scheduling policy
 
 	tracker  kernel.Tracker
@@ -55,6 +56,7 @@ const (
 func (k *checkpoints) open(setup *port.Setup) {
 	const mirrorSize = uint64(len(abi.Memory{})+1) * abi.MirrorStride
 	k.tracked = setup.Fork == 0 && kernel.Limit(kernel.LimitFileSize) >= mirrorSize && k.tracker.Open()
+	k.unshares = unshareBelow(1<<31 - 1) // the process has one thread, so this changes nothing
 	k.mayStandBack = kernel.Survives(kernel.SysSchedGetscheduler, kernel.SysSchedSetscheduler)
 	if k.allowed = min(kernel.Decimal(kernel.CString(setup.Pause)), 3600e3) * 1e6; k.allowed == 0 {
 		k.allowed = abi.MaxStall

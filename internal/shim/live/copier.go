@@ -68,6 +68,11 @@ func copyAhead() {
 	d, c := kernel.At[driver](port.State), theCopier()
 	kernel.SetSignalMask(^uint64(0))
 	faults, pagemap := d.checkpoints.tracker.Descriptors()
+	if d.checkpoints.unshares && !unshareBelow(max(d.folder, d.poller.bell, faults, pagemap)+1) {
+		*heldByHelper() = 0
+		c.tell(d, failed)
+		return
+	}
 	closeAllBut(d.folder, d.poller.bell, faults, pagemap)
 
 	name := d.imageName(abi.Draft, ".part")
@@ -84,6 +89,13 @@ func copyAhead() {
 	name.Remove(d.folder)
 	kernel.Call3(kernel.SysMadvise, netAt, catchPages*abi.PageSize, kernel.MadvDontNeed)
 	c.tell(d, end)
+}
+
+// unshareBelow gives this thread a table of its own, with the descriptors below one, and reports whether it could.
+// The kernel copies only those, where a clone would copy all while the process stood still.
+func unshareBelow(fd int64) bool {
+	const unshare = 2
+	return kernel.Call3(kernel.SysCloseRange, uintptr(fd), 1<<32-1, unshare) == 0
 }
 
 // tell gives the process the word, and wakes it if it is idle.

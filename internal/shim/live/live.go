@@ -133,6 +133,9 @@ func Answer(c *port.Call) {
 	case c.Op == port.OpFreeJob:
 		d.workers.collect(int64(c.Args[0]))
 		return
+	case c.Op == port.OpGive:
+		d.give(c.Args[0])
+		return
 	case c.Op == port.OpSuspend:
 		d.suspend()
 		return
@@ -211,8 +214,10 @@ func (d *driver) ask(x *exchange) {
 		began := d.clock.mono
 		d.watchdog.beforeCall(c)
 		d.beforeChange(c)
+		d.beforeOpen(c)
 		d.syscallOnItsThread(x)
 		d.afterChange(c, r.Kind == abi.Pending)
+		d.afterOpen(x)
 		d.afterInput(x)
 		d.overran(abi.ByCall, began)
 		if r.Kind == abi.Read {

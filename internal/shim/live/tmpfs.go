@@ -1,9 +1,6 @@
 package live
 
-import (
-	"reprise.dev/reprise/internal/shim/kernel"
-	"reprise.dev/reprise/internal/shim/port"
-)
+import "reprise.dev/reprise/internal/shim/kernel"
 
 // On tmpfs, a store through another process's mapping may leave no sign but its bytes. So a shared copy
 // there ends once another process is known to have the file open in a way that may let it write.
@@ -11,7 +8,7 @@ import (
 // hasEarlierWriter is asked when a copy is made. Where a lease cannot tell, the file's lock is trusted.
 func (d *driver) hasEarlierWriter(f *watchedFile) bool {
 	const isDuplicate = 1027
-	if f.writable && f.fd < maxFiles && d.files[f.fd].given {
+	if f.writable && f.fd < maxFiles && !d.files[f.fd].private {
 		return true
 	}
 	if f.tryLease() != -kernel.EAGAIN {
@@ -72,8 +69,16 @@ func (d *driver) give(fd uintptr) {
 	if fd >= maxFiles {
 		return
 	}
-	d.files[fd].given = true
 	var stat kernel.Stat
+	if f := &d.files[fd]; f.private && f.duplicated && kernel.Call3(kernel.SysFstat, fd, kernel.Addr(&stat), 0) == 0 {
+		given := watchedFile{device: stat.Dev, inode: stat.Inode}
+		for other := range uintptr(d.highest) + 1 {
+			if o := &d.files[other]; o.private && o.duplicated && given.is(other, &stat) {
+				o.private = false
+			}
+		}
+	}
+	d.files[fd].private = false
 	if w := &d.writers; d.isMapped(fd, &stat) && canWrite(fd) {
 		for i := range w.count {
 			w.overwritten = w.overwritten || w.files[i].inMemory && w.files[i].matches(&stat)
@@ -81,13 +86,9 @@ func (d *driver) give(fd uintptr) {
 	}
 }
 
-// giveToChild comes before a fork. The first of the spans that a child writes is the list of its descriptors.
+// giveToChild comes before a fork. The descriptors that os/exec passes on have been told of by OpGive.
 func (d *driver) giveToChild() {
 	const getDescriptorFlags, closeOnExec = 1, 1
-	list := kernel.At[port.ChildWrites](d.setup.ChildWrites)[0]
-	for at := list.Start; at < list.End && !d.outgrown; at += 8 {
-		d.give(*kernel.At[uintptr](uintptr(at)))
-	}
 	for i := range d.writers.count {
 		if f := &d.writers.files[i]; f.writable && kernel.Call3(kernel.SysFcntl, f.fd, getDescriptorFlags, 0)&closeOnExec == 0 {
 			d.give(f.fd)

@@ -21,6 +21,7 @@ type writers struct {
 	era         uint32  // rises when a file is added
 	count, next int
 	files       [1024]watchedFile
+	opens       openWatch
 }
 
 // A watchedFile is that of one copy.
@@ -29,9 +30,11 @@ type watchedFile struct {
 	fd            uintptr // the service's, which it may close
 	device, inode uint64
 	modified      kernel.Timespec
-	timed         bool // its time changes only during a write; a server sets it again later
-	inMemory      bool // it is on tmpfs, and the mapping is shared
-	writable      bool // it is in memory, and fd can write
+	timed         bool  // its time changes only during a write; a server sets it again later
+	inMemory      bool  // it is on tmpfs, and the mapping is shared
+	writable      bool  // it is in memory, and fd can write
+	watch         int32 // inotify's number for it, if that reports its opens
+	opened        bool  // inotify has reported an open, which has yet to be judged
 }
 
 // A mapped says whether a descriptor is of a watchedFile.
@@ -67,18 +70,17 @@ func (d *driver) watchWriters(start, size, fd uintptr, shared bool) bool {
 		f.writable = canWrite(fd)
 	}
 	w.copied += size
-	if w.group > 0 {
-		kernel.Call(sysFanotifyMark, uintptr(w.group), markAdd, events, fd, 0, 0)
-	}
+	marked := w.group > 0 && kernel.Call(sysFanotifyMark, uintptr(w.group), markAdd, events, fd, 0, 0) == 0
 	var stat kernel.Stat
 	if w.count == len(w.files) || kernel.Call3(kernel.SysFstat, fd, kernel.Addr(&stat), 0) != 0 {
 		w.unlisted = true
 		return !f.inMemory
 	}
 	f.device, f.inode, f.modified = stat.Dev, stat.Inode, stat.Modified
+	reported := marked || f.inMemory && d.watchOpens(&f)
 	w.files[w.count] = f
 	w.count, w.era = w.count+1, w.era+1
-	return !f.inMemory || !d.hasEarlierWriter(&f)
+	return !f.inMemory || reported && !d.hasEarlierWriter(&f)
 }
 
 // unwatch is told that part of a copy is gone.
@@ -90,6 +92,7 @@ func (w *writers) unwatch(start, end uintptr) {
 			w.count--
 			*f = w.files[w.count]
 			w.unmark(&gone)
+			w.unwatchOpens(&gone)
 		case start <= f.start && f.start < end:
 			f.start = end
 		case start < f.end && f.end <= end:
@@ -140,6 +143,7 @@ func (d *driver) afterInput(x *exchange) {
 	}
 	if d.checkSome() {
 		w.read()
+		d.readOpens()
 	}
 	if w.overwritten {
 		port.TheControl().Overwritten = true

@@ -70,6 +70,7 @@ const (
 	OpFreeJob                            // a print that was collected before its Wakeup was heeded: its number may be used again
 	OpSuspend                            // the watchdog has interrupted a goroutine: begin a hole, which lasts at least until OpResume
 	OpResume
+	OpGive // a descriptor that a child is about to be given
 )
 
 // Waiting is the argument of OpWait and OpPreempt that tells how many goroutines want the one

@@ -29,7 +29,7 @@ func Answer(c *port.Call) {
 		c, d.memory = restore()
 		tidy()
 	}
-	if c.Op == port.OpRelease || c.Op == port.OpMirror || c.Op == port.OpDropMirror || c.Op == port.OpLeaveFirst || c.Op == port.OpFreeJob {
+	if c.Op == port.OpRelease || c.Op == port.OpMirror || c.Op == port.OpDropMirror || c.Op == port.OpLeaveFirst || c.Op == port.OpFreeJob || c.Op == port.OpGive {
 		return
 	}
 	if c.Op == abi.OpBody {

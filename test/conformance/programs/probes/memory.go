@@ -31,6 +31,11 @@ func init() {
 	probes["mapped-stored-in-memory"] = func() { storeAgain(fmt.Sprint("/dev/shm/probe-", os.Getpid()), true) }
 	probes["mapped-opened-in-memory"] = func() { storeUnseen(false) }
 	probes["mapped-inherited-in-memory"] = func() { storeUnseen(true) }
+	probes["mapped-duplicate-in-memory"] = mappedAfterGivingADuplicate
+	probes["mapped-handed-down-in-memory"] = mappedHandedDown
+	probes["mapped-reopened-in-memory"] = mappedReopened
+	probes["mapped-stored-beside-an-open"] = func() { storeAgain(fmt.Sprint("/dev/shm/probe-", os.Getpid()), true) }
+	probes["mapped-inherited-outgrown"] = func() { storeUnseen(true) }
 	probes["mapped-sent-in-memory"] = mappedSent
 	probes["mapped-given-in-memory"] = mappedAfterGiving
 	probes["mapped-alone-in-memory"] = func() { mappedAlone(false) }
@@ -331,6 +336,9 @@ func storeAgain(path string, inMemory bool) {
 	Check(child.Start())
 	Must(stored.Read(make([]byte, 1)))
 	fd := Must(unix.Open(path, unix.O_RDONLY, 0))
+	if os.Args[1] == "mapped-stored-beside-an-open" {
+		Must(unix.Open(path, unix.O_RDWR, 0))
+	}
 	Check(unix.Flock(fd, unix.LOCK_SH))
 	price := Must(unix.Mmap(fd, 0, 3, unix.PROT_READ, unix.MAP_SHARED))
 	awaitTick(path)
