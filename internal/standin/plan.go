@@ -52,8 +52,8 @@ type Node struct {
 
 	Stdout  string `json:"stdout"`
 	Stderr  string `json:"stderr"`
-	DataDir string `json:"data_dir"`           // also its working folder
-	HostDir string `json:"host_dir,omitempty"` // for agents and recorded services
+	DataDir string `json:"data_dir"` // also its working folder
+	HostDir string `json:"host_dir"` // empty, but for agents and recorded services
 }
 
 // A plan is all that a supervisor must do.

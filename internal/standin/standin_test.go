@@ -3,6 +3,7 @@ package standin
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -242,5 +243,16 @@ processes: [{name: p, host: eu-1, command: [SELF, service]}]
 	}
 	if configs[0] != configs[1] || !strings.Contains(configs[0], network+".2:9402") {
 		t.Errorf("the machines' configs:\n%s\n%s", configs[0], configs[1])
+	}
+}
+
+// Scripts read every node's fields without looking at its kind.
+func TestEveryNodeHasTheSameFieldsInJSON(t *testing.T) {
+	var fields map[string]any
+	check(json.Unmarshal(must(json.Marshal(Node{Kind: Recorder})), &fields))
+	for _, name := range strings.Fields("name kind cluster host pid stdout data_dir host_dir") {
+		if _, ok := fields[name]; !ok {
+			t.Errorf("a recorder has no %s", name)
+		}
 	}
 }

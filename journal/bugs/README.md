@@ -238,6 +238,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [Seed 402144: a partial window did not say that it lacked a host of a fenced cluster](N-partial-window-hides-a-new-host.md)
 - [N: a client can pin the limit once with each recorder](N-pins-race-past-the-limit.md)
 - [N: a setuid or setcap service that reaches the host folder by another path is left out](N-privileged-binary-by-another-path.md)
+- [N: `ps --json` leaves out a field for some nodes](N-ps-leaves-out-host-dir.md)
 - [N: `pull` is refused when every recorder's disk is full](N-pull-refused-on-full-disks.md)
 - [Pull and check took a window's closure from the seal](N-pull-trusted-the-seal.md)
 - [N: `races` does not say that it leaves out two requests on one connection](N-races-is-silent-about-one-connection.md)
@@ -253,6 +254,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-reply-to-a-duplicate-has-no-tag: the reply to a duplicated datagram had no tag](N-reply-to-a-duplicate-has-no-tag.md)
 - [N: a rerun lists names as assumed that no change can have touched](N-rerun-assumes-unrelated-names.md)
 - [N: a request that the change did not touch gets other random numbers, and nothing says so](N-rerun-deals-other-numbers.md)
+- [N: a rerun of the stand-in delays a close that the link did not](N-rerun-delays-a-close.md)
 - [N: a rerun serves a pooled, untagged client's requests twice, or never](N-rerun-doubles-pooled-untagged-requests.md)
 - [N: a rerun ends at a restart, for want of a file whose bytes it knows](N-rerun-ends-at-a-file-it-had-read.md)
 - [N-rerun-fails-where-tags-end: no rerun is possible after a connection has lost its tags](N-rerun-fails-where-tags-end.md)

@@ -57,14 +57,18 @@ func (s *socket) latencyTo(to *socket, sent int64) int64 {
 	return trip.Latency
 }
 
-// handshakeLatency is how long each half of a new connection's handshake takes. On a real network that is the latency of
-// its bytes. The stand-in's links delay only bytes, which shows in a local address, or in a recorded handshake that was quicker than one trip.
-func (s *socket) handshakeLatency(server *socket, now int64) int64 {
-	n, clusters := &s.owner.world.network, routes(s.owner.Life, server.owner.Life)[1]
-	latency, handshakes, trips := s.latencyTo(server, now), n.handshakes[clusters], n.latencies[clusters]
+// controlLatency is how long a packet with no bytes takes to reach s's peer: half of a handshake, a close or a reset. On a real network that is the
+// latency of bytes. The stand-in's links delay only bytes, which shows in a local address, or in a recorded handshake that was quicker than one trip.
+func (s *socket) controlLatency(now int64) int64 {
+	client, server := s, s.peer
+	if !s.dialled {
+		client, server = server, client
+	}
+	n, clusters := &s.owner.world.network, routes(client.owner.Life, server.owner.Life)[1]
+	latency, handshakes, trips := s.latencyTo(s.peer, now), n.handshakes[clusters], n.latencies[clusters]
 	switch {
 	case clusters.from == clusters.to:
-	case len(handshakes) == 0 && isLocal(s.resolve(s.remote)):
+	case len(handshakes) == 0 && isLocal(client.resolve(client.remote)):
 		return min(latency, nearby)
 	case len(handshakes) > 0 && handshakes[0] < past.Median(trips):
 		return min(latency, past.Median(handshakes)/2)

@@ -83,3 +83,42 @@ func TestAHandshakeAcrossClustersTakesAsLongAsItDidLive(t *testing.T) {
 		}
 	}
 }
+
+// The stand-in's links do not delay a close either, so a server there learns at once that its client has given up.
+func TestACloseAcrossClustersTakesAsLongAsItDidLive(t *testing.T) {
+	for _, c := range []struct {
+		name, at        string
+		handshake, want int64
+	}{
+		{"the stand-in", "127.0.0.1:80", 500, 250},
+		{"the stand-in, with no recorded dial", "127.0.0.1:80", 0, nearby},
+		{"a real network", "10.0.0.1:80", 41 * ms, 20 * ms},
+		{"a real network, with no recorded dial", "10.0.0.1:80", 0, 20 * ms},
+	} {
+		for _, closer := range []string{"client", "server"} {
+			from, to := opening(4, abi.Stream), opening(4, abi.Stream)
+			if from.Peer, to.Peer = to, from; c.handshake != 0 {
+				from.Opened, from.OpenedAt, from.Connected = 5, ms, ms+c.handshake
+			}
+			client, server := lifeOf("client", "a", from), lifeOf("server", "b", listening(c.at), to)
+			client.Process.Cluster, server.Process.Cluster = "us", "eu"
+			client.Writes = map[uint64]*past.Write{9: {Time: 50 * ms, From: from, To: to, ReadAt: 70 * ms}}
+			_, ps := changed(client, server)
+			s := ps[0].dialled(100*ms, c.at)
+			if closer == "server" {
+				s = s.peer
+			}
+			s.owner.last.Time = 200 * ms
+			s.close()
+			if got := s.owner.posted[0].frame.at - 200*ms; got != c.want {
+				t.Errorf("%s: the %s's close takes %d µs, want %d", c.name, closer, got, c.want)
+			}
+			if s.peer.receive(s.owner.posted[0].frame); s.peer.isReset(300 * ms) {
+				t.Errorf("%s: the first write after the %s's close fails", c.name, closer)
+			}
+			if s.peer.provokeReset(300 * ms); s.peer.resetAt-300*ms != 2*c.want {
+				t.Errorf("%s: the %s's reset takes %d µs, want %d", c.name, closer, s.peer.resetAt-300*ms, 2*c.want)
+			}
+		}
+	}
+}

@@ -373,7 +373,7 @@ func (s *socket) dial(q *Question, now int64) int64 {
 		}
 		server.remote, s.peer = s.addressAt(server), server
 		server.findServersTwin()
-		latency = s.handshakeLatency(server, now)
+		latency = s.controlLatency(now)
 		listener.ring(call{now + latency, server}, false)
 	case ours:
 		s.connectErr = unix.ECONNREFUSED

@@ -283,7 +283,7 @@ func (s *socket) closing() *frame {
 // provokeReset notes a write that succeeds. If the peer has closed, TCP loses it, and fails only those after the reset that comes back.
 func (s *socket) provokeReset(now int64) {
 	if s.resetAt == 0 && s.peer != nil && s.closing() != nil {
-		s.resetAt = now + 2*s.latencyTo(s.peer, now)
+		s.resetAt = now + 2*s.controlLatency(now)
 	} else if s.resetAt == 0 && s.peerClosed {
 		s.resetAt = now + 2*nearby
 	}
@@ -344,7 +344,7 @@ func (s *socket) shutdown(closed bool) {
 		if closed && (s.abrupt || len(s.inbox) > 0 && s.inbox[0].at <= p.last.Time && !s.inbox[0].end) {
 			f.result = failure(unix.ECONNRESET)
 		}
-		f.at = p.last.Time + s.latencyTo(s.peer, p.last.Time)
+		f.at = p.last.Time + s.controlLatency(p.last.Time)
 		if theirs := s.peer.recorded; f.recorded && theirs != nil && theirs.EndedAt != 0 {
 			f.at = max(theirs.EndedAt, p.last.Time)
 		}

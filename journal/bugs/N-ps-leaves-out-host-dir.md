@@ -1,0 +1,9 @@
+# N: `ps --json` leaves out a field for some nodes
+
+State: fixed
+
+**How it showed.** A script that read `host_dir` of every node failed at the first recorder.
+**Cause.** The field was omitted when empty, as it is for recorders and outside peers.
+**Fix.** It is always there.
+**Test.** `TestEveryNodeHasTheSameFieldsInJSON` in `internal/standin`
+**Cost.** None.
