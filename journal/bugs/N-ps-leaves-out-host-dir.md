@@ -1,4 +1,4 @@
-# N: `ps --json` leaves out a field for some nodes
+# N-ps-leaves-out-host-dir: `ps --json` leaves out a field for some nodes
 
 State: fixed
 
