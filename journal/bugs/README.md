@@ -238,7 +238,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [Seed 402144: a partial window did not say that it lacked a host of a fenced cluster](N-partial-window-hides-a-new-host.md)
 - [N: a client can pin the limit once with each recorder](N-pins-race-past-the-limit.md)
 - [N: a setuid or setcap service that reaches the host folder by another path is left out](N-privileged-binary-by-another-path.md)
-- [N: `ps --json` leaves out a field for some nodes](N-ps-leaves-out-host-dir.md)
+- [N-ps-leaves-out-host-dir: `ps --json` leaves out a field for some nodes](N-ps-leaves-out-host-dir.md)
 - [N: `pull` is refused when every recorder's disk is full](N-pull-refused-on-full-disks.md)
 - [Pull and check took a window's closure from the seal](N-pull-trusted-the-seal.md)
 - [N: `races` does not say that it leaves out two requests on one connection](N-races-is-silent-about-one-connection.md)
@@ -254,9 +254,10 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-reply-to-a-duplicate-has-no-tag: the reply to a duplicated datagram had no tag](N-reply-to-a-duplicate-has-no-tag.md)
 - [N: a rerun lists names as assumed that no change can have touched](N-rerun-assumes-unrelated-names.md)
 - [N: a request that the change did not touch gets other random numbers, and nothing says so](N-rerun-deals-other-numbers.md)
-- [N: a rerun of the stand-in delays a close that the link did not](N-rerun-delays-a-close.md)
+- [N-rerun-delays-a-close: a rerun of the stand-in delays a close that the link did not](N-rerun-delays-a-close.md)
 - [N: a rerun serves a pooled, untagged client's requests twice, or never](N-rerun-doubles-pooled-untagged-requests.md)
 - [N: a rerun ends at a restart, for want of a file whose bytes it knows](N-rerun-ends-at-a-file-it-had-read.md)
+- [N-rerun-fails-getpid: in a rerun, a process's id is -38](N-rerun-fails-getpid.md)
 - [N-rerun-fails-where-tags-end: no rerun is possible after a connection has lost its tags](N-rerun-fails-where-tags-end.md)
 - [N: a rerun goes by a tag that the window has corrected](N-rerun-goes-by-a-wrong-tag.md)
 - [N: an outside client can overrun HTTP/2's flow control in a rerun, and that is not listed](N-rerun-ignores-flow-control.md)
@@ -270,8 +271,10 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a rerun of a rerun gives two callers the same random numbers, or the same port](N-rerun-of-a-rerun-repeats-itself.md)
 - [N: on a connection with no tags, a rerun reads a request before it is sent, and lists nothing](N-rerun-of-an-untagged-connection.md)
 - [N-rerun-overruns-flow-control: a rerun resets a gRPC stream from an outside client](N-rerun-overruns-flow-control.md)
+- [N-rerun-panics-at-an-accept: `rerun` panics if a process accepts on a connection](N-rerun-panics-at-an-accept.md)
 - [N: a rerun fails if bytes that were in flight at a checkpoint are peeked at](N-rerun-peeks-at-bytes-in-flight.md)
 - [N: a rerun reads what only the live run wrote](N-rerun-reads-a-later-file.md)
+- [N-rerun-refusal-of-a-datagram-is-silent: a rerun says that a server refused, where it was silent](N-rerun-refusal-of-a-datagram-is-silent.md)
 - [N-rerun-repeats-peeked-bytes: a rerun delivers twice what was peeked at, and hides truncation](N-rerun-repeats-peeked-bytes.md)
 - [N: in a rerun, a gRPC server can drop an outside client for too many pings](N-rerun-sends-pings-before-their-cause.md)
 - [N: a rerun serves each request twice if its connection had no tags](N-rerun-serves-untagged-requests-twice.md)

@@ -323,6 +323,9 @@ func (p *process) recall(q *Question, r *abi.Record) {
 		unix.SYS_UNAME, unix.SYS_GETCWD, unix.SYS_GETRLIMIT, unix.SYS_PRLIMIT64, unix.SYS_SCHED_GETAFFINITY, unix.SYS_SCHED_YIELD,
 		unix.SYS_FCNTL, unix.SYS_GETSOCKOPT, unix.SYS_RT_SIGACTION, unix.SYS_RT_SIGPROCMASK, unix.SYS_MADVISE:
 		// No change can alter these.
+		if !ok && q.Op == unix.SYS_GETPID && p.Process.Pid != 0 {
+			recorded.Result, ok = int64(p.Process.Pid), true
+		}
 	default:
 		if ok {
 			p.assume("the kernel", callName(q.Op)+" was answered as in the recording")

@@ -343,11 +343,11 @@ const connectTimeout = 127_000_000
 func (s *socket) dial(q *Question, now int64) int64 {
 	p, address := s.owner, slices.Clone(q.Input(0))
 	s.remote, s.dialled = address, true
-	s.peer, s.talk = nil, nil // whatever it went on to do in the recording
+	s.peer, s.talk, s.unknown = nil, nil, false // whatever it went on to do in the recording
 	s.chooseAddress(address)
 	if s.kind == abi.Datagrams {
 		if _, ours := s.find(address, abi.Datagrams); !ours {
-			s.callOutside(now)
+			s.unknown = !s.callOutside(now)
 		}
 		s.findTwin(now)
 		return 0
@@ -447,6 +447,10 @@ func (s *socket) listen() {
 }
 
 func (s *socket) accept(r *abi.Record) {
+	if len(s.backlog) == 0 && len(s.inbox) > 0 { // it is no listener
+		r.Result = failure(unix.EINVAL)
+		return
+	}
 	if s.firstInput() > r.Time {
 		s.told, r.Result = false, failure(unix.EAGAIN)
 		return
@@ -470,5 +474,7 @@ func (s *socket) sendDatagram(q *Question, r *abi.Record) {
 		f := s.frame(r, q.Input(0), r.Time+s.latencyTo(to, r.Time))
 		f.sender, r.Flags, r.Peer = s.addressAt(to), r.Flags|abi.Tagged, uint64(to.owner.Process.ID)
 		s.owner.post(to, f)
+	} else if s.unknown && len(q.Input(1)) == 0 && len(s.inbox) == 0 { // a socket holds one error at a time
+		s.receive(&frame{at: r.Time + 2*nearby, end: true, result: failure(unix.ECONNREFUSED)})
 	}
 }

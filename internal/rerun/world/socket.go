@@ -29,6 +29,7 @@ type socket struct {
 	talk    *talk   // or else the outside
 	conn    uint64
 	dialled bool
+	unknown bool // a datagram socket is connected to an address that the recording does not know
 
 	connectAt         int64 // when its handshake ends, while that is still to be told
 	connectErr        unix.Errno
