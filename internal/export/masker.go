@@ -22,7 +22,7 @@ type masker struct {
 	mask    mask.Mask
 	next    func(line) error
 	outputs map[descriptor]*output
-	sockets map[descriptor]*mask.Stream
+	sockets map[descriptor]*socket
 	overrun Overrun // of an earlier attempt
 }
 
@@ -58,11 +58,17 @@ type output struct {
 	afterHeld *mask.Stream // its state after the held writes, or nil if there were no more
 }
 
+// A socket is masked as if each segment began outside any value. If one did not, the export fails with an Overrun.
+type socket struct {
+	stream *mask.Stream
+	shown  bool // some piece was not withheld
+}
+
 // heldWrites bounds the memory of one segment's output.
 const heldWrites = 256
 
 func newMasker(m mask.Mask, next func(line) error) *masker {
-	return &masker{mask: m, next: next, outputs: map[descriptor]*output{}, sockets: map[descriptor]*mask.Stream{}}
+	return &masker{mask: m, next: next, outputs: map[descriptor]*output{}, sockets: map[descriptor]*socket{}}
 }
 
 func (m *masker) add(l line) error {
@@ -100,13 +106,16 @@ func (m *masker) add(l line) error {
 			return nil
 		}
 		l.body = masked
-	case l.Kind == inspect.More:
+	case l.Kind == inspect.More, l.Call == 0 && m.withholds(key):
 		l.body = mask.Withheld(l.body)
 	case l.Call == 0:
-		if m.sockets[key] == nil {
-			m.sockets[key] = m.mask.Stream()
+		s := m.sockets[key]
+		if s == nil {
+			s = &socket{stream: m.mask.Stream()}
+			m.sockets[key] = s
 		}
-		l.body = m.sockets[key].Body(l.body)
+		masked := s.stream.Body(l.body)
+		l.body, s.shown = masked, s.shown || masked != mask.Withheld(l.body)
 	case isHTTP:
 		l.body = m.mask.HTTP(l.body)
 	default:
@@ -129,13 +138,35 @@ func (m *masker) metadata(lines string) (masked string) {
 	return masked
 }
 
+func compareDescriptors(a, b descriptor) int {
+	return cmp.Or(cmp.Compare(a.segment.Process.ID, b.segment.Process.ID), cmp.Compare(a.fd, b.fd), cmp.Compare(a.kind, b.kind), cmp.Compare(a.segment.First, b.segment.First))
+}
+
+func (o Overrun) add(d descriptor) {
+	if first, found := o[d.output()]; !found || d.segment.First < first {
+		o[d.output()] = d.segment.First
+	}
+}
+
+// socketOverruns finds the pieces that were shown after an earlier segment had ended inside a value.
+func (m *masker) socketOverruns() Overrun {
+	overrun, inside := Overrun{}, false
+	var last descriptor
+	for _, key := range slices.SortedFunc(maps.Keys(m.sockets), compareDescriptors) {
+		inside = inside && last.output() == key.output() && last.kind == key.kind
+		if inside && m.sockets[key].shown {
+			overrun.add(key)
+		}
+		inside, last = inside || m.sockets[key].stream.InsideValue(), key
+	}
+	return overrun
+}
+
 // finish masks the writes that were held, each segment's in the state that the one before it left.
 func (m *masker) finish() error {
-	keys := slices.SortedFunc(maps.Keys(m.outputs), func(a, b descriptor) int {
-		return cmp.Or(cmp.Compare(a.segment.Process.ID, b.segment.Process.ID), cmp.Compare(a.fd, b.fd), cmp.Compare(a.segment.First, b.segment.First))
-	})
+	keys := slices.SortedFunc(maps.Keys(m.outputs), compareDescriptors)
 	var stream *mask.Stream
-	overrun := Overrun{}
+	overrun := m.socketOverruns()
 	for i, key := range keys {
 		if key.segment.First == 0 {
 			stream = m.mask.Stream()
@@ -152,8 +183,8 @@ func (m *masker) finish() error {
 		if o.afterHeld == nil {
 			continue
 		}
-		if _, found := overrun[key.output()]; !found && stream.Outlasts(o.afterHeld) {
-			overrun[key.output()] = key.segment.First
+		if stream.Outlasts(o.afterHeld) {
+			overrun.add(key)
 		}
 		stream = o.stream
 	}

@@ -28,7 +28,7 @@ func TestALineThatACheckpointCutsIsMasked(t *testing.T) {
 	for _, write := range []struct {
 		segment *window.Segment
 		text    string
-	}{{third, "plain words\n"}, {second, "ber=SECRET\n"}, {first, "hello\ncard_num"}} {
+	}{{third, "plain words\n"}, {second, "ber=SECRET cents=3\n"}, {first, "hello\ncard_num"}} {
 		l := line{Line: new(inspect.Line), body: write.text}
 		l.Kind, l.Segment = inspect.Output, write.segment
 		must(0, m.add(l))
@@ -71,5 +71,35 @@ func TestAValueThatGoesOnLongAfterACheckpointIsWithheld(t *testing.T) {
 	}
 	if got, err := export("card_number=[\n", overrun); err != nil || strings.Contains(got, "SECRET") || !strings.Contains(got, "hello") {
 		t.Errorf("the second gave %v and %.200q", err, got)
+	}
+}
+
+func TestAValueOnASocketThatACheckpointCutsIsWithheld(t *testing.T) {
+	p := new(window.Process)
+	export := func(opening string, earlier Overrun) (string, error) {
+		var got strings.Builder
+		m := newMasker(mask.New([]string{"cards"}), func(l line) error {
+			got.WriteString(l.body)
+			return nil
+		})
+		m.overrun = earlier
+		for first, text := range []string{`{"a":"hello"}`, opening, ",", `{"digits":"SECRET"}`} {
+			l := line{Line: new(inspect.Line), body: text}
+			l.Kind, l.Segment = inspect.Send, &window.Segment{Process: p, First: uint64(first)}
+			must(0, m.add(l))
+		}
+		err := m.finish()
+		return got.String(), err
+	}
+	if _, err := export(`{"cards":[]} {`+"}\n", nil); err != nil {
+		t.Errorf("after a value that ended: %v", err)
+	}
+	_, err := export(`{"cards":[`, nil)
+	overrun, ok := errors.AsType[Overrun](err)
+	if !ok {
+		t.Fatalf("the first attempt gave %v", err)
+	}
+	if got, err := export(`{"cards":[`, overrun); err != nil || strings.Contains(got, "SECRET") || !strings.Contains(got, "hello") {
+		t.Errorf("the second gave %v and %q", err, got)
 	}
 }

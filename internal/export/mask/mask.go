@@ -190,7 +190,7 @@ func (m Mask) isListOfBytes(array []any) bool {
 }
 
 // argumentsKey matches the keys that are hidden beside text that mentions a masked name, as a query's arguments are.
-var argumentsKey = regexp.MustCompile(`(?i)(args?|arguments|params|parameters|binds|bindings|vars|variables|rows|^val|values?|^got)$`)
+var argumentsKey = regexp.MustCompile(`(?i)(args?|arguments|params|parameters|binds|bindings|vars|variables|rows|^val|values?|^got|input|attempt|given|entered|provided|supplied|^raw|^want|expected|actual)$`)
 
 var labelKey = regexp.MustCompile(`(?i)(^k|name|key|field|label|header|path)$`)
 

@@ -2,8 +2,10 @@ package mask
 
 import (
 	"bytes"
+	"encoding/base32"
 	"encoding/base64"
 	"encoding/hex"
+	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -12,8 +14,8 @@ import (
 // find reports whether text holds a masked name, and how many bytes at its start are safe to show:
 // those before anything that could be the name's value. It takes time linear in the text.
 //
-// A name counts as it is, behind any depth of URL or string escapes, and inside base64, hexadecimal or a
-// list of bytes. A hex dump always counts as holding one.
+// A name counts as it is, behind any depth of URL, HTML or string escapes, and inside base64, base32, hexadecimal
+// or a list of bytes. A hex dump always counts as holding one, and so do encoded bytes that are compressed.
 func (m Mask) find(text string) (safe int, found bool) {
 	safe, found = m.findName(text)
 	if start := dumped(text); start >= 0 && len(m) > 0 {
@@ -33,13 +35,18 @@ func (m Mask) holds(text string) bool {
 	return found
 }
 
+const gzipMagic, zstdMagic = "\x1f\x8b\x08", "\x28\xb5\x2f\xfd"
+
 func (m Mask) search(text []byte, encodings int, decoded bool) (safe int, found bool) {
+	if decoded && (bytes.HasPrefix(text, []byte(gzipMagic)) || bytes.HasPrefix(text, []byte(zstdMagic))) {
+		return 0, true
+	}
 	safe = len(text) + 1
 	if end := m.word(text, decoded); end >= 0 {
 		safe = end
 	}
 	plain, ends := text, []int(nil)
-	if bytes.ContainsAny(text, "%\\\x1b") {
+	if bytes.ContainsAny(text, "%\\\x1b") || bytes.Contains(text, []byte("&#")) {
 		plain, ends = unescape(text)
 	}
 	original := func(n int) int {
@@ -176,6 +183,9 @@ func lastEscape(text []byte) (size int, meaning []byte) {
 			return len(octal), []byte{value}
 		}
 	}
+	if size, r := lastEntity(text); size > 0 {
+		return size, utf8.AppendRune(nil, r)
+	}
 	last := len(text) - 1
 	if last > 0 && text[last-1] == '\\' && strings.IndexByte("abfnrtv", text[last]) >= 0 {
 		return 2, []byte{' '}
@@ -190,7 +200,45 @@ func lastEscape(text []byte) (size int, meaning []byte) {
 	return 0, nil
 }
 
-// encoded returns the start of the first run of base64 or hexadecimal that holds a masked name, or -1.
+// lastEntity returns the size of the numeric reference of HTML that text ends with, or 0.
+func lastEntity(text []byte) (size int, r rune) {
+	if !bytes.HasSuffix(text, []byte(";")) {
+		return 0, 0
+	}
+	tail := text[max(0, len(text)-len("&#x10ffff;")):]
+	start := bytes.LastIndex(tail, []byte("&#"))
+	if start < 0 {
+		return 0, 0
+	}
+	number, base := strings.ToLower(string(tail[start+2:len(tail)-1])), 10
+	if rest, ok := strings.CutPrefix(number, "x"); ok {
+		number, base = rest, 16
+	}
+	n, err := strconv.ParseUint(number, base, 21)
+	if err != nil {
+		return 0, 0
+	}
+	return len(tail) - start, rune(n)
+}
+
+// inBase32 reports whether a run of letters and digits is base32 that holds a masked name.
+func (m Mask) inBase32(run []byte, encodings int) bool {
+	const shortest, group = 10, 8
+	if len(run) < shortest || !isOneCase(run) || bytes.ContainsAny(run, "0189+/") {
+		return false
+	}
+	run = append(bytes.ToUpper(run), "AAAAAAA"...) // so that the last group is whole
+	for skip := range group {
+		text := run[skip:]
+		candidate, _ := base32.StdEncoding.AppendDecode(nil, text[:len(text)/group*group]) // it is valid
+		if _, found := m.search(candidate, encodings, true); found {
+			return true
+		}
+	}
+	return false
+}
+
+// encoded returns the start of the first run of base64, base32 or hexadecimal that holds a masked name, or -1.
 // A run may be a piece of a longer one, so every alignment is tried.
 func (m Mask) encoded(text []byte, encodings int) int {
 	const shortest = 8
@@ -207,6 +255,9 @@ func (m Mask) encoded(text []byte, encodings int) int {
 		}
 		if len(run) < shortest {
 			continue
+		}
+		if m.inBase32(run, encodings) {
+			return start
 		}
 		for skip := range 4 {
 			// On an error, each decoder returns what came before it.

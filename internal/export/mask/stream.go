@@ -94,13 +94,16 @@ func (s *Stream) Body(piece string) string {
 	}
 	masked := s.mask.Body(piece)
 	parsed := masked != Withheld(piece)
-	if parsed && (!s.hiding || s.value.complete()) {
+	if parsed && !s.InsideValue() {
 		*s = Stream{mask: s.mask}
 		return masked
 	}
 	s.Output(piece)
 	return Withheld(piece)
 }
+
+// InsideValue reports whether Body would withhold the next piece, whatever it is.
+func (s *Stream) InsideValue() bool { return s.hiding && !s.value.complete() }
 
 // piece is line, but leaves the stream in the same state wherever the line was cut.
 func (s *Stream) piece(text string, continues bool) (shown string) {
@@ -118,6 +121,9 @@ func (s *Stream) piece(text string, continues bool) (shown string) {
 	}
 	s.pieces = append(s.pieces, text[:min(len(text), longestLine+1-len(s.pieces))]...)
 	shown = s.line(text, continues)
+	if recordStart.Match(s.pieces) {
+		s.sequel.bareAfter = ""
+	}
 	if s.sequel.active() { // only the whole line could show that it is no part of that
 		shown = ""
 	}

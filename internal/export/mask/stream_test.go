@@ -6,7 +6,7 @@ import (
 )
 
 func TestAValueOfSeveralLinesIsHiddenWhenEachIsWrittenAlone(t *testing.T) {
-	for _, text := range []string{"password: 'a\nSECRET'\n", "{'password': 'a}\nSECRET'}\n", "password = `a\nSECRET`\n", "password:\n- a\n- SECRET\n", "password: it's SECRET\n"} {
+	for _, text := range []string{"password: 'a\nSECRET'\n", "{'password': 'a}\nSECRET'}\n", "password = `a\nSECRET`\n", "password:\n- a\n- SECRET\n", "password: it's SECRET\nuser: ada\n"} {
 		stream := New([]string{"password"}).Stream()
 		var got strings.Builder
 		for line := range strings.Lines(text + "plain words\n") {
