@@ -60,6 +60,7 @@ user that a service runs as, root included: the others' unrecorded processes are
 	cmd.Flags().StringVar(&o.Cluster, "cluster", "", "the `name` of its cluster in the config")
 	cmd.Flags().StringVar(&o.HostDir, "host-dir", "", "the `folder` that it shares with its services, best on tmpfs")
 	cmd.Flags().StringSliceVar(&users, "service-users", nil, "the only `users`, by name or id, whose unrecorded processes make a hole (default all)")
+	cmd.Flags().Var(&o.UserMemory, "user-memory", "the memory limit, as a `size`, to assume for all of a user's services together where their cgroups cannot be seen")
 	cmd.Flags().StringVar(&o.Links, "links", "", "`file` of simulated links between clusters (for the stand-in)")
 	for _, flag := range []string{"host", "cluster", "host-dir"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(flag))

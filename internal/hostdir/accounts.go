@@ -20,7 +20,7 @@ import (
 // The pages that the agent allocates are not charged to its caller, so the kernel does not hold that caller
 // to its memory limit. The agent therefore keeps a total for each cgroup that has a limit.
 
-// An account is a cgroup with a memory limit.
+// An account is a cgroup with a memory limit, or a user who has been given one; see Config.UserMemory.
 type account struct {
 	folder string
 	limit  int64
@@ -84,6 +84,15 @@ func accountsOf(root string, socket int) ([]account, error) {
 	return accounts, nil
 }
 
+// accountOfUser returns the account of the user at the other end of a socket.
+func accountOfUser(socket int, limit int64) ([]account, error) {
+	peer, err := unix.GetsockoptUcred(socket, unix.SOL_SOCKET, unix.SO_PEERCRED)
+	if err != nil {
+		return nil, err
+	}
+	return []account{{fmt.Sprint("user ", peer.Uid), limit}}, nil
+}
+
 // hasEnded reports whether a process is exiting or gone. The kernel shows such a one in no cgroup.
 func hasEnded(process string, pid, pidfd int) bool {
 	const flagsField, exiting = 6, 4 // counted from the end of the name; PF_EXITING
@@ -108,6 +117,10 @@ type ledger struct {
 	closed bool
 	files  map[uint64]*charge // by inode
 }
+
+// leastCharge is what the smallest file counts for. Each takes an inotify watch, from a limit
+// that the agent shares with every process of its user.
+const leastCharge = 256 << 10
 
 // A charge lasts until its file is gone, and not only until that is unlinked.
 type charge struct {
@@ -162,7 +175,7 @@ func (l *ledger) fits(size int64, accounts []account) bool {
 		total := size
 		for _, c := range l.files {
 			if slices.Contains(c.accounts, a.folder) {
-				total += c.bytes + c.pending
+				total += max(c.bytes+c.pending, leastCharge)
 			}
 		}
 		return total > a.allowance(l.ringSize)

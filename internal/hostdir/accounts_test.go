@@ -112,3 +112,30 @@ func TestACallerThatHasEndedIsGrantedNothing(t *testing.T) {
 		t.Error("its request would be granted")
 	}
 }
+
+func TestAUserWhoseCgroupCannotBeSeenHasTheAllowanceThatWasSet(t *testing.T) {
+	t.Chdir(t.TempDir())
+	p := pod{t: t, Dir: must.Get(Open("host", Config{Name: "a", Allocates: true, RingSize: abi.MinRingSize, UserMemory: podLimit, root: t.TempDir()}))}
+	defer p.Close()
+	if !p.take(p.create("first")) {
+		t.Error("the first file was refused")
+	}
+	if p.take(p.create("second")) {
+		t.Error("a second file was granted")
+	}
+}
+
+func TestACgroupCannotUseUpTheAgentsWatchesWithSmallFiles(t *testing.T) {
+	p := openPod(t)
+	var page abi.Allocation
+	page.Add(0, 4096)
+	most := int(account{limit: podLimit}.allowance(abi.MinRingSize) >> 18)
+	for i := range most + 2 {
+		f := must.Get(os.Create(filepath.Join("host", processesFolder, fmt.Sprint(i))))
+		granted := allocatedAfter(p.t, int(f.Fd()), page) > 0
+		must.Do(t, f.Close())
+		if granted != (i < most) && i != most {
+			t.Fatalf("file %d of %d: granted is %v", i, most, granted)
+		}
+	}
+}

@@ -36,6 +36,8 @@ type allocator struct {
 	root     string // where /proc and /sys are
 	ledger   ledger
 
+	userMemory int64 // as in a Config
+
 	mu      sync.Mutex
 	pending int64 // the bytes that are being allocated
 }
@@ -59,7 +61,7 @@ func startAllocator(path string, c Config) (*allocator, error) {
 	if err := os.Chmod(file, 0o660); err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
-	a := &allocator{listener: listener, path: path, root: cmp.Or(c.root, "/")}
+	a := &allocator{listener: listener, path: path, root: cmp.Or(c.root, "/"), userMemory: c.UserMemory}
 	a.ledger = ledger{path: path, ringSize: int64(c.RingSize), events: -1, files: map[uint64]*charge{}}
 	for range allocatorWorkers {
 		go a.serve()
@@ -157,7 +159,12 @@ func (a *allocator) charge(conn *net.UnixConn, fd int, size int64) (done func(),
 		return nil, false
 	}
 	var accounts []account
-	if raw.Control(func(socket uintptr) { accounts, err = accountsOf(a.root, int(socket)) }) != nil || err != nil {
+	find := func(socket uintptr) {
+		if accounts, err = accountsOf(a.root, int(socket)); err == nil && len(accounts) == 0 && a.userMemory != 0 {
+			accounts, err = accountOfUser(int(socket), a.userMemory)
+		}
+	}
+	if raw.Control(find) != nil || err != nil {
 		return nil, false
 	}
 	return a.ledger.charge(fd, size, accounts)
