@@ -64,7 +64,7 @@ was rolled back, and has no say in the roster until it has heard from both of it
 	n.addFlags(cmd)
 	cmd.Flags().StringVar(&o.Name, "name", "", "the recorder's `name` in the config")
 	cmd.Flags().StringVar(&o.RunDir, "run-dir", "", "a `folder` on tmpfs that outlasts the recorder, and is never restored from a copy")
-	cmd.Flags().Var(&o.HostQuota, "host-quota", "the `size` that each host may send in the config's keep_for; it needs remove_after: 0s")
+	cmd.Flags().Var(&o.HostQuota, "host-quota", "the `size` that each host's data may take on this disk; it needs remove_after: 0s")
 	cobra.CheckErr(cmd.MarkFlagRequired("name"))
 	return cmd
 }

@@ -43,8 +43,11 @@ func (r *recorder) Put(ctx context.Context, request *api.PutRequest) (*api.PutRe
 		}
 		return &api.PutResponse{Disk: r.disk.ID()}, nil
 	}
-	if err := r.chargeHost(callerOf(ctx), request.Items); err != nil {
-		return nil, unavailable(err) // as for a full disk: the agent keeps the items, and tries again
+	if caller := callerOf(ctx); caller.Role == config.RoleAgent {
+		if err := r.putFromHost(caller.Host, request.Items); err != nil {
+			return nil, unavailable(err) // as for a full disk: the agent keeps the items, and tries again
+		}
+		return &api.PutResponse{Disk: r.disk.ID()}, nil
 	}
 	put := r.disk.Put
 	if len(request.Items) == 1 && retention.Owns(request.Items[0].Label.Topic) {
@@ -71,10 +74,11 @@ func (r *recorder) Get(ctx context.Context, request *api.GetRequest) (*api.GetRe
 	current := r.current() // first, or an item could be repaired between the two
 	// The date is read before the item too, since it is deleted with it. Without one, a copy is only kept longer.
 	needed, _ := r.disk.Date(api.ID(request.Id))
+	host, _ := r.disk.ChargedTo(api.ID(request.Id)) // likewise; without it, a copy counts against no quota
 	it, err := r.disk.Get(api.ID(request.Id))
 	switch {
 	case err == nil:
-		return &api.GetResponse{Item: it, Needed: needed}, nil
+		return &api.GetResponse{Item: it, Needed: needed, Host: host}, nil
 	case errors.Is(err, pack.ErrDamaged):
 		return nil, connect.NewError(connect.CodeDataLoss, err.Error())
 	case !errors.Is(err, disk.ErrNotFound):
@@ -108,18 +112,22 @@ func (r *recorder) Fetch(ctx context.Context, request *api.FetchRequest) (*api.F
 
 func (r *recorder) Has(_ context.Context, request *api.HasRequest) (*api.HasResponse, error) {
 	answer := &api.HasResponse{Disk: r.disk.ID()}
+	var lacking []api.ID
 	for _, id := range request.Ids {
 		if len(id) != len(api.ID{}) {
 			return nil, errBadID
 		}
 		has, err := r.disk.Has(api.ID(id))
-		if err == nil && !has && request.Saved {
-			err = r.disk.WantChunk(api.ID(id))
-		}
 		if err != nil {
 			return nil, unavailable(err)
 		}
+		if !has && request.Saved {
+			lacking = append(lacking, api.ID(id))
+		}
 		answer.Has = append(answer.Has, has)
+	}
+	if err := r.wantChunks(lacking); err != nil {
+		return nil, unavailable(err)
 	}
 	return answer, nil
 }

@@ -3,63 +3,80 @@ package recorder
 import (
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/recorder/api"
+	"reprise.dev/reprise/internal/recorder/client"
 )
 
 var errQuotaWithRemoval = errors.New("--host-quota needs \"remove_after: 0s\" in the config; otherwise a host that is over its quota could be removed as silent, and time sealed without it")
 
-// A quota is a leaky bucket for each host, which holds limit bytes and empties in one period. It is kept only in memory.
-type quota struct {
-	limit  config.Size
-	period time.Duration
+const (
+	// furthestDate is how far ahead a host's summary may be dated. Its chunks do not expire until that
+	// date has. An agent ships nothing that is even a minute ahead, so this allows for a recorder's wrong clock.
+	furthestDate = 24 * time.Hour
+	// mostWanted is the length of the list of wanted items from which a host can add no more, and how many are fetched in a turn.
+	mostWanted = 10_000
+)
 
-	mu      sync.Mutex
-	buckets map[string]bucket // by host
-}
-
-type bucket struct {
-	bytes float64
-	at    time.Time
-}
-
-// take counts some bytes against a host, unless its bucket is full. The call that fills it may be of any size.
-func (q *quota) take(host string, size int, now time.Time) error {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	b := q.buckets[host]
-	drained := float64(q.limit) * max(0, now.Sub(b.at).Seconds()) / q.period.Seconds()
-	b = bucket{max(0, b.bytes-drained), now}
-	if size > 0 && b.bytes >= float64(q.limit) {
-		return fmt.Errorf("the host %q has used its quota of %s in %s; raise the recorders' --host-quota, or record less there", host, q.limit, q.period)
-	}
-	b.bytes += float64(size)
-	q.buckets[host] = b
-	return nil
-}
-
-// chargeHost counts the items that the disk lacks against the quota of the agent that sent them.
-func (r *recorder) chargeHost(caller config.Caller, items []*api.Item) error {
-	if r.HostQuota == 0 || caller.Role != config.RoleAgent {
-		return nil
-	}
-	if err := r.disk.Writable(); err != nil { // an agent's retries must not use up its quota
+// putFromHost stores an agent's items, unless they would not expire or its host has used its quota.
+// The call that reaches the quota may be of any size.
+func (r *recorder) putFromHost(host string, items []*api.Item) error {
+	if err := r.checkDates(items); err != nil {
 		return err
 	}
-	size := 0
+	if r.HostQuota == 0 {
+		return r.disk.Put(items...)
+	}
+	if r.disk.Charged(host) < int64(r.HostQuota) {
+		return r.disk.PutFrom(host, items...)
+	}
 	for _, it := range items {
 		has, err := r.disk.Has(api.ID(it.Label.Id))
 		if err != nil {
 			return err
 		}
 		if !has {
-			size += proto.Size(it)
+			return fmt.Errorf("the host %q has %s stored, and its quota is %s; raise the recorders' --host-quota, remove pins, or record less there",
+				host, config.Size(r.disk.Charged(host)), r.HostQuota)
 		}
 	}
-	return r.quota.take(caller.Host, size, time.Now())
+	return r.disk.PutFrom(host, items...)
+}
+
+func (r *recorder) checkDates(items []*api.Item) error {
+	latest := max(r.clock.Now(), r.clock.Wall()) + furthestDate.Microseconds()
+	for _, it := range items {
+		if it.Label.Topic != client.TopicSummaries {
+			continue
+		}
+		s, err := format.ParseSummary(it.Label.Summary)
+		if err != nil {
+			return err
+		}
+		if _, to := extent(s); to > latest {
+			return fmt.Errorf("a summary of the host %q is dated over %v ahead of the recorder %s; check their clocks", s.Host, furthestDate, r.Name)
+		}
+	}
+	return nil
+}
+
+// wantChunks has the disk fetch chunks that a host says it has saved. Those that the list has no room for
+// are left for the host to ask after again.
+func (r *recorder) wantChunks(ids []api.ID) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	wanted, err := r.disk.Wanted(mostWanted)
+	if err != nil {
+		return err
+	}
+	for _, id := range ids[:min(len(ids), mostWanted-len(wanted))] {
+		if err := r.disk.WantChunk(id); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -48,7 +48,7 @@ type Options struct {
 	WallSkew time.Duration
 	Log      *slog.Logger
 	Metrics  *metrics.Page
-	// HostQuota is how much each agent may send in the config's keep_for, or 0 for no limit.
+	// HostQuota is how much of the disk each host's items may take, or 0 for no limit.
 	HostQuota config.Size
 	// Serve is called once the recorder is ready: it knows the time, and can change the roster.
 	// It is given the recorder's cluster and its place there, and must return when ctx ends.
@@ -87,7 +87,6 @@ type recorder struct {
 	counting    sync.Mutex
 	pinCounts   map[string]pinCount // by client; under counting
 
-	quota    quota
 	pulls    pulls
 	caughtUp atomic.Int32 // with how many peers, since it started
 	noted    sync.Once    // the config's recorders, on the disk
@@ -119,7 +118,6 @@ func Run(ctx context.Context, o Options) (err error) {
 
 	r := &recorder{Options: o, fleet: fleet, cluster: fleet.Cluster(cluster.Name), changes: make(chan *rosterChange, 1024)}
 	r.seals.asked = make(chan struct{}, 1)
-	r.quota = quota{limit: o.HostQuota, period: o.Config.Recording.KeepFor, buckets: map[string]bucket{}}
 	r.pinCounts = map[string]pinCount{}
 	r.pulls.logged = map[audit.Deed]*loggedPull{}
 	if r.identity, err = newIdentity(o.Config, o.Name, r.cluster); err != nil {

@@ -150,6 +150,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: an effect through an outside client is stored before a read that a tag lifted](N-a-tags-lift-is-taken-for-a-pause.md)
 - [N: `--host-dir /tmp` takes every other user's right to write there](N-agent-locks-others-out-of-tmp.md)
 - [N: the Kubernetes agent cannot start, and misses tainted nodes](N-agent-manifest-cannot-start.md)
+- [N: a service can use up the inotify watches of the agent's user](N-allocator-uses-up-watches.md)
 - [N: a port that a service with no agent once used makes a hole in another fleet](N-an-old-claim-makes-a-false-hole.md)
 - [N: an old start notice voids stored seals](N-an-old-start-notice.md)
 - [N-assembly-loop-holds-the-thread: a loop in assembly holds up every other goroutine](N-assembly-loop-holds-the-thread.md)
@@ -203,6 +204,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a node with another fleet's certificate starts, and waits for ever](N-foreign-certificate-starts.md)
 - [N: a service that restarts through a child leaves the record silently](N-graceful-restart.md)
 - [N: SIGHUP leaves an unfinished rerun's folder](N-hang-up-leaves-a-reruns-folder.md)
+- [N: a stranger's start notice takes seconds of a recorder's time](N-huge-key-in-a-start-notice.md)
 - [N: an injector's certificate can make `fault clear` do nothing](N-injector-blocks-clear.md)
 - [N-ipv6-packet-passes-for-loopback: another machine can pass for a peer on this one](N-ipv6-packet-passes-for-loopback.md)
 - [N-kill-during-slow-output: a kill while output is blocked on its file can make a hole](N-kill-during-slow-output.md)
@@ -219,6 +221,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-mapped-copy-misses-a-concurrent-write: a mapped copy lacks one of two writes at a descriptor's offset](N-mapped-copy-misses-a-concurrent-write.md)
 - [N: `export --mask` lets out a value from a line that looks like a log record](N-mask-ends-at-a-quoted-log-line.md)
 - [N: `export --mask` shows the later lines of a value that has quotes inside it](N-mask-ends-at-an-inner-quote.md)
+- [N: `export --mask` shows the rest of a value on a socket after a checkpoint](N-mask-forgets-a-socket-at-a-checkpoint.md)
 - [N: `export --mask` withholds all output after one ordinary line](N-mask-hides-all-later-output.md)
 - [N: `export --mask` misses camel case, and some values of several lines](N-mask-misses-longer-names.md)
 - [N: `export --mask` misses printed bytes, and names that are spelt as words](N-mask-misses-printed-bytes.md)
@@ -309,6 +312,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a start notice holds up a service for 5 s for each recorder](N-start-notice-holds-up-a-service.md)
 - [N: a local user can have time sealed without an unrecorded process](N-stranger-hides-an-unrecorded-process.md)
 - [N: a stranger at the recorders' addresses makes a starting agent exit](N-stranger-stops-a-starting-agent.md)
+- [N: a host can store chunks that never expire, and fill a recorder's index](N-summary-dated-far-ahead.md)
 - [N-tag-test-one-write-short: `TestTagsOverLoopbackAreShort` could fail by chance](N-tag-test-one-write-short.md)
 - [N-tampering-tests-start-too-early: TestDifferenceOnlyInMemoryIsCaught fails now and then](N-tampering-tests-start-too-early.md)
 - [N: a test expected a claim to end with its process's exit](N-test-expected-a-claim-to-end-at-once.md)

@@ -448,6 +448,7 @@ type GetResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Item          *Item                  `protobuf:"bytes,1,opt,name=item,proto3" json:"item,omitempty"`
 	Needed        int64                  `protobuf:"varint,2,opt,name=needed,proto3" json:"needed,omitempty"` // for a chunk, the latest time that is known to need it, or 0
+	Host          string                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`      // whose quota it counts against, if any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,6 +495,13 @@ func (x *GetResponse) GetNeeded() int64 {
 		return x.Needed
 	}
 	return 0
+}
+
+func (x *GetResponse) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
 }
 
 type FetchRequest struct {
@@ -2214,10 +2222,11 @@ const file_recorder_proto_rawDesc = "" +
 	"\n" +
 	"GetRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
-	"\apurpose\x18\x02 \x01(\tR\apurpose\"T\n" +
+	"\apurpose\x18\x02 \x01(\tR\apurpose\"h\n" +
 	"\vGetResponse\x12-\n" +
 	"\x04item\x18\x01 \x01(\v2\x19.reprise.recorder.v1.ItemR\x04item\x12\x16\n" +
-	"\x06needed\x18\x02 \x01(\x03R\x06needed\":\n" +
+	"\x06needed\x18\x02 \x01(\x03R\x06needed\x12\x12\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\":\n" +
 	"\fFetchRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\fR\x03ids\x12\x18\n" +
 	"\apurpose\x18\x02 \x01(\tR\apurpose\"@\n" +

@@ -26,6 +26,10 @@ import (
 // startNoticeName is the server name that marks a start notice.
 const startNoticeName = "start-notice.invalid"
 
+// longestNotice bounds the keys that a stranger can have a recorder use. Package tls limits the size of
+// an RSA key only in the certificates that it parses itself, and one of 30 kB takes seconds to check.
+const longestNotice = 8 << 10
+
 func startStatement(cluster string, farewell []byte) []byte {
 	return slices.Concat([]byte("reprise start notice 1"), farewell, []byte(cluster))
 }
@@ -72,6 +76,9 @@ func IsStartNotice(hello *tls.ClientHelloInfo) bool { return hello.ServerName ==
 // that host's agent signed it for this cluster.
 func ReadStartNotice(hello *tls.ClientHelloInfo, authority *x509.CertPool, revoked config.Revoked, cluster string) (host string, farewell int64, err error) {
 	b := []byte(strings.Join(hello.SupportedProtos, ""))
+	if len(b) > longestNotice {
+		return "", 0, errors.New("the start notice is too long")
+	}
 	if len(b) < 9 || len(b) <= 9+int(b[8]) {
 		return "", 0, errors.New("the start notice is cut short")
 	}

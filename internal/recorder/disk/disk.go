@@ -63,6 +63,9 @@ type Disk struct {
 	asking sync.Mutex
 	asked  [2]map[api.ID]bool // the items that were asked after lately, and before that
 
+	charging sync.Mutex
+	charges  map[string]int64 // by host, in bytes
+
 	arrived atomic.Pointer[chan struct{}] // closed and replaced as items arrive
 	bytes   atomic.Int64
 	damaged atomic.Int64
@@ -79,8 +82,9 @@ type Disk struct {
 // A put is one caller's items, waiting for a commit.
 type put struct {
 	items []*api.Item
-	move  bool // write them again, though they are held
-	done  bool // these two are guarded by Disk.writing
+	host  string // who is charged for those that are new, if anyone
+	move  bool   // write them again, though they are held
+	done  bool   // these two are guarded by Disk.writing
 	err   error
 }
 
@@ -237,6 +241,7 @@ func (d *Disk) commit(group []*put) error {
 	batch := d.index.NewIndexedBatch()
 	defer batch.Close()
 	var written int64
+	charges := change{}
 	for _, p := range group {
 		for _, it := range p.items {
 			if _, err := locate(batch, api.ID(it.Label.Id)); err == nil && !p.move {
@@ -249,7 +254,7 @@ func (d *Disk) commit(group []*put) error {
 			if err != nil {
 				return err
 			}
-			if err := enter(batch, it.Label, place); err != nil {
+			if err := errors.Join(enter(batch, it.Label, place), charges.charge(batch, api.ID(it.Label.Id), p.host, place.Size)); err != nil {
 				return err
 			}
 			written += place.Size
@@ -261,7 +266,7 @@ func (d *Disk) commit(group []*put) error {
 	if err := d.packs.Sync(); err != nil {
 		return err
 	}
-	if err := batch.Commit(pebble.NoSync); err != nil {
+	if err := d.commitCharged(batch, charges); err != nil {
 		return err
 	}
 	d.bytes.Add(written)

@@ -26,6 +26,7 @@ const (
 	wanted    = 'w' // id: nothing; an item that this disk should hold, and does not
 	reported  = 'r' // id: nothing; the same, for a chunk that is known to exist only by a host's word
 	needed    = 'n' // id: the latest time of anything that needs it
+	charged   = 'c' // id: its size, and the host whose quota it counts against
 	peer      = 'p' // name: the cursor in that peer's feed up to which all is held or wanted
 )
 
@@ -199,6 +200,9 @@ func (d *Disk) catchUpIndex() error {
 		if err := d.enterPack(number, extents[number]); err != nil {
 			return err
 		}
+	}
+	if err := d.sumCharges(); err != nil {
+		return err
 	}
 	return d.flushIndex()
 }

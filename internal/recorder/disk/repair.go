@@ -30,8 +30,9 @@ func (d *Disk) vet(id api.ID, place pack.Place, label *api.Label, err error) err
 	d.log.Error("an item is damaged, and will be fetched from a peer", "item", fmt.Sprintf("%x", id), "error", err)
 	b := d.index.NewBatch()
 	defer b.Close()
+	charges := change{}
 	return errors.Join(err, d.check(errors.Join(
-		b.Delete(idKey(byID, id), nil), b.Set(idKey(wanted, id), nil, nil), b.Commit(pebble.NoSync))))
+		charges.release(d.index, b, id), b.Delete(idKey(byID, id), nil), b.Set(idKey(wanted, id), nil, nil), d.commitCharged(b, charges))))
 }
 
 // Want notes that an item is missing, unless it has arrived meanwhile.

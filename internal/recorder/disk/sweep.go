@@ -215,6 +215,7 @@ func (d *Disk) unindex(number uint64, doomed map[api.ID]*api.Label) error {
 	}
 	b := d.index.NewBatch()
 	defer b.Close()
+	charges := change{}
 	if err := d.arrivals(number, func(id api.ID, place pack.Place, held bool) error {
 		err := b.Delete(arrivalKey(number, place.Offset), nil)
 		if !held {
@@ -224,9 +225,9 @@ func (d *Disk) unindex(number uint64, doomed map[api.ID]*api.Label) error {
 		if l == nil || d.touched(id) {
 			return ErrInUse
 		}
-		return errors.Join(err, b.Delete(idKey(byID, id), nil), b.Delete(idKey(needed, id), nil), b.Delete(timeKey(l.Topic, l.Time, l.Id), nil))
+		return errors.Join(err, charges.release(d.index, b, id), b.Delete(idKey(byID, id), nil), b.Delete(idKey(needed, id), nil), b.Delete(timeKey(l.Topic, l.Time, l.Id), nil))
 	}); err != nil {
 		return err
 	}
-	return d.check(errors.Join(b.Delete(extentKey(number), nil), b.Commit(pebble.NoSync)))
+	return d.check(errors.Join(b.Delete(extentKey(number), nil), d.commitCharged(b, charges)))
 }
