@@ -119,6 +119,14 @@ func Main(args []string, stdout, stderr io.Writer) int {
 	return e.code
 }
 
+// untilHangUp lets a command clean up when its terminal closes, unless it runs under nohup.
+func untilHangUp(ctx context.Context) (_ context.Context, stop func()) {
+	if signal.Ignored(syscall.SIGHUP) {
+		return ctx, func() {}
+	}
+	return signal.NotifyContext(ctx, syscall.SIGHUP)
+}
+
 // exitFor decides how a command's error ends the program. Any command that reads a window may find
 // it damaged, broken or divergent, and simply returns that error.
 func exitFor(err error) *exit {

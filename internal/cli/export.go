@@ -51,6 +51,8 @@ Bodies hold whatever the services sent. See docs/export.md for what --mask can a
 			if err := in.Verify(cmd.Context()); err != nil {
 				return err
 			}
+			ctx, stop := untilHangUp(cmd.Context())
+			defer stop()
 			a.label(in.Manifest)
 			draft, err := os.CreateTemp(filepath.Dir(file), ".export-")
 			if err != nil {
@@ -58,7 +60,7 @@ Bodies hold whatever the services sent. See docs/export.md for what --mask can a
 			}
 			defer os.Remove(draft.Name())
 			o.Progress, o.Unsearched = a.replayProgress(), new(inspect.Unsearched)
-			events, err := export.Write(cmd.Context(), draft, in, o)
+			events, err := export.Write(ctx, draft, in, o)
 			if errors.As(err, &o.Overrun) {
 				fmt.Fprintf(a.stderr, "Exporting again, since %v. The later output of %d of the processes' descriptors is withheld.\n", err, len(o.Overrun))
 				o.Progress, o.Unsearched = a.replayProgress(), new(inspect.Unsearched)
@@ -66,7 +68,7 @@ Bodies hold whatever the services sent. See docs/export.md for what --mask can a
 					err = draft.Truncate(0)
 				}
 				if err == nil {
-					events, err = export.Write(cmd.Context(), draft, in, o)
+					events, err = export.Write(ctx, draft, in, o)
 				}
 			}
 			if err = errors.Join(err, draft.Close()); err == nil {

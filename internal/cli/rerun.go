@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"runtime/debug"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -36,12 +34,8 @@ Where a process could not keep up for a second or more, timeouts and races may c
 whatever the change. The new window's label then says so, and names the process.`,
 		Args: cobra.ExactArgs(1),
 		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
-			ctx := cmd.Context()
-			if !signal.Ignored(syscall.SIGHUP) { // unless it runs under nohup, a terminal that closes interrupts it
-				var stop func()
-				ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
-				defer stop()
-			}
+			ctx, stop := untilHangUp(cmd.Context())
+			defer stop()
 			if sameFolder(in.Dir(), dir) {
 				return misuse("the new window must not replace the one that it is made from")
 			}

@@ -100,9 +100,9 @@ func (a *app) printState(s *inspect.State) {
 }
 
 func (a *app) printValue(v core.Value) {
-	fmt.Fprintf(a.stdout, "%s = %s\n", v.Expression, v.Value)
+	fmt.Fprintf(a.stdout, "%s = %s\n", v.Expression, printableLines(v.Value))
 	if v.Function != "" {
-		fmt.Fprintf(a.stdout, "    in %s, goroutine %d\n", v.Function, v.Goroutine)
+		fmt.Fprintf(a.stdout, "    in %s, goroutine %d\n", printable(v.Function), v.Goroutine)
 	}
 	if v.Bystander {
 		fmt.Fprintln(a.stdout, "    That is not the goroutine of this event, and may be serving another request.")
@@ -113,9 +113,9 @@ func (a *app) printValue(v core.Value) {
 func (a *app) printGoroutines(all []core.Goroutine) {
 	shown := slices.DeleteFunc(slices.Clone(all), func(g core.Goroutine) bool { return g.Runtime && g.State != "running" })
 	for _, g := range shown {
-		fmt.Fprintf(a.stdout, "\ngoroutine %d [%s]:\n", g.ID, g.State)
+		fmt.Fprintf(a.stdout, "\ngoroutine %d [%s]:\n", g.ID, printable(g.State))
 		for _, f := range g.Stack {
-			fmt.Fprintf(a.stdout, "%s\n\t%s:%d\n", f.Function, f.File, f.Line)
+			fmt.Fprintf(a.stdout, "%s\n\t%s:%d\n", printable(f.Function), printable(f.File), f.Line)
 		}
 	}
 	fmt.Fprintf(a.stdout, "\n%d goroutines, and %d of the runtime's own.\n", len(shown), len(all)-len(shown))

@@ -113,6 +113,7 @@ func (w *Window) readManifest() error {
 	case w.Version <= 0:
 		return damaged(manifestFile, "it has no version")
 	}
+	w.blankControls()
 	return nil
 }
 

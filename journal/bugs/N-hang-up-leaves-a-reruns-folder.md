@@ -7,3 +7,4 @@ State: fixed
 **Fix.** SIGHUP interrupts a rerun as those do, unless it is ignored, as under `nohup`.
 **Test.** `TestAHangUpDoesNotKillARerun` in `internal/cli`; `TestRerunChangesJustWhatItIsAskedTo` in `test/conformance` shows that an interrupted rerun leaves nothing
 **Cost.** None.
+**Checked.** SIGHUP also killed an export, and left its hidden draft. That is fixed in the same way (`TestAHangUpDoesNotKillAnExport` in `internal/cli`).

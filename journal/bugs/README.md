@@ -191,6 +191,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: strangers who send equal bytes were paired](N-equal-contents-are-no-proof.md)
 - [N: a host leaves though an unrecorded service has just left a note](N-erased-note-lets-a-host-leave.md)
 - [N: an `error` fault still runs a two-way stream's handler](N-error-runs-stream-handler.md)
+- [N: a window's names and labels can write to an operator's terminal](N-escapes-in-a-windows-labels.md)
 - [N: a host or a service can write to an operator's terminal](N-escapes-in-status.md)
 - [N: the embedded etcd still dials a recorder whose certificate is revoked](N-etcd-dials-a-revoked-recorder.md)
 - [N: every recorded process draws the same random numbers](N-every-process-draws-the-same-numbers.md)
@@ -213,6 +214,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-lease-fails-a-readers-open: a process that reads a mapped file on tmpfs gets `EWOULDBLOCK`](N-lease-fails-a-readers-open.md)
 - [N-light-load-makes-a-hole: a service at a tenth of a core takes all cores](N-light-load-makes-a-hole.md)
 - [N-limit-loses-the-first-image: a service with a memory limit is never recorded](N-limit-loses-the-first-image.md)
+- [N: a link in a window's cache has a file written outside it](N-link-in-a-windows-cache.md)
 - [N-long-packet-is-split: a packet of over 1 MiB on a Unix socket is split or truncated](N-long-packet-is-split.md)
 - [N-lost-tag-test-let-it-be-repeated: `TestAReadWhoseTagIsLostSaysSo` failed by chance](N-lost-tag-test-let-it-be-repeated.md)
 - [N-main-goroutine-leaves-first-thread: a locked main goroutine's changes are not the first thread's](N-main-goroutine-leaves-first-thread.md)

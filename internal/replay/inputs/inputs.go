@@ -7,6 +7,7 @@
 package inputs
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -38,6 +39,9 @@ func path(w *window.Window, s *window.Segment) string {
 
 // Load returns a segment's payloads, if they are remembered.
 func Load(w *window.Window, s *window.Segment) (payloads []byte, ok bool) {
+	if info, err := os.Lstat(path(w, s)); err != nil || !info.Mode().IsRegular() || info.Size() > largest {
+		return nil, false
+	}
 	frames, err := os.ReadFile(path(w, s))
 	if err != nil || len(frames) == 0 {
 		return nil, false
@@ -100,13 +104,25 @@ func (d *draft) flush(name string) {
 	d.pending = d.pending[:0]
 }
 
+// makeFolder makes the folder of a window's inputs, and the cache around it. It fails if either is a link,
+// through which a window from anyone could have a file written anywhere.
+func makeFolder(dir string) error {
+	for _, folder := range []string{filepath.Dir(dir), dir} {
+		made := os.Mkdir(folder, 0o700)
+		if info, err := os.Lstat(folder); err != nil || !info.IsDir() {
+			return errors.Join(made, unix.ENOTDIR)
+		}
+	}
+	return nil
+}
+
 // append opens the file each time, so that descriptors do not grow with the fleet.
 func (d *draft) append(name string) (err error) {
 	var f *os.File
 	dir := filepath.Dir(name)
 	if d.file != "" {
 		f, err = os.OpenFile(d.file, os.O_WRONLY|os.O_APPEND, 0)
-	} else if err = os.MkdirAll(dir, 0o700); err == nil {
+	} else if err = makeFolder(dir); err == nil {
 		f, err = os.CreateTemp(dir, "draft-")
 	}
 	if err != nil {

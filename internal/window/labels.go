@@ -1,0 +1,48 @@
+package window
+
+import (
+	"strings"
+	"unicode"
+)
+
+// blankControls replaces the control characters in a manifest's names and labels, which commands print.
+// A service chooses its name, and a window may come from anyone.
+func (m *Manifest) blankControls() {
+	blank(&m.Derived)
+	for _, list := range [][]string{m.Absent, m.Hosts, m.Outside} {
+		for i := range list {
+			blank(&list[i])
+		}
+	}
+	for _, list := range [][]Doubt{m.Assumed, m.Unanswered} {
+		for i := range list {
+			blank(&list[i].Process, &list[i].Peer, &list[i].Why)
+		}
+	}
+	for i := range m.Holes {
+		blank(&m.Holes[i].Process, &m.Holes[i].Cause)
+	}
+	for _, p := range m.Processes {
+		if p != nil { // it is refused later
+			blank(&p.Name, &p.Service, &p.Host, &p.Cluster)
+		}
+	}
+}
+
+// blank writes a space for each byte of a control character, so that the ids of events do not change.
+func blank(texts ...*string) {
+	for _, text := range texts {
+		if !strings.ContainsFunc(*text, unicode.IsControl) {
+			continue
+		}
+		var out strings.Builder
+		for _, r := range *text {
+			if unicode.IsControl(r) {
+				out.WriteString(strings.Repeat(" ", len(string(r))))
+			} else {
+				out.WriteRune(r)
+			}
+		}
+		*text = out.String()
+	}
+}
