@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
@@ -16,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"reprise.dev/reprise/internal/format"
@@ -193,7 +195,7 @@ func (a *agent) relayNotices(ctx context.Context) {
 	listen := func(network, address string) {
 		for ; ctx.Err() == nil; client.Sleep(ctx, time.Second) {
 			if conn, err := net.ListenPacket(network, address); err == nil {
-				a.relayFrom(ctx, conn, aead)
+				a.relayFrom(ctx, guarded(conn), aead)
 			}
 		}
 	}
@@ -203,6 +205,33 @@ func (a *agent) relayNotices(ctx context.Context) {
 	}
 	listen("unixgram", a.relaySocket())
 	listeners.Wait()
+}
+
+// A localConn is a Unix socket that any user can send to; see hostdir.WithoutLingering.
+type localConn struct {
+	net.PacketConn
+	raw syscall.RawConn
+}
+
+func guarded(conn net.PacketConn) net.PacketConn {
+	local, ok := conn.(*net.UnixConn)
+	if !ok {
+		return conn
+	}
+	raw, err := local.SyscallConn()
+	if err != nil || raw.Control(func(fd uintptr) { hostdir.RefuseFiles(int(fd)) }) != nil {
+		return conn // it is closed
+	}
+	return localConn{conn, raw}
+}
+
+// ReadFrom gives no address.
+func (c localConn) ReadFrom(b []byte) (n int, _ net.Addr, err error) {
+	closed := c.raw.Read(func(fd uintptr) bool {
+		hostdir.WithoutLingering(func() { n, err = syscall.Read(int(fd), b) })
+		return !errors.Is(err, syscall.EAGAIN)
+	})
+	return max(n, 0), nil, cmp.Or(closed, err)
 }
 
 // relayFrom passes on each notice by itself, since anyone who has seen a datagram can send it again. One that

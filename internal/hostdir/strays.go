@@ -56,6 +56,7 @@ func openContacts() *os.File {
 	if err != nil {
 		return nil
 	}
+	RefuseFiles(fd)
 	if unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PASSCRED, 1) == nil {
 		for n := range abi.ContactSockets {
 			if unix.Bind(fd, &unix.SockaddrUnix{Name: fmt.Sprint(abi.ContactSocket, n)}) == nil {
@@ -69,9 +70,18 @@ func openContacts() *os.File {
 
 // readContacts takes the datagrams that are waiting. There is room for no descriptor beside the sender's ids.
 func (c *claims) readContacts() {
+	if c.contacts == nil {
+		return
+	}
+	if waiting, _ := unix.Poll([]unix.PollFd{{Fd: int32(c.contacts.Fd()), Events: unix.POLLIN}}, 0); waiting != 0 { // or it was interrupted
+		WithoutLingering(c.takeContacts)
+	}
+}
+
+func (c *claims) takeContacts() {
 	const word = 8
 	message, control := make([]byte, 4*word), make([]byte, unix.CmsgSpace(unix.SizeofUcred))
-	for i := 0; c.contacts != nil && i < mostStrays; i++ {
+	for range mostStrays {
 		n, m, _, _, err := unix.Recvmsg(int(c.contacts.Fd()), message, control, unix.MSG_DONTWAIT)
 		if err != nil {
 			return

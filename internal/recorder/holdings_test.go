@@ -78,6 +78,8 @@ func TestAQuotaReturnsAsItemsExpire(t *testing.T) {
 	s := &format.Summary{Host: "host", Cluster: "us", Since: at - 1, Time: at, Log: format.Hash(first.Label.Id)}
 	summary := client.Note(client.TopicSummaries, at, s.Encode())
 	must.Do(t, insider.Put(t.Context(), summary))
+	// A recorder that copied the chunk only after its summary had expired would take it for a new one.
+	must.Do(t, errors.Join(putTo(t, c.Recorders[1], first), putTo(t, c.Recorders[2], first)))
 	awaitWhole(t, insider, []client.Item{summary})
 	wantOverQuota(t, c, c.Recorders[0])
 	f.StopAll()

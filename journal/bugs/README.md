@@ -214,6 +214,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-lease-fails-a-readers-open: a process that reads a mapped file on tmpfs gets `EWOULDBLOCK`](N-lease-fails-a-readers-open.md)
 - [N-light-load-makes-a-hole: a service at a tenth of a core takes all cores](N-light-load-makes-a-hole.md)
 - [N-limit-loses-the-first-image: a service with a memory limit is never recorded](N-limit-loses-the-first-image.md)
+- [N: any local user can hang an agent with one datagram](N-lingering-socket-stops-an-agent.md)
 - [N: a link in a window's cache has a file written outside it](N-link-in-a-windows-cache.md)
 - [N-long-packet-is-split: a packet of over 1 MiB on a Unix socket is split or truncated](N-long-packet-is-split.md)
 - [N-lost-tag-test-let-it-be-repeated: `TestAReadWhoseTagIsLostSaysSo` failed by chance](N-lost-tag-test-let-it-be-repeated.md)
