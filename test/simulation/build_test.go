@@ -19,6 +19,8 @@ var steady = []edit{
 	{"runtime/rand.go", "\nvar readRandomFailed bool\n", `
 var readRandomFailed bool
 
+var steadyDraws uint64
+
 // steadyRand has no state, so that one draw more or fewer changes no other.
 func steadyRand(salt int) uint64 {
 	bubble := getg().bubble
@@ -36,6 +38,21 @@ func steadyRand(salt int) uint64 {
 	{"runtime/rand.go", "\tglobalRand.state.Init(*seed)\n", "\tglobalRand.state.Init([32]byte{})\n"},
 	{"runtime/proc.go", "pp.schedtick%61 == 0 &&", "gomaxprocs > 1 && pp.schedtick%61 == 0 &&"},
 	{"runtime/proc.go", "\nfunc retake(now int64) uint32 {\n", "\nfunc retake(now int64) uint32 {\nif gomaxprocs == 1 { return 0 }\n"},
+
+	// Each thread has its own random numbers, and a collection may leave the goroutines on another thread.
+	{"runtime/rand.go", "\nfunc rand() uint64 {\n", `
+func rand() uint64 {
+	if getg().bubble != nil {
+		steadyDraws += 0x9e3779b97f4a7c15
+		z := (steadyDraws ^ steadyDraws>>30) * 0xbf58476d1ce4e5b9
+		z = (z ^ z>>27) * 0x94d049bb133111eb
+		return z ^ z>>31
+	}
+`},
+	// The scavenger wakes by real time, and its place in the run queue decides when that overflows.
+	{"runtime/mgcscavenge.go", "func (s *scavengerState) wake() {\n", "func (s *scavengerState) wake() {\nif gomaxprocs == 1 { return }\n"},
+	// A mutex is handed straight to a goroutine that has waited for 1 ms of real time.
+	{"internal/sync/mutex.go", "starvationThresholdNs = 1e6", "starvationThresholdNs = 1 << 62"},
 
 	// A context cancels its children in the order of their addresses. This makes it that of their births.
 	{"context/context.go", "\t\"sync\"\n", "\t\"maps\"\n\t\"slices\"\n\t\"sync\"\n"},

@@ -98,6 +98,15 @@ func TestStory(t *testing.T) {
 	}
 }
 
+// This seed allocates several times the memory limit.
+func TestALongRunIsCollectedOnlyAtFixedTimes(t *testing.T) {
+	runEach(t.Context(), build(t), []int{3701423}, func(_ int, output string, err error) {
+		if err != nil || !strings.Contains(output, "count 0 "+unplanned) {
+			t.Errorf("%v: %s", err, complaint(output))
+		}
+	})
+}
+
 // What is stored decides where a flipped bit lands, so it must not depend on when a seed is run.
 func TestKeysDoNotDependOnTheDate(t *testing.T) {
 	first, second := generateKeys(t, 1), generateKeys(t, 1)
@@ -140,9 +149,9 @@ func runEach(ctx context.Context, program string, seeds []int, report func(seed 
 		}
 		running.Go(func() error {
 			c := exec.Command(program, "-test.timeout=5m")
-			// Garbage is not collected, since that too would stir the goroutines. A run makes some
-			// 200 MB, so the limit is met only by one that has run away.
-			c.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=512MiB", fmt.Sprint(envSeed, "=", seed))
+			// Only collectGarbage starts the collector, which would otherwise reorder the goroutines.
+			// The limit is met only by a run that has run away.
+			c.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=1536MiB", fmt.Sprint(envSeed, "=", seed))
 			output, err := c.CombinedOutput()
 			reporting.Lock()
 			defer reporting.Unlock()
@@ -172,6 +181,16 @@ func generateKeys(t *testing.T, seed uint64) config.Keys {
 	return keys
 }
 
+// unplanned counts the collections that the runtime began by itself. A run that has one may not repeat.
+const unplanned = "unplanned garbage collections"
+
+// collectGarbage runs the collector at fixed simulated times, while every other goroutine waits for a later one.
+func collectGarbage(ctx context.Context) {
+	for sleep(ctx, 4*time.Second+time.Nanosecond) {
+		runtime.GC()
+	}
+}
+
 // run runs one seed, and prints its story.
 func run(t *testing.T, seed uint64) {
 	keys := generateKeys(t, seed)
@@ -186,11 +205,15 @@ func run(t *testing.T, seed uint64) {
 		w := newWorld(ctx, t, seed, keys)
 		w.start()
 		w.tasks.Go(w.rage)
+		w.tasks.Go(func() { collectGarbage(ctx) })
 		if w.change != nil {
 			w.tasks.Go(w.makeChange)
 		}
 		err := w.operate()
+		var memory runtime.MemStats
+		runtime.ReadMemStats(&memory)
 		w.locked(func() {
+			w.counts[unplanned] = int(memory.NumGC - memory.NumForcedGC)
 			fmt.Print(strings.ReplaceAll(w.story.String(), w.folder, ""), endOfStory)
 			if err != nil {
 				fmt.Println(err)
