@@ -24,7 +24,8 @@ const (
 )
 
 // A Source reads one recorder's clocks, in µs. The fleet's time is 0 if it does not know it.
-type Source func(context.Context) (fleet, wall int64, err error)
+// Guess is as Clock.Guessed.
+type Source func(context.Context) (fleet, wall int64, guess bool, err error)
 
 // Config describes a node's clock.
 type Config struct {
@@ -51,6 +52,7 @@ type Clock struct {
 	offset atomic.Int64
 	latest atomic.Int64
 	heard  atomic.Int64
+	guess  atomic.Bool
 	known  chan struct{}
 
 	mu        sync.Mutex
@@ -87,6 +89,9 @@ func (c *Clock) Now() int64 {
 // machine's clock, and stands still while none of them answers.
 func (c *Clock) Heard() int64 { return c.heard.Load() }
 
+// Guessed reports whether the time rests on the wall clocks of one cluster, which the others may yet outvote.
+func (c *Clock) Guessed() bool { return c.guess.Load() }
+
 // Wall reads the node's wall clock, in µs.
 func (c *Clock) Wall() int64 { return time.Now().Add(c.WallSkew).UnixMicro() }
 
@@ -109,17 +114,33 @@ func (c *Clock) Run(ctx context.Context) {
 		samplers.Go(func() { c.sample(ctx, i) })
 	}
 	saved, warned := c.load(), c.Log == nil
+	_, err := os.Stat(c.File + guessSuffix)
+	savedGuess := err == nil
 	for began := time.Now(); sleep(ctx, steerEvery); {
-		if offset := c.Offset(); offset == 0 {
-			c.set(c.view().begin(saved, time.Since(began)))
-		} else {
-			c.set(c.view().steer(offset, steerEvery.Microseconds()))
+		v, offset, guess := c.view(), c.Offset(), c.Guessed()
+		switch {
+		case offset == 0:
+			offset = v.begin(saved, time.Since(began))
+			guess = offset != 0 && c.Alike > 0 && (offset != saved || savedGuess)
+		case guess && v.correction(offset) != 0:
+			offset = v.correction(offset)
+		default:
+			offset = v.steer(offset, steerEvery.Microseconds())
+		}
+		guess = guess && !v.settles(offset)
+		if guess { // first, so that no reader takes it for more
+			c.guess.Store(true)
+		}
+		c.set(offset)
+		c.guess.Store(guess)
+		if offset != 0 && guess != savedGuess && c.saveGuess(guess) == nil {
+			savedGuess = guess
 		}
 		if !warned && c.Offset() == 0 && time.Since(began) > warnAfter {
 			c.warn()
 			warned = true
 		}
-		if offset := c.Offset(); offset != 0 && distance(offset, saved) > 200 && c.save(offset) == nil {
+		if offset != 0 && distance(offset, saved) > 200 && c.save(offset) == nil {
 			saved = offset
 		}
 	}
@@ -154,6 +175,16 @@ func (c *Clock) save(offset int64) error {
 	return os.Rename(c.File+".new", c.File)
 }
 
+// guessSuffix names the empty file that says that the saved offset is a guess.
+const guessSuffix = ".guess"
+
+func (c *Clock) saveGuess(guess bool) error {
+	if guess {
+		return os.WriteFile(c.File+guessSuffix, nil, 0o600)
+	}
+	return os.RemoveAll(c.File + guessSuffix)
+}
+
 // view forgets the samples that are stale, and notes what the rest have told.
 func (c *Clock) view() view {
 	c.mu.Lock()
@@ -184,8 +215,9 @@ func (c *Clock) sample(ctx context.Context, source int) {
 	for connected := false; ; {
 		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 		asked := c.Monotonic()
-		fleet, wall, err := c.Sources[source](callCtx)
+		fleet, wall, guess, err := c.Sources[source](callCtx)
 		s := newSample(asked, c.Monotonic(), fleet, wall)
+		s.Guess = guess
 		cancel()
 
 		pause := sampleEvery

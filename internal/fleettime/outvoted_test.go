@@ -82,7 +82,7 @@ func TestOneClustersWallClocksDoNotFoundTheFleetsTime(t *testing.T) {
 		}{
 			"no last cut":                {2, 0, 0},
 			"an old last cut":            {2, epoch - 3600e6, 0},
-			"a recent last cut":          {2, epoch - 10e6, epoch},
+			"a recent last cut":          {2, epoch - 10e6, 0},
 			"one cluster against one":    {3, 0, 0},
 			"one cluster against more":   {4, 0, epoch},
 			"the same, after a long gap": {4, epoch - 3600e6, epoch},

@@ -50,6 +50,7 @@ type sample struct {
 	Fleet    int64 // 0 if the recorder does not know
 	Wall     int64
 	Told     int64 // the fleet's time, as the recorder told it
+	Guess    bool  // the recorder has only guessed that time
 }
 
 // newSample makes a sample from a reading that was asked for and received at two monotonic times.
@@ -140,14 +141,14 @@ func (v view) wallFavours(one, other int64) bool {
 // disputed reports whether the median of the wall clocks that were heard may be that of one cluster
 // with wrong clocks, which those that were not heard would outvote.
 func (v view) disputed(median int64) bool {
-	agreeing := len(slices.DeleteFunc(v.walls(), func(wall int64) bool { return distance(wall, median) > MaxAhead.Microseconds() }))
-	return len(v.heard) < v.peers && 2*agreeing <= v.peers+1 && agreeing <= v.alike
+	return len(v.heard) < v.peers && !v.decisive(len(near(v.walls(), median)))
 }
 
-// firstWallAfterCut returns the earliest wall clock that is soon after the last cut, or 0.
+// firstWallAfterCut returns the earliest wall clock that is soon after the last cut, or 0 if there is none
+// or the recorders that are not heard could outvote it.
 func (v view) firstWallAfterCut() int64 {
 	walls := slices.DeleteFunc(v.walls(), func(wall int64) bool { return wall < v.least || wall-v.least > longestGuess })
-	if v.least == 0 || len(walls) == 0 {
+	if v.least == 0 || len(walls) == 0 || v.contestable(slices.Min(walls)) {
 		return 0
 	}
 	return slices.Min(walls)
@@ -161,6 +162,11 @@ func (v view) firstWallAfterCut() int64 {
 // last cut, they must be a majority. Where a majority's wall clocks are disputed, the last cut decides
 // between them, or else they wait to hear more.
 func (v view) begin(saved int64, waited time.Duration) int64 {
+	if sure := v.withoutGuesses(); v.votes && len(sure.fleets()) > 0 {
+		v = sure
+	} else if guesses := v.fleets(); v.votes && len(guesses) > 0 && distance(median(guesses), saved) > leap {
+		return v.weighGuess(saved)
+	}
 	fleets := v.fleets()
 	switch {
 	case v.votes && len(fleets) > 0 && !v.hearsMajority() && waited <= foundAfter &&

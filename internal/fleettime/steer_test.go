@@ -161,7 +161,7 @@ func learn(t *testing.T, c Config) *Clock {
 func TestAnAgentIgnoresItsWallClockAndRemembersTheTime(t *testing.T) {
 	const offset = 1 << 50
 	c := Config{WallSkew: time.Hour, File: filepath.Join(t.TempDir(), "clock"), Sources: []Source{
-		func(context.Context) (int64, int64, error) { return Monotonic() + offset, 1, nil },
+		func(context.Context) (int64, int64, bool, error) { return Monotonic() + offset, 1, false, nil },
 	}}
 	first := learn(t, c)
 	if wrong := distance(first.Offset(), offset); wrong > callTimeout.Microseconds() {

@@ -174,7 +174,7 @@ func (r *recorder) Feed(ctx context.Context, request *api.FeedRequest) (*api.Fee
 }
 
 func (r *recorder) Clock(context.Context, *api.ClockRequest) (*api.ClockResponse, error) {
-	return &api.ClockResponse{Fleet: r.clock.Now(), Wall: r.clock.Wall()}, nil
+	return &api.ClockResponse{Fleet: r.clock.Now(), Wall: r.clock.Wall(), Guess: r.clock.Guessed()}, nil
 }
 
 func (r *recorder) Post(ctx context.Context, request *api.PostRequest) (*api.PostResponse, error) {
@@ -234,6 +234,10 @@ func (r *recorder) Report(ctx context.Context, request *api.ReportRequest) (*api
 	caller := callerOf(ctx)
 	if host := request.Agent.GetHost(); host != caller.Host {
 		return nil, forbidden(caller, fmt.Sprintf("report for the host %q", host))
+	}
+	// A report from a clock that is ahead would count as recent for that long after its host had gone.
+	if now := r.clock.Now(); now != 0 && request.Agent.GetTime() > now {
+		request.Agent.Time = now
 	}
 	r.agents.Store(caller.Host, request.Agent)
 	return &api.ReportResponse{}, nil

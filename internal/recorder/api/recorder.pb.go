@@ -1496,6 +1496,7 @@ type ClockResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Fleet         int64                  `protobuf:"varint,1,opt,name=fleet,proto3" json:"fleet,omitempty"` // 0 until the recorder knows the fleet's time
 	Wall          int64                  `protobuf:"varint,2,opt,name=wall,proto3" json:"wall,omitempty"`   // its own wall clock
+	Guess         bool                   `protobuf:"varint,3,opt,name=guess,proto3" json:"guess,omitempty"` // the fleet's time comes of a minority's wall clocks, which the others may yet outvote
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1542,6 +1543,13 @@ func (x *ClockResponse) GetWall() int64 {
 		return x.Wall
 	}
 	return 0
+}
+
+func (x *ClockResponse) GetGuess() bool {
+	if x != nil {
+		return x.Guess
+	}
+	return false
 }
 
 // A Notice is a small fact that everyone should hear, and that its author repeats.
@@ -2295,10 +2303,11 @@ const file_recorder_proto_rawDesc = "" +
 	"\brecorder\x18\x01 \x01(\tR\brecorder\")\n" +
 	"\rAdmitResponse\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\tR\amembers\"\x0e\n" +
-	"\fClockRequest\"9\n" +
+	"\fClockRequest\"O\n" +
 	"\rClockResponse\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\x03R\x05fleet\x12\x12\n" +
-	"\x04wall\x18\x02 \x01(\x03R\x04wall\"v\n" +
+	"\x04wall\x18\x02 \x01(\x03R\x04wall\x12\x14\n" +
+	"\x05guess\x18\x03 \x01(\bR\x05guess\"v\n" +
 	"\x06Notice\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +

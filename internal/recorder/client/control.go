@@ -183,9 +183,9 @@ func (c *Cluster) Health(ctx context.Context) []Health {
 }
 
 // ReadClock reads the recorder's clocks. It is a fleettime.Source.
-func (r *Recorder) ReadClock(ctx context.Context) (fleet, wall int64, err error) {
+func (r *Recorder) ReadClock(ctx context.Context) (fleet, wall int64, guess bool, err error) {
 	answer, err := r.Clock(ctx, &api.ClockRequest{})
-	return answer.GetFleet(), answer.GetWall(), err
+	return answer.GetFleet(), answer.GetWall(), answer.GetGuess(), err
 }
 
 // Post pins notices to the board of every recorder that it can reach, which must be one at least.
