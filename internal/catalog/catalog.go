@@ -174,7 +174,7 @@ func (c *Catalog) judge(ctx context.Context, v *view, from, to int64) (*seal.Ver
 func (c *Catalog) glance(ctx context.Context, v *view, from, to int64) (*seal.Verdict, error) {
 	epoch, margin := c.settings.CheckpointEvery.Microseconds(), (3 * c.settings.CutEvery).Microseconds()
 	settled := from - c.settings.Stagger().Microseconds() - margin
-	return c.judgeBack(ctx, v, from, to, from-settled/epoch*epoch+margin)
+	return c.judgeBack(ctx, v, from, to, max(from-settled/epoch*epoch+margin, seal.Margin))
 }
 
 func (c *Catalog) judgeBack(ctx context.Context, v *view, from, to, back int64) (*seal.Verdict, error) {

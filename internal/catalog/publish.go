@@ -110,6 +110,7 @@ func (p *publisher) listen(ctx context.Context, summaries *client.Follower, whil
 			}
 			p.heard[s.Host] = time.Now()
 			p.manifest.Stored[s.Host] = max(p.manifest.Stored[s.Host], s.Time)
+			p.manifest.NoteOverhang(s)
 			p.noteIncarnation(s)
 		}
 	}

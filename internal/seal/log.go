@@ -165,6 +165,10 @@ func (v *Verdict) addHead(l *log, last uint64, to int64) {
 		v.unread = o
 		v.unread.to = latest
 	}
+	o.to = min(to, l.reports[0].Latest)
+	if len(l.reports[0].Runs) == 0 && o.to+linger > v.horizon+Margin {
+		v.block(forever, o.to+linger, o)
+	}
 	l.parts = append(l.parts, part{last: last, from: forever, missing: &o})
 }
 

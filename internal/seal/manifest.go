@@ -29,6 +29,9 @@ type Manifest struct {
 	Splits Stretches `json:"splits,omitempty"`
 	// Leaps is the time that this cluster's cuts passed over in long steps, as after an outage or a wrong restart.
 	Leaps Stretches `json:"leaps,omitempty"`
+	// Overhangs has an entry, by roster.Key, for each incarnation that has reported disorder beyond its
+	// promise: the Time of the last summary that did, and the latest instant that any of them spoils.
+	Overhangs map[string]Stretch `json:"overhangs,omitempty"`
 	// Others holds what this cluster last saw of each other one. It matters if one falls silent, or forgets.
 	Others map[string]Sighting `json:"others,omitempty"`
 }
@@ -106,7 +109,12 @@ func Sight(manifests []Manifest, cluster string) (s Sighting) {
 // Merge returns all that either of a cluster's manifests says.
 func (m Manifest) Merge(other Manifest) Manifest {
 	stored, chains, others := map[string]int64{}, map[string]int64{}, map[string]Sighting{}
-	for _, from := range []Manifest{m, other} {
+	both := []Manifest{m, other}
+	m.Overhangs = nil
+	for _, from := range both {
+		for key, s := range from.Overhangs {
+			m.addOverhang(key, s)
+		}
 		for key, t := range from.Chains {
 			chains[key] = max(chains[key], t)
 		}
@@ -138,6 +146,7 @@ func (m Manifest) dropForgotten() {
 	forgotten := func(key string, t int64) bool { return !known[key] && t < m.Roster.Horizon }
 	maps.DeleteFunc(m.Stored, forgotten)
 	maps.DeleteFunc(m.Chains, forgotten)
+	maps.DeleteFunc(m.Overhangs, func(key string, s Stretch) bool { return forgotten(key, s.To) })
 }
 
 // Settled is the latest time that the cluster, and each of its hosts that is not fenced, has

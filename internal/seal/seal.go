@@ -106,7 +106,7 @@ type obstacle struct {
 	unasked  bool // it would be Broken, but that sender may be in a cluster that could not be read
 }
 
-// A Verdict is what the evidence shows, for any time from its horizon on.
+// A Verdict is what the evidence shows, for any time from Margin after its horizon on.
 type Verdict struct {
 	// Began is when the first host joined the fleet, or later than any time if none is known to have.
 	Began int64
@@ -119,7 +119,8 @@ type Verdict struct {
 	logs           map[format.ProcessID]*log
 	segments       []*segment // by process, then in order
 	obstacles      []obstacle
-	unread         obstacle // of the events reported before the horizon, those that may be stamped latest
+	awaited        Stretches // the time that some host or cluster is yet to account for
+	unread         obstacle  // of the events reported before the horizon, those that may be stamped latest
 }
 
 // Judge weighs the evidence.
@@ -127,6 +128,7 @@ func Judge(e Evidence) *Verdict {
 	v := &Verdict{Began: never, horizon: e.Horizon, runUp: e.RunUp, firstRemoval: never, unread: obstacle{to: forever}}
 	v.gatherHosts(e)
 	v.gatherLogs()
+	v.blockOverhangs(e.Manifests)
 	v.blockUnfollowed()
 	v.blockUnawaitedPeers()
 	v.spoil()

@@ -16,6 +16,9 @@ import (
 // may not unseal anything.
 const linger = int64(5 * time.Second / time.Microsecond)
 
+// Margin is how long after its horizon a verdict begins to hold. Until then, a run that it has not read may linger.
+const Margin = linger + int64(time.Second/time.Microsecond)
+
 // checkBatch is how many segments one goroutine checks.
 const checkBatch = 128
 
@@ -75,16 +78,16 @@ func (v *Verdict) findSegments(l *log) {
 // spoil finds what each segment lacks, passes that on to the segments that need it, and blocks
 // the time that they ran for.
 func (v *Verdict) spoil() {
-	settled := int64(never) // every host has accounted for the time before this
 	var disorder []obstacle
 	for _, o := range v.obstacles {
 		if o.disorders() {
 			disorder = append(disorder, o)
 		}
 		if o.state == Open && !o.earlier {
-			settled = min(settled, o.from)
+			v.awaited = append(v.awaited, Stretch{From: o.from, To: o.to})
 		}
 	}
+	v.awaited = v.awaited.With()
 	// These checks are nearly all the work. Each writes only to its own segment, so they can share
 	// the cores and still owe nothing to chance.
 	var checks sync.WaitGroup
@@ -93,7 +96,7 @@ func (v *Verdict) spoil() {
 			for _, s := range batch {
 				v.checkLog(s)
 				v.checkStart(s)
-				v.checkHeard(s, settled)
+				v.checkHeard(s)
 				v.checkOrder(s, disorder)
 			}
 		})
@@ -120,13 +123,21 @@ func (v *Verdict) lacks(s *segment, since int64, o obstacle) {
 		}
 	}
 	if o.earlier { // then there is a limit to how far back it is worth looking
-		limit, cause := v.horizon+v.runUp, v.tooOld()
+		// What is lacking was stamped before the horizon, or no later than o.to if it was part of a backlog.
+		limit, cause := max(v.horizon, o.to)+v.runUp, v.tooOld()
 		if v.horizon <= v.Began {
 			limit, cause = since, "it needs events that were never stored"
 		}
 		flaw := s.flaw(cause)
 		flaw.unknown = o.unknown
 		v.lacks(s, max(since, limit), flaw)
+	}
+}
+
+// await is lacks for evidence that does not lengthen the run-up, and so sets no limit on how far back to look.
+func (s *segment) await(since int64, o obstacle) {
+	if since < s.spoiled[Open].since {
+		s.spoiled[Open] = spoilage{since, &o}
 	}
 }
 
@@ -178,17 +189,16 @@ func (v *Verdict) checkStart(s *segment) {
 }
 
 // checkHeard finds the writes that a replay of the segment must regenerate.
-func (v *Verdict) checkHeard(s *segment, settled int64) {
+func (v *Verdict) checkHeard(s *segment) {
 	for _, run := range s.runs {
 		for _, h := range run.Heard {
 			v.checkCause(s, run, h)
 			if h.LastNeeded == 0 {
 				continue
 			}
-			sender := v.logs[h.Sender]
+			sender := v.sender(h.Sender, run.From-v.runUp)
 			if sender == nil { // it was born too lately to be known, or died too long ago
-				v.lacks(s, run.From, obstacle{state: Open, earlier: run.To < settled, unknown: true,
-					wait: Wait{Process: h.Sender.String(), For: "the log of this unknown sender"}})
+				v.lacks(s, run.From, unknownSender(h.Sender, !v.awaits(run.From-v.runUp, run.To)))
 				continue
 			}
 			first, last := sender.find(h.FirstNeeded), sender.find(h.LastNeeded)
@@ -212,14 +222,25 @@ func (v *Verdict) checkHeard(s *segment, settled int64) {
 // checkCause verifies by event numbers that the last write that a run read of one sender came before
 // the run ended. This applies to a payload that was kept, too.
 func (v *Verdict) checkCause(s *segment, run run, h format.Heard) {
-	sender := v.logs[h.Sender]
-	if sender == nil || h.Highest == h.LastNeeded {
+	if h.Highest == h.LastNeeded {
+		return
+	}
+	// While the run's end is awaited, a sender that the segment's own time does not name may just have been
+	// born. That is common, and is not worth a search.
+	if v.sender(h.Sender, s.from) == nil && v.awaitsAllAfter(run.To) {
+		s.await(run.From, unknownSender(h.Sender, false))
+	}
+	sender := v.sender(h.Sender, v.recall(run))
+	if sender == nil {
+		if v.hides(v.recall(run)) {
+			s.await(run.From, unknownSender(h.Sender, true))
+		}
 		return
 	}
 	switch i := sender.find(h.Highest); {
 	case sender.parts[i].from < run.To || sender.holeAt(i) != nil:
 	case i > 0 && sender.parts[i].from == never && sender.parts[i-1].missing != nil && sender.parts[i-1].missing.earlier:
-		v.lacks(s, run.From, sender.earlierLog()) // which says whether it ended in a hole
+		s.await(run.From, sender.earlierLog()) // which says whether it ended in a hole
 	default:
 		v.lacks(s, run.From, s.flaw(sender.denial()))
 	}
@@ -237,10 +258,9 @@ func (v *Verdict) checkOrder(s *segment, disorder []obstacle) {
 	if s.from < v.horizon && v.horizon > v.Began {
 		v.lacks(s, s.from, s.log.earlierLog())
 	}
-	// A hole for a far tag can end after the horizon and yet be reported before it. This sets no limit
-	// on the run-up, as lacks would, since the segment itself begins after the horizon.
-	if s.from <= v.unread.to && v.horizon > v.Began && s.from < s.spoiled[Open].since {
-		s.spoiled[Open] = spoilage{s.from, &v.unread}
+	// A hole for a far tag can end after the horizon and yet be reported before it.
+	if s.from <= v.unread.to && v.horizon > v.Began {
+		s.await(s.from, v.unread)
 	}
 	for _, o := range disorder {
 		if i := slices.IndexFunc(s.runs, func(r run) bool { return r.To >= o.from }); i >= 0 && s.runs[i].From <= o.to {

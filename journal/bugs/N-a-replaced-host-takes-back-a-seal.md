@@ -7,3 +7,4 @@ State: fixed
 **Fix.** That obstacle now asks for earlier summaries if the write is before the horizon. The time stays partial until they show the write.
 **Test.** `TestALateReadFromAHostThatLeftAsksForEarlierEvidence` in `internal/seal`, and the seed in `keptChanges` in `test/simulation`
 **Cost.** Such a verdict reads summaries back to the write. Reasoned.
+**Checked.** Late reads were judged from seven horizons, for six ways in which the writer's log may end. A read over a run-up after its sender's last report [still depended on the horizon](N-read-from-a-hole-before-the-horizon.md), which is now fixed. The change itself only asks for more summaries, and seals nothing.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** A host is not removed while any recorder has a report from its agent that is newer than `remove_after`. Reports name no machine, so this does not protect one of two machines that run under one name.
 **Test.** `TestAHostWhoseAgentReportsIsNotRemovedAsSilent` in `internal/catalog`
 **Cost.** Time stays partial for as long as such an agent runs. A recorder asks the others once in each turn in which a removal is due (reasoned).
+**Checked.** The change only withholds removals, so it seals nothing. It withheld one for good [if the last report was dated far ahead](N-a-report-from-the-future-keeps-its-host.md).

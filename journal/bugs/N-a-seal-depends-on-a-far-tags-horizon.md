@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The verdict notes the latest stamp that any event reported before the horizon may bear. A segment that begins no later than that is open until earlier summaries have been read. A seal that was wrongly stored before this fix stays listed, and `pull` refuses it.
 **Test.** `TestDisorderThatWasReportedBeforeTheHorizonMayEndAfterIt` in `internal/seal`; the seed is kept in `TestTheFleetChanges` in `test/simulation`
 **Cost.** A reader lists earlier summaries when it needs a segment that begins just after the horizon (reasoned).
+**Checked.** The change only turns sealed into open. But it relies on a later report of the same process, and the same false seal was still given [if that host restarted or left](N-disorder-outlasts-its-hosts-last-report.md). 1,087 fresh seeds of a changing fleet passed.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The ring also keeps the latest, and the hole lasts until that, or 5 s beyond the death at most. For a service that was built with 0.3 it lasts those 5 s.
 **Test.** `TestADeathInAHoleEndsItAfterTheLostStamps` in `internal/collect`, and `TestAFullRingTellsTheLatestStampThatItLost` in `test/conformance`
 **Cost.** One new word in a ring's header, which an older agent ignores. 5 s more of broken time after a service of 0.3 dies in a hole (reasoned).
+**Checked.** By reading: the stamp is in the ring before any write can carry it, and the change only lengthens holes. A hole that ends well after the summary that reports it [could be missed by a later verdict](N-disorder-outlasts-its-hosts-last-report.md), if it was for a far tag.

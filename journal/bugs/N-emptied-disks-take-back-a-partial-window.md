@@ -7,3 +7,4 @@ State: fixed
 **Fix.** While any cluster cannot be read, time that would be broken for an unknown sender is open, and waits for that cluster's manifest. The change only turns broken into open, so it seals nothing.
 **Test.** `TestASenderInAClusterThatCannotBeReadIsAwaited` in `internal/seal`, and the seed in `TestTheFleetChanges`
 **Cost.** While a cluster cannot be read, `pull` waits for such time before it refuses, even if the sender is really lost (reasoned).
+**Checked.** By reading: the open obstacle covers just the time that the broken one did, `pull` accepts neither, and no seal is stored from either. A real hole in the same segment may be shown as open until the cluster can be read. 1,087 fresh seeds of a changing fleet passed.

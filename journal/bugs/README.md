@@ -24,13 +24,11 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: with a faulty clock, an effect is stored before its cause and not marked](N-faulty-clock-is-not-marked.md)
 - [N: a root service waits 80 ms for each helper that was built for recording](N-helper-of-root-exits-slowly.md)
 - [N: `export --mask` misses a value that is apart from its name](N-mask-misses-a-value-apart-from-its-name.md)
-- [N: one cluster's wrong wall clocks became the whole fleet's time](N-one-clusters-clocks-set-the-time.md)
 - [N: one host can fill its cluster's recorders](N-one-host-fills-the-recorders.md)
 - [N: a partial window can hold an effect before its cause](N-order-through-an-absent-host.md)
 - [N: a cause that passes through an outside peer can be stored after its effect](N-order-through-an-outside-peer.md)
 - [N-overflowed-tags-invert-order: after a pause, reads are stored before their writes](N-overflowed-tags-invert-order.md)
 - [N: a whole pull holds 60 bytes for each message](N-pairing-holds-every-message.md)
-- [N: a read from a hole that ended before the horizon took back a seal](N-read-from-a-hole-before-the-horizon.md)
 - [N: recorded peers are listed as outside peers](N-recorded-peers-listed-as-outside.md)
 - [N: a rerun still shows some names that only the live run made, and lists nothing](N-rerun-shows-live-names-silently.md)
 - [N: a cluster's roster only grows](N-roster-only-grows.md)
@@ -134,14 +132,17 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [L7: O_DIRECT fails](L7-direct-io.md)
 - [L8: a service's own mappings crash it or are overwritten](L8-own-mappings.md)
 - [L9: a service with its own epoll misses requests](L9-own-epoll-misses-requests.md)
+- [N: events that were shipped under an old promise make a verdict depend on the horizon](N-a-backlog-makes-a-verdict-depend-on-the-horizon.md)
 - [N: a cut-off cluster that restarts 100 s ahead delays sealing by 108 s](N-a-believed-lead-delays-sealing.md)
 - [N: a call that was never recorded is not taken for a possible cause](N-a-call-that-is-never-recorded.md)
 - [N: a host that poses as its own clone breaks all earlier time](N-a-false-clone-breaks-all-time.md)
 - [N: a roster's horizon that only another cluster knows makes a false seal](N-a-foreign-horizon-drops-hosts.md)
+- [N: a long seed of the simulation does not repeat exactly](N-a-long-seed-does-not-repeat.md)
 - [N: a recorder whose config has lost its archive takes archived windows away](N-a-lost-archive-setting-drops-hosts.md)
 - [N: a paused process moves its machine's events up to 5 s later](N-a-pause-raises-the-whole-machine.md)
 - [N: a notice that the recorders refuse shuts the relay](N-a-refused-notice-shuts-the-relay.md)
 - [N: a late read from a host that has left makes sealed time partial for some windows](N-a-replaced-host-takes-back-a-seal.md)
+- [N: a dead host is never removed if its last report bore a time far ahead](N-a-report-from-the-future-keeps-its-host.md)
 - [N: a host whose agent runs but cannot ship is removed as silent](N-a-reporting-host-is-removed.md)
 - [N: time after a tag from the future is sealed in some listings, and broken in others](N-a-seal-depends-on-a-far-tags-horizon.md)
 - [N: a service with no agent runs on for 0.5 s after its exit](N-a-service-with-no-agent-outlives-its-exit.md)
@@ -184,6 +185,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: the hole of a process that dies in it ends before its lost stamps](N-death-in-a-hole-ends-it-early.md)
 - [N: behind a firewall, `diff` calls every request of a rerun new](N-diff-behind-a-firewall.md)
 - [N-discarded-packet-keeps-its-tag: a packet that a read with no room discards is replayed as the next one](N-discarded-packet-keeps-its-tag.md)
+- [N: disorder from a far tag is missed if its host restarts or leaves](N-disorder-outlasts-its-hosts-last-report.md)
 - [N: `doctor --host` passes with another fleet's `hash.key`](N-doctor-overlooks-the-hash-key.md)
 - [N-dup2-onto-the-shims-descriptor: `dup2` onto some numbers from 232 fails](N-dup2-onto-the-shims-descriptor.md)
 - [N: an effect of a system call is stored before it, if its process was stopped in that call](N-effect-of-a-stopped-call.md)
@@ -232,6 +234,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a misspelt `from` matches nothing, silently](N-misspelt-sender.md)
 - [N: one host's certificate can stop its cluster's roster for good](N-one-certificate-fills-the-roster.md)
 - [N: one client can end pinning for good](N-one-client-ends-pinning.md)
+- [N: one cluster's wrong wall clocks became the whole fleet's time](N-one-clusters-clocks-set-the-time.md)
 - [N: one host can stop retention, by naming a chunk that does not exist](N-one-host-stops-retention.md)
 - [N-one-slow-open-slows-a-rerun: one slow creation of a file makes every open in a rerun as slow](N-one-slow-open-slows-a-rerun.md)
 - [N-outgrows-without-cause: a process that keeps up makes a hole on a busy machine](N-outgrows-without-cause.md)
@@ -252,6 +255,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: `races` calls every race unsure, though one clock rules out a cause](N-races-unsure-on-one-machine.md)
 - [N-range-misses-a-later-part: `find --from` misses text whose body began before the range](N-range-misses-a-later-part.md)
 - [N-raw-read-fails-with-input-waiting: a direct read gets EAGAIN from a socket that has input](N-raw-read-fails-with-input-waiting.md)
+- [N: a read from a hole that ended before the horizon took back a seal](N-read-from-a-hole-before-the-horizon.md)
 - [N-read-names-the-wrong-write: a read takes another write's tag](N-read-names-the-wrong-write.md)
 - [N-read-passes-a-short-write: a read takes more bytes than its write had](N-read-passes-a-short-write.md)
 - [N: a recorder hangs after a failed sync, and neither serves nor exits](N-recorder-hangs-after-a-failed-sync.md)
