@@ -268,6 +268,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a rerun serves a pooled, untagged client's requests twice, or never](N-rerun-doubles-pooled-untagged-requests.md)
 - [N: a rerun ends at a restart, for want of a file whose bytes it knows](N-rerun-ends-at-a-file-it-had-read.md)
 - [N-rerun-fails-getpid: in a rerun, a process's id is -38](N-rerun-fails-getpid.md)
+- [N: after a rerun's change, net.FileListener, os.Pipe and socketpair fail](N-rerun-fails-new-copies-and-pairs.md)
 - [N-rerun-fails-where-tags-end: no rerun is possible after a connection has lost its tags](N-rerun-fails-where-tags-end.md)
 - [N: a rerun goes by a tag that the window has corrected](N-rerun-goes-by-a-wrong-tag.md)
 - [N: an outside client can overrun HTTP/2's flow control in a rerun, and that is not listed](N-rerun-ignores-flow-control.md)
@@ -285,6 +286,8 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a rerun fails if bytes that were in flight at a checkpoint are peeked at](N-rerun-peeks-at-bytes-in-flight.md)
 - [N: a rerun reads what only the live run wrote](N-rerun-reads-a-later-file.md)
 - [N-rerun-refusal-of-a-datagram-is-silent: a rerun says that a server refused, where it was silent](N-rerun-refusal-of-a-datagram-is-silent.md)
+- [N: in a rerun, a datagram to a process that has ended is lost without an error](N-rerun-refuses-no-datagram.md)
+- [N: a rerun reads again what a pipe gave before the change](N-rerun-repeats-a-pipes-bytes.md)
 - [N-rerun-repeats-peeked-bytes: a rerun delivers twice what was peeked at, and hides truncation](N-rerun-repeats-peeked-bytes.md)
 - [N: in a rerun, a gRPC server can drop an outside client for too many pings](N-rerun-sends-pings-before-their-cause.md)
 - [N: a rerun serves each request twice if its connection had no tags](N-rerun-serves-untagged-requests-twice.md)

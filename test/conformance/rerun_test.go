@@ -93,6 +93,16 @@ func TestRerunKeepsServingOutsideClients(t *testing.T) {
 	})
 }
 
+func TestRerunMakesPipesSocketPairsAndCopiesOfSockets(t *testing.T) {
+	t.Parallel()
+	_, w := program{name: "copies", from: plain, pair: true}.record(t, usual, "client")
+	first := deliveries(t, w, "server")[0] // which comes before any pair is made
+	d := rerun(t, w, process(w, "server").Event(first.Seq), time.Millisecond)
+	if served := strings.Count(d.processes[0].stdout, "served"); served < 50 || len(d.Unanswered) > 0 {
+		t.Errorf("the server answered %d of 50 requests: %+v\n%.300s", served, d.Unanswered, d.processes[0].stderr)
+	}
+}
+
 // The server sends no reply while an item is held, and the client's recorded pings keep coming.
 func TestRerunKeepsAnOutsideClientWhosePingsComeBeforeTheReplies(t *testing.T) {
 	t.Parallel()

@@ -291,6 +291,9 @@ func (p *process) syscall(q *Question, r *abi.Record, d descriptor) []byte {
 			r.Kind, r.Offset = abi.Output, standardFile(d)
 		}
 		return nil
+	case makesPair(q):
+		p.makePair(q, r)
+		return nil
 	case duplicates(q) && d != nil && q.Op != unix.SYS_DUP2 && q.Op != unix.SYS_DUP3:
 		r.Result = p.add(d)
 		return nil
@@ -371,8 +374,12 @@ func (p *process) wakeups(now int64) (data []byte) {
 	}
 	slices.SortStableFunc(ready, func(a, b *socket) int { return cmp.Compare(a.nextWakeup(), b.nextWakeup()) })
 	for _, s := range ready {
-		if !full() {
-			wake(int64(s.fd), s.wake(now))
+		if len(data)+4*s.descriptors > 4*abi.MaxWakeups {
+			continue
+		}
+		bits := s.wake(now)
+		for _, fd := range p.descriptorsOf(s) {
+			wake(int64(fd), bits)
 		}
 	}
 	p.jobs = slices.DeleteFunc(p.jobs, func(j job) bool {

@@ -342,6 +342,9 @@ const connectTimeout = 127_000_000
 // dial connects a socket that the model answers for.
 func (s *socket) dial(q *Question, now int64) int64 {
 	p, address := s.owner, slices.Clone(q.Input(0))
+	if s.kind == abi.Datagrams && s.unixRefuses(address) {
+		return failure(unix.ECONNREFUSED)
+	}
 	s.remote, s.dialled = address, true
 	s.peer, s.talk, s.unknown = nil, nil, false // whatever it went on to do in the recording
 	s.chooseAddress(address)
@@ -465,10 +468,7 @@ func (s *socket) accept(r *abi.Record) {
 }
 
 func (s *socket) sendDatagram(q *Question, r *abi.Record) {
-	address := q.Input(1)
-	if len(address) == 0 {
-		address = s.remote
-	}
+	address := s.destination(q)
 	s.chooseAddress(address)
 	if to, _ := s.find(address, abi.Datagrams); to != nil {
 		f := s.frame(r, q.Input(0), r.Time+s.latencyTo(to, r.Time))
@@ -476,5 +476,7 @@ func (s *socket) sendDatagram(q *Question, r *abi.Record) {
 		s.owner.post(to, f)
 	} else if s.unknown && len(q.Input(1)) == 0 && len(s.inbox) == 0 { // a socket holds one error at a time
 		s.receive(&frame{at: r.Time + 2*nearby, end: true, result: failure(unix.ECONNREFUSED)})
+	} else if s.dialled && len(q.Input(1)) == 0 {
+		s.refuseLater(r.Time)
 	}
 }

@@ -309,6 +309,20 @@ func (p *process) close(fd int32) {
 	}
 }
 
+// descriptorsOf returns those of a socket, in order. A goroutine may be waiting on any of them.
+func (p *process) descriptorsOf(s *socket) (all []int32) {
+	if s.descriptors == 1 {
+		return []int32{s.fd}
+	}
+	for fd, d := range p.descriptors {
+		if d == descriptor(s) {
+			all = append(all, fd)
+		}
+	}
+	slices.Sort(all)
+	return all
+}
+
 // table is the Data of a checkpoint, so that a rerun's window can be rerun in its turn.
 func (p *process) table() (data []byte) {
 	entry := make([]byte, abi.MaxDescriptor)

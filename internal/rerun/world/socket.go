@@ -29,7 +29,9 @@ type socket struct {
 	talk    *talk   // or else the outside
 	conn    uint64
 	dialled bool
-	unknown bool // a datagram socket is connected to an address that the recording does not know
+	unknown bool              // a datagram socket is connected to an address that the recording does not know
+	options map[option][]byte // those that were set after the process left its log
+	pairEnd
 
 	connectAt         int64 // when its handshake ends, while that is still to be told
 	connectErr        unix.Errno
@@ -73,8 +75,14 @@ func (s *socket) outside() bool { return s.talk != nil }
 // resume hands the socket over to the model, as its process leaves its log at an event.
 func (s *socket) resume(seq uint64) {
 	s.stuck = s.kind == abi.Stream && s.connectAt == 0
-	if s.talk != nil {
+	switch {
+	case s.talk != nil:
 		s.talk.resume(seq)
+	case s.kind == abi.Datagrams && s.dialled:
+		s.forgetRefusals()
+	case s.kind == abi.Device && len(s.inbox) > 0: // the model has not seen the reads that were made in step
+		last := s.inbox[len(s.inbox)-1]
+		s.inbox = slices.DeleteFunc(s.inbox, func(f *frame) bool { return f.event < seq && (f != last || !f.end) })
 	}
 }
 
@@ -88,11 +96,12 @@ func (s *socket) name(r *abi.Record) {
 // answer fills in r if q is a question that a socket knows, and returns a Read's payload.
 func (s *socket) answer(q *Question, r *abi.Record) (payload []byte, ok bool) {
 	switch {
+	case s.mate != nil && s.answerAsPair(q, r):
 	case past.IsRead(q.Op):
 		return s.read(q, r), true
 	case past.IsWrite(q.Op):
 		s.write(q, r)
-	case s.kind == abi.Device:
+	case s.kind == abi.Device && s.socketType == 0 && (s.mate == nil || q.Op != unix.SYS_FCNTL):
 		return nil, false
 	case q.Op == unix.SYS_CONNECT:
 		r.Result = s.dial(q, r.Time)
@@ -105,18 +114,12 @@ func (s *socket) answer(q *Question, r *abi.Record) (payload []byte, ok bool) {
 		s.accept(r)
 	case q.Op == unix.SYS_GETSOCKNAME:
 		r.Data = s.addressPieces(s.local)
-	case q.Op == unix.SYS_GETPEERNAME && (s.remote == nil && s.dialled || s.connectAt != 0 || s.connectErr != 0):
+	case q.Op == unix.SYS_GETPEERNAME && !s.isConnected():
 		r.Result = failure(unix.ENOTCONN)
 	case q.Op == unix.SYS_GETPEERNAME:
 		r.Data = s.addressPieces(s.remote)
-	case q.Op == unix.SYS_GETSOCKOPT && q.Args[1] == unix.SOL_SOCKET && q.Args[2] == unix.SO_ERROR:
-		errno := s.connectErr
-		if s.connectAt != 0 {
-			errno = 0
-		}
-		r.Data = pieces(int32Bytes(int(errno)), int32Bytes(4))
-	case q.Op == unix.SYS_GETSOCKOPT && unset(q.Args[1], q.Args[2]):
-		r.Data = pieces(make([]byte, binary.LittleEndian.Uint32(append(q.Input(0), 0, 0, 0, 0))%1024), q.Input(0))
+	case q.Op == unix.SYS_GETSOCKOPT:
+		return nil, s.getOption(q, r)
 	case q.Op == unix.SYS_SHUTDOWN:
 		if q.Args[1] != unix.SHUT_RD {
 			s.shutdown(false)
@@ -131,16 +134,12 @@ func (s *socket) answer(q *Question, r *abi.Record) (payload []byte, ok bool) {
 	return nil, true
 }
 
-// unset reports whether an option is all zeros on a simulated socket. gRPC reads these for channelz.
-func unset(level, option uint64) bool {
-	return level == unix.SOL_SOCKET && (option == unix.SO_LINGER || option == unix.SO_RCVTIMEO || option == unix.SO_SNDTIMEO) ||
-		level == unix.SOL_TCP && option == unix.TCP_INFO
-}
-
-func (s *socket) setOption(q *Question) {
-	if q.Args[1] == unix.SOL_SOCKET && q.Args[2] == unix.SO_LINGER {
-		s.abrupt = slices.Equal(q.Input(0), words(1)) // on, for no seconds
+// isConnected reports whether s has a peer whose address can be asked for.
+func (s *socket) isConnected() bool {
+	if s.kind == abi.Listening || s.connectAt != 0 || s.connectErr != 0 {
+		return false
 	}
+	return s.remote != nil || !s.dialled && s.kind != abi.Datagrams
 }
 
 func (s *socket) addressPieces(address []byte) []byte {
@@ -165,7 +164,7 @@ func (s *socket) read(q *Question, r *abi.Record) []byte {
 		p.cannotAnswer(past.Address(s.remote), f.doubt)
 		f.at, s.told, r.Result = never, false, failure(unix.EAGAIN)
 		return nil
-	case s.kind == abi.Device:
+	case s.kind == abi.Device && s.mate == nil:
 		p.assume("a pipe or device", "it gave what it gave in the recording, at the same times")
 	case s.talk != nil:
 		s.talk.heard(f.recordedAt)
@@ -191,6 +190,9 @@ func (s *socket) read(q *Question, r *abi.Record) []byte {
 		s.talk.finishRequest(r.Time)
 	}
 	s.paused = len(s.inbox) > 0 && s.inbox[0] != f && s.inbox[0].turn
+	if s.mate != nil && len(s.inbox) > 0 {
+		s.endReads(1)
+	}
 	r.Result, r.Data = int64(len(payload)), pieces(payload)
 	truncated := (s.kind == abi.Datagrams || s.packets) && (len(payload) < len(f.bytes) || f.truncated)
 	if truncated && readFlags(q)&unix.MSG_TRUNC != 0 {
@@ -249,6 +251,9 @@ func (s *socket) write(q *Question, r *abi.Record) {
 	switch {
 	case s.kind == abi.Stream && (s.shut || s.broken || s.isReset(r.Time)):
 		r.Result = failure(unix.EPIPE)
+		return
+	case s.kind == abi.Datagrams && s.talk == nil && s.refusesWrite(q, r.Time):
+		r.Result = failure(unix.ECONNREFUSED)
 		return
 	case s.kind == abi.Device || s.kind == abi.Stream && len(b) == 0 && !s.packets:
 		r.Result = int64(len(b))
@@ -340,6 +345,9 @@ func (s *socket) sendRecorded(r *abi.Record) {
 }
 
 func (s *socket) shutdown(closed bool) {
+	if s.mate != nil && !s.shut {
+		s.shutMate()
+	}
 	if p := s.owner; s.peer != nil && !s.shut {
 		f := &frame{end: true, reset: closed, recorded: !p.left || p.dead && p.killedAsRecorded()}
 		if closed && (s.abrupt || len(s.inbox) > 0 && s.inbox[0].at <= p.last.Time && !s.inbox[0].end) {

@@ -70,6 +70,7 @@ func main() {
 		"tls":         {Server: tlsServer, Client: tlsClient},
 		"unix":        {Server: unixServer, Client: unixClient},
 		"descriptors": {Server: descriptorServer, Client: descriptorClient},
+		"copies":      {Server: copyingServer, Client: serialClient},
 		"crowd":       {Server: echoServer, Client: crowdClient},
 		"greeting":    {Server: greetingServer, Client: greetingClient},
 		"halfclose":   {Server: halfCloseServer, Client: halfCloseClient},

@@ -1,0 +1,79 @@
+package world
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/rerun/past"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+func TestAPipeDoesNotRepeatWhatWasReadBeforeTheChange(t *testing.T) {
+	o := opening(3, abi.Device)
+	for i, text := range []string{"first ", "second", ""} {
+		o.Arrivals = append(o.Arrivals, past.Input{Record: abi.Record{Seq: uint64(2*i + 2), Result: int64(len(text))}, Payload: []byte(text)})
+	}
+	for seq, want := range map[uint64]string{2: "first second", 3: "second", 9: ""} {
+		_, ps := changed(lifeOf("a", "h", o))
+		p := ps[0]
+		p.seq = seq
+		p.leave(0, "")
+		if got, end := p.reads(3), p.model(0, question(unix.SYS_READ, 3, "room")); got != want || end.Result != 0 {
+			t.Errorf("from event %d it gives %q and then %d, want %q and its end", seq, got, end.Result, want)
+		}
+	}
+}
+
+func TestABlockingReadOfANewPairWaitsForItsOtherEnd(t *testing.T) {
+	_, ps := changed(lifeOf("a", "h"))
+	p := ps[0]
+	p.leave(0, "")
+	fds, _, _ := abi.NextPiece(p.model(0, question(unix.SYS_SOCKETPAIR, unix.AF_UNIX, "", unix.SOCK_SEQPACKET)).Data)
+	if len(fds) != 8 {
+		t.Fatal("no pair is made")
+	}
+	one, other := int64(binary.LittleEndian.Uint32(fds)), int64(binary.LittleEndian.Uint32(fds[4:]))
+	read := question(unix.SYS_READ, one, "some room")
+	read.Flags = abi.MayPark
+	if r := p.model(0, read); r.Kind != abi.Pending || len(p.wakeups(ms)) > 0 {
+		t.Fatalf("the read does not wait: %+v", r)
+	}
+	p.model(ms, question(unix.SYS_WRITE, other, "ab"))
+	p.model(ms, question(unix.SYS_WRITE, other, "c"))
+	p.model(ms, question(unix.SYS_CLOSE, other, ""))
+	if p.wakeups(ms); len(p.jobs) > 0 {
+		t.Error("the read still waits")
+	}
+	got := []int64{p.model(ms, read).Result, p.model(ms, read).Result, p.model(ms, read).Result, p.model(ms, question(unix.SYS_WRITE, one, "d")).Result}
+	if want := []int64{2, 1, 0, failure(unix.EPIPE)}; !slices.Equal(got, want) {
+		t.Errorf("three reads and a write give %v, want %v", got, want)
+	}
+}
+
+func TestInputWakesEveryDescriptorOfASocket(t *testing.T) {
+	_, ps := changed(lifeOf("a", "h", opening(3, abi.Datagrams)))
+	p := ps[0]
+	p.leave(0, "")
+	p.model(0, question(unix.SYS_DUP, 3, ""))
+	p.sockets[0].receive(&frame{bytes: []byte("?")})
+	if woken := p.wakeups(ms); len(woken) != 8 || binary.LittleEndian.Uint32(woken)>>abi.WakeupShift != 3 {
+		t.Errorf("the wakeups are %v", woken)
+	}
+}
+
+func TestANewSocketHasOptions(t *testing.T) {
+	w, ps := changed(lifeOf("a", "h"))
+	p := ps[0]
+	p.leave(0, "")
+	fd := p.model(0, question(unix.SYS_SOCKET, unix.AF_INET, "", unix.SOCK_DGRAM)).Result
+	p.model(0, question(unix.SYS_SETSOCKOPT, fd, string(int32Bytes(7)), unix.SOL_IP, unix.IP_TTL))
+	for o, want := range map[option]int{{unix.SOL_SOCKET, unix.SO_TYPE}: unix.SOCK_DGRAM, {unix.SOL_SOCKET, unix.SO_DOMAIN}: unix.AF_INET, {unix.SOL_IP, unix.IP_TTL}: 7} {
+		got, _, _ := abi.NextPiece(p.model(0, question(unix.SYS_GETSOCKOPT, fd, string(int32Bytes(4)), o.level, o.name)).Data)
+		if !slices.Equal(got, int32Bytes(want)) || w.assumes("") {
+			t.Errorf("option %v is %v, want %d; the rerun assumes %v", o, got, want, w.outcome.Assumed)
+		}
+	}
+}

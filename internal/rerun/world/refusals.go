@@ -1,0 +1,60 @@
+package world
+
+import (
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/rerun/past"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// A datagram for a socket that a recorded process has closed is refused. On a Unix socket the call fails. UDP loses
+// the datagram, and if the sender is connected, its next read or write after a round trip fails.
+
+// isRefusal reports whether a frame is the news that a datagram was refused.
+func isRefusal(f *frame) bool { return f.end && f.result == failure(unix.ECONNREFUSED) }
+
+// destination is the address of a datagram that q sends.
+func (s *socket) destination(q *Question) []byte {
+	if len(q.Input(1)) > 0 {
+		return q.Input(1)
+	}
+	return s.remote
+}
+
+// unixRefuses reports whether s is a Unix socket, and an address is that of a recorded process's datagram socket which is not open.
+func (s *socket) unixRefuses(address []byte) bool {
+	if s.family != unix.AF_UNIX {
+		return false
+	}
+	found, ours := s.find(address, abi.Datagrams)
+	return ours && found == nil
+}
+
+// refusesWrite reports whether the sending of a datagram fails with ECONNREFUSED.
+func (s *socket) refusesWrite(q *Question, now int64) bool {
+	if i := slices.IndexFunc(s.inbox, isRefusal); i >= 0 && s.inbox[i].at <= now {
+		s.inbox = slices.Delete(s.inbox, i, i+1)
+		return true
+	}
+	return s.unixRefuses(s.destination(q))
+}
+
+// refuseLater sends a connected UDP socket the news that no socket has the address any more.
+func (s *socket) refuseLater(now int64) {
+	closed := s.candidates(s.remote, abi.Datagrams)
+	if len(closed) == 0 || slices.ContainsFunc(s.inbox, isRefusal) {
+		return
+	}
+	p := s.owner
+	if closed[0].owner.Process.Host != p.Process.Host {
+		p.assume(past.Address(s.remote), "a datagram to its closed port was taken to be refused, as it is unless the network drops that news")
+	}
+	p.post(s, &frame{at: now + 2*s.latencyTo(closed[0], now), end: true, result: failure(unix.ECONNREFUSED)})
+}
+
+// forgetRefusals drops the recorded refusals of the datagrams that a process, which now leaves its log, had yet to send.
+func (s *socket) forgetRefusals() {
+	s.inbox = slices.DeleteFunc(s.inbox, func(f *frame) bool { return isRefusal(f) && f.at > s.owner.last.Time+longWait })
+}
