@@ -8,11 +8,11 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// A connection can have several descriptors, as after net.TCPConn.File or net.FileConn. They share one Opening.
+// A socket can have several descriptors, as after net.TCPConn.File or net.FileListener. They share one Opening.
 
-// noteCopy gives a connection the descriptor that a call has made for it, if the call is such a one.
+// noteCopy gives a socket the descriptor that a call has made for it, if the call is such a one.
 func (st *student) noteCopy(r *abi.Record, o *Opening) {
-	if o != nil && o.Type == abi.Stream && r.Kind == abi.Syscall && r.Result >= 0 && r.Result != int64(r.FD) && isDup(r) {
+	if o != nil && o.Type != abi.File && o.Type != abi.Device && r.Kind == abi.Syscall && r.Result >= 0 && r.Result != int64(r.FD) && isDup(r) {
 		st.share(o, int32(r.Result))
 	}
 }
@@ -40,8 +40,21 @@ func fcntlDigest(fd int32, command uint64) uint32 {
 	return sum.Sum()
 }
 
-// An end names one end of a connection in a checkpoint. A process may hold both.
-type end struct {
-	conn    uint64
-	dialled bool
+// A socketKey names a socket in a checkpoint: one end of a connection, of which a process may hold both, or else by its addresses.
+// Those of one process that share a port by SO_REUSEPORT are so taken for one, which any of their descriptors may read.
+type socketKey struct {
+	kind          abi.DescriptorType
+	conn          uint64
+	dialled       bool
+	local, remote string
+}
+
+// keyOf returns a descriptor's key, or reports false if it has none.
+func keyOf(d *abi.Descriptor, local, remote []byte) (socketKey, bool) {
+	if d.Type == abi.Stream {
+		return socketKey{kind: d.Type, conn: d.Conn, dialled: d.Traits&abi.IsDialled != 0}, d.Conn != 0
+	}
+	at, internet := AddrPort(local)
+	bound := at.Port() != 0 || !internet && Address(local) != ""
+	return socketKey{kind: d.Type, local: string(local), remote: string(remote)}, bound && (d.Type == abi.Listening || d.Type == abi.Datagrams)
 }

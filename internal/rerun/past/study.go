@@ -176,21 +176,21 @@ func (st *student) read(r *abi.Record) {
 }
 
 func (st *student) inherit(checkpoint *abi.Record) {
-	streams := map[end]*Opening{}
+	sockets := map[socketKey]*Opening{}
 	for data := slices.Clone(checkpoint.Data); ; {
 		d, local, remote, rest, ok := abi.NextDescriptor(data)
 		if data = rest; !ok {
 			return
 		}
-		at, named := end{d.Conn, d.Traits&abi.IsDialled != 0}, d.Type == abi.Stream && d.Conn != 0
-		if o := streams[at]; named && o != nil {
+		at, named := keyOf(&d, local, remote)
+		if o := sockets[at]; named && o != nil {
 			st.share(o, d.FD)
 			o.Copies = append(o.Copies, d.FD)
 			continue
 		}
 		o := st.add(d.FD, d.Type, &abi.Record{Time: checkpoint.Time})
 		if named {
-			streams[at] = o
+			sockets[at] = o
 		}
 		o.Descriptor, o.Local, o.Remote, o.position = d, local, remote, d.Offset
 		o.reads, o.writes = tagging{began: d.Heard != 0, named: d.Heard}, tagging{began: d.Wrote != 0}

@@ -9,6 +9,7 @@ import (
 
 	"reprise.dev/reprise/internal/rerun/past"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window/windowtest"
 )
 
 func TestAPipeDoesNotRepeatWhatWasReadBeforeTheChange(t *testing.T) {
@@ -74,6 +75,29 @@ func TestANewSocketHasOptions(t *testing.T) {
 		got, _, _ := abi.NextPiece(p.model(0, question(unix.SYS_GETSOCKOPT, fd, string(int32Bytes(4)), o.level, o.name)).Data)
 		if !slices.Equal(got, int32Bytes(want)) || w.assumes("") {
 			t.Errorf("option %v is %v, want %d; the rerun assumes %v", o, got, want, w.outcome.Assumed)
+		}
+	}
+}
+
+func TestACopyOfAListenerAcceptsItsConnections(t *testing.T) {
+	for name, inherited := range map[string][]int32{"before the checkpoint": {4, 6}, "after it": {4}} {
+		b := windowtest.New(t)
+		log := b.Start("a", 1)
+		b.Now += 1e6
+		var table []byte
+		for _, fd := range inherited {
+			entry := make([]byte, abi.MaxDescriptor)
+			table = append(table, entry[:abi.PutDescriptor(entry, &abi.Descriptor{FD: fd, Type: abi.Listening}, address("127.0.0.1:80"), nil)]...)
+		}
+		log.CheckpointWith(2, abi.Record{Data: table})
+		if len(inherited) == 1 {
+			log.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_DUP, FD: 4, Result: 6})
+		}
+		change := log.Add(abi.Record{Kind: abi.Clock, Op: abi.OpClock})
+		log.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_ACCEPT4, FD: 6, Result: 7})
+		_, ps := studied(t, b, change)
+		if r := ps[0].model(b.Now, question(unix.SYS_ACCEPT4, 4, "")); r.Result < 0 {
+			t.Errorf("copied %s: the other descriptor's accept gives %d", name, r.Result)
 		}
 	}
 }
