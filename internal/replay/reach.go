@@ -16,6 +16,8 @@ type Stop struct {
 	Hold    bool   // leave the process running there
 	// RunOn lets a process whose log ends there go on to its own next question, with no preemption first.
 	RunOn bool
+	// Slow says that it was last seen in assembly, where one preemption check may take milliseconds. It then runs on for fewer.
+	Slow bool
 	// Asks chooses the events whose questions are wanted, and Keeps the writes whose bytes are.
 	Asks, Keeps func(*abi.Record) bool
 
@@ -65,9 +67,16 @@ func (l *lane) ask(answer *abi.Record) {
 // runOnChecks is more preemption checks than a live process makes in one slice.
 const runOnChecks = 1 << 15
 
+// slowRunOnChecks is about as many as ordinary code makes in one slice.
+const slowRunOnChecks = 1 << 11
+
 // lengthen puts off the preemption that follows the last answer of a log, if the stop asks for that.
 func (s *Stop) lengthen(answer, next *abi.Record) {
-	if s != nil && s.RunOn && endsLog(next) {
+	switch {
+	case s == nil || !s.RunOn || !endsLog(next):
+	case s.Slow:
+		answer.Checks = slowRunOnChecks
+	default:
 		answer.Checks = runOnChecks
 	}
 }

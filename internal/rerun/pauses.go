@@ -19,7 +19,7 @@ func findLastPauses(ctx context.Context, w *window.Window, lives []*past.Life, u
 		if !l.MayBePaused(until) {
 			continue
 		}
-		stop := &replay.Stop{Segment: l.LastSegment(), Through: l.LastSegment().Last, Hold: true, RunOn: true, Asks: never, Keeps: never}
+		stop := &replay.Stop{Segment: l.LastSegment(), Through: l.LastSegment().Last, Hold: true, RunOn: true, Slow: l.EndsInAssembly(), Asks: never, Keeps: never}
 		if l.Ends { // the last event is its kill
 			stop.Through--
 		}

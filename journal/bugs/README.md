@@ -9,6 +9,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [K18: a first listen waits 1.5 s](K18-wait-before-a-first-listen.md)
 - [N: an agent that lies can make earlier time partial](N-false-claim-to-have-run-early.md)
 - [N-fault-misses-a-sender-with-no-tags: a fault that names a recorded sender spares its connections that have no tags](N-fault-misses-a-sender-with-no-tags.md)
+- [N: a rerun ends where a restarted process opens a file that was written in place](N-rerun-ends-at-a-database-file.md)
 
 ## Partly fixed
 
@@ -30,7 +31,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-overflowed-tags-invert-order: after a pause, reads are stored before their writes](N-overflowed-tags-invert-order.md)
 - [N: a whole pull holds 60 bytes for each message](N-pairing-holds-every-message.md)
 - [N: recorded peers are listed as outside peers](N-recorded-peers-listed-as-outside.md)
-- [N: a rerun still shows some names that only the live run made, and lists nothing](N-rerun-shows-live-names-silently.md)
 - [N: a cluster's roster only grows](N-roster-only-grows.md)
 - [N-slow-output-file: a slow file behind stdout or stderr stops every goroutine](N-slow-output-file.md)
 - [N-tags-dropped-within-a-machine: a read names a write that was refused](N-tags-dropped-within-a-machine.md)
@@ -289,8 +289,10 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: in a rerun, a datagram to a process that has ended is lost without an error](N-rerun-refuses-no-datagram.md)
 - [N: a rerun reads again what a pipe gave before the change](N-rerun-repeats-a-pipes-bytes.md)
 - [N-rerun-repeats-peeked-bytes: a rerun delivers twice what was peeked at, and hides truncation](N-rerun-repeats-peeked-bytes.md)
+- [N: a rerun takes a minute where a process was paused in assembly](N-rerun-runs-on-in-assembly.md)
 - [N: in a rerun, a gRPC server can drop an outside client for too many pings](N-rerun-sends-pings-before-their-cause.md)
 - [N: a rerun serves each request twice if its connection had no tags](N-rerun-serves-untagged-requests-twice.md)
+- [N: a rerun still shows some names that only the live run made, and lists nothing](N-rerun-shows-live-names-silently.md)
 - [N: in a rerun of the stand-in, a new connection across clusters takes a round trip that it did not take live](N-rerun-slows-handshakes.md)
 - [N: in a rerun, an outside client that pipelines HTTP/1 requests stops for good](N-rerun-stops-a-pipelining-client.md)
 - [N-rerun-stops-at-late-tags: a rerun stops a connection whose tags began late](N-rerun-stops-at-late-tags.md)

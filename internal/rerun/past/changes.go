@@ -14,6 +14,7 @@ import (
 type Change struct {
 	Seq    uint64
 	Time   int64
+	Op     abi.Op
 	Digest uint32 // of a call on a path; 0 for a write
 	Keeps  int64  // how many of a file's first bytes it is taken to leave alone
 }
@@ -28,11 +29,11 @@ func (st *student) noteChange(r *abi.Record, o *Opening) {
 	if r.Kind != abi.Syscall || r.Result < 0 || r.Time < st.change {
 		return
 	}
-	c, id := Change{Seq: r.Seq, Time: r.Time}, o.FileID()
+	c, id := Change{Seq: r.Seq, Time: r.Time, Op: r.Op}, o.FileID()
 	switch r.Op {
 	case unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_UNLINK, unix.SYS_UNLINKAT, unix.SYS_RMDIR, unix.SYS_MKDIR, unix.SYS_MKDIRAT,
 		unix.SYS_LINKAT, unix.SYS_SYMLINKAT, unix.SYS_MKNODAT, unix.SYS_LINK, unix.SYS_SYMLINK, unix.SYS_MKNOD:
-		c.Digest = r.Digest
+		c.Digest, st.lastChangeBy[r.Digest] = r.Digest, r.Seq
 		st.nameChanges = append(st.nameChanges, c)
 		return
 	case unix.SYS_OPEN, unix.SYS_OPENAT:
@@ -40,6 +41,7 @@ func (st *student) noteChange(r *abi.Record, o *Opening) {
 			return
 		}
 		c.Digest, id = r.Digest, abi.FileID(r.Offset)
+		st.lastChangeBy[r.Digest] = r.Seq
 	case unix.SYS_WRITE, unix.SYS_WRITEV:
 		if o != nil {
 			c.Keeps = o.Size
@@ -64,6 +66,12 @@ func (l *Life) FileChanges(id abi.FileID, event uint64) []Change {
 
 // NameChanges are the calls that rename, remove, link or make a folder, from an event on, in order.
 func (l *Life) NameChanges(event uint64) []Change { return changesFrom(l.nameChanges, event) }
+
+// ChangesNameBy reports whether, from an event on, the call with a digest made, renamed or removed a name, or may have.
+func (l *Life) ChangesNameBy(digest uint32, event uint64) bool {
+	last, made := l.lastChangeBy[digest]
+	return made && last >= event
+}
 
 // AnswersUpTo are what the kernel said to one question, in order, up to and including an event.
 func (l *Life) AnswersUpTo(op abi.Op, digest uint32, event uint64) []abi.Record {

@@ -57,14 +57,16 @@ type Life struct {
 	HighestFD int32
 
 	toldAt     int64                 // the time of its last answer, or 0
+	slowSlices int                   // how many of its last preemptions and waits, in a row, ended a slice of very few checks
 	readers    map[uint64][]*Opening // the other ends of its streams, by their Conn
 	lateTagged []*Opening            // those whose writes without tags may be unread at the change
 	answers    map[question][]abi.Record
 	durations  map[abi.Op][]int64
 	immediate  map[abi.Op]int // how many calls returned at once
 
-	fileChanges map[abi.FileID][]Change
-	nameChanges []Change
+	fileChanges  map[abi.FileID][]Change
+	nameChanges  []Change
+	lastChangeBy map[uint32]uint64 // the last event of each call on a path among those, by its digest
 }
 
 // A Delivery is that of an RPC message.

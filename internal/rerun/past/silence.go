@@ -63,6 +63,20 @@ func (l *Life) pausedAtLast() bool {
 	return n > 0 && l.Tempo.stalls[n-1].To >= l.SilentUntil
 }
 
+// noteSlice takes an event, and the time that led up to it.
+func (l *Life) noteSlice(took int64, r *abi.Record) {
+	const slowCheck = 200 // µs
+	if r.Op == abi.OpPreempt && took >= slowCheck*int64(max(r.Checks, 1)) {
+		l.slowSlices++
+	} else if r.Op == abi.OpPreempt || r.Op == abi.OpWait {
+		l.slowSlices = 0
+	}
+}
+
+// EndsInAssembly reports whether the life's last slices each had very few preemption checks, as when it hashes large buffers.
+// One or two such slices may only have been stalled.
+func (l *Life) EndsInAssembly() bool { return l.slowSlices >= 3 }
+
 // MayBePaused reports whether only the life's last question can tell if it was paused before a time.
 func (l *Life) MayBePaused(until int64) bool {
 	return l.SilentFrom != 0 && l.SilentFrom < until && l.SilentToTheEnd() && !l.pausedAtLast()

@@ -106,3 +106,25 @@ func TestATimerIsAsLateAsItWas(t *testing.T) {
 		}
 	}
 }
+
+func TestALifeEndsInAssemblyOnlyAfterSeveralSlicesOfFewChecks(t *testing.T) {
+	slow, quick, wait := abi.Record{Op: abi.OpPreempt, Checks: 1}, abi.Record{Op: abi.OpPreempt, Checks: 2000}, abi.Record{Op: abi.OpWait}
+	for name, c := range map[string]struct {
+		events []abi.Record
+		want   bool
+	}{
+		"hashing":      {[]abi.Record{quick, slow, slow, {Op: abi.OpClock}, slow}, true},
+		"stalled":      {[]abi.Record{quick, quick, slow}, false},
+		"computing":    {[]abi.Record{slow, slow, slow, quick}, false},
+		"done hashing": {[]abi.Record{slow, slow, slow, wait}, false},
+	} {
+		st := student{Life: new(Life), course: new(course)}
+		for i, r := range c.events {
+			r.Kind, r.Time = abi.Poll, int64(i+1)*1500
+			st.read(&r)
+		}
+		if st.EndsInAssembly() != c.want {
+			t.Errorf("%s: got %v", name, !c.want)
+		}
+	}
+}

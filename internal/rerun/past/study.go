@@ -76,6 +76,7 @@ func (l *Life) study(w *window.Window, course *course) error {
 	l.Writes, l.Asks = map[uint64]*Write{}, map[uint64]*Exchange{}
 	l.answers, l.durations, l.immediate = map[question][]abi.Record{}, map[abi.Op][]int64{}, map[abi.Op]int{}
 	l.Randoms, l.fileChanges = map[uint32][]byte{}, map[abi.FileID][]Change{}
+	l.lastChangeBy = map[uint32]uint64{}
 	l.readers, l.Tempo.from = map[uint64][]*Opening{}, course.from
 	st := student{Life: l, course: course, open: map[int32]*Opening{}, closedAt: map[int32]uint64{}, pending: map[int64]abi.Record{}}
 	for _, s := range l.Segments {
@@ -106,6 +107,7 @@ func (st *student) noteTiming(r *abi.Record) {
 	since := cmp.Or(st.toldAt, st.last.Time)
 	if since != 0 {
 		st.Tempo.step(since, r, st.until)
+		st.noteSlice(r.Time-since, r)
 	}
 	if r.Op == abi.OpWait {
 		st.wait = Stall{since, r.Time}

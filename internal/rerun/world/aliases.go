@@ -202,7 +202,7 @@ func (p *process) doubtMissingNames(differences []difference, inodes folderInode
 					p.doubt(l.seq, path.Dir(name), fmt.Sprintf(mayBeAlias, d.folder))
 					break
 				} else if l.follows {
-					p.doubt(l.seq, "symbolic links", mayBeLink)
+					p.doubt(l.seq, otherPaths, mayBeLink)
 					break
 				}
 			}

@@ -53,7 +53,7 @@ func TestAListingIsAssumedOnlyIfAnotherPathCouldChangeIt(t *testing.T) {
 func TestALookupIsAssumedIfAnotherPathCouldChangeIt(t *testing.T) {
 	for name, assumed := range map[string]bool{"snapshots/new": true, "snapshots/new/done": true, "snapshots/old": false} {
 		stat := onPath(unix.SYS_NEWFSTATAT, toStat, name)
-		w, p, now := afterLiveChanges(t, false, func(l fileLog) { l.change(stat) }, onPath(unix.SYS_MKDIRAT, toChange, "current/new"))
+		w, p, now := afterLiveChanges(t, false, func(l fileLog) { l.finds(aDay) }, onPath(unix.SYS_MKDIRAT, toChange, "current/new"))
 		if p.model(now, stat); w.assumes("") != assumed {
 			t.Errorf("%s: the rerun assumes %v", name, w.outcome.Assumed)
 		}

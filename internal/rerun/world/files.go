@@ -30,6 +30,11 @@ type disk struct {
 	madeInRerun  map[uint32]bool            // those of made that succeeded after the life left its log
 	firstUses    map[string]uint64          // see noteUse
 	liveOpenings map[string][]*past.Opening // by name, those that the live run made after the life left its log; see liveNames
+
+	sightings map[string]sighting // see noteAnswer
+	misses    map[string][]lookup
+	newNames  []newName         // in order of time
+	boundAt   map[string]uint64 // the last bind of a Unix socket to each name; the greatest number if the model made it
 }
 
 type file struct {
@@ -40,6 +45,7 @@ type file struct {
 	under   int64 // the recording's bytes show only below this offset
 	gone    bool
 	folder  bool
+	socket  bool
 
 	id          abi.FileID
 	seen        *int64 // its size when it was last looked at, if it has been
@@ -161,6 +167,9 @@ func (p *process) openFile(q *Question, recorded *past.Opening) *handle {
 		p.assume(f.name, "it was as in the recording, though an earlier life of the process had written other things")
 	}
 	if f.gone || flags&unix.O_TRUNC != 0 || flags&unix.O_EXCL != 0 {
+		if f.gone || !f.touched {
+			p.noteNewName(q, f.name)
+		}
 		f.gone = false
 		f.truncate(0)
 		p.change(f)
@@ -196,6 +205,9 @@ func (p *process) changePath(q *Question, succeeds bool) bool {
 	left := &file{name: f.name, gone: q.Op != unix.SYS_MKDIRAT, folder: q.Op == unix.SYS_MKDIRAT}
 	if p.disk.files[f.name] = left; q.Op == unix.SYS_RENAMEAT || q.Op == unix.SYS_RENAMEAT2 {
 		p.disk.move(f, p.pathOf(q, 1, 2))
+	}
+	if q.Op != unix.SYS_UNLINKAT {
+		p.noteNewName(q, f.name)
 	}
 	p.change(f)
 	p.change(left)
@@ -264,6 +276,7 @@ func (p *process) pathCall(q *Question, r *abi.Record) bool {
 	case ok:
 		r.Result = min(recorded.Result, 0)
 		p.noteLookup(q, r)
+		p.noteAnswer(q, &recorded)
 	case f != nil:
 		if q.Op == unix.SYS_UNLINKAT && f.id == 0 && !f.touched {
 			p.assume(name, "it was removed, though it may be a folder that holds something; the recording never tried")
@@ -308,6 +321,8 @@ func (f *file) stat(recorded []byte, p *process) []byte {
 		mode := uint32(unix.S_IFREG | 0o644)
 		if f.folder {
 			mode = unix.S_IFDIR | 0o755
+		} else if f.socket {
+			mode = unix.S_IFSOCK | 0o755
 		}
 		binary.LittleEndian.PutUint32(stat[modeAt:], mode)
 		if f.size < 0 {

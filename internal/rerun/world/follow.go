@@ -127,6 +127,7 @@ func (p *process) apply(r *abi.Record, q *Question) []byte {
 	}
 	if q != nil && isPathCall(atForm(q)) {
 		p.noteLookup(atForm(q), r)
+		p.noteAnswer(atForm(q), r)
 		p.noteUse(p.pathOf(atForm(q), 0, 0))
 	}
 	switch ok := r.Result >= 0; {
@@ -209,8 +210,10 @@ func (s *socket) follow(r *abi.Record, q *Question) []byte {
 		s.setOption(q)
 	case r.Op == unix.SYS_GETPEERNAME && r.Result == 0:
 		s.connectAt = 0
-	case r.Op == unix.SYS_BIND && r.Result == 0 && s.local == nil:
-		s.local = slices.Clone(q.Input(0))
+	case r.Op == unix.SYS_BIND && r.Result == 0:
+		if p.noteBind(q.Input(0)); s.local == nil {
+			s.local = slices.Clone(q.Input(0))
+		}
 	case r.Op == unix.SYS_LISTEN && r.Result == 0:
 		s.kind = abi.Listening
 	case r.Op == unix.SYS_ACCEPT4 && r.Result >= 0:

@@ -45,6 +45,7 @@ func (p *process) noteLink(q *Question) {
 	p.noteMade(q)
 	i, folderArg := linkArgs(q)
 	name := p.pathOf(q, i, folderArg)
+	p.noteNewName(q, name)
 	delete(p.disk.files, name)
 	p.fileAt(name)
 }
@@ -65,6 +66,7 @@ type liveChange struct {
 	digest        uint32
 	before, after presence
 	emptyFolder   bool // it removed one
+	isNew         bool // it made an empty file or folder, or emptied a file
 }
 
 // liveNames returns, by path, the changes that the live run made after p left its log, in order.
@@ -78,6 +80,7 @@ func (p *process) liveNames() map[string][]liveChange {
 		q := atForm(&Question{Record: c.Record, Args: c.Args, Inputs: c.Inputs})
 		pathOf := func(i, folderArg int) string { return joinPath(opened[int32(q.Args[folderArg])], q.Input(i)) }
 		emptyFolder := c.Op == unix.SYS_RMDIR || c.Op == unix.SYS_UNLINKAT && c.Args[2]&unix.AT_REMOVEDIR != 0
+		isNew := q.Op == unix.SYS_MKDIRAT || q.Op == unix.SYS_OPENAT
 		change := func(name string, before, after presence) {
 			if before == unknown {
 				before = state[name]
@@ -86,7 +89,7 @@ func (p *process) liveNames() map[string][]liveChange {
 				before = absent
 			}
 			if state[name] = after; c.Seq >= p.leftAt {
-				p.disk.live[name] = append(p.disk.live[name], liveChange{c.Seq, c.Time, c.Digest, before, after, emptyFolder})
+				p.disk.live[name] = append(p.disk.live[name], liveChange{c.Seq, c.Time, c.Digest, before, after, emptyFolder, isNew})
 			}
 		}
 		name, flags := pathOf(0, 0), q.Args[2]
@@ -244,6 +247,8 @@ func (f *file) entry() []byte {
 	switch {
 	case f.folder:
 		return folderEntry(path.Base(f.name), unix.DT_DIR)
+	case f.socket:
+		return folderEntry(path.Base(f.name), unix.DT_SOCK)
 	case f.known():
 		return folderEntry(path.Base(f.name), unix.DT_REG)
 	}

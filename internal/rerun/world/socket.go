@@ -108,6 +108,7 @@ func (s *socket) answer(q *Question, r *abi.Record) (payload []byte, ok bool) {
 		r.Conn = s.conn
 	case q.Op == unix.SYS_BIND:
 		s.bindTo(q.Input(0))
+		s.owner.noteBind(q.Input(0))
 	case q.Op == unix.SYS_LISTEN:
 		s.listen()
 	case q.Op == unix.SYS_ACCEPT4:

@@ -139,6 +139,7 @@ func (w *World) conclude() *Outcome {
 	o := &w.outcome
 	var doubts []*Doubt
 	w.doubtAliases()
+	w.doubtMadeNames()
 	for _, p := range w.processes {
 		p.doubtSharedFiles()
 		p.doubtMissingFiles()
