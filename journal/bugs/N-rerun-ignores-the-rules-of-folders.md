@@ -8,3 +8,4 @@ Unit tests showed more: `os.Remove` of a full folder succeeded, as did making a 
 **Fix.** It answers `ENOTEMPTY`, `EISDIR`, `EINVAL` and `ENOENT` where its names show them, and gives each file an inode. Where it does not know that a folder exists, or is empty, it lists that as assumed. The next life gets a removed name only if the folders above it stayed in place.
 **Test.** `TestAFolderThatHoldsAFileCannotBeRemoved` and the others in `folders_test.go`, and `TestTheNextLifeIsGivenNothingUnderAFolderThatOneRunMoved`, in `internal/rerun/world`. None of 160 such programs is now wrong.
 **Cost.** One more assumption for a folder that a process first touches by making a name that the recording lacks. Reasoned.
+**Checked.** 100 random programs that change folders and look through symbolic links were compared with the stock build. The five that were wrong with nothing listed are right or listed since [the fix for links](N-rerun-shows-live-names-silently.md).

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** If the tags name a simulated process that lacks the connection, and a recorded write on it failed, the first write is lost and later ones fail.
 **Test.** `TestAWriteFailsIfThePeerClosedBeforeItsCheckpoint` in `internal/rerun/world`
 **Cost.** None.
+**Checked.** Streams that close every few seconds, with a checkpoint every two, were rerun in three windows, and no stream went on past its close. No close was staged just before a checkpoint. F17 passes.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** A peek and the read that takes its bytes are one input. A derived window marks its own peeks.
 **Test.** `TestARerunDoesNotDeliverPeekedBytesTwice` in `internal/rerun/world`
 **Cost.** None.
+**Checked.** Fourteen kinds of stream (peeked at, copied, half closed, reset and dialled again, over TCP, TLS and Unix sockets) were rerun in three windows, and those reruns rerun again. No byte was wrong, and a delay of 0 changed nothing.
