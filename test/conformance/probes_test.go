@@ -182,6 +182,7 @@ func TestLockedGoroutinesHaveTheirOwnThreads(t *testing.T) {
 
 func TestALoopInAssemblyLetsOtherGoroutinesRun(t *testing.T) {
 	tryProbes(t, probe{name: "assembly-spin", hole: "assembly", dump: "it saw the store", env: "GOMAXPROCS=4"},
+		probe{name: "assembly-calls", hole: "assembly", env: "GOMAXPROCS=4"},
 		probe{name: "assembly-spinners", hole: "assembly", env: "GOMAXPROCS=4"})
 }
 

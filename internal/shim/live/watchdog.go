@@ -28,7 +28,8 @@ func (w *watchdog) open() {
 
 // polled is part of each poll.
 func (w *watchdog) polled(now int64) {
-	port.TheControl().Stuck.G = 0
+	stuck := &port.TheControl().Stuck
+	stuck.G, stuck.For, stuck.Trap = 0, 0, 0
 	if now-w.armedAt >= watchdogPeriod {
 		w.armedAt = now
 		w.postpone()
@@ -64,16 +65,16 @@ func (w *watchdog) remove() {
 }
 
 // beforeCall comes before each system call of the service. A new seccomp filter may forbid the timer's
-// calls, so the timer is left to repeat. A new action for its signal could end the process.
+// calls, so the timer is left to repeat. A new action for one of its signals could end the process.
 func (w *watchdog) beforeCall(c *port.Call) {
-	const sysSeccomp, setSeccomp, setFilter = 317, 22, 1
+	const sysSeccomp, setSeccomp, setFilter, sigTrap = 317, 22, 1, 5
 	switch {
 	case c.Op == sysSeccomp && c.Args[0] == setFilter, c.Op == kernel.SysPrctl && c.Args[0] == setSeccomp:
 		w.arm(watchdogDelay, watchdogDelay)
 		w.fixed = true
-	case c.Op == kernel.SysSigaction && c.Args[0] == port.WatchdogSignal && c.Args[1] != 0:
+	case c.Op == kernel.SysSigaction && (c.Args[0] == port.WatchdogSignal || c.Args[0] == sigTrap) && c.Args[1] != 0:
 		w.remove()
-		w.fixed = true
+		w.fixed, port.TheControl().Stuck.Trap = true, 0
 	}
 }
 

@@ -161,6 +161,7 @@ type Control struct {
 		Fuel          int32
 		Checks        uint64
 		For, Interval int64
+		Trap          uint8 // not 0 if the next stub that returns from the port is to enter the handler
 	}
 }
 

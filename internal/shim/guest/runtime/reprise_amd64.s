@@ -18,11 +18,18 @@
 	MOVQ 120(SP), R8; MOVQ 128(SP), R9; MOVQ 136(SP), R10; MOVQ 144(SP), R11; \
 	MOVQ 152(SP), R12; MOVQ 160(SP), R13; MOVQ 168(SP), R14; MOVQ 176(SP), R15
 
+// TRAP enters the watchdog's handler, if that has asked for it. A loop that uses a stub is nearly always in the port,
+// where it cannot be suspended.
+#define TRAP \
+	MOVQ $const_repriseTrapAt, BX; \
+	CMPB (BX), $const_repriseTrapWanted; JNE 3(PC); MOVB $const_repriseTrapTaken, (BX); BYTE $0xcc
+
 // ASK leaves the answer for AX, BX, CX and DX at 24(SP).
 #define ASK(which) \
 	SAVE; \
 	MOVQ $which, 0(SP); MOVL AX, AX; MOVQ AX, 8(SP); MOVL CX, CX; MOVQ CX, 16(SP); \
 	CALL ·repriseInstruction(SB); \
+	TRAP; \
 	RESTORE; \
 	MOVL 24(SP), AX; MOVL 36(SP), DX
 
@@ -41,6 +48,7 @@ port:
 	MOVQ	R8, 40(SP)
 	MOVQ	R9, 48(SP)
 	CALL	·repriseDirect(SB)
+	TRAP
 	RESTORE
 	MOVQ	56(SP), AX
 	RET
@@ -142,6 +150,11 @@ TEXT ·repriseCatch(SB),NOSPLIT|NOFRAME,$0
 	CMPB	·repriseOn(SB), $0
 	JEQ	done
 	MOVL	DI, DI
+	CMPL	DI, $const__SIGTRAP
+	JNE	4(PC)
+	MOVQ	$const_repriseTrapAt, CX
+	CMPB	(CX), $const_repriseTrapTaken
+	JEQ	watched
 	MOVL	$const_repriseFaults, CX
 	CMPL	DI, $63
 	JHI	sent
@@ -155,6 +168,7 @@ TEXT ·repriseCatch(SB),NOSPLIT|NOFRAME,$0
 	JNE	sent
 	CMPL	24(SI), $const_repriseWatchdogValue
 	JNE	sent
+watched:
 	JMP	watchdog<>(SB)
 sent:
 	CMPB	·repriseAlone(SB), $0
@@ -190,7 +204,7 @@ done:
 // watchdog ends repriseCatch. It may change any register, since sigreturn restores them all.
 TEXT watchdog<>(SB),NOSPLIT,$24-0
 	MOVQ	(TLS), AX
-	MOVL	20(SI), BX // the timer's overruns
+	MOVQ	SI, BX
 	MOVQ	DX, CX
 	MOVQ	$const_repriseFakeGAt, R14
 	XORPS	X15, X15

@@ -21,11 +21,14 @@ import (
 // repriseStuckAfter is the CPU time, in µs, for which signals must find a goroutine between the same two ticks.
 const repriseStuckAfter = 100_000
 
-// These give repriseCatch its numbers.
+// These give the assembly its numbers.
 const (
 	repriseWatchdogSignal = port.WatchdogSignal
 	repriseWatchdogValue  = port.WatchdogValue
 	repriseFakeGAt        = shim.DriverBase + unsafe.Offsetof(port.Control{}.FakeG)
+
+	repriseTrapAt                       = shim.DriverBase + unsafe.Offsetof(port.Control{}.Stuck) + unsafe.Offsetof(port.Control{}.Stuck.Trap)
+	repriseTrapWanted, repriseTrapTaken = 1, 2
 )
 
 // A repriseSuspension holds a suspended goroutine. It lies outside Go's memory.
@@ -40,22 +43,31 @@ type repriseSuspension struct {
 
 var repriseFreeSuspensions uintptr
 
-// repriseWatchdog handles the watchdog's signal, which may come anywhere. It runs on the driver's fake
-// goroutine, and may write to Go's memory only if it suspends gp.
-func repriseWatchdog(gp *g, overruns int32, context *ucontext) {
+// repriseWatchdog handles the watchdog's signal, which may come anywhere, and a stub's trap. It runs on the
+// driver's fake goroutine, and may write to Go's memory only if it suspends gp.
+func repriseWatchdog(gp *g, info *struct{ signal, _, _, _, _, overruns int32 }, context uintptr) {
 	control := port.TheControl()
-	if !repriseAlone || control.Lent != 0 || uintptr(unsafe.Pointer(gp))-shim.DriverBase < shim.PageSize || gp != gp.m.curg {
+	stuck, trapped := &control.Stuck, info.signal == _SIGTRAP
+	if trapped {
+		stuck.Trap = 0
+	}
+	if !repriseAlone || control.Lent != 0 {
 		return
 	}
-	stuck := &control.Stuck
-	if stuck.G != uintptr(unsafe.Pointer(gp)) || stuck.Fuel != repriseFuel || stuck.Checks != control.Checks {
-		repriseNoteStuck(gp, 0)
+	if stuck.G != uintptr(unsafe.Pointer(m0.curg)) || stuck.Fuel != repriseFuel || stuck.Checks != control.Checks {
+		repriseNoteStuck(m0.curg, 0)
 		return
 	}
-	stuck.For += stuck.Interval * int64(1+overruns)
-	registers := (*sigcontext)(unsafe.Pointer(&context.uc_mcontext))
-	if stuck.For >= repriseStuckAfter && canPreemptM(gp.m) && readgstatus(gp) == _Grunning && repriseMaySuspendAt(uintptr(registers.rip)) {
-		repriseSuspend(gp, uintptr(unsafe.Pointer(context)))
+	if !trapped {
+		stuck.For += stuck.Interval * int64(1+info.overruns)
+	}
+	switch {
+	case stuck.For < repriseStuckAfter:
+	case uintptr(unsafe.Pointer(gp))-shim.DriverBase < shim.PageSize: // in the port
+		stuck.Trap = max(stuck.Trap, repriseTrapWanted)
+	case gp != m0.curg || !canPreemptM(&m0) || readgstatus(gp) != _Grunning:
+	case trapped || repriseMaySuspendAt(uintptr(repriseRegistersAt(context).rip)):
+		repriseSuspend(gp, context)
 	}
 }
 

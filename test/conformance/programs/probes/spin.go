@@ -5,12 +5,16 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 	"weak"
+
+	. "example.com/programs/program"
 )
 
 func init() {
 	probes["assembly-spin"] = assemblySpin
+	probes["assembly-calls"] = assemblyCalls
 	probes["assembly-spinners"] = assemblySpinners
 }
 
@@ -20,6 +24,23 @@ func spinUntil(word *uint32, times uint64) uint64
 // spinHolding counts itself in spinning, and keeps a value in some registers until a word is not 0.
 // It returns their sum, which is four times the value.
 func spinHolding(word, spinning *uint32, value uint64) uint64
+
+// writeUntil is spinUntil with a write in each turn.
+func writeUntil(word *uint32, times uint64, fd int, data *[64 << 10]byte) uint64
+
+// isRecorded relies on the shim's removing this variable, which the test gives to both builds.
+func isRecorded() bool { return os.Getenv("REPRISE_PROCESS") == "" }
+
+// assemblyCalls waits in a loop that is nearly always in the port. Recorded, all its turns would take some seconds.
+func assemblyCalls() {
+	word, times := new(uint32), uint64(1<<62)
+	if isRecorded() {
+		times = 1 << 19
+	}
+	fd := Must(syscall.Open("/dev/null", syscall.O_WRONLY, 0))
+	time.AfterFunc(100*time.Millisecond, func() { atomic.StoreUint32(word, 1) })
+	say(writeUntil(word, times, fd, new([64 << 10]byte)) > 0)
+}
 
 // assemblySpin waits in assembly for another goroutine.
 func assemblySpin() {
@@ -50,7 +71,7 @@ func assemblySpinners() {
 	for atomic.LoadUint32(&spinning) < 2 {
 		runtime.Gosched()
 	}
-	if os.Getenv("REPRISE_PROCESS") == "" { // the shim removes it; stock Go would wait for the spinners
+	if isRecorded() { // stock Go would wait for the spinners
 		runtime.GC()
 		runtime.GC()
 	}

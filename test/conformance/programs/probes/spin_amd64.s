@@ -32,3 +32,20 @@ again:
 	ADDQ	R14, CX
 	MOVQ	CX, ret+24(FP)
 	RET
+
+TEXT ·writeUntil(SB),NOSPLIT,$0-40
+	MOVQ	word+0(FP), BX
+	MOVQ	times+8(FP), R12
+again:
+	MOVL	$1, AX // write
+	MOVQ	fd+16(FP), DI
+	MOVQ	data+24(FP), SI
+	MOVL	$65536, DX
+	SYSCALL
+	CMPL	(BX), $0
+	JNE	done
+	DECQ	R12
+	JNE	again
+done:
+	MOVQ	R12, ret+32(FP)
+	RET
