@@ -12,6 +12,7 @@ Measured once on a busy machine, with 15,000 files: the median of each epoch's w
 **Checked.** 3,000 files that were written, closed and made again across ten checkpoints replayed exactly. The stop was not timed.
 **Tried.** The case passes on a quiet machine, but recording still makes beats late: in ten seconds, 2 to 11 were over 4 ms late in 14 runs, against 0 or 1 in stock Go. The case allows 14 more than stock.
 The ring's counts of stalls showed two causes, in three runs of about 40 checkpoints each way. The stop itself was over 2 ms 18 to 28 times. With the ring's pages taken during the sweep, that is 0 to 2.
-What is left is the start of the copier's thread: over 2 ms in 21 to 28 epochs, and 16 ms at worst, so as many beats are late as before. That thread is given a copy of the table of descriptors, and closes them all.
-Next: start it with the table shared, and have it take its own copy. On a crowded host the sweep's 18 ms of CPU time in each epoch counts too.
+The start of the copier's thread was over 2 ms in 21 to 28 epochs, since the kernel copied the whole table of descriptors for it. That is fixed: with 15,000 files, at a load average of 150 on 32 cores,
+it was over 2 ms in 10 to 14 of about 45 checkpoints, and is now in 3 or 4; the last start of each run took 0.6 to 4.2 ms, and now 0.2. The case could not be judged on that machine, where 207 beats of the stock build were late.
+What is left is the stop's copy of 52 bytes for each file. Left to try: have the sweep write the record in the ring, and the stop amend only what changed. On a crowded host the sweep's 18 ms of CPU time in each epoch counts too.
 **Checked.** With the pages taken beforehand, 8,000 and 19,000 files that were closed and made again across 13 and 14 checkpoints replayed exactly.

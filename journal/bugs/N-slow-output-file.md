@@ -10,6 +10,8 @@ The file could then hold a line that no record has, so the agent looks there if 
 **Tried.** The process still waits, as it did, for `println`, a panic's text, `RawSyscall`, a goroutine that has a private thread, and any but the main one during `init`. It also waits without `/proc`, under an agent of 0.3, and if the standby got no core for 100 ms.
 The first three cannot park their goroutine; `println` holds the runtime's lock as it writes. The next two cannot be replaced by the standby, which would run Go on the wrong thread.
 Next, for those two: record first, give the write to a worker, and amend the record if it has not ended in a millisecond. That adds two changes of thread to each line.
+For `println`: gather its pieces in a buffer, and write that as other output is written once the runtime has released its lock. That was not built: the runtime prints through the same functions where it may neither park nor grow its stack,
+so a mistake would crash a service, and the gain is only in latency while the file is blocked. Stock Go too holds a processor for such a `println` or `RawSyscall`, and stops every goroutine at its next collection.
 **Test.** `TestASlowOutputFileHoldsUpOnlyItsGoroutine` in `test/conformance`; `TestKnownIssueASlowPrintlnHoldsUpEveryGoroutine` there shows what is left.
 **Cost.** An exit or a `println` waits for such a write ([N-crash-during-slow-output](N-crash-during-slow-output.md)).
 A line that follows a quiet 2 ms wakes the standby, as other file calls do, which L5 measured at about 8 µs. The ring's header and the host's page have new words, which 0.3 ignores.

@@ -5,6 +5,7 @@ package conformance
 import "testing"
 
 // K9: the service's own second open file keeps a lease from showing another process that had mapped the file before.
+// Fanotify would at least report that process's close.
 func TestKnownIssueAMappingOnTmpfsShowsAnEarlierWriterBesideASecondOpen(t *testing.T) {
-	tryProbes(t, probe{name: "mapped-stored-beside-an-open", anyHoles: true})
+	tryWithoutFanotify(t, probe{name: "mapped-stored-beside-an-open", anyHoles: true})
 }

@@ -26,7 +26,7 @@ func spinUntil(word *uint32, times uint64) uint64
 func spinHolding(word, spinning *uint32, value uint64) uint64
 
 // writeUntil is spinUntil with a write in each turn.
-func writeUntil(word *uint32, times uint64, fd int, data *[64 << 10]byte) uint64
+func writeUntil(word *uint32, times uint64, fd int, data *[512 << 10]byte) uint64
 
 // isRecorded relies on the shim's removing this variable, which the test gives to both builds.
 func isRecorded() bool { return os.Getenv("REPRISE_PROCESS") == "" }
@@ -35,11 +35,11 @@ func isRecorded() bool { return os.Getenv("REPRISE_PROCESS") == "" }
 func assemblyCalls() {
 	word, times := new(uint32), uint64(1<<62)
 	if isRecorded() {
-		times = 1 << 19
+		times = 1 << 16
 	}
 	fd := Must(syscall.Open("/dev/null", syscall.O_WRONLY, 0))
 	time.AfterFunc(100*time.Millisecond, func() { atomic.StoreUint32(word, 1) })
-	say(writeUntil(word, times, fd, new([64 << 10]byte)) > 0)
+	say(writeUntil(word, times, fd, new([512 << 10]byte)) > 0)
 }
 
 // assemblySpin waits in assembly for another goroutine.

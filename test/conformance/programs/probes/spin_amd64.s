@@ -40,7 +40,7 @@ again:
 	MOVL	$1, AX // write
 	MOVQ	fd+16(FP), DI
 	MOVQ	data+24(FP), SI
-	MOVL	$65536, DX
+	MOVL	$524288, DX
 	SYSCALL
 	CMPL	(BX), $0
 	JNE	done
