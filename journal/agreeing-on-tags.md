@@ -46,7 +46,9 @@ On one machine a tag is lost when the reader's queue overflows. The reader then 
   has forgotten, or never knew, the server sends a challenge ([Y1](bugs/Y1-stranger-forges-a-tag.md)).
 - Most tags have a short form, which is coded against the earlier ones: about 8 bytes over loopback, and 10 to 13 between machines. A reader that cannot decode one, or finds bytes without a tag, asks for a long one
   ([N-tags-over-16-bytes](bugs/N-tags-over-16-bytes.md)).
-- If the kernel cuts short a write to another machine whose tag was not marked unsure, that write begins a hole ([N-read-passes-a-short-write](bugs/N-read-passes-a-short-write.md)).
+- If the kernel cuts short a write whose tag was not marked unsure, that write begins a hole ([N-read-passes-a-short-write](bugs/N-read-passes-a-short-write.md)).
+- Processes that share a port by `SO_REUSEPORT` have numbered entries. A client tags to them all until one answers ([N-fault-misses-a-sender-with-no-tags](bugs/N-fault-misses-a-sender-with-no-tags.md)).
+- A process that cannot follow a tag's time passes it on in a message of its own ([N-order-through-an-absent-host](bugs/N-order-through-an-absent-host.md)).
 - A process asks for the same UDP port in each life, so other machines' entries stay true across a restart.
 
 ## What it does not handle
@@ -54,5 +56,5 @@ On one machine a tag is lost when the reader's queue overflows. The reader then 
 - A tag is sent again while TCP retransmits its bytes, every 10 ms, or if it is the latest when its reader asks. One that is lost alone, or that the bytes overtake as a link heals, leaves its read unlinked. Unless a later tag has come, only an estimate of
   the writer's clock orders such a read after its write. A rerun takes those bytes to be the next in the stream. It cannot place them if no tag came between the last checkpoint and the change:
   it may then stop with an error, or, if the two ends' checkpoints are far apart, repeat them.
-- A listener with `SO_REUSEPORT` is not listed, since its port may be shared with anything. Address translation makes the two ends name a connection differently. Both count as outside.
+- An inherited listener is not listed, nor is a fifth process that shares a port. Address translation makes the two ends name a connection differently. Both count as outside.
 - A process that is killed announces nothing, so only an estimate of its clock orders what its peers then see.

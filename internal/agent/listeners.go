@@ -233,13 +233,16 @@ func reachable(name string) bool {
 }
 
 // parseListener takes apart the name of a TCP or UDP listener. For "any", the address is not valid.
+// The port of a shared address includes the entry's number.
 func parseListener(name string) (ip netip.Addr, port string, ok bool) {
 	parts := strings.Split(name, "-")
 	if len(parts) != 3 || parts[0] != "tcp" && parts[0] != "udp" {
 		return ip, "", false
 	}
-	if _, err := strconv.ParseUint(parts[2], 10, 16); err != nil { // the name becomes a file's
-		return ip, "", false
+	for _, number := range strings.SplitN(parts[2], abi.SharerMark, 2) {
+		if _, err := strconv.ParseUint(number, 10, 16); err != nil { // the name becomes a file's
+			return ip, "", false
+		}
 	}
 	if parts[1] == "any" {
 		return ip, parts[2], true

@@ -285,7 +285,7 @@ func (r *Ring) Remove() error {
 	return errors.Join(r.Close(), r.dir.folders[processesFolder].remove(r.ID.String()+ringSuffix))
 }
 
-// Unlisted reports whether the process has had a listener that gets no tags.
+// Unlisted reports whether the process has a listener that gets no tags, or a connection whose tags get no answer.
 func (r *Ring) Unlisted() (is bool) {
 	r.touch(func(h *abi.Ring) { is = h.Unlisted != 0 })
 	return is

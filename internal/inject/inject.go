@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -56,7 +57,7 @@ type Reach struct {
 	Disabled  []string            // hosts whose config does not allow faults
 	Aimed     map[uint64]int      // how many processes each order names
 	Senders   map[uint64]int      // and how many it names as a sender
-	Untagged  map[uint64][]string // the hosts on which an order spares connections, since they have no tags to name their sender
+	untagged  map[uint64][]string // the hosts on which an order spares connections, since they have no tags to name their sender
 	noRoom    []uint64            // orders that some host has heard of, and not put in force
 }
 
@@ -83,13 +84,30 @@ func (c *Controller) Apply(ctx context.Context, faults []fault.Fault) ([]fault.O
 		_, heard := r.Aimed[id]
 		return heard
 	})
-	if err == nil && slices.ContainsFunc(b.Orders, func(o fault.Order) bool { return slices.Contains(reach.noRoom, o.ID) }) {
-		return nil, nil, c.withdraw(ctx, b.Orders, now, expires+linger.Microseconds())
+	if err != nil {
+		return b.Orders, reach, err
 	}
-	return b.Orders, reach, err
+	if refusal := reach.refusal(b.Orders); refusal != nil {
+		return nil, nil, errors.Join(refusal, c.withdraw(ctx, b.Orders, now, expires+linger.Microseconds()))
+	}
+	return b.Orders, reach, nil
 }
 
-// withdraw takes back orders for which some host had no room, as when commands run together, and returns the error to report.
+// refusal says why some of the orders cannot do just what they say, or is nil.
+func (r *Reach) refusal(orders []fault.Order) error {
+	for _, o := range orders {
+		if slices.Contains(r.noRoom, o.ID) {
+			return fmt.Errorf("other faults were applied meanwhile, and there is room for %d in all, so these have been withdrawn; wait, or run 'reprise fault clear'", abi.MaxRules)
+		}
+		if hosts := r.untagged[o.ID]; len(hosts) > 0 {
+			return fmt.Errorf("fault %x (%v) would spare some connections, so these faults have been withdrawn: on %s, a process that it names has a listener "+
+				"or a connection that gets no tags, and each end takes the other for outside; leave out the sender, or add outside to from", o.ID, o.Fault, strings.Join(hosts, ", "))
+		}
+	}
+	return nil
+}
+
+// withdraw takes back orders.
 func (c *Controller) withdraw(ctx context.Context, orders []fault.Order, now, expires int64) error {
 	var b fault.Bulletin
 	for _, o := range orders {
@@ -100,7 +118,7 @@ func (c *Controller) withdraw(ctx context.Context, orders []fault.Order, now, ex
 		_, kept := r.Aimed[id]
 		return !kept
 	})
-	return errors.Join(fmt.Errorf("other faults were applied meanwhile, and there is room for %d in all, so these have been withdrawn; wait, or run 'reprise fault clear'", abi.MaxRules), err)
+	return err
 }
 
 // List returns the faults that are in force, or are yet to begin.
@@ -220,7 +238,7 @@ func members(ctx context.Context, cluster *client.Cluster) []string {
 }
 
 func tally(hosts []string, receipts map[string][]byte, heard func(fault.Receipt) bool) *Reach {
-	reach := &Reach{Aimed: map[uint64]int{}, Senders: map[uint64]int{}, Untagged: map[uint64][]string{}}
+	reach := &Reach{Aimed: map[uint64]int{}, Senders: map[uint64]int{}, untagged: map[uint64][]string{}}
 	for _, host := range hosts {
 		var r fault.Receipt
 		switch {
@@ -235,7 +253,7 @@ func tally(hosts []string, receipts map[string][]byte, heard func(fault.Receipt)
 				reach.Senders[id] += r.Senders[id]
 			}
 			for _, id := range r.Untagged {
-				reach.Untagged[id] = append(reach.Untagged[id], host)
+				reach.untagged[id] = append(reach.untagged[id], host)
 			}
 			reach.noRoom = append(reach.noRoom, r.NoRoom...)
 		}

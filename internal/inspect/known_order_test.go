@@ -57,18 +57,11 @@ func TestKnownIssueClonesAreTakenToShareAClock(t *testing.T) {
 	askClones(t, 3000, [2]uint64{5, 5})
 }
 
-// N-order-through-an-absent-host in journal/bugs.
+// N-order-through-an-absent-host in journal/bugs. The time that the absent host passed on was lost.
 func TestKnownIssueACauseThroughAnAbsentHostIsStoredOutOfOrder(t *testing.T) {
 	f := newSkewed(t)
 	cause, effect := passThroughAnAbsentHost(f, [2]uint64{7, 8})
 	f.whole().wantOrder(cause, effect)
-}
-
-// N-tags-dropped-within-a-machine in journal/bugs. The write had room, so its reader did not keep the payload.
-func TestKnownIssueASureWriteThatIsCutShortIsMisnamed(t *testing.T) {
-	f := newSkewed(t)
-	write, read := misname(f, "he", 0)
-	f.whole().wantLink(write, read)
 }
 
 // N-faulty-clock-is-not-marked in journal/bugs. The first host's stamps and its wall clock are both a second ahead.

@@ -243,3 +243,18 @@ func TestEventsThatAreAddedToAHistoryAreMarked(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestAReadThatPassesAShortWriteIsLinkedThoughNoneWasRefused(t *testing.T) {
+	f := newSkewed(t)
+	client, server := f.start("client", second), f.start("server", second)
+	c, s := client.dial(clientAddress, serverAddress), server.accept(serverAddress, clientAddress)
+	write := abi.Record{Kind: abi.Write, Flags: abi.Tagged, Op: 1, FD: c.fd, Conn: c.conn, Peer: uint64(server.ID)}
+	write.Result, write.Offset, write.Digest = 2, 5, abi.Checksum([]byte("he"))
+	short := c.do(write)
+	write.Result, write.Offset, write.Digest = 3, 0, abi.Checksum([]byte("llo"))
+	rest := c.do(write)
+	read := server.do(abi.Record{
+		Kind: abi.Read, Flags: abi.Tagged | abi.Kept, FD: s.fd, Conn: c.conn, Peer: uint64(client.ID), Sent: short.Seq, Result: 5, Data: pieces([]byte("hello")),
+	})
+	f.whole().wantLink(rest, read)
+}

@@ -53,7 +53,7 @@ type end struct {
 	receivedBefore uint64      // by the time of opened
 	untagged       bool        // some read had no tag
 	kept           bool        // some read had a tag, and kept its payload
-	refused        bool        // some write found no room
+	refused        bool        // some write found no room, or too little
 	unseenWrites   bool        // the log does not say when some bytes were written
 	samples        [2][]sample // of what the client sent, and of what the server sent
 }
@@ -242,6 +242,7 @@ func (t *tracker) move(e *end, r *abi.Record) {
 	case r.Result > 0:
 		if r.Kind == abi.Write {
 			t.wrote(e, r, e.sent)
+			e.refused = e.refused || r.Offset != 0
 		}
 		e.sent += uint64(r.Result)
 	case e.failed == stamp{} && (reads || r.Result < 0):

@@ -8,7 +8,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [K18: recording holds up a service's start](K18-start-up-waits.md)
 - [K18: a first listen waits 1.5 s](K18-wait-before-a-first-listen.md)
 - [N: an agent that lies can make earlier time partial](N-false-claim-to-have-run-early.md)
-- [N-fault-misses-a-sender-with-no-tags: a fault that names a recorded sender spares its connections that have no tags](N-fault-misses-a-sender-with-no-tags.md)
 - [N: a rerun ends where a restarted process opens a file that was written in place](N-rerun-ends-at-a-database-file.md)
 
 ## Partly fixed
@@ -22,6 +21,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: an unrecorded machine at a departed host's address stops sealing](N-a-departed-hosts-address.md)
 - [N-allocator-serves-any-request: a service can have the agent allocate any file, and keep it from stopping](N-allocator-serves-any-request.md)
 - [N: any local user can keep a host's time from being sealed](N-any-user-can-prevent-seals.md)
+- [N-fault-misses-a-sender-with-no-tags: a fault that names a recorded sender spares its connections that have no tags](N-fault-misses-a-sender-with-no-tags.md)
 - [N: with a faulty clock, an effect is stored before its cause and not marked](N-faulty-clock-is-not-marked.md)
 - [N: a root service waits 80 ms for each helper that was built for recording](N-helper-of-root-exits-slowly.md)
 - [N: `export --mask` misses a value that is apart from its name](N-mask-misses-a-value-apart-from-its-name.md)
@@ -33,7 +33,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: recorded peers are listed as outside peers](N-recorded-peers-listed-as-outside.md)
 - [N: a cluster's roster only grows](N-roster-only-grows.md)
 - [N-slow-output-file: a slow file behind stdout or stderr stops every goroutine](N-slow-output-file.md)
-- [N-tags-dropped-within-a-machine: a read names a write that was refused](N-tags-dropped-within-a-machine.md)
 - [N-tags-over-16-bytes: tags can take more than 16 bytes a message](N-tags-over-16-bytes.md)
 - [N: a service that cannot reach the host folder at all is missed if its whole life falls while the agent is down](N-unrecorded-while-the-agent-is-down.md)
 - [S2: without tags, a delivery can be stored before its send](S2-delivery-before-send-without-tags.md)
@@ -326,6 +325,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a stranger at the recorders' addresses makes a starting agent exit](N-stranger-stops-a-starting-agent.md)
 - [N: a host can store chunks that never expire, and fill a recorder's index](N-summary-dated-far-ahead.md)
 - [N-tag-test-one-write-short: `TestTagsOverLoopbackAreShort` could fail by chance](N-tag-test-one-write-short.md)
+- [N-tags-dropped-within-a-machine: a read names a write that was refused](N-tags-dropped-within-a-machine.md)
 - [N-tampering-tests-start-too-early: TestDifferenceOnlyInMemoryIsCaught fails now and then](N-tampering-tests-start-too-early.md)
 - [N: a test expected a claim to end with its process's exit](N-test-expected-a-claim-to-end-at-once.md)
 - [N: a test's new host folder could inherit the claim of another test's process](N-test-inherits-a-claim.md)

@@ -31,15 +31,34 @@ func TestALostCorrectionCannotJoinTwoWrites(t *testing.T) {
 		stageBigWrite(t, "lowwater", 4096).wantForetold()
 	})
 	t.Run("nothing foretold it", func(t *testing.T) {
-		c := stageBigWrite(t, "bigwrite", 4096)
-		c.lowerWaterUnseen()
-		first, holes := c.cut(), c.drain().Holes
-		if !slices.ContainsFunc(holes, func(h window.Hole) bool {
-			return h.First == first.Tag.Seq && h.From.UnixMicro() <= first.Tag.Time && strings.Contains(h.Cause, "cut short")
-		}) {
-			t.Errorf("the tag is %+v, and the holes are %v", first, holes)
+		stageBigWrite(t, "bigwrite", 4096).wantHole()
+	})
+}
+
+// A firewall can drop a correction on one machine too, and its reader cannot count that loss.
+func TestALostCorrectionCannotJoinTwoWritesOnOneMachine(t *testing.T) {
+	t.Parallel()
+	t.Run("nothing foretold it", func(t *testing.T) { stageBigWriteTo(t, "bigwrite", 4096, 0).wantHole() })
+	t.Run("the window is small", func(t *testing.T) { stageBigWriteTo(t, "bigwrite", 1, 0).wantForetold() })
+	t.Run("the log shows it", func(t *testing.T) {
+		c := stageBigWriteTo(t, "lowwater", 4096, 0)
+		first, w := c.cut(), c.drain()
+		for r := range events(t, w, w.Processes[0]) {
+			if r.Seq == first.Tag.Seq && (r.Kind != abi.Write || r.Offset != first.Tag.Size) || len(w.Holes) > 0 {
+				t.Fatalf("the tag is %+v, its write is %+v, and the holes are %v", first, r, w.Holes)
+			}
 		}
 	})
+}
+
+func (c bigWrite) wantHole() {
+	c.lowerWaterUnseen()
+	first, holes := c.cut(), c.drain().Holes
+	if !slices.ContainsFunc(holes, func(h window.Hole) bool {
+		return h.First == first.Tag.Seq && h.From.UnixMicro() <= first.Tag.Time && strings.Contains(h.Cause, "cut short")
+	}) {
+		c.t.Errorf("the tag is %+v, and the holes are %v", first, holes)
+	}
 }
 
 // A small window makes small segments, and the kernel then counts more overhead than bytes.
@@ -77,6 +96,11 @@ type bigWrite struct {
 }
 
 func stageBigWrite(t *testing.T, program string, readBuffer int) bigWrite {
+	return stageBigWriteTo(t, program, readBuffer, 1)
+}
+
+// stageBigWriteTo takes the Remote of the reader's entry.
+func stageBigWriteTo(t *testing.T, program string, readBuffer int, remote uint64) bigWrite {
 	t.Parallel()
 	sockets.build(t)
 	r := record(t, unhurried)
@@ -89,9 +113,13 @@ func stageBigWrite(t *testing.T, program string, readBuffer int) bigWrite {
 	channel, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	must(t, err)
 	t.Cleanup(func() { _ = channel.Close() })
-	entry, err := encoding.Append(nil, encoding.LittleEndian, abi.Listener{Fleet: tag.Fleet(r.secret()), Companion: uint64(channel.LocalAddr().(*net.UDPAddr).Port), Remote: 1})
+	entry, err := encoding.Append(nil, encoding.LittleEndian, abi.Listener{Fleet: tag.Fleet(r.secret()), Companion: uint64(channel.LocalAddr().(*net.UDPAddr).Port), Remote: remote})
 	must(t, err)
 	must(t, os.WriteFile(r.entryOf(netip.MustParseAddrPort(l.Addr().String())), entry, 0o644))
+	lock, err := os.Open(r.entryOf(netip.MustParseAddrPort(l.Addr().String())))
+	must(t, err)
+	t.Cleanup(func() { _ = lock.Close() })
+	must(t, unix.Flock(int(lock.Fd()), unix.LOCK_EX))
 	must(t, os.WriteFile(r.in("work/address"), []byte(l.Addr().String()), 0o600))
 	r.start("client", sockets.shimmed.path(t), program)
 	r.until("the client's first write", func() bool { return strings.HasSuffix(read(t, r.in("client.out")), "\n") })

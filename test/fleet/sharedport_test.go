@@ -2,32 +2,86 @@ package fleet
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
-func TestApplyWarnsOfAListenerThatGetsNoTags(t *testing.T) {
+// sharePort starts some servers on one port, a client and a pinger, and waits until every server has answered both.
+func sharePort(t *testing.T, servers ...string) (f *fleet, address string) {
 	t.Parallel()
-	f := &fleet{T: t, dir: t.ArtifactDir()}
-	f.start(fmt.Sprintf(`
+	f, address = &fleet{T: t, dir: t.ArtifactDir()}, loopback()+".1:7000"
+	topology := `
 clusters: [{name: us, recorders: 1}]
 hosts: [{name: us-1, cluster: us}]
 processes:
-  - {name: server, host: us-1, command: [%[1]s, server, %[2]q]}
   - {name: client, host: us-1, command: [%[1]s, client, %[2]q]}
-`, program("sharedport"), loopback()+".1:7000"))
-	f.eventually("the client is answered", func() bool { return f.read(f.node("client").Stdout) != "" })
-	warns := func(fault string) bool {
-		defer f.ok("fault", "clear")
-		return strings.Contains(f.ok("fault", "apply", f.faultFile(fault)).stderr, "spares some connections: on us-1")
+  - {name: pinger, host: us-1, command: [%[1]s, pinger, %[2]q]}
+`
+	for _, name := range servers {
+		topology += "  - {name: server-" + name + ", host: us-1, command: [%[1]s, server, %[2]q, " + name + "]}\n"
+	}
+	f.start(fmt.Sprintf(topology, program("sharedport"), address))
+	f.awaitAnswers(servers...)
+	return f, address
+}
+
+func (f *fleet) words(name string) []string { return strings.Fields(f.read(f.node(name).Stdout)) }
+
+func (f *fleet) awaitAnswers(servers ...string) {
+	for _, name := range servers {
+		f.eventually(name+" answers", func() bool {
+			return slices.Contains(f.words("client"), "200"+name) && slices.Contains(f.words("pinger"), name)
+		})
+	}
+}
+
+// outcomes returns the distinct outcomes of some calls that a process has yet to make. Up to 51 are under way.
+func (f *fleet) outcomes(name string) []string {
+	const underWay, calls = 60, 100
+	from := len(f.words(name)) + underWay
+	f.eventually(name+" calls again", func() bool { return len(f.words(name)) > from+calls })
+	return slices.Compact(slices.Sorted(slices.Values(f.words(name)[from:][:calls])))
+}
+
+func TestAFaultKnowsTheSendersToASharedPort(t *testing.T) {
+	f, address := sharePort(t, "a", "b")
+	began := time.Now()
+	// A process that is not recorded shares the port too.
+	stranger := f.command(program("sharedport"), "server", address, "stranger")
+	f.must(stranger.Start())
+	t.Cleanup(func() { _, _ = stranger.Process.Kill(), stranger.Wait() })
+	f.awaitAnswers("stranger")
+
+	f.ok("fault", "apply", f.faultFile("{kind: error, from: client, to: 'server-*', for: 1h}", "{kind: drop, from: pinger, to: 'server-*', for: 1h}"))
+	f.eventually("the faults are in force", func() bool {
+		return slices.Contains(f.words("client"), "503") && slices.Contains(f.outcomes("pinger"), "lost")
+	})
+	spared := func(outcome string) bool { return slices.Contains([]string{"200a", "200b", "a", "b"}, outcome) }
+	if got := slices.Concat(f.outcomes("client"), f.outcomes("pinger")); slices.ContainsFunc(got, spared) {
+		t.Errorf("the calls that the faults name ended in %q", got)
+	}
+	f.proves(since(began))
+}
+
+func TestAFaultThatWouldSpareAListenerWithNoTagsIsRefused(t *testing.T) {
+	f, _ := sharePort(t, "a", "b", "c", "d", "e") // one more than an address has entries
+	refuses := func(fault string) bool {
+		a := f.run("fault", "apply", f.faultFile(fault))
+		refused := strings.Contains(a.stderr, "would spare some connections")
+		if listed := f.ok("fault", "clear").stdout; refused && (a.code == 0 || strings.Contains(listed, "server")) {
+			t.Errorf("%v, and left in force: %s", a, listed)
+		}
+		return refused
 	}
 	// A busy host may be too slow to confirm a fault, so each is applied until it has.
-	for _, fault := range []string{"{kind: error, from: client, to: server}", "{kind: drop, from: server, to: client}", "{kind: partition, between: [client, server]}"} {
-		f.eventually(fault+" is warned of", func() bool { return warns(fault) })
+	for _, fault := range []string{"{kind: error, from: client, to: 'server-*'}", "{kind: drop, from: 'server-*', to: client}", "{kind: partition, between: [client, 'server-*']}"} {
+		f.eventually(fault+" is refused", func() bool { return refuses(fault) })
 	}
-	for _, fault := range []string{"{kind: error, to: server}", "{kind: error, from: outside, to: server}", "{kind: error, from: client, to: client}"} {
-		if warns(fault) {
-			t.Errorf("%s spares nothing, and is warned of", fault)
+	for _, fault := range []string{"{kind: error, to: 'server-*'}", "{kind: error, from: outside, to: 'server-*'}", "{kind: error, from: client, to: client}"} {
+		if refuses(fault) {
+			t.Errorf("%s spares nothing, and is refused", fault)
 		}
 	}
 }

@@ -16,8 +16,9 @@ const firstAstray = 1_000_000
 // longestHole is that which one tag from the future makes.
 const longestHole = abi.LongestWait * fleettime.MaxAhead
 
-// These seeds once showed a bug: a run-up from before the horizon held an effect before its cause.
-var keptAstray = []int{1070219}
+// These seeds once showed an effect before its cause: in a run-up from before the horizon, and
+// in a partial window, through an absent host that was far behind.
+var keptAstray = []int{1070219, 1512437}
 
 func TestAHostGoesAstray(t *testing.T) {
 	all := slices.Clone(keptAstray)

@@ -14,6 +14,7 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/hostdir/hostdirtest"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/tag"
 )
 
 // noEpoch is that of a process whose image is not finished, or that is in a hole.
@@ -34,6 +35,7 @@ type process struct {
 	images map[uint64][]byte // by checkpoint
 	truths map[uint64]truth  // of all that others could see
 	after  int64             // as in a truth, for its next event
+	relay  tag.Relay
 
 	epoch, due int64 // the one that it is in, and the next for which it owes a checkpoint
 	writing    *hostdirtest.Image
@@ -48,6 +50,8 @@ type message struct {
 	epoch int64
 	after int64 // as in a truth, for its read
 	due   time.Time
+
+	relayed, age int64 // what its sender's tag.Relay held
 }
 
 // keepRunning runs one service on the host, life after life.
@@ -199,12 +203,24 @@ func (p *process) send(write abi.Record) {
 	if !p.truths[write.Seq].far(write.Time) {
 		after = max(after, write.Time)
 	}
-	to.inbox = append(to.inbox, message{from: p.ID, write: write, epoch: p.epoch, after: after, due: time.Now().Add(p.dice.upTo(50 * time.Millisecond))})
+	m := message{from: p.ID, write: write, epoch: p.epoch, after: after, due: time.Now().Add(p.dice.upTo(50 * time.Millisecond))}
+	m.relayed, m.age = p.relay.Held(p.monotonic(), fleettime.MaxAhead.Microseconds())
+	to.inbox = append(to.inbox, m)
+}
+
+func (p *process) monotonic() int64 { return p.host.clock(p.host.boot)() }
+
+// takeRelayed takes the time that comes before a message's tag, if there is one.
+func (p *process) takeRelayed(m message) {
+	if m.relayed != 0 && p.relay.Take(m.relayed, m.age, p.monotonic(), p.Now(), fleettime.MaxAhead.Microseconds()) {
+		p.Follow(m.relayed)
+	}
 }
 
 func (p *process) read() (commit func()) {
 	m := p.inbox[0]
 	p.inbox = p.inbox[1:]
+	p.takeRelayed(m)
 	r := abi.Record{Kind: abi.Read, Flags: abi.Tagged, FD: 4, Result: 8, Peer: uint64(m.from), Sent: m.write.Seq, Time: m.write.Time + 1}
 	if m.epoch != p.epoch || m.epoch == noEpoch {
 		r.Flags, r.Data = r.Flags|abi.Kept, fmt.Appendf(nil, "%08x", m.write.Digest)
@@ -237,7 +253,9 @@ func (p *process) fromTheFuture(m message) bool {
 // hearInHole reads all that has come, and answers. A tag from the future makes the hole, or draws it out.
 func (p *process) hearInHole() {
 	for _, m := range p.inbox {
+		p.takeRelayed(m)
 		if p.after = max(p.after, m.after); p.fromTheFuture(m) {
+			p.relay.Hold(m.write.Time, 0, p.monotonic(), fleettime.MaxAhead.Microseconds())
 			p.retry = max(p.retry, min(m.write.Time, p.Now()+longestHole.Microseconds())+1)
 			if m.write.Time >= p.retry {
 				p.Header.Far = abi.FarWrite{Process: uint64(m.from), Seq: m.write.Seq, Time: m.write.Time}

@@ -104,6 +104,11 @@ func (s *socket) chooseListener(first *socket) *socket {
 			return l
 		}
 	}
+	if twin := s.twin; twin != nil && twin.Peer != nil {
+		if l := n.sockets[twin.Peer.Listener]; l != nil && l.descriptors > 0 && slices.Contains(s.candidates(s.remote, abi.Listening), l) {
+			return l
+		}
+	}
 	return first
 }
 

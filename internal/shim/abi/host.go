@@ -227,8 +227,8 @@ type Ring struct {
 	// Exit, since only the agent can see what came of the writes.
 	Signal uint64
 
-	// Unlisted is not 0 once the process has received at an address that has no entry in the directory.
-	// Its clients there send no tags, so a fault knows neither end by name.
+	// Unlisted counts the sockets that receive at an address with no entry in the directory, and the connections
+	// to a listed address that get no answer to their tags. A fault knows neither end of those by name.
 	Unlisted uint64
 
 	// LostLatest is the greatest stamp that a lost event has had. It is set before LostSince, except by 0.3.
@@ -289,6 +289,7 @@ const Baseline Features = 0 |
 //	tcp-IP-PORT  udp-IP-PORT  unix-KEY
 //
 // where PORT is decimal, and IP is 32 hex digits (IPv4 is mapped into IPv6) or "any".
+// With SO_REUSEPORT, SharerMark and a number from 1 to MaxCompanions follow, one for each process.
 // A local entry counts only while its owner holds an flock on it. The file stays afterwards,
 // so that the next process to listen there knows whether the entries on other machines are
 // still true. "any" is tried only for loopback addresses, so the
@@ -301,6 +302,9 @@ type Listener struct {
 	Families  uint64 // for "any": 1 if it hears IPv4, plus 2 if it hears IPv6
 	Remote    uint64 // not 0 if an agent wrote this; it may be stale, which can cost only tags
 }
+
+// SharerMark is in the name of a Listener whose address other processes may share. 0.4 ignores those.
+const SharerMark = "+"
 
 // MaxCompanions is how many ports a Remote entry's Companion can hold, 16 bits each, lowest first. It holds
 // several if hosts disagree. A client then greets them all, and only the true listener answers.

@@ -19,9 +19,10 @@ type channel struct {
 	waitsAfter int64 // no read waits for a tag before this monotonic time
 	behind     bool  // receiveTags last stopped before the queue was empty
 	losses     losses
+	relay      tag.Relay
 
 	lowWater    lowWater // the default for sockets
-	unsureUntil int64    // until this monotonic time, every tag to another machine is marked Unsure
+	unsureUntil int64    // until this monotonic time, every write's tag is marked Unsure
 
 	batch [16]struct {
 		header kernel.Msghdr
@@ -104,7 +105,25 @@ func (d *driver) sendTag(m *tag.Message, peer *address, ports uint64) {
 	}
 }
 
+// sendBytes sends an encoded message, after any time that the process has to pass on.
 func (d *driver) sendBytes(b []byte, peer *address, port uint16) {
+	if time, age := d.channel.relay.Held(d.clock.mono, host().MaxAhead); time != 0 {
+		var encoded [tag.MaxMessage]byte
+		m := tag.Message{Kind: tag.Unsent, Flags: tag.Relayed, Tag: tag.Tag{Time: time, Offset: uint64(max(age, 0))}}
+		d.transmit(encoded[:m.Put(&encoded, host().Secret)], peer, port)
+	}
+	d.transmit(b, peer, port)
+}
+
+// takeRelayed follows a time that another process could not, or else passes it on too.
+func (d *driver) takeRelayed(t *tag.Tag) {
+	mono := d.clock.nanos() / 1000
+	if d.channel.relay.Take(t.Time, int64(t.Offset), mono, mono+host().ClockOffset, host().MaxAhead) {
+		d.log.time = max(d.log.time, t.Time+1)
+	}
+}
+
+func (d *driver) transmit(b []byte, peer *address, port uint16) {
 	c := &d.channel
 	high, low := uint64(0), uint64(0xffff7f000001)
 	if peer.internet() {
@@ -203,6 +222,10 @@ func (d *driver) takeMessage(b []byte, source *address) waste {
 	}
 	if (m.Kind == tag.Write || m.Kind == tag.Datagram) && m.Tag.Time < d.born+host().ClockOffset-host().MaxAhead {
 		return stale // it was meant for an earlier life, whose flows would have refused it
+	}
+	if m.Kind == tag.Unsent && m.Flags == tag.Relayed {
+		d.takeRelayed(&m.Tag)
+		return stale // it may be a replay
 	}
 	if greets {
 		t.rememberNames(&m.Hello)

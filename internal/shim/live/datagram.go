@@ -70,7 +70,7 @@ func (t *flows) routeOf(a *address) (*route, uint64) {
 // routeTo finds the recorded process that receives what s sends to an address.
 func (d *driver) routeTo(s *socket, to *address) (route, bool) {
 	if entry, ok := d.lookUp(s, to); ok {
-		return route{process: entry.Process, ports: entry.Companion, local: entry.Remote == 0}, true
+		return route{process: entry.Process, ports: entry.Companion, local: entry.Remote == 0 && !entry.shared}, true
 	}
 	known, id := theFlows().routeOf(to)
 	way := *known
@@ -181,9 +181,11 @@ func (f *flow) consume(number int32) {
 }
 
 // markMissed notes that a socket is empty, so that the datagrams of its queued tags are lost or still on their way.
-func (f *flow) markMissed(now int64) {
-	const patience = 5_000_000 // µs
-	t := theFlows()
+func (f *flow) markMissed(now int64, reusesPort bool) {
+	t, patience := theFlows(), int64(5_000_000) // µs
+	if reusesPort && f.sockets == 1 {
+		patience = 100_000 // most are for other processes, and each read searches them
+	}
 	for f.first != 0 && t.arrivals[f.first].missed != 0 && now-t.arrivals[f.first].missed > patience {
 		t.remove(&f.queue, 0)
 	}
@@ -229,6 +231,9 @@ func (d *driver) peekDatagram(s *socket) (p peeked) {
 
 func (d *driver) readDatagram(x *exchange, s *socket) {
 	r, t := &x.record, theFlows()
+	if s.unlisted {
+		d.listAgain(s)
+	}
 	if s.flow == 0 || flagsOf(x)&kernel.MsgErrorQueue != 0 || d.mayWait(x) {
 		d.readOutside(x, s)
 		return
@@ -238,7 +243,7 @@ func (d *driver) readDatagram(x *exchange, s *socket) {
 		p, held = d.heldDatagram(s)
 	} else if !p.present {
 		f := s.inbound()
-		f.markMissed(d.clock.mono)
+		f.markMissed(d.clock.mono, s.reusesPort)
 		if f.doubts = 0; f.backlog {
 			f.drops, f.backlog = d.dropsAt(s), false
 		}

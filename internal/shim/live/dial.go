@@ -1,7 +1,6 @@
 package live
 
 import (
-	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/shim/tag"
 )
@@ -62,7 +61,7 @@ func (s *socket) nameOwnEnd() {
 const ownEndPrefix = "\x01\x00\x00reprise-"
 
 // introduce tells a listener's process of the connection that s has dialled, and begins to tag it.
-func (d *driver) introduce(s *socket, entry *abi.Listener) {
+func (d *driver) introduce(s *socket, entry *listing) {
 	own := localAddress(s.fd)
 	s.remote = s.resolve(&s.target)
 	in, out := flowIDs(&own, &s.remote)
@@ -76,7 +75,11 @@ func (d *driver) introduce(s *socket, entry *abi.Listener) {
 	}
 	s.attach(f)
 	s.outID, s.tagPorts, s.distant, s.tagged = out, entry.Companion, entry.Remote != 0, true
-	d.tell(s, &tag.Message{Kind: tag.Open})
+	if s.toSharers, s.offered = entry.shared, 0; entry.shared {
+		d.greetSharers(s, entry)
+	} else {
+		d.tell(s, &tag.Message{Kind: tag.Open})
+	}
 }
 
 // flowIDs names the two directions of a connection.
@@ -95,12 +98,14 @@ func (d *driver) lookAgain(s *socket) {
 		return
 	}
 	const rarest, patience = 1_000_000, 10_000_000 // µs
+	d.abandonSharers(s)
+	d.setUnlisted(s, d.unanswered(s)) // as behind a firewall
 	age := d.clock.mono - s.dialledAt
 	if s.lookAfter = d.clock.mono + min(age/8, rarest); s.flow != 0 && (age < patience || !s.distant) {
 		return
 	}
 	switch entry, listed := d.lookUp(s, &s.target); {
-	case s.flow == 0 && listed && d.openChannel():
+	case s.flow == 0 && listed && entry.Companion != s.declined && d.openChannel():
 		d.introduce(s, &entry)
 	case s.flow != 0 && !listed:
 		s.detach()

@@ -146,22 +146,21 @@ func (d *driver) usesDirectory() bool {
 }
 
 // lookUp finds the recorded process that receives what s sends to an address. When in doubt there is none.
-func (d *driver) lookUp(s *socket, to *address) (entry abi.Listener, ok bool) {
+func (d *driver) lookUp(s *socket, to *address) (entry listing, ok bool) {
 	if !d.usesDirectory() {
 		return entry, false
 	}
 	a := s.resolve(to)
 	name := entryName(s.kind, &a, false)
-	if entry, ok = d.readEntry(&name); ok || !a.internet() || !a.local() {
+	if entry, ok = d.readListing(&name, &a, 0); ok || !a.internet() || !a.local() {
 		return entry, ok
 	}
 	name = entryName(s.kind, &a, true)
-	entry, ok = d.readEntry(&name)
 	family := uint64(hears6)
 	if a.version4() {
 		family = hears4
 	}
-	return entry, ok && entry.Families&family != 0
+	return d.readListing(&name, &a, family)
 }
 
 const hears4, hears6 = 1, 2
@@ -180,11 +179,17 @@ func (d *driver) readEntry(name *kernel.Text) (entry abi.Listener, ok bool) {
 
 // claim takes the file that speaks for s's address, and returns what its last owner wrote.
 func (d *driver) claim(s *socket, a *address) (last abi.Listener, ok bool) {
-	// With SO_REUSEPORT the address is shared, perhaps with programs that are not recorded.
-	if !d.usesDirectory() || s.entry != 0 || kernel.Option(int64(s.fd), kernel.SolSocket, kernel.SoReusePort) > 0 {
+	if s.listed() {
 		return last, false
 	}
 	s.entryName = entryName(s.kind, a, a.internet() && a.wildcard())
+	if s.reusesPort = a.internet() && kernel.Option(int64(s.fd), kernel.SolSocket, kernel.SoReusePort) > 0; s.reusesPort {
+		return d.claimShared(s)
+	}
+	return d.lockEntry(s)
+}
+
+func (d *driver) lockEntry(s *socket) (last abi.Listener, ok bool) {
 	fd := s.entryName.Open(d.folder, kernel.OReadWrite|kernel.OCreate)
 	if fd < 0 {
 		return last, false
@@ -238,8 +243,8 @@ func (d *driver) handOver(control []byte) {
 
 // share ends the tags of a socket that another process may use.
 func (d *driver) share(s *socket) {
-	if s.entry != 0 && s.kind == listener {
-		ring().Unlisted = 1
+	if s.listed() && s.kind == listener {
+		d.setUnlisted(s, true)
 	}
 	d.withdraw(s)
 	d.stopCounting(s)
@@ -247,6 +252,9 @@ func (d *driver) share(s *socket) {
 
 // withdraw stops inviting tags to s's address.
 func (d *driver) withdraw(s *socket) {
+	if s.reusesPort {
+		d.leaveSiblings(s)
+	}
 	if s.entry != 0 {
 		if !s.public { // or else the next owner must know which port other machines have heard of
 			s.entryName.Remove(d.folder)

@@ -182,7 +182,7 @@ func (s *socket) detach() {
 	}
 	theFlows().empty(&s.unacked)
 	f := s.inbound()
-	s.flow, f.socket = 0, 0
+	s.flow, f.socket, s.toSharers = 0, 0, false
 	if f.sockets--; f.sockets == 0 {
 		f.closed = true
 		theFlows().empty(&f.queue)

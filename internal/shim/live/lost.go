@@ -105,12 +105,12 @@ func (d *driver) mayBeUncorrected(s *socket, a *arrival, head []byte) bool {
 
 // doubted reports whether a datagram may belong to another tag than the one that match has found for it,
 // and if so moves our clock past them all. Equal datagrams are told apart only by their order, so after
-// a loss they are in doubt until the socket is next empty.
+// a loss they are in doubt until the socket is next empty. With SO_REUSEPORT, any may have gone to another socket.
 func (d *driver) doubted(s *socket, found *arrival) bool {
 	t, f := theFlows(), s.inbound()
 	bit := uint64(1) << (found.Sum % 64)
 	f.backlog = f.backlog || f.queued > 1
-	lost := f.queued > 1 && (f.doubts&bit != 0 || d.dropsAt(s) != f.drops)
+	lost := f.queued > 1 && (f.doubts&bit != 0 || s.reusesPort || d.dropsAt(s) != f.drops)
 	if lost || t.arrivals[f.first].missed != 0 {
 		latest, equal := found, 0
 		for n := f.first; n != 0; n = t.arrivals[n].next {

@@ -33,10 +33,7 @@ func (d *driver) list(s *socket, fixed bool) {
 		return
 	}
 	last, ok := d.claim(s, &a)
-	if !ok {
-		if s.entry == 0 && fixed {
-			ring().Unlisted = 1
-		}
+	if d.setUnlisted(s, fixed && !s.listed()); !ok {
 		return
 	}
 	d.announce(s)
@@ -62,14 +59,13 @@ func (d *driver) accept(x *exchange, l *socket) {
 	if kind == listener {
 		kind = stream
 	}
+	d.listAgain(l)
 	result := st.Run()
 	if s := d.addSocket(result, l.family, kind); s != nil {
 		s.connected, s.refused, s.target, s.packets = true, false, d.stagedAddress(), l.packets
 		if kind == stream {
 			d.meet(s)
-			if l.entry == 0 && d.begun { // as when it was inherited
-				ring().Unlisted = 1
-			}
+			d.setUnlisted(l, !l.listed()) // as when it was inherited
 		}
 		if s.named {
 			s.disguise(st, true)
@@ -137,6 +133,9 @@ func (d *driver) join(s *socket) {
 		d.challenge(f, &s.remote)
 		return
 	}
+	if d.setUnlisted(s, false); s.toSharers {
+		d.dismissSharers(s, f.peer.Port)
+	}
 	s.peer, s.conn, s.tagPorts = theFlows().helloOf(&f.peer), f.conn, uint64(f.peer.Port)
 	if !s.dialled {
 		// Tags that were sent before now may have gone to no peer.
@@ -166,6 +165,9 @@ func (d *driver) takeStreamMessage(m *tag.Message, f *flow, source *address) was
 	case tag.Stop:
 		if f.stopped = true; f.socket != 0 {
 			socketAt(f.socket).tagged = false
+		} else if m.Flags&tag.NotYours != 0 {
+			news, f.closed = true, true
+			theFlows().empty(&f.queue)
 		}
 	case tag.End:
 		news = news || m.Tag.Time > f.ended
@@ -244,6 +246,7 @@ func (d *driver) tell(s *socket, m *tag.Message) {
 	}
 	if s.tagged {
 		s.countTold()
+		s.offered++
 		d.sendTag(m, &s.remote, s.tagPorts)
 		return
 	}

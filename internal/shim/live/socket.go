@@ -30,6 +30,14 @@ type socket struct {
 	flow      int32  // the number of the flow that holds the tags of its input, or 0
 	ownPort   uint16 // a datagram socket's
 
+	// These are for SO_REUSEPORT; see sharers.go.
+	reusesPort bool
+	toSharers  bool   // it has greeted all who share its peer's port, and none has answered
+	offered    uint32 // how many messages it has sent since its Hello
+	declined   uint64 // the tagPorts at which it has given up on an answer
+
+	unlisted bool // it counts in Ring.Unlisted
+
 	dialled   bool // this end began the connection
 	dialling  bool // and the handshake is not over
 	connected bool // the handshake went well
@@ -62,7 +70,7 @@ type socket struct {
 	disownedEnd    uint64  // the offset up to which a reader may go by the tag of a disowned write
 	outID          uint64  // the id of the peer's flow
 	listenerID     uint64  // the flow id of the Dialling messages that an accepted connection may follow
-	lookAfter      int64   // when the directory is next searched for the peer
+	lookAfter      int64   // when the directory is next searched for the peer, or for a free entry
 	wrote          uint64  // the last tagged Write
 	heard          tag.Tag // of the last tagged Read
 
@@ -195,6 +203,7 @@ func (d *driver) closeSocket(s *socket, fd int32) {
 		return
 	}
 	d.withdraw(s)
+	d.setUnlisted(s, false)
 	d.announceEnd(s)
 	d.sockets.closed.add(s)
 	s.detach()
@@ -322,6 +331,7 @@ func (d *driver) follow(from *tag.Sender, t *tag.Tag) {
 			ring().Far = abi.FarWrite{Process: from.Process, Seq: t.Seq, Time: t.Time}
 		}
 		ring().Wary = d.checkpoints.retry
+		d.channel.relay.Hold(t.Time, 0, d.clock.mono, host().MaxAhead)
 		d.abandonCopier() // its checkpoint would end the hole
 		return
 	}

@@ -333,8 +333,11 @@ func (d *driver) writeTagged(x *exchange, s *socket, size uintptr, sure bool) {
 
 	st.SetPayload(&x.shape, b)
 	result := st.Run()
+	if 0 < result && result < int64(size) {
+		r.Offset = uint64(size)
+	}
 	switch {
-	case sure && s.distant && leavesStreamOpen(result, size):
+	case sure && leavesStreamOpen(result, size):
 		s.disownedEnd = s.sent + uint64(size)
 		d.disown(x, result)
 	case s.sent < s.disownedEnd && result > 0:
@@ -371,6 +374,10 @@ func (d *driver) hangUp(x *exchange, s *socket) {
 }
 
 func (d *driver) announceEnd(s *socket) {
+	if s.toSharers && s.unlinked { // bytes have come, and no answer
+		s.offered = maxOffered
+		d.abandonSharers(s)
+	}
 	if s.kind == stream && s.tagged {
 		d.tell(s, &tag.Message{Kind: tag.End, Tag: tag.Tag{Time: d.log.time}})
 	}

@@ -7,7 +7,7 @@ import (
 
 // A tag that is not marked Unsure says that the kernel will take the whole write. If it takes less, and the
 // correction is lost with the next tag, the reader takes the next write's bytes for this one's. It cannot
-// tell, since they are usually the same bytes. On one machine it knows of every loss. Between machines
+// tell, since they are usually the same bytes, and a firewall can drop tags even on one machine. So
 // the writer must prevent it: it says Unsure wherever the kernel is known to have a reason, and if the
 // kernel takes less all the same, as it may when short of memory, the write becomes part of a hole.
 // So does each later write whose bytes take the place of the rest.
@@ -21,13 +21,14 @@ type lowWater struct {
 // fitsSurely reports whether nothing but the size of its buffer could make a stream take less than a
 // write. room and queued are what socket.room gave.
 func (d *driver) fitsSurely(s *socket, size, room, queued uintptr) bool {
-	if s.distant && d.clock.mono < d.channel.unsureUntil {
+	if d.clock.mono < d.channel.unsureUntil {
 		return false
 	}
 	if !s.remote.internet() {
-		return true
+		const reserved = 64 // a write of over half the buffer, less this, is made in two parts
+		return size+reserved <= room
 	}
-	if s.distant && !s.segmentsFit(size, room) {
+	if !s.segmentsFit(size, room) {
 		return false
 	}
 	if w := &s.lowWater; w.knownUntil == 0 { // until the service sets an option
@@ -79,7 +80,7 @@ func (d *driver) disown(x *exchange, result int64) {
 	const caution = 600_000_000 // µs
 	d.channel.unsureUntil = d.clock.mono + caution
 	var cause kernel.Text
-	cause.Add("the kernel cut short a write that had room, and another machine may not have heard of that")
+	cause.Add("the kernel cut short a write that had room, and its reader may not have heard of that")
 	if d.begun && !d.log.lost {
 		d.log.retract(&x.record, cause.Bytes())
 		d.abandonCopier()

@@ -57,6 +57,10 @@ const (
 
 	// LongOnly, with Resync in an Open, asks for no short messages for a time.
 	LongOnly = Unsure
+	// NotYours, in a Stop, says that the connection has gone to another process that shares the port.
+	NotYours = Unsure
+	// Relayed, in an Unsent with no Hello, says that the Tag has a Relay's time, and its age as the Offset. 0.4 ignores it.
+	Relayed = Unsure
 
 	kindMask = 7
 )

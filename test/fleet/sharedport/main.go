@@ -1,4 +1,4 @@
-// Sharedport serves HTTP on a port with SO_REUSEPORT, or calls it and prints each status.
+// Sharedport serves HTTP and echoes datagrams on a port with SO_REUSEPORT, or calls that port and prints each outcome.
 package main
 
 import (
@@ -13,28 +13,79 @@ import (
 )
 
 func main() {
-	role, address := os.Args[1], os.Args[2]
-	if role == "server" {
-		config := net.ListenConfig{Control: sharePort}
-		listener, err := config.Listen(context.Background(), "tcp", address)
-		if err != nil {
-			log.Fatal(err)
-		}
-		log.Fatal(http.Serve(listener, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})))
+	switch role, address := os.Args[1], os.Args[2]; role {
+	case "server":
+		serve(address, os.Args[3])
+	case "client":
+		call(address)
+	case "pinger":
+		ping(address)
 	}
-	for range time.Tick(100 * time.Millisecond) {
-		if response, err := http.Get("http://" + address); err == nil {
-			fmt.Println(response.StatusCode)
+}
+
+// serve opens more sockets than an address has entries, and closes the first.
+func serve(address, name string) {
+	config := net.ListenConfig{Control: sharePort}
+	var listeners []net.Listener
+	for range 6 {
+		listener, err := config.Listen(context.Background(), "tcp", address)
+		check(err)
+		listeners = append(listeners, listener)
+	}
+	check(listeners[0].Close())
+	for _, listener := range listeners[1:] {
+		go func() {
+			check(http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Server", name) })))
+		}()
+	}
+	socket, err := config.ListenPacket(context.Background(), "udp", address)
+	check(err)
+	fmt.Println("ready")
+	for b := make([]byte, 100); ; {
+		_, from, err := socket.ReadFrom(b)
+		check(err)
+		_, err = socket.WriteTo([]byte(name), from)
+		check(err)
+	}
+}
+
+// call makes a connection for each request, so that every server gets some.
+func call(address string) {
+	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+	for range time.Tick(20 * time.Millisecond) {
+		if response, err := client.Get("http://" + address); err == nil {
+			fmt.Printf("%d%s\n", response.StatusCode, response.Header.Get("Server"))
 			response.Body.Close()
 		}
 	}
 }
 
+// ping prints who answers each datagram. It does not wait for one answer before it sends the next.
+func ping(address string) {
+	for range time.Tick(20 * time.Millisecond) {
+		c, err := net.Dial("udp", address)
+		check(err)
+		go func() {
+			defer c.Close()
+			check(c.SetDeadline(time.Now().Add(time.Second)))
+			b := make([]byte, 100)
+			_, _ = c.Write([]byte("ping")) // the read fails too
+			if n, err := c.Read(b); err == nil {
+				fmt.Println(string(b[:n]))
+			} else {
+				fmt.Println("lost")
+			}
+		}()
+	}
+}
+
 func sharePort(_, _ string, c syscall.RawConn) error {
 	const reusePort = 15
-	return c.Control(func(fd uintptr) {
-		if err := syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, reusePort, 1); err != nil {
-			log.Fatal(err)
-		}
-	})
+	return c.Control(func(fd uintptr) { check(syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, reusePort, 1)) })
+}
+
+func check(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
 }
