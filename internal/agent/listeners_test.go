@@ -17,6 +17,9 @@ func TestAListenerOnAnyAddressIsDialledByEachThatItHears(t *testing.T) {
 			t.Errorf("with families %d: %v", families, got)
 		}
 	}
+	if got := dialledAs("tcp-any-80+2", abi.Listener{Families: 1}, machine); !slices.Equal(got, []string{four + "+2"}) || reachable("tcp-any-80+/..") {
+		t.Errorf("a shared port is dialled as %q", got)
+	}
 	if got := dialledAs("udp-any-80", abi.Listener{Families: 1}, machine); !slices.Equal(got, []string{"udp" + four[3:]}) {
 		t.Errorf("a UDP socket is reached as %v", got)
 	}

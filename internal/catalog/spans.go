@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"time"
 
@@ -120,7 +119,7 @@ const Lately = 30 * time.Second
 func (c *Catalog) OutsidePeers(ctx context.Context, s *Status) ([]string, error) {
 	from := s.Now - Lately.Microseconds()
 	summaries, err := c.summaries(ctx, s.view, from, s.Now)
-	return format.OutsidePeers(summaries, from, math.MaxInt64), err
+	return format.UnpairedPeers(summaries, from, s.Now), err
 }
 
 // A ClusterStatus is how one cluster is doing.

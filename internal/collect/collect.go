@@ -43,6 +43,8 @@ type Config struct {
 
 	// Heard returns the time that the recorders last told, or 0. It is nil if the host is the whole fleet.
 	Heard func() int64
+	// ClockError, if not nil, returns a summary's ClockError.
+	ClockError func() int64
 }
 
 const (

@@ -244,7 +244,10 @@ func (f *flush) commit(ctx context.Context, s *format.Summary) error {
 	if err := f.checkDialled(); err != nil {
 		return err
 	}
-	s.Peers = f.listPeers()
+	s.Peers, s.Ends = f.listPeers(), f.listEnds()
+	if f.config.ClockError != nil {
+		s.ClockError = f.config.ClockError()
+	}
 	f.coverUnknownStamps(s)
 	s.Unconfirmed, s.Unfollowed = f.doubted != 0, f.unfollowed
 	orphan := f.disown(s)

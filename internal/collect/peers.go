@@ -35,12 +35,15 @@ type socket struct {
 	dialling bool           // a stream that has not been seen to connect
 	stream   bool           // it is known to be one
 	tagged   bool
+
+	ownHash, remoteHash uint64 // of its two addresses with their ports, or 0
 }
 
 // traffic is what a flush has read since its last commit.
 type traffic struct {
 	changed   map[format.ProcessID]*sockets // copies, so that a flush that fails changes nothing
 	peers     map[peerKey]format.Peer
+	ends      map[peerKey]*endSet
 	paths     map[string]bool         // the named Unix sockets with which bytes were exchanged without tags
 	datagrams map[netip.AddrPort]bool // the peers that have answered on a socket which may not be a stream
 }
@@ -94,13 +97,20 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 		f.setSocket(id, r.FD, socket{dialling: r.Conn != 0 || r.Result == -int64(unix.EINPROGRESS)})
 	case unix.SYS_ACCEPT, unix.SYS_ACCEPT4:
 		if remote := firstAddress(r.Data); r.Result >= 0 && remote.IsValid() {
+			hash := f.hashAddress(remote)
 			remote = netip.AddrPortFrom(remote.Addr(), 0)
-			f.setSocket(id, int32(r.Result), socket{remote: remote, tagged: tagged})
+			f.setSocket(id, int32(r.Result), socket{remote: remote, tagged: tagged, remoteHash: hash})
 			f.notePeer(keyOf(remote), format.Peer{From: r.Time, To: r.Time, Answered: true})
+		}
+	case unix.SYS_GETSOCKNAME:
+		if open && r.Result >= 0 && s.ownHash == 0 {
+			s.ownHash = f.hashAddress(firstAddress(r.Data))
+			f.setSocket(id, r.FD, s)
 		}
 	case unix.SYS_GETPEERNAME: // package net asks this of every connection that it has dialled
 		if remote := firstAddress(r.Data); r.Result >= 0 && remote.IsValid() && !s.remote.IsValid() {
-			if f.setSocket(id, r.FD, socket{remote: remote, stream: s.dialling}); s.dialling {
+			f.setSocket(id, r.FD, socket{remote: remote, stream: s.dialling, ownHash: s.ownHash, remoteHash: f.hashAddress(remote)})
+			if s.dialling {
 				f.notePeer(keyOf(remote), format.Peer{From: r.Time, To: r.Time, Answered: true})
 			}
 		} else if path := firstPath(r.Data); r.Result >= 0 && path != "" {
@@ -117,6 +127,7 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 	case unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_SENDTO, unix.SYS_SENDMSG:
 		if r.Result > 0 && s.remote.IsValid() {
 			f.notePeer(keyOf(s.remote), format.Peer{From: r.Time, To: r.Time, Outside: true})
+			f.noteEnd(keyOf(s.remote), s.end())
 		}
 		f.notePath(s, r)
 	case unix.SYS_READ, unix.SYS_READV, unix.SYS_RECVFROM, unix.SYS_RECVMSG:
@@ -143,6 +154,9 @@ func (f *flush) noteRead(m *mark, r *abi.Record, known sockets) {
 	read := format.Peer{From: r.Time, To: r.Time, Answered: true, Outside: true}
 	if remote.IsValid() {
 		f.notePeer(keyOf(remote), read)
+		if r.Peer == 0 { // or else only this read's tag is missing
+			f.noteEnd(keyOf(remote), known.byFD[r.FD].end())
+		}
 		if remote.Port() != 0 && !known.byFD[r.FD].stream {
 			if f.traffic.datagrams == nil {
 				f.traffic.datagrams = map[netip.AddrPort]bool{}
@@ -152,6 +166,7 @@ func (f *flush) noteRead(m *mark, r *abi.Record, known sockets) {
 	} else if r.Kind == abi.Read && !known.whole { // it may be any socket that was open when the last collector stopped
 		for _, prefix := range m.Remotes {
 			f.notePeer(peerKey{prefix: prefix}, read)
+			f.noteEnd(peerKey{prefix: prefix}, 0)
 		}
 	}
 }
@@ -173,11 +188,14 @@ func (f *flush) noteDescriptors(id format.ProcessID, data []byte) {
 	old := all.byFD
 	*all = sockets{byFD: map[int32]socket{}, whole: true}
 	for {
-		d, _, address, rest, ok := abi.NextDescriptor(data)
+		d, own, address, rest, ok := abi.NextDescriptor(data)
 		if data = rest; !ok {
 			return
 		}
 		s := socket{remote: parseAddress(address), stream: d.Type == abi.Stream, dialling: d.Traits&abi.IsDialling != 0, tagged: d.Traits&abi.IsTagged != 0}
+		if _, open := old[d.FD]; !open {
+			s.ownHash, s.remoteHash = f.hashAddress(parseAddress(own)), f.hashAddress(s.remote)
+		}
 		if d.Traits&abi.IsDialled == 0 && d.Type == abi.Stream {
 			s.remote = netip.AddrPortFrom(s.remote.Addr(), 0)
 		}

@@ -52,6 +52,7 @@ type Clock struct {
 	offset atomic.Int64
 	latest atomic.Int64
 	heard  atomic.Int64
+	ahead  atomic.Int64
 	guess  atomic.Bool
 	known  chan struct{}
 
@@ -91,6 +92,10 @@ func (c *Clock) Heard() int64 { return c.heard.Load() }
 
 // Guessed reports whether the time rests on the wall clocks of one cluster, which the others may yet outvote.
 func (c *Clock) Guessed() bool { return c.guess.Load() }
+
+// Ahead returns how far the clock was ahead of the recorders' when they last answered, in µs, or behind if it is
+// negative. It is 0 unless the clock is faulty. One that is ahead by up to MaxAhead gives back only 1 ms a second.
+func (c *Clock) Ahead() int64 { return c.ahead.Load() }
 
 // Wall reads the node's wall clock, in µs.
 func (c *Clock) Wall() int64 { return time.Now().Add(c.WallSkew).UnixMicro() }
@@ -133,6 +138,9 @@ func (c *Clock) Run(ctx context.Context) {
 		}
 		c.set(offset)
 		c.guess.Store(guess)
+		if ahead, known := v.ahead(offset); known && offset != 0 {
+			c.ahead.Store(ahead)
+		}
 		if offset != 0 && guess != savedGuess && c.saveGuess(guess) == nil {
 			savedGuess = guess
 		}

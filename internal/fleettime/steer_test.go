@@ -191,3 +191,15 @@ func TestAnAgentStepsBackOnlyOnAMajoritysWord(t *testing.T) {
 		}
 	}
 }
+
+func TestAClockKnowsWhenItIsAhead(t *testing.T) {
+	v := view{heard: []sample{{Fleet: epoch, Trip: 300_000}, {Fleet: epoch, Trip: 300_000}, {Fleet: epoch - 9e6}}}
+	for by, want := range map[int64]int64{1e6: 1e6, -400_000: -400_000, 200_000: 0} {
+		if got, known := v.ahead(epoch + by); got != want || !known {
+			t.Errorf("%d ahead, it says %d", by, got)
+		}
+	}
+	if _, known := (view{}).ahead(epoch); known {
+		t.Error("it knows, with no answers")
+	}
+}

@@ -48,6 +48,11 @@ type Summary struct {
 	Agent, Serial uint64
 
 	Peers []Peer // where the processes' new connections and untagged traffic led
+	Ends  []PeerEnds
+
+	// ClockError is how far the host's stamps are known to be ahead of its recorders' time, in µs, or behind if it is
+	// negative. It is 0 unless the clock is faulty.
+	ClockError int64
 
 	Log     Hash     // the chunk that holds every run here; zero if there are none
 	Reports []Report // in order of process id
@@ -246,6 +251,15 @@ func (c *coder) tail(s *Summary) {
 		c.ints(&p.From, &p.To)
 		c.bool(&p.Answered)
 		c.bool(&p.Outside)
+	})
+	// A summary of 0.4 ends here, and so does any that has no more to say.
+	if c.reading && len(c.b) == 0 || !c.reading && s.ClockError == 0 && len(s.Ends) == 0 {
+		return
+	}
+	c.ints(&s.ClockError)
+	list(c, &s.Ends, func(p *PeerEnds) {
+		c.uints(&p.Peer)
+		list(c, &p.Ends, func(e *End) { c.uints((*uint64)(e)) })
 	})
 }
 

@@ -2,12 +2,7 @@
 
 package inspect_test
 
-import (
-	"syscall"
-	"testing"
-
-	"reprise.dev/reprise/internal/shim/abi"
-)
+import "testing"
 
 // N-order-through-an-outside-peer in journal/bugs.
 func TestKnownIssueStepsThroughAClientAreStoredOutOfOrderAcrossMachines(t *testing.T) {
@@ -64,14 +59,7 @@ func TestKnownIssueACauseThroughAnAbsentHostIsStoredOutOfOrder(t *testing.T) {
 	f.whole().wantOrder(cause, effect)
 }
 
-// N-faulty-clock-is-not-marked in journal/bugs. The first host's stamps and its wall clock are both a second ahead.
+// N-faulty-clock-is-not-marked in journal/bugs. Its agent has not heard a correct recorder since the fault.
 func TestKnownIssueAHostWhoseClocksAreWrongAlikeIsNotMarked(t *testing.T) {
-	f := newSkewed(t)
-	a, b := f.start("a", second, abi.Record{Stream: 7, Wall: second}), f.start("b", 0, abi.Record{Stream: 8})
-	flock := abi.Record{Kind: abi.Syscall, Op: syscall.SYS_FLOCK, FD: 5, Wall: second}
-	released := a.do(flock)
-	flock.Wall = 0
-	b.do(flock)
-	effect := b.print()
-	f.whole().wantDoubt(released, effect)
+	passFromAHostThatIsAhead(t, 0)
 }

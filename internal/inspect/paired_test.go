@@ -26,6 +26,8 @@ type skewed struct {
 	from   int64 // these are for the Span
 	holds  func(format.ProcessID, uint64) bool
 	absent []string
+
+	clockError int64 // what the summaries say
 }
 
 func newSkewed(t *testing.T) *skewed {
@@ -135,7 +137,9 @@ type stored struct {
 func (f *skewed) through(to int64) stored {
 	f.t.Helper()
 	f.Now = max(f.Now, to)
-	w := f.Finish(window.Plan(f.Summaries(), window.Span{From: f.from, To: to, Holds: f.holds, Absent: f.absent}))
+	summaries := f.Summaries()
+	summaries[len(summaries)-1].ClockError = f.clockError
+	w := f.Finish(window.Plan(summaries, window.Span{From: f.from, To: to, Holds: f.holds, Absent: f.absent}))
 	if _, err := check.Window(f.t.Context(), w, nil); err != nil {
 		f.t.Fatal(err)
 	}

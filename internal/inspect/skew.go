@@ -17,7 +17,7 @@ import (
 //
 // Time is sealed even if a faulty clock puts two hosts' stamps pairing.MaxSkew apart. That shows in stamps that
 // stand differently to the wall clocks. So does a wrong wall clock, which is harmless, but the logs do not
-// say which of the two is wrong. Processes that all read one clock are ordered by it.
+// say which of the two is wrong. If both are wrong alike, only the host's agent can tell. Processes that all read one clock are ordered by it.
 func (in *Inspector) uncertaintyIn(from, through int64) (int64, error) {
 	usual, clocks := DefaultUncertainty.Microseconds(), in.clocks()
 	oneClock := !slices.ContainsFunc(clocks, func(c uint64) bool { return c == 0 || c != clocks[0] })
@@ -26,11 +26,11 @@ func (in *Inspector) uncertaintyIn(from, through int64) (int64, error) {
 	}
 	leads, errs := make([][]int64, len(clocks)), make([]error, len(clocks))
 	parallel.For(len(clocks), func(i int) { leads[i], errs[i] = in.leadsIn(in.Processes[i], from, through) })
-	all := slices.Concat(leads...)
-	if len(all) == 0 || slices.Max(all)-slices.Min(all) <= usual {
-		return usual, errors.Join(errs...)
+	skew := min(max(in.Skew, 0), pairing.MaxSkew)
+	if all := slices.Concat(leads...); len(all) > 0 && slices.Max(all)-slices.Min(all) > usual {
+		skew = max(skew, slices.Max(all)-slices.Min(all))
 	}
-	return min(slices.Max(all)-slices.Min(all)+usual, pairing.MaxSkew), errors.Join(errs...)
+	return min(skew+usual, pairing.MaxSkew), errors.Join(errs...)
 }
 
 // leadsIn returns the least and the most that a process's stamps were ahead of its wall clock, in each segment,

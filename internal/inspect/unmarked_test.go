@@ -258,3 +258,20 @@ func TestAReadThatPassesAShortWriteIsLinkedThoughNoneWasRefused(t *testing.T) {
 	})
 	f.whole().wantLink(rest, read)
 }
+
+func TestAHostWhoseAgentReportsItsClockAheadIsMarked(t *testing.T) {
+	passFromAHostThatIsAhead(t, second)
+}
+
+// passFromAHostThatIsAhead has a cause leave a host whose stamps and wall clock are both a second ahead.
+func passFromAHostThatIsAhead(t *testing.T, reported int64) {
+	f := newSkewed(t)
+	f.clockError = reported
+	a, b := f.start("a", second, abi.Record{Stream: 7, Wall: second}), f.start("b", 0, abi.Record{Stream: 8})
+	flock := abi.Record{Kind: abi.Syscall, Op: syscall.SYS_FLOCK, FD: 5, Wall: second}
+	released := a.do(flock)
+	flock.Wall = 0
+	b.do(flock)
+	effect := b.print()
+	f.whole().wantDoubt(released, effect)
+}

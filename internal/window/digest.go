@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/pairing"
 )
 
 // A Digest is what planning needs of a span's summaries, which is little more than the window's tables.
@@ -15,6 +16,8 @@ type Digest struct {
 	processes map[format.ProcessID]*history
 	hosts     map[string]bool // those that account for some of the span
 	outside   map[string]bool
+	ahead     int64 // the greatest ClockError
+	behind    int64 // and the least
 	// needed has the last event by which a process wrote or read bytes that an epoch's replay must regenerate.
 	needed map[participant]uint64
 }
@@ -62,6 +65,10 @@ func (d *Digest) Add(summaries []*format.Summary) {
 	for _, s := range summaries {
 		if s.Since < d.to && s.Time >= d.from {
 			d.hosts[s.Host] = true
+			// Beyond this, the host's time is a hole or is left out.
+			if max(s.ClockError, -s.ClockError) <= 2*pairing.MaxSkew {
+				d.ahead, d.behind = max(d.ahead, s.ClockError), min(d.behind, s.ClockError)
+			}
 		}
 		for i := range s.Reports {
 			d.addReport(s, &s.Reports[i])

@@ -32,6 +32,9 @@ type Manifest struct {
 	Hosts   []string `json:"hosts,omitempty"`
 	Outside []string `json:"outside_peers,omitempty"`
 
+	// Skew is how far apart two hosts' stamps may be, in µs, by the errors that their agents reported. It is 0 unless a clock was faulty.
+	Skew int64 `json:"skew,omitempty"`
+
 	// For a rerun: the answers that were guessed, and the questions that had none. They include those of the window that it was made from.
 	Assumed    []Doubt `json:"assumed,omitempty"`
 	Unanswered []Doubt `json:"unanswered,omitempty"`
