@@ -2,7 +2,11 @@
 
 package fleet
 
-import "testing"
+import (
+	"strings"
+	"syscall"
+	"testing"
+)
 
 // No tag gets through, so only the pairing of the two ends can order a call and its receipt.
 func TestDeliveriesAreOrderedBehindAFirewall(t *testing.T) {
@@ -20,4 +24,17 @@ func TestDeliveriesAreOrderedBehindAFirewall(t *testing.T) {
 		t.Errorf("every peer is recorded, and the outside peers are %q", got.Outside)
 	}
 	us.ok("replay", w.path)
+}
+
+func TestAFaultIsRefusedBehindAFirewall(t *testing.T) {
+	t.Parallel()
+	us, eu := startTwoMachines(t)
+	eu.ip("rule add to 10.99.0.11 ipproto udp blackhole")
+	eu.signal(syscall.SIGUSR1, eu.node("web"))
+	eu.awaitSaying("web", "heard", 1)
+	// A busy host may be too slow to confirm a fault, so it is applied until that has.
+	us.eventually("the fault is refused", func() bool {
+		defer us.ok("fault", "clear")
+		return strings.Contains(us.run("fault", "apply", us.faultFile("{kind: error, from: web, to: server}")).stderr, "would spare some connections")
+	})
 }

@@ -65,6 +65,21 @@ func TestAFaultKnowsTheSendersToASharedPort(t *testing.T) {
 	f.proves(since(began))
 }
 
+func TestARerunKeepsToTheProcessesThatShareAPort(t *testing.T) {
+	f, _ := sharePort(t, "a", "b")
+	from := time.Now()
+	f.outcomes("client")
+	w := f.pull(since(from))
+	f.down()
+	o := f.rerun(w.path, "--faults", f.faultFile(`{kind: delay, to: "*", by: 1us}`))
+	if got := f.read(o.path + ".logs/client.out"); min(strings.Count(got, "200a"), strings.Count(got, "200b")) < 20 {
+		t.Errorf("the servers answered %q", got)
+	}
+	if !strings.Contains(fmt.Sprint(o.Assumed), "several processes share this port") {
+		t.Errorf("the rerun chose who gets each datagram, and assumed only %v", o.Assumed)
+	}
+}
+
 func TestAFaultThatWouldSpareAListenerWithNoTagsIsRefused(t *testing.T) {
 	f, _ := sharePort(t, "a", "b", "c", "d", "e") // one more than an address has entries
 	refuses := func(fault string) bool {

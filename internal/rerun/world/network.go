@@ -471,6 +471,12 @@ func (s *socket) sendDatagram(q *Question, r *abi.Record) {
 	address := s.destination(q)
 	s.chooseAddress(address)
 	if to, _ := s.find(address, abi.Datagrams); to != nil {
+		shares := func(c *socket) bool {
+			return c.descriptors > 0 && c.owner != to.owner && c.owner.Process.Host == to.owner.Process.Host && past.Address(c.local) == past.Address(to.local)
+		}
+		if slices.ContainsFunc(s.candidates(address, abi.Datagrams), shares) {
+			s.owner.assume(past.Address(address), "several processes share this port, and its datagrams were all given to the first")
+		}
 		f := s.frame(r, q.Input(0), r.Time+s.latencyTo(to, r.Time))
 		f.sender, r.Flags, r.Peer = s.addressAt(to), r.Flags|abi.Tagged, uint64(to.owner.Process.ID)
 		s.owner.post(to, f)

@@ -36,6 +36,7 @@ func (d *driver) connect(x *exchange, s *socket) {
 	s.connected, s.dialling = r.Result == 0, r.Result == -kernel.EINPROGRESS
 	s.dialled = s.connected || s.dialling
 	s.counting, s.dialledAt, s.refused = s.dialled, d.clock.mono, s.dialling
+	s.greetedFirst = listed
 	if to.internet() && listed {
 		d.introduce(s, &entry)
 	} else if to.internet() {
@@ -99,7 +100,9 @@ func (d *driver) lookAgain(s *socket) {
 	}
 	const rarest, patience = 1_000_000, 10_000_000 // µs
 	d.abandonSharers(s)
-	d.setUnlisted(s, d.unanswered(s)) // as behind a firewall
+	if d.unanswered(s) { // as behind a firewall
+		d.setUnlisted(s, true)
+	}
 	age := d.clock.mono - s.dialledAt
 	if s.lookAfter = d.clock.mono + min(age/8, rarest); s.flow != 0 && (age < patience || !s.distant) {
 		return
@@ -108,6 +111,7 @@ func (d *driver) lookAgain(s *socket) {
 	case s.flow == 0 && listed && entry.Companion != s.declined && d.openChannel():
 		d.introduce(s, &entry)
 	case s.flow != 0 && !listed:
+		d.setUnlisted(s, false)
 		s.detach()
 		s.tagged = false
 	}

@@ -36,7 +36,8 @@ type socket struct {
 	offered    uint32 // how many messages it has sent since its Hello
 	declined   uint64 // the tagPorts at which it has given up on an answer
 
-	unlisted bool // it counts in Ring.Unlisted
+	unlisted     bool // it counts in Ring.Unlisted
+	greetedFirst bool // its Hello went before any bytes, so the answer should come before any
 
 	dialled   bool // this end began the connection
 	dialling  bool // and the handshake is not over

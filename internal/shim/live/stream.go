@@ -202,6 +202,9 @@ func (d *driver) readTagged(x *exchange, s *socket) {
 	}
 	if s.unlinked = a == nil; s.unlinked {
 		r.Flags, r.Peer = r.Flags|abi.Kept|abi.Unlinked, s.peer.Process
+		if s.greetedFirst && s.peer.Process == 0 && !s.toSharers {
+			d.setUnlisted(s, true)
+		}
 		if s.flow != 0 && (s.inbound().first == 0 || s.unproven()) {
 			d.resync(s)
 		}
