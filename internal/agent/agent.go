@@ -209,7 +209,8 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 	for ; ctx.Err() == nil; joined = 0 {
 		c, err := collect.New(dir, a.sink, collect.Config{
 			Host: a.Host, Cluster: a.Cluster, Incarnation: a.incarnation,
-			Every: a.Config.CutEvery, Last: a.sink.last(), Joined: joined, Heard: a.clock.Heard, ClockError: a.clock.Ahead,
+			Every: a.Config.CutEvery, Last: a.sink.last(), Joined: joined, Heard: a.clock.Heard,
+			ClockError: a.clock.Ahead, Kernel: a.sampleKernel,
 		})
 		if err != nil {
 			return err

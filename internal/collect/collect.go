@@ -45,6 +45,8 @@ type Config struct {
 	Heard func() int64
 	// ClockError, if not nil, returns a summary's ClockError.
 	ClockError func() int64
+	// Kernel, if not nil, returns a summary's Kernel.
+	Kernel func() format.KernelSample
 }
 
 const (

@@ -248,6 +248,9 @@ func (f *flush) commit(ctx context.Context, s *format.Summary) error {
 	if f.config.ClockError != nil {
 		s.ClockError = f.config.ClockError()
 	}
+	if f.config.Kernel != nil {
+		s.Kernel = f.config.Kernel()
+	}
 	f.coverUnknownStamps(s)
 	s.Unconfirmed, s.Unfollowed = f.doubted != 0, f.unfollowed
 	orphan := f.disown(s)

@@ -53,6 +53,7 @@ type Summary struct {
 	// ClockError is how far the host's stamps are known to be ahead of its recorders' time, in µs, or behind if it is
 	// negative. It is 0 unless the clock is faulty.
 	ClockError int64
+	Kernel     KernelSample
 
 	Log     Hash     // the chunk that holds every run here; zero if there are none
 	Reports []Report // in order of process id
@@ -253,10 +254,11 @@ func (c *coder) tail(s *Summary) {
 		c.bool(&p.Outside)
 	})
 	// A summary of 0.4 ends here, and so does any that has no more to say.
-	if c.reading && len(c.b) == 0 || !c.reading && s.ClockError == 0 && len(s.Ends) == 0 {
+	if c.reading && len(c.b) == 0 || !c.reading && s.ClockError == 0 && s.Kernel.Clock == 0 && len(s.Ends) == 0 {
 		return
 	}
-	c.ints(&s.ClockError)
+	c.ints(&s.ClockError, &s.Kernel.Before, &s.Kernel.After)
+	c.uints(&s.Kernel.Clock, &s.Kernel.Switches)
 	list(c, &s.Ends, func(p *PeerEnds) {
 		c.uints(&p.Peer)
 		list(c, &p.Ends, func(e *End) { c.uints((*uint64)(e)) })

@@ -47,9 +47,9 @@ func TestKnownIssueADialFarAfterTheCutIsNotSeen(t *testing.T) {
 	}
 }
 
-// N-order-through-an-outside-peer in journal/bugs. Neither clone's wall clock has been set since they parted.
+// N-order-through-an-outside-peer in journal/bugs. Neither clone's wall clock has been set since they parted, and they are as busy.
 func TestKnownIssueClonesAreTakenToShareAClock(t *testing.T) {
-	askClones(t, 3000, [2]uint64{5, 5})
+	askClones(t, 3000, [2]uint64{5, 5}, 1000, 2000, 3000, 4000)
 }
 
 // N-order-through-an-absent-host in journal/bugs. The time that the absent host passed on was lost.

@@ -83,7 +83,7 @@ func (in *Inspector) readClocks() []uint64 {
 	parallel.For(len(clocks), func(i int) {
 		s := in.Processes[i].Segments[0]
 		if c := in.RecordsFrom(s, s.Checkpoint); c.Next() {
-			clocks[i] = pairing.ClockOf(s.Process.Host, &c.Record)
+			clocks[i] = pairing.ClockOf(s.Process.Host, slices.Contains(in.Clones, s.Process.Host), &c.Record)
 		}
 	})
 	return pairing.SharedClocks(clocks)

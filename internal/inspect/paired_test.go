@@ -27,7 +27,8 @@ type skewed struct {
 	holds  func(format.ProcessID, uint64) bool
 	absent []string
 
-	clockError int64 // what the summaries say
+	clockError int64             // what the summaries say
+	more       []*format.Summary // other hosts'
 }
 
 func newSkewed(t *testing.T) *skewed {
@@ -139,7 +140,7 @@ func (f *skewed) through(to int64) stored {
 	f.Now = max(f.Now, to)
 	summaries := f.Summaries()
 	summaries[len(summaries)-1].ClockError = f.clockError
-	w := f.Finish(window.Plan(summaries, window.Span{From: f.from, To: to, Holds: f.holds, Absent: f.absent}))
+	w := f.Finish(window.Plan(append(summaries, f.more...), window.Span{From: f.from, To: to, Holds: f.holds, Absent: f.absent}))
 	if _, err := check.Window(f.t.Context(), w, nil); err != nil {
 		f.t.Fatal(err)
 	}

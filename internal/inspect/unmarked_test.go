@@ -6,6 +6,7 @@ import (
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/check"
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/inspect"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -47,8 +48,12 @@ func TestACauseThroughAnAbsentHostIsOrderedOrMarked(t *testing.T) {
 
 // askClones has a client ask two machines with one boot id in turn. The first's monotonic clock is some
 // µs ahead of the second's, and its stamps 3 ms.
-func askClones(t *testing.T, apart int64, settings [2]uint64) {
+func askClones(t *testing.T, apart int64, settings [2]uint64, switches ...uint64) {
 	f := newSkewed(t)
+	for i, count := range switches { // the two agents count by turns
+		sample := format.KernelSample{Clock: 7, Before: int64(i) * second, After: int64(i) * second, Switches: count}
+		f.more = append(f.more, &format.Summary{Host: []string{"a", "b"}[i%2], Since: f.now, Time: f.now + 1, Kernel: sample})
+	}
 	f.now += apart
 	a := f.start("a", 3000-apart, abi.Record{Stream: 7, Sent: settings[0]})
 	first := a.accept(serverAddress, "10.7.7.7:1")
@@ -63,6 +68,10 @@ func askClones(t *testing.T, apart int64, settings [2]uint64) {
 	next.read("step")
 	effect := b.print()
 	f.whole().wantDoubt(cause, effect)
+}
+
+func TestClonesWhoseKernelsCountApartDoNotShareAClock(t *testing.T) {
+	askClones(t, 3000, [2]uint64{5, 5}, 1000, 5000, 2000, 6000)
 }
 
 func TestClonesWhoseWallClocksWereSetDoNotShareAClock(t *testing.T) {

@@ -62,7 +62,7 @@ func (c *crossings) read(r *abi.Record) reading {
 
 func (c *crossings) take(r *abi.Record, log *Log) {
 	if r.Kind == abi.Checkpoint && c.first == (Clock{}) {
-		c.first, c.clock, c.pausesGain = ClockOf(log.Host, r), r.Stream, r.Offset != abi.StampsFollowReadings
+		c.first, c.clock, c.pausesGain = ClockOf(log.Host, log.Clone, r), r.Stream, r.Offset != abi.StampsFollowReadings
 	}
 	now := c.read(r)
 	leaves, returns := format.Outside(r)

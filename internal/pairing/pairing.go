@@ -32,6 +32,8 @@ const (
 type Log struct {
 	Process uint64
 	Host    string
+	// Clone says that the host shares its clock with no other, whatever their boot ids are.
+	Clone bool
 	// Whole says that the process had no more events up to the cut.
 	Whole bool
 	// Absent, if set, reports whether a peer may be on a host that the window lacks. Causes pass through

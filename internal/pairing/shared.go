@@ -13,9 +13,13 @@ type Clock struct {
 	offset        int64  // from that clock to the stamps
 }
 
-// ClockOf returns the Clock of a checkpoint on a host.
-func ClockOf(host string, checkpoint *abi.Record) Clock {
-	return Clock{host, checkpoint.Stream, checkpoint.Sent, checkpoint.Time - checkpoint.Mono}
+// ClockOf returns the Clock of a checkpoint on a host. clone is as in a Log.
+func ClockOf(host string, clone bool, checkpoint *abi.Record) Clock {
+	boot := checkpoint.Stream
+	if clone && boot != 0 {
+		boot ^= uint64(abi.Checksum([]byte(host)))
+	}
+	return Clock{host, boot, checkpoint.Sent, checkpoint.Time - checkpoint.Mono}
 }
 
 // SharedClocks returns a number for each Clock, which is equal in those that are one clock, or 0 if that is unknown.

@@ -16,8 +16,9 @@ type Digest struct {
 	processes map[format.ProcessID]*history
 	hosts     map[string]bool // those that account for some of the span
 	outside   map[string]bool
-	ahead     int64 // the greatest ClockError
-	behind    int64 // and the least
+	kernels   map[string][]format.KernelSample // by host
+	ahead     int64                            // the greatest ClockError
+	behind    int64                            // and the least
 	// needed has the last event by which a process wrote or read bytes that an epoch's replay must regenerate.
 	needed map[participant]uint64
 }
@@ -54,6 +55,7 @@ func NewDigest(from, to int64) *Digest {
 	return &Digest{
 		from: from, to: to, processes: map[format.ProcessID]*history{},
 		hosts: map[string]bool{}, outside: map[string]bool{}, needed: map[participant]uint64{},
+		kernels: map[string][]format.KernelSample{},
 	}
 }
 
@@ -65,6 +67,7 @@ func (d *Digest) Add(summaries []*format.Summary) {
 	for _, s := range summaries {
 		if s.Since < d.to && s.Time >= d.from {
 			d.hosts[s.Host] = true
+			d.kernels[s.Host] = append(d.kernels[s.Host], s.Kernel)
 			// Beyond this, the host's time is a hole or is left out.
 			if max(s.ClockError, -s.ClockError) <= 2*pairing.MaxSkew {
 				d.ahead, d.behind = max(d.ahead, s.ClockError), min(d.behind, s.ClockError)

@@ -34,6 +34,8 @@ type Manifest struct {
 
 	// Skew is how far apart two hosts' stamps may be, in µs, by the errors that their agents reported. It is 0 unless a clock was faulty.
 	Skew int64 `json:"skew,omitempty"`
+	// Clones are the hosts that have the boot id of another, and may not share its kernel.
+	Clones []string `json:"clones,omitempty"`
 
 	// For a rerun: the answers that were guessed, and the questions that had none. They include those of the window that it was made from.
 	Assumed    []Doubt `json:"assumed,omitempty"`

@@ -72,7 +72,7 @@ func (m *Manifest) find(chunk func(format.Hash) ([]byte, error), chosen func(*Se
 	for i, p := range processes {
 		last := p.Segments[len(p.Segments)-1]
 		whole := p.Vanished == 0 && !slices.Contains(m.Absent, p.Host) && chosen(last)
-		logs[i] = pairing.Log{Process: uint64(p.ID), Host: p.Host, Whole: whole, Absent: absent, Records: func(yield func(*abi.Record) bool) {
+		logs[i] = pairing.Log{Process: uint64(p.ID), Host: p.Host, Clone: slices.Contains(m.Clones, p.Host), Whole: whole, Absent: absent, Records: func(yield func(*abi.Record) bool) {
 			for _, s := range p.Segments {
 				if !chosen(s) {
 					continue
