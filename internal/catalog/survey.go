@@ -54,7 +54,6 @@ func (c *Catalog) survey(ctx context.Context, v *view, r Request, from, to int64
 		if from == s.From {
 			s.earlier = earlierClosure(v, verdict, page)
 		}
-		s.endOpen = verdict.Span(to+1, to+pairing.UsualSkew).State == seal.Open
 		s.lacks = verdict.Lacks(s.Span)
 
 		summaries, before := verdict.Summaries(), added
@@ -64,6 +63,7 @@ func (c *Catalog) survey(ctx context.Context, v *view, r Request, from, to int64
 		}
 		summaries = slices.DeleteFunc(summaries, func(summary *format.Summary) bool { return before[summary] })
 		s.digest.Add(summaries)
+		s.endOpen = verdict.Span(to+1, to+s.digest.LookAhead()).State == seal.Open
 		for _, summary := range summaries {
 			s.chunks[summary.Cluster] = append(s.chunks[summary.Cluster], summary.Chunks()...)
 		}

@@ -33,18 +33,9 @@ func TestKnownIssueEqualTranslatedConnectionsAreUnordered(t *testing.T) {
 	f.whole().wantOrder(write, read)
 }
 
-// S2 in journal/bugs. The client's stamps are further ahead than pairing.UsualSkew.
+// S2 in journal/bugs. The client's stamps are further ahead than pairing.UsualSkew, and its agent does not know.
 func TestKnownIssueADialFarAfterTheCutIsNotSeen(t *testing.T) {
-	f := newSkewed(t)
-	client, server := f.start("client", second), f.start("server", 0)
-	f.Flush()
-	f.now += 2 * second
-	cut := f.now + 5000
-	client.dial(clientAddress, serverAddress).write("ping")
-	early := server.accept(serverAddress, clientAddress).read("ping")
-	if lists(f.through(cut).Window, early) {
-		t.Error("the window has a read, and not its write")
-	}
+	dialFarAfterTheCut(t, 0)
 }
 
 // N-order-through-an-outside-peer in journal/bugs. Neither clone's wall clock has been set since they parted, and they are as busy.

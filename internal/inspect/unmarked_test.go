@@ -284,3 +284,21 @@ func passFromAHostThatIsAhead(t *testing.T, reported int64) {
 	effect := b.print()
 	f.whole().wantDoubt(released, effect)
 }
+
+func TestADialFarAfterTheCutIsSeenIfItsAgentReportsTheClock(t *testing.T) {
+	dialFarAfterTheCut(t, second)
+}
+
+func dialFarAfterTheCut(t *testing.T, reported int64) {
+	f := newSkewed(t)
+	f.clockError = reported
+	client, server := f.start("client", second), f.start("server", 0)
+	f.Flush()
+	f.now += 2 * second
+	cut := f.now + 5000
+	client.dial(clientAddress, serverAddress).write("ping")
+	early := server.accept(serverAddress, clientAddress).read("ping")
+	if lists(f.through(cut).Window, early) {
+		t.Error("the window has a read, and not its write")
+	}
+}

@@ -79,6 +79,9 @@ func (d *Digest) Add(summaries []*format.Summary) {
 	}
 }
 
+// LookAhead is how far after the cut a cause of an earlier event may be stamped, in µs, by the summaries so far.
+func (d *Digest) LookAhead() int64 { return min(pairing.UsualSkew+d.ahead-d.behind, pairing.MaxSkew) }
+
 func (d *Digest) addReport(s *format.Summary, r *format.Report) {
 	h, known := d.processes[r.ID]
 	if !known {
