@@ -7,3 +7,4 @@ State: fixed
 **Fix.** Where the head is before the range, each later part within it is a line of the kind `more`, at the event that `find` lists. `--mask` withholds these, as it does any part.
 **Test.** `TestATranscriptThatBeginsAfterAHeadHasWhatFindLists` in `internal/inspect`
 **Cost.** None.
+**Checked.** By reading, a later part is withheld under a mask. In a fleet, `--from` between a masked name and the rest of its value let nothing out, within one segment or across two checkpoints.

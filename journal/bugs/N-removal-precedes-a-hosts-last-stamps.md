@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The command waits 5 s (`fleettime.MaxAhead`) before it asks. That is enough if the machine is dead when the command is given, which only the operator can know. The wait is the client's, so a client of 0.3 does not make it.
 **Test.** `TestARemovalComesAfterAnyStampOfAHostThatHasJustDied` in `internal/catalog`
 **Cost.** `hosts remove` takes up to 5 s longer, and that time stays partial (reasoned).
+**Checked.** In a fleet, a running host was still refused, after 7 s. One whose agent had just been paused was removed after 6 s, the first 3 s of its silence were not sealed, and later time was. It joined again when it was resumed.

@@ -71,3 +71,19 @@ func TestBase32EntitiesAndCompressedBytesAreHidden(t *testing.T) {
 		t.Error("base32 with no name was hidden")
 	}
 }
+
+func TestAValueBeforeItsNameIsHidden(t *testing.T) {
+	for _, line := range []string{
+		"level=INFO value=SECRET key=password", `<input value="SECRET" name="password">`, `{"html":"<input value='SECRET' name='password'>"}`,
+		logged + "{Value:SECRET Name:password}", logged + `got {"value":"SECRET","key":"password"}`, `{"keys":["id","password"],"vals":[1,"SECRET"]}`,
+	} {
+		if got := outputOf(line); strings.Contains(got, "SECRET") {
+			t.Errorf("%q became %q", line, got)
+		}
+		for cut := range strings.Index(line, "SECRET") { // what an earlier write held has been shown by then
+			if got := outputCutAt(line+"\n", cut); strings.Contains(got, "SECRET") {
+				t.Errorf("%q and %q became %q", line[:cut], line[cut:], got)
+			}
+		}
+	}
+}

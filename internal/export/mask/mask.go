@@ -36,7 +36,10 @@ func Withheld(text string) string {
 	return fmt.Sprintf("(%d bytes withheld, since they could not be masked)", len(text))
 }
 
-// Text hides all that follows the first masked name.
+// earlierValue matches a key whose value may be that of a name which comes later, as in value=x key=password.
+var earlierValue = regexp.MustCompile(`(?i)\b(?:vals?|values?|args|params)\\?"?[=:]`)
+
+// Text hides all that follows the first masked name, or a key such as value before it.
 func (m Mask) Text(text string) string {
 	safe, found := m.find(text)
 	if !found {
@@ -44,6 +47,9 @@ func (m Mask) Text(text string) string {
 	}
 	if strings.HasPrefix(text[safe:], "=") {
 		safe++
+	}
+	if key := earlierValue.FindStringIndex(text[:safe]); key != nil {
+		safe = key[1]
 	}
 	return text[:safe] + Hidden
 }
@@ -190,7 +196,7 @@ func (m Mask) isListOfBytes(array []any) bool {
 }
 
 // argumentsKey matches the keys that are hidden beside text that mentions a masked name, as a query's arguments are.
-var argumentsKey = regexp.MustCompile(`(?i)(args?|arguments|params|parameters|binds|bindings|vars|variables|rows|^val|values?|^got|input|attempt|given|entered|provided|supplied|^raw|^want|expected|actual)$`)
+var argumentsKey = regexp.MustCompile(`(?i)(args?|arguments|params|parameters|binds|bindings|vars|variables|rows|^vals?|values?|^got|input|attempt|given|entered|provided|supplied|^raw|^want|expected|actual)$`)
 
 var labelKey = regexp.MustCompile(`(?i)(^k|name|key|field|label|header|path)$`)
 

@@ -200,10 +200,11 @@ func (s *Stream) line(line string, continues bool) (shown string) {
 		return line
 	}
 	s.hiding = true
-	if safe <= len(before) || dumped(before+text) >= 0 {
+	masked := s.mask.Text(before + text)
+	if min(safe, len(masked)-len(Hidden)) <= len(before) || dumped(before+text) >= 0 {
 		return ""
 	}
-	return s.mask.Text(before + text)[len(before):] + " (the rest of the line is withheld)" + line[len(text):]
+	return masked[len(before):] + " (the rest of the line is withheld)" + line[len(text):]
 }
 
 var pairShape = regexp.MustCompile(`^([^\s="]+)=("(?:[^"\\]|\\.)*"|[^\s="]*)(?: |$)`)
