@@ -67,8 +67,8 @@ func (l *lane) ask(answer *abi.Record) {
 // runOnChecks is more preemption checks than a live process makes in one slice.
 const runOnChecks = 1 << 15
 
-// slowRunOnChecks is about as many as ordinary code makes in one slice.
-const slowRunOnChecks = 1 << 11
+// slowRunOnChecks is fewer than those after which a goroutine begins to put more work between its checks.
+const slowRunOnChecks = 48
 
 // lengthen puts off the preemption that follows the last answer of a log, if the stop asks for that.
 func (s *Stop) lengthen(answer, next *abi.Record) {

@@ -9,6 +9,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [K18: a first listen waits 1.5 s](K18-wait-before-a-first-listen.md)
 - [N: an agent that lies can make earlier time partial](N-false-claim-to-have-run-early.md)
 - [N: a rerun ends where a restarted process opens a file that was written in place](N-rerun-ends-at-a-database-file.md)
+- [N: a rerun is very slow, or fails, once the change reaches a process that loops in assembly](N-rerun-spins-in-assembly.md)
 
 ## Partly fixed
 
@@ -288,7 +289,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: in a rerun, a datagram to a process that has ended is lost without an error](N-rerun-refuses-no-datagram.md)
 - [N: a rerun reads again what a pipe gave before the change](N-rerun-repeats-a-pipes-bytes.md)
 - [N-rerun-repeats-peeked-bytes: a rerun delivers twice what was peeked at, and hides truncation](N-rerun-repeats-peeked-bytes.md)
-- [N: a rerun takes a minute where a process was paused in assembly](N-rerun-runs-on-in-assembly.md)
+- [N: a rerun takes a minute, or fails, where a process's log ends in assembly](N-rerun-runs-on-in-assembly.md)
 - [N: in a rerun, a gRPC server can drop an outside client for too many pings](N-rerun-sends-pings-before-their-cause.md)
 - [N: a rerun serves each request twice if its connection had no tags](N-rerun-serves-untagged-requests-twice.md)
 - [N: a rerun still shows some names that only the live run made, and lists nothing](N-rerun-shows-live-names-silently.md)

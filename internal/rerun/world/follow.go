@@ -45,9 +45,12 @@ func (p *process) follow(recorded *abi.Record) error {
 		return err
 	}
 	checks := uint64(0)
-	if next == nil {
+	switch {
+	case next == nil && p.EndsInAssembly():
+		checks = 1
+	case next == nil:
 		checks = past.SliceChecks
-	} else if next.Op == abi.OpPreempt {
+	case next.Op == abi.OpPreempt:
 		checks = next.Checks
 	}
 	p.pass(&r)
