@@ -48,6 +48,7 @@ func build() error {
 		{".", reprise, "build", "-o", program("gossip"), "./gossip"},
 		{".", reprise, "build", "-o", program("witness"), "./witness"},
 		{".", reprise, "build", "-o", program("victim"), "./victim"},
+		{".", reprise, "build", "-o", program("eventloop"), "./eventloop"},
 		{".", reprise, "build", "-o", program("sharedport"), "./sharedport"},
 		{"../conformance/programs", reprise, "build", "-o", program("voter"), "./voter"},
 	} {

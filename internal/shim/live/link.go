@@ -10,7 +10,7 @@ import (
 
 // mayHold reports whether there are simulated links, and whether the process would hear of a release.
 func (s *socket) mayHold() bool {
-	return s.watched && !s.polled && host().Links != [abi.MaxClusters]abi.Link{}
+	return host().Links != [abi.MaxClusters]abi.Link{} && (s.watched && !s.polled || s.loop.mayMute())
 }
 
 // heldStream reports whether a stream's next bytes are still on their way.
@@ -46,6 +46,7 @@ func (d *driver) holdUntil(s *socket, time int64) {
 		ss.heldSize++
 	}
 	s.heldTil = min(s.heldTil, time)
+	s.loop.mute()
 }
 
 // untilRelease is how long until a held frame arrives, in µs.
@@ -67,7 +68,10 @@ func (d *driver) release() {
 		}
 		ss.heldSize--
 		s.held, ss.held[i] = false, ss.held[ss.heldSize]
-		if !s.watched || s.kind == stream && d.heldStream(s) {
+		if s.kind == stream && d.heldStream(s) {
+			continue
+		}
+		if s.loop.unmute(); !s.watched {
 			continue
 		}
 		bits := abi.Readable

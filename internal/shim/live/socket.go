@@ -23,6 +23,7 @@ type socket struct {
 	family        uint16
 	local, target address // its own and its peer's, as the process was told them
 	polled        bool    // the service has put it in an epoll set of its own
+	loop          loopEntry
 
 	entry     int64 // its file among the listeners, or 0
 	entryName kernel.Text
@@ -197,6 +198,10 @@ func (d *driver) adopt(fd int32) *socket {
 }
 
 func (d *driver) closeSocket(s *socket, fd int32) {
+	if s.loop.fd == fd {
+		s.loop.unmute() // the entry lasts if the socket has another descriptor
+		s.loop = loopEntry{unfit: s.loop.unfit}
+	}
 	if s.descriptors--; s.descriptors > 0 {
 		if s.fd == fd {
 			d.moveSocket(s, fd)

@@ -122,10 +122,7 @@ func (d *driver) syscall(x *exchange) {
 	case kernel.SysSocket:
 		d.newSocket(x)
 	case kernel.SysEpollCtl:
-		if s := d.socketOf(int32(c.Args[2])); s != nil {
-			s.polled = true
-		}
-		d.run(x)
+		d.epollCtl(x)
 	default:
 		if s := d.socketOf(r.FD); s != nil && x.shape.Traits&port.OnFD != 0 {
 			waits := s.waitsFor(x)

@@ -1,0 +1,70 @@
+package live
+
+import "reprise.dev/reprise/internal/shim/kernel"
+
+// A loopEntry is a socket's entry in an epoll set of the service's own. While a fault or a simulated link holds the socket's
+// input, the entry is muted. Otherwise a level-triggered loop would spin, and an edge-triggered one would never be told again.
+type loopEntry struct {
+	epoll, fd int32
+	event     kernel.EpollEvent // as the service gave it
+	present   bool
+	unfit     bool // it cannot be changed and put back without the service noticing
+	muted     bool
+}
+
+const (
+	epollModify    = 3
+	epollExclusive = 1 << 28
+	epollOneShot   = 1 << 30
+	epollInput     = kernel.PollIn | kernel.PollReadHup | 0x2 | 0x40 // with EPOLLPRI and EPOLLRDNORM
+)
+
+func (d *driver) epollCtl(x *exchange) {
+	d.run(x)
+	epoll, op, fd := int32(x.call.Args[0]), int32(x.call.Args[1]), int32(x.call.Args[2])
+	s := d.socketOf(fd)
+	if s == nil {
+		return
+	}
+	s.polled = true
+	switch e := &s.loop; {
+	case x.record.Result != 0:
+	case e.present && (e.epoll != epoll || e.fd != fd):
+		e.unmute()
+		e.unfit = true
+	case op == kernel.EpollDelete:
+		e.present, e.muted = false, false
+	default: // the kernel reports the entry afresh, and the read that follows mutes it again
+		e.epoll, e.fd, e.event, e.present, e.muted = epoll, fd, *kernel.At[kernel.EpollEvent](d.stage.Args[3]), true, false
+		e.unfit = e.unfit || e.event.Events&(epollExclusive|epollOneShot) != 0
+	}
+}
+
+// mayMute reports whether the loop can be made to wait for its input. Errors cannot be muted,
+// and a loop that has been told of the peer's close may give up what it cannot read at once.
+func (e *loopEntry) mayMute() bool {
+	told := uint16(e.event.Events & kernel.PollReadHup)
+	if e.muted {
+		told = 0
+	}
+	return e.present && !e.unfit && kernel.Poll(int64(e.fd), told, 0) == 0
+}
+
+func (e *loopEntry) mute() {
+	if e.present && !e.unfit && !e.muted {
+		e.muted = e.modify(e.event.Events&^epollInput) == 0
+	}
+}
+
+func (e *loopEntry) unmute() {
+	if e.muted {
+		e.muted = false
+		e.modify(e.event.Events)
+	}
+}
+
+func (e *loopEntry) modify(events uint32) int64 {
+	event := e.event
+	event.Events = events
+	return kernel.Call(kernel.SysEpollCtl, uintptr(e.epoll), epollModify, uintptr(e.fd), kernel.Addr(&event), 0, 0)
+}

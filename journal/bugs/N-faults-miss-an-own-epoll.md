@@ -1,0 +1,11 @@
+# N-faults-miss-an-own-epoll: faults and links spare a service that has its own epoll loop
+
+State: partly fixed
+
+**How it showed.** A gnet server answered across a stand-in's link in the time of one way. No delay, partition or reset fired on what it received, and nothing said so.
+**Cause.** Input was held only on sockets of Go's poller, which the driver can wake when the hold ends.
+**Fix.** The driver notes each socket's entry in the service's own epoll set. During a hold it takes input out of that entry, and then puts it back, which reports it afresh to an edge-triggered loop too.
+**Tried.** Still spared are a socket that blocks, an entry with `EPOLLEXCLUSIVE` (the kernel refuses to change it) or `EPOLLONESHOT` (changing it would arm it while the service has it disarmed), a socket in two sets,
+and one whose error or close the loop has been told of, since it may then drop what it cannot read. Left to try: delete and add an exclusive entry; change a one-shot entry as the service arms it; hold a blocking read in its worker.
+**Test.** `TestFaultsAndLinksReachAServiceWithItsOwnEpoll` in `test/fleet`; `TestKnownIssueAFaultMissesAnExclusiveEpollEntry` shows what is left.
+**Cost.** While a fault is in force, or in a stand-in with links, each read of such a socket takes up to three more `poll` calls, and each hold two of `epoll_ctl`. Reasoned.

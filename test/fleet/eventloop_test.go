@@ -1,0 +1,66 @@
+package fleet
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestFaultsAndLinksReachAServiceWithItsOwnEpoll(t *testing.T) {
+	t.Parallel()
+	f := &fleet{T: t, dir: t.ArtifactDir()}
+	f.start(fmt.Sprintf(`
+checkpoint_every: 4s
+clusters: [{name: us, recorders: 1}, {name: eu, recorders: 1}]
+links: [{between: [us, eu], delay: 50ms}]
+hosts: [{name: us-1, cluster: us}, {name: eu-1, cluster: eu}]
+processes:
+  - {name: level, host: us-1, command: [%[1]s, level, "%[2]s.1:7000"]}
+  - {name: edge, host: us-1, command: [%[1]s, edge, "%[2]s.2:7000"]}
+  - {name: level-client, host: eu-1, command: [%[1]s, client, "%[2]s.1:7000"]}
+  - {name: edge-client, host: eu-1, command: [%[1]s, client, "%[2]s.2:7000"]}
+`, program("eventloop"), loopback()))
+	from := time.Now()
+	said := func(name, key string) testimony { return testimonyOf(f.read(f.node(name).Stdout)).where(key, ".") }
+	// next waits for more lines with a key, and returns the last of each client's.
+	next := func(key string, more int) (last testimony) {
+		for _, client := range []string{"level-client", "edge-client"} {
+			n := len(said(client, key)) + more
+			f.eventually(client+" prints "+key, func() bool { return len(said(client, key)) >= n })
+			last = append(last, said(client, key)[n-1])
+		}
+		return last
+	}
+	apply := func(fault string) {
+		f.ok("fault", "clear")
+		for _, applied := range list[injected](f, f.ok("fault", "apply", f.faultFile("{"+fault+`, from: "*-client", for: 1h}`))) {
+			if len(applied.Unreached) > 0 {
+				t.Fatalf("not confirmed: %+v", applied)
+			}
+		}
+	}
+
+	if got := next("took", 3); len(got.atLeast("took", 80*time.Millisecond)) != 2 {
+		t.Errorf("across the link and back: %v", got)
+	}
+	apply("kind: delay, by: 500ms")
+	if got := next("took", 3); len(got.atLeast("took", 500*time.Millisecond)) != 2 {
+		t.Fatalf("with a delay: %v", got)
+	}
+	apply("kind: reset")
+	next("ended", 2)
+
+	apply("kind: partition")
+	time.Sleep(2 * time.Second) // how long it lasts
+	f.ok("fault", "clear")
+	next("took", 2)
+	for _, server := range []string{"level", "edge"} {
+		if len(said(server, "spinning")) > 0 {
+			t.Errorf("%s was told again and again of bytes that it could not read", server)
+		}
+	}
+
+	w := f.pull(since(from))
+	f.down()
+	f.replaysExactly(w, f.services())
+}
