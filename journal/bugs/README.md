@@ -268,6 +268,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-rerun-delays-a-close: a rerun of the stand-in delays a close that the link did not](N-rerun-delays-a-close.md)
 - [N: a rerun serves a pooled, untagged client's requests twice, or never](N-rerun-doubles-pooled-untagged-requests.md)
 - [N: a rerun ends at a restart, for want of a file whose bytes it knows](N-rerun-ends-at-a-file-it-had-read.md)
+- [N-rerun-fails-a-chmod: in a rerun, `os.Chmod` and `os.Chown` fail on a file that it made](N-rerun-fails-a-chmod.md)
 - [N-rerun-fails-getpid: in a rerun, a process's id is -38](N-rerun-fails-getpid.md)
 - [N: after a rerun's change, net.FileListener, os.Pipe and socketpair fail](N-rerun-fails-new-copies-and-pairs.md)
 - [N-rerun-fails-where-tags-end: no rerun is possible after a connection has lost its tags](N-rerun-fails-where-tags-end.md)

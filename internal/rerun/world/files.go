@@ -247,6 +247,9 @@ func (p *process) pathCall(q *Question, r *abi.Record) bool {
 		p.recall(q, r)
 		return p.changePath(atForm(q), r.Result == 0)
 	}
+	if q.Op == unix.SYS_FCHMODAT || q.Op == unix.SYS_FCHOWNAT {
+		return p.setAttribute(q, r)
+	}
 	asked := q.Op
 	if q = atForm(q); !isPathCall(q) {
 		return false
@@ -310,6 +313,21 @@ func (p *process) pathCall(q *Question, r *abi.Record) bool {
 	default:
 		stat, _, _ := abi.NextPiece(recorded.Data)
 		r.Data = pieces(p.identify(name, identity(stat)).stat(stat, p))
+	}
+	return true
+}
+
+// setAttribute answers a change of mode or owner, if the rerun knows the file and the recording has no answer.
+func (p *process) setAttribute(q *Question, r *abi.Record) bool {
+	name := p.pathOf(q, 0, 0)
+	f := p.disk.files[name]
+	if _, recorded := p.Answer(q.Op, q.Digest, r.Time); recorded || !f.known() {
+		return false
+	}
+	if f.gone {
+		r.Result = failure(unix.ENOENT)
+	} else {
+		p.assume(name, "its mode or owner was taken to be allowed to change, and a later look does not show the change")
 	}
 	return true
 }

@@ -48,3 +48,22 @@ func TestAnUnknownServerRefusesADatagram(t *testing.T) {
 		}
 	}
 }
+
+// An atomic write often sets the mode of its temporary file by name, and a rotated log is given its owner in the same way.
+func TestTheModeAndOwnerOfANewFileCanBeSet(t *testing.T) {
+	for _, op := range []abi.Op{unix.SYS_FCHMODAT, unix.SYS_FCHOWNAT} {
+		w, ps := changed(lifeOf("service", "a"))
+		p, set := ps[0], question(op, unix.AT_FDCWD, "state.tmp", 0, 0o644)
+		p.opens("state.tmp", unix.O_CREAT|unix.O_EXCL|unix.O_WRONLY)
+		if got := p.model(0, set).Result; got != 0 {
+			t.Errorf("%s returned %d", callName(op), got)
+		}
+		p.model(0, question(unix.SYS_UNLINKAT, unix.AT_FDCWD, "state.tmp"))
+		if got := p.model(0, set).Result; got != failure(unix.ENOENT) {
+			t.Errorf("%s of a file that was removed returned %d", callName(op), got)
+		}
+		if unanswered := w.conclude().Unanswered; len(unanswered) > 0 {
+			t.Errorf("unanswered: %+v", *unanswered[0])
+		}
+	}
+}
