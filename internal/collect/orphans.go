@@ -52,7 +52,7 @@ func (f *flush) readTime() error {
 	return nil
 }
 
-// checkDialled looks for an orphan among the peers that the host's processes have dialled.
+// checkDialled looks for an orphan among the peers of the host's processes.
 func (f *flush) checkDialled() error {
 	var dialled []hostdir.Dialled
 	for key, p := range f.traffic.peers {
@@ -62,7 +62,11 @@ func (f *flush) checkDialled() error {
 		}
 	}
 	met, err := f.dir.CheckDialled(dialled, slices.Collect(maps.Keys(f.traffic.paths)))
-	if err != nil || !met {
+	if err != nil {
+		return err
+	}
+	connected, err := f.dir.CheckConnections(f.traffic.used)
+	if err != nil || !met && !connected {
 		return err
 	}
 	f.sighting = f.dir.Sighting()

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/hostdir"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
@@ -21,6 +22,7 @@ const (
 	mostPeers   = 1024 // in a summary; beyond this, addresses are merged into ranges
 	mostRemotes = 64   // in a mark, likewise
 	mostSockets = 1 << 20
+	mostUsed    = 1 << 16 // connections that one summary compares with the claims of strays
 )
 
 // sockets is what is known of one process's sockets that have a remote end.
@@ -37,6 +39,11 @@ type socket struct {
 	tagged   bool
 
 	ownHash, remoteHash uint64 // of its two addresses with their ports, or 0
+
+	// These tell its connection from others; see noteConnection.
+	local      netip.AddrPort
+	clientPort uint16 // the remote port, if this end accepted
+	opened     int32  // as in a hostdir.Connection
 }
 
 // traffic is what a flush has read since its last commit.
@@ -46,6 +53,7 @@ type traffic struct {
 	ends      map[peerKey]*endSet
 	paths     map[string]bool         // the named Unix sockets with which bytes were exchanged without tags
 	datagrams map[netip.AddrPort]bool // the peers that have answered on a socket which may not be a stream
+	used      map[hostdir.Connection]bool
 }
 
 type peerKey struct {
@@ -97,24 +105,26 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 		f.setSocket(id, r.FD, socket{dialling: r.Conn != 0 || r.Result == -int64(unix.EINPROGRESS)})
 	case unix.SYS_ACCEPT, unix.SYS_ACCEPT4:
 		if remote := firstAddress(r.Data); r.Result >= 0 && remote.IsValid() {
-			hash := f.hashAddress(remote)
+			hash, port := f.hashAddress(remote), remote.Port()
 			remote = netip.AddrPortFrom(remote.Addr(), 0)
-			f.setSocket(id, int32(r.Result), socket{remote: remote, tagged: tagged, remoteHash: hash})
+			f.setSocket(id, int32(r.Result), socket{remote: remote, tagged: tagged, remoteHash: hash, stream: true, clientPort: port, opened: int32(r.Mono / 1e6)})
 			f.notePeer(keyOf(remote), format.Peer{From: r.Time, To: r.Time, Answered: true})
-		}
-	case unix.SYS_GETSOCKNAME:
-		if open && r.Result >= 0 && s.ownHash == 0 {
-			s.ownHash = f.hashAddress(firstAddress(r.Data))
-			f.setSocket(id, r.FD, s)
 		}
 	case unix.SYS_GETPEERNAME: // package net asks this of every connection that it has dialled
 		if remote := firstAddress(r.Data); r.Result >= 0 && remote.IsValid() && !s.remote.IsValid() {
-			f.setSocket(id, r.FD, socket{remote: remote, stream: s.dialling, ownHash: s.ownHash, remoteHash: f.hashAddress(remote)})
+			f.setSocket(id, r.FD, socket{remote: remote, stream: s.dialling, ownHash: s.ownHash, remoteHash: f.hashAddress(remote), local: s.local, opened: int32(r.Mono / 1e6)})
 			if s.dialling {
 				f.notePeer(keyOf(remote), format.Peer{From: r.Time, To: r.Time, Answered: true})
 			}
 		} else if path := firstPath(r.Data); r.Result >= 0 && path != "" {
 			f.setSocket(id, r.FD, socket{path: path})
+		}
+	case unix.SYS_GETSOCKNAME: // and this of every socket
+		if local := firstAddress(r.Data); r.Result >= 0 && local.IsValid() && local != s.local {
+			s.local, s.ownHash = local, f.hashAddress(local)
+			if f.setSocket(id, r.FD, s); s.stream && !s.tagged {
+				f.noteConnection(id, s, s.otherEnd())
+			}
 		}
 	case unix.SYS_CLOSE:
 		if open && r.Flags&abi.Collect == 0 {
@@ -128,6 +138,9 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 		if r.Result > 0 && s.remote.IsValid() {
 			f.notePeer(keyOf(s.remote), format.Peer{From: r.Time, To: r.Time, Outside: true})
 			f.noteEnd(keyOf(s.remote), s.end())
+			if s.stream {
+				f.noteConnection(id, s, s.otherEnd())
+			}
 		}
 		f.notePath(s, r)
 	case unix.SYS_READ, unix.SYS_READV, unix.SYS_RECVFROM, unix.SYS_RECVMSG:
@@ -146,18 +159,21 @@ func (f *flush) noteRead(m *mark, r *abi.Record, known sockets) {
 	if r.Result <= 0 {
 		return
 	}
-	remote := known.byFD[r.FD].remote
+	s := known.byFD[r.FD]
+	remote, sender := s.remote, s.otherEnd()
 	if !remote.IsValid() && (r.Op == unix.SYS_RECVFROM || r.Op == unix.SYS_RECVMSG) {
 		_, rest, _ := abi.NextPiece(r.Data)
-		remote = netip.AddrPortFrom(firstAddress(rest).Addr(), 0)
+		sender = firstAddress(rest)
+		remote = netip.AddrPortFrom(sender.Addr(), 0)
 	}
+	f.noteConnection(m.Process.ID, s, sender)
 	read := format.Peer{From: r.Time, To: r.Time, Answered: true, Outside: true}
 	if remote.IsValid() {
 		f.notePeer(keyOf(remote), read)
 		if r.Peer == 0 { // or else only this read's tag is missing
-			f.noteEnd(keyOf(remote), known.byFD[r.FD].end())
+			f.noteEnd(keyOf(remote), s.end())
 		}
-		if remote.Port() != 0 && !known.byFD[r.FD].stream {
+		if remote.Port() != 0 && !s.stream {
 			if f.traffic.datagrams == nil {
 				f.traffic.datagrams = map[netip.AddrPort]bool{}
 			}
@@ -169,6 +185,24 @@ func (f *flush) noteRead(m *mark, r *abi.Record, known sockets) {
 			f.noteEnd(peerKey{prefix: prefix}, 0)
 		}
 	}
+}
+
+// otherEnd is the remote address with its port, whichever end dialled.
+func (s socket) otherEnd() netip.AddrPort {
+	return netip.AddrPortFrom(s.remote.Addr(), cmp.Or(s.remote.Port(), s.clientPort))
+}
+
+// noteConnection notes untagged traffic by both its ends, which a stray of any network namespace may have claimed.
+func (f *flush) noteConnection(id format.ProcessID, s socket, other netip.AddrPort) {
+	if !s.local.IsValid() || !other.IsValid() || len(f.traffic.used) >= mostUsed {
+		return
+	}
+	if f.traffic.used == nil {
+		f.traffic.used = map[hostdir.Connection]bool{}
+	}
+	f.traffic.used[hostdir.Connection{
+		Local: s.local, Remote: other, Network: f.views[id].Network, Opened: int64(s.opened), Dialled: s.remote.Port() != 0, Stream: s.stream,
+	}] = true
 }
 
 // notePath is told of each untagged read and write.
@@ -193,17 +227,23 @@ func (f *flush) noteDescriptors(id format.ProcessID, data []byte) {
 			return
 		}
 		s := socket{remote: parseAddress(address), stream: d.Type == abi.Stream, dialling: d.Traits&abi.IsDialling != 0, tagged: d.Traits&abi.IsTagged != 0}
-		if _, open := old[d.FD]; !open {
-			s.ownHash, s.remoteHash = f.hashAddress(parseAddress(own)), f.hashAddress(s.remote)
+		before, open := old[d.FD]
+		if before.local.IsValid() && !before.remote.IsValid() && s.remote.IsValid() { // only its own end was known
+			open = false
+		}
+		if !open {
+			s.local = parseAddress(own)
+			s.ownHash, s.remoteHash = f.hashAddress(s.local), f.hashAddress(s.remote)
 		}
 		if d.Traits&abi.IsDialled == 0 && d.Type == abi.Stream {
+			s.clientPort = s.remote.Port()
 			s.remote = netip.AddrPortFrom(s.remote.Addr(), 0)
 		}
-		if before, open := old[d.FD]; open && d.Type != abi.File { // the list has no address for a socket that blocks
+		if open && d.Type != abi.File { // the list has no address for a socket that blocks
 			all.byFD[d.FD] = before
 		} else if s.dialling {
 			all.byFD[d.FD] = socket{dialling: true}
-		} else if s.remote.IsValid() {
+		} else if s.remote.IsValid() || s.local.IsValid() {
 			all.byFD[d.FD] = s
 		}
 	}

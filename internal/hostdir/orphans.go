@@ -69,6 +69,9 @@ type claims struct {
 	flushBegun bool             // a flush has checked since the strays were last aged
 	strays     map[int64]*stray // by tag: those that have sent to that, or have had traffic with this host
 
+	connections    map[abi.ConnectionHash]*connectionClaim
+	connectionsDue bool // a flush has checked since those were last aged
+
 	// The orphan that was last looked for in /proc, so that a lasting one is looked for just once.
 	namedTag int64
 	named    claimant
@@ -93,6 +96,7 @@ func (d *Dir) openClaims(c Config) error {
 	}
 	d.claims.users = c.ServiceUsers
 	d.claims.contacts, d.claims.strays = openContacts(), map[int64]*stray{}
+	d.claims.connections = map[abi.ConnectionHash]*connectionClaim{}
 	if d.claims.note, err = d.openNote(abi.UnrecordedFile, aclWrite, 0); err != nil {
 		return err
 	}
@@ -276,12 +280,14 @@ func (d *Dir) sightOrphan(scope Scope, tag int64) error {
 }
 
 // sightByLock makes a sighting of a process of which only its locks are known.
-func (d *Dir) sightByLock(tag int64) {
-	var pid int64
-	if lock, _ := findLock(d.claims.file, abi.PidLock(tag), 1); lock != nil { // the pid is only for the message
-		pid = lock.Len
+func (d *Dir) sightByLock(tag int64) { d.sight(d.claims.pidOf(tag), unknownUser) }
+
+// pidOf returns the pid that a process's locks give, or 0.
+func (c *claims) pidOf(tag int64) int64 {
+	if lock, _ := findLock(c.file, abi.PidLock(tag), 1); lock != nil { // the pid is only for the message
+		return lock.Len
 	}
-	d.sight(pid, unknownUser)
+	return 0
 }
 
 // ringless returns the tags of the processes that have a claim and no ring.

@@ -133,6 +133,7 @@ type State struct {
 	Rewound       uint64
 	Printing      uint64
 	Signal        uint64
+	Network       uint64
 	Far           abi.FarWrite
 
 	TagBytes, TaggedWrites uint64
@@ -155,7 +156,7 @@ func (r *Ring) State() (s State) {
 		s.Printing, s.Signal = atomic.LoadUint64(&h.Printing), atomic.LoadUint64(&h.Signal)
 		s.Far = h.Far // if it is torn, the next reading is not
 		s.TagBytes, s.TaggedWrites = atomic.LoadUint64(&h.TagBytes), atomic.LoadUint64(&h.TaggedWrites)
-		s.Vitals = h.Vitals
+		s.Vitals, s.Network = h.Vitals, h.Network
 	})
 	return s
 }

@@ -121,8 +121,15 @@ func (d *Dir) anyStrays() (bool, error) {
 	if err != nil {
 		return false, err
 	}
+	connected, err := c.tags(nil, abi.ConnectedKey, 0, abi.ClaimTags)
+	if err != nil {
+		return false, err
+	}
+	if err := c.copyConnectionClaims(connected); err != nil {
+		return false, err
+	}
 	for tag, s := range c.strays {
-		s.ended = !slices.Contains(live, tag)
+		s.ended = !slices.Contains(live, tag) && !slices.Contains(connected, tag)
 	}
 	return len(live) > 0 || len(c.strays) > 0, nil
 }
@@ -131,7 +138,7 @@ func (d *Dir) anyStrays() (bool, error) {
 // That takes a search of the locks for each listener of the machine, so a frequent check waits for a datagram.
 func (d *Dir) checkStrays(frequent bool) error {
 	c := &d.claims
-	c.flushBegun = c.flushBegun || !frequent
+	c.flushBegun, c.connectionsDue = c.flushBegun || !frequent, c.connectionsDue || !frequent
 	if some, err := d.anyStrays(); !some || frequent && c.contacts != nil && !c.contacted {
 		return err
 	}

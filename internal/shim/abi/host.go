@@ -236,6 +236,9 @@ type Ring struct {
 
 	// SlowWrites tells the agent enough of each of Slow to record it, if the process dies first. 0.4 leaves it empty.
 	SlowWrites [2]SlowWrite
+
+	// Network is the inode of the process's NetworkFile, or 0 if it is not known.
+	Network uint64
 }
 
 // A SlowPrint is a write of output that has been started, and has no Output record yet.

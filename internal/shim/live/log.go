@@ -83,6 +83,12 @@ func (l *log) label(r *abi.Ring, setup *port.Setup) {
 		kernel.Read(boot, r.Boot[:36])
 		kernel.Close(boot)
 	}
+	if network := kernel.Open(0, abi.NetworkFile, kernel.OPath); network >= 0 {
+		var stat kernel.Stat
+		kernel.Call3(kernel.SysFstat, uintptr(network), kernel.Addr(&stat), 0)
+		r.Network = stat.Inode
+		kernel.Close(network)
+	}
 }
 
 const processesFolder = "processes/"

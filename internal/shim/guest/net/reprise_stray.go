@@ -46,9 +46,11 @@ func repriseDialled(fd *netFD) {
 	case *TCPAddr:
 		from, _ := fd.laddr.(*TCPAddr)
 		repriseReach(nil, "tcp-", from.AddrPort(), to.AddrPort())
+		repriseClaimStream(shim.Dials, from.AddrPort(), to.AddrPort())
 	case *UDPAddr:
 		from, _ := fd.laddr.(*UDPAddr)
 		repriseReach(fd, "udp-", from.AddrPort(), to.AddrPort())
+		repriseClaimDatagrams(from.AddrPort(), to.AddrPort())
 	case *UnixAddr:
 		var stat syscall.Stat_t
 		if to.Name != "" && to.Name[0] == '@' {
@@ -63,6 +65,7 @@ func repriseDialled(fd *netFD) {
 func repriseSends(fd *netFD, to netip.AddrPort) {
 	from, _ := fd.laddr.(*UDPAddr)
 	repriseReach(nil, "udp-", from.AddrPort(), to)
+	repriseClaimDatagrams(from.AddrPort(), to)
 }
 
 // repriseReach claims the addresses at which a process of this machine could receive what goes to one.
@@ -79,10 +82,14 @@ var repriseOwnAddresses struct {
 	list []Addr
 }
 
-func repriseIsOwn(ip netip.Addr) bool {
+func repriseOwn() []Addr {
 	own := &repriseOwnAddresses
 	own.Do(func() { own.list, _ = InterfaceAddrs() }) // failing that, only loopback addresses count
-	for _, a := range own.list {
+	return own.list
+}
+
+func repriseIsOwn(ip netip.Addr) bool {
+	for _, a := range repriseOwn() {
 		if network, ok := a.(*IPNet); ok && network.IP.Equal(ip.AsSlice()) {
 			return true
 		}
@@ -187,18 +194,8 @@ func repriseClaim(holder *netFD, role string, names ...string) {
 	if old == nil && len(c.claimed) >= shim.MostContacts || old != nil && holder == nil && old.second == now {
 		return
 	}
-	if c.claimed == nil {
-		var stat syscall.Stat_t
-		_ = syscall.Stat(shim.NetworkFile, &stat) // or else it is unknown, as it may be to the agent
-		c.network, c.claimed, c.holders = stat.Ino, map[[2]string]*repriseContact{}, map[uintptr][]*repriseContact{}
-	}
-	if !repriseHasLocks() {
-		var stat syscall.Stat_t
-		fd, _, errno := syscall.RawSyscall(syscall.SYS_EVENTFD2, 0, syscall.O_CLOEXEC, 0)
-		if errno != 0 || syscall.Fstat(int(fd), &stat) != nil {
-			return
-		}
-		c.fd, c.inode = int(fd), stat.Ino
+	if !repriseOpenLocks() {
+		return
 	}
 	news := old == nil || now > old.second+1 // steady traffic only renews its locks
 	repriseLock(syscall.F_RDLCK, shim.StrayKey(c.network).Start()+tag, 1)
@@ -225,6 +222,30 @@ func repriseClaim(holder *netFD, role string, names ...string) {
 		c.told++
 		repriseTellAgents(message)
 	}
+}
+
+// repriseBegin fills in repriseContacts, the first time that it is called.
+func repriseBegin() {
+	if c := &repriseContacts; c.claimed == nil {
+		var stat syscall.Stat_t
+		_ = syscall.Stat(shim.NetworkFile, &stat) // or else it is unknown, as it may be to the agent
+		c.network, c.claimed, c.holders = stat.Ino, map[[2]string]*repriseContact{}, map[uintptr][]*repriseContact{}
+	}
+}
+
+// repriseOpenLocks reports whether there is a file to take locks on.
+func repriseOpenLocks() bool {
+	repriseBegin()
+	if repriseHasLocks() {
+		return true
+	}
+	var stat syscall.Stat_t
+	fd, _, errno := syscall.RawSyscall(syscall.SYS_EVENTFD2, 0, syscall.O_CLOEXEC, 0)
+	if errno != 0 || syscall.Fstat(int(fd), &stat) != nil {
+		return false
+	}
+	repriseContacts.fd, repriseContacts.inode = int(fd), stat.Ino
+	return true
 }
 
 // date sets the claim's shim.DialledLock.
