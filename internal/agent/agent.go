@@ -75,7 +75,8 @@ type agent struct {
 	succeeds    uint64 // as in a roster.Applicant
 	witness     witness
 	departure   departure
-	hasJoined   atomic.Bool // since this agent started
+	hasJoined   atomic.Bool               // since this agent started
+	reported    atomic.Pointer[time.Time] // when a report was last taken, or else when the agent started
 
 	pageClock atomic.Pointer[pageClock]
 	opened    chan struct{} // closed once there is a pageClock
@@ -194,7 +195,7 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 	a.tendPage(dir)
 	close(a.opened)
 	defer together(ctx,
-		a.stayOnRoster, a.relayNotices,
+		a.stayOnRoster, a.relayNotices, a.sayStillRunning, a.leaveStandingNotice,
 		func(ctx context.Context) { every(ctx, config.LinksPoll, func() { a.tendPage(dir) }) },
 		func(ctx context.Context) { a.spreadListeners(ctx, dir) },
 		func(ctx context.Context) { a.spreadFaults(ctx, dir) },

@@ -121,11 +121,14 @@ func (a *agent) tendPage(dir *hostdir.Dir) {
 
 // report tells the recorders how the agent is doing, for 'reprise status' to show.
 func (a *agent) report(ctx context.Context) {
+	a.noteReported()
 	every(ctx, reportEvery, func() {
 		a.troubles.note("taking checkpoints", putOff(a.sink.last()))
 		health := &api.AgentHealth{Host: a.Host, Time: a.clock.Now(), Problem: a.troubles.String()}
 		health.SpoolBytes, health.UnshippedBytes = a.spool.Size()
-		_ = a.cluster.Report(ctx, health) // shipping complains of recorders that cannot be reached
+		if a.cluster.Report(ctx, health) == nil { // shipping complains of recorders that cannot be reached
+			a.noteReported()
+		}
 	})
 }
 

@@ -115,6 +115,10 @@ func (a *agent) relayDatagram(farewell int64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	return a.sealNotice(notice)
+}
+
+func (a *agent) sealNotice(notice []byte) ([]byte, error) {
 	aead, err := a.relayCipher()
 	if err != nil {
 		return nil, err
@@ -283,6 +287,9 @@ func (a *agent) relayFrom(ctx context.Context, conn net.PacketConn, aead cipher.
 }
 
 func (a *agent) relay(ctx context.Context, cluster string, notice []byte) error {
+	if cluster == a.Cluster && a.isCutOff() && client.IsRunningNotice(notice) { // in an outage, every host sends these
+		return errNoAnswer
+	}
 	recorders, _ := a.recorderAddresses(ctx, cluster) // any that are found will do
 	if len(recorders) == 0 {
 		return nil

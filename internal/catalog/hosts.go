@@ -99,7 +99,7 @@ func (p *publisher) removeHosts(ctx context.Context, now int64) error {
 		case p.leaving(m.Host) && p.silentFor(leaveAfter, m.Host, last, now):
 			p.log.Info("a host has left", "host", m.Host)
 			decided = decided.Remove(m.Host, last, true)
-		case m.Until != 0 && p.expired(m.Host, last, now) && !before.IsDeclared(m.Host) && p.unreported(health(), m.Host, now):
+		case m.Until != 0 && p.expired(m.Host, max(last, before.LastRunning(m.Host)), now) && !before.IsDeclared(m.Host) && p.unreported(health(), m.Host, now):
 			p.log.Warn("removing a silent host", "host", m.Host, "last_heard", time.UnixMicro(last).UTC())
 			decided = decided.Remove(m.Host, now, false)
 		case m.Until == 0:
@@ -125,9 +125,9 @@ func (p *publisher) endTwin(r roster.Roster, host string, now int64) roster.Rost
 	for _, in := range twins {
 		key := roster.Key(host, in.ID)
 		switch last := max(in.Since, p.manifest.Chains[key]); {
-		case !declared && p.farewells[key] >= max(last, in.Back) && p.silentFor(leaveAfter, key, last, now):
+		case !declared && p.farewells[key] >= max(last, in.Back, in.Running) && p.silentFor(leaveAfter, key, last, now):
 			in.Until = last
-		case !declared && in.Fenced != 0 && p.expired(key, last, now):
+		case !declared && in.Fenced != 0 && p.expired(key, max(last, in.Running), now):
 			in.Until = now
 		case in.Fenced == 0 && p.overdue(last, now, p.heard[key]):
 			in.Fenced = last

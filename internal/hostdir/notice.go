@@ -16,9 +16,26 @@ import (
 
 // PutStartNotice leaves a message in the folder at path, for the next services to send; see abi.StartNoticeFile.
 func PutStartNotice(path string, recorders []netip.AddrPort, message []byte) error {
+	n, err := newNotice(recorders, message)
+	if err != nil {
+		return err
+	}
+	return putNotice(filepath.Join(path, abi.StartNoticeFile), n)
+}
+
+// PutStandingNotice is PutStartNotice for abi.StandingNoticeFile.
+func PutStandingNotice(path string, recorders []netip.AddrPort, message []byte, dateAt int, incarnation uint64) error {
+	n, err := newNotice(recorders, message)
+	if err != nil {
+		return err
+	}
+	return putNotice(filepath.Join(path, abi.StandingNoticeFile), abi.StandingNotice{Incarnation: incarnation, DateAt: uint64(dateAt), StartNotice: n})
+}
+
+func newNotice(recorders []netip.AddrPort, message []byte) (abi.StartNotice, error) {
 	n := abi.StartNotice{Size: uint32(len(message))}
 	if copy(n.Message[:], message) < len(message) {
-		return fmt.Errorf("a start notice of %d bytes is too long", len(message))
+		return n, fmt.Errorf("a start notice of %d bytes is too long", len(message))
 	}
 	for i, address := range recorders[:min(len(recorders), len(n.Recorders))] {
 		to := &n.Recorders[i]
@@ -31,11 +48,15 @@ func PutStartNotice(path string, recorders []netip.AddrPort, message []byte) err
 			copy(to.Bytes[8:], ip.AsSlice())
 		}
 	}
+	return n, nil
+}
+
+func putNotice(file string, n any) error {
 	contents, err := binary.Append(nil, binary.LittleEndian, n)
 	if err != nil {
 		return err
 	}
-	return replace(filepath.Join(path, abi.StartNoticeFile), contents)
+	return replace(file, contents)
 }
 
 // RemoveStartNotice takes back what PutStartNotice left, if anything.

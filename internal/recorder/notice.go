@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"net"
+	"time"
 
 	"reprise.dev/reprise/internal/fleettime"
 	"reprise.dev/reprise/internal/recorder/api"
@@ -16,19 +17,22 @@ import (
 
 // withStartNotices returns a listener's settings that also take start notices. The handshake goes on only
 // once the notice is stored, so its first byte is the answer: a ServerHello's, or else an alert's.
-func (r *recorder) withStartNotices(secure *tls.Config) *tls.Config {
+func (r *recorder) withStartNotices(secure *tls.Config, secret uint64) *tls.Config {
 	listening, answering := secure.Clone(), secure.Clone()
 	answering.NextProtos = nil
 	listening.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if !client.IsStartNotice(hello) {
+		if !client.IsNotice(hello) {
 			return nil, nil //nolint:nilnil // this is how package tls is told to change nothing
 		}
-		host, farewell, err := client.ReadStartNotice(hello, secure.ClientCAs, r.Config.Revoked, r.cluster.Name)
+		n, err := client.ReadNotice(hello, secure.ClientCAs, r.Config.Revoked, secret, r.cluster.Name)
 		if err != nil {
 			return nil, err
 		}
+		if n.Running {
+			return answering, r.noteRunning(hello.Context(), n)
+		}
 		address, _, _ := net.SplitHostPort(hello.Conn.RemoteAddr().String()) // a TCP address always has both
-		return answering, r.noteStart(hello.Context(), host, address, farewell)
+		return answering, r.noteStart(hello.Context(), n.Host, address, n.Time)
 	}
 	return listening
 }
@@ -65,6 +69,34 @@ func (r *recorder) noteStart(ctx context.Context, host, address string, farewell
 		return ro
 	})
 	return err
+}
+
+// noteRunning stores a running or a standing notice. Several hosts pass on each of the first, and each of a host's
+// services sends the second, so one that adds less than a second is answered at once.
+func (r *recorder) noteRunning(ctx context.Context, n client.Notice) error {
+	stored, _ := r.running.Load(n.Host)
+	last, _ := stored.(client.Notice)
+	if last.Incarnation == n.Incarnation && n.Time < last.Time+time.Second.Microseconds() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, rosterTimeout)
+	defer cancel()
+	now, err := r.cluster.AgreedNow(ctx)
+	if err != nil {
+		return err
+	}
+	if n.Time > now+fleettime.MaxAhead.Microseconds() {
+		return errors.New("the notice is from the future")
+	}
+	_, err = r.awaitChange(ctx, func(ro roster.Roster) roster.Roster { return ro.StillRuns(n.Host, n.Incarnation, n.Time, now) })
+	if err != nil {
+		return err
+	}
+	r.running.Store(n.Host, n)
+	if n.Time-last.Time > (5 * time.Minute).Microseconds() {
+		r.Log.Warn("a service runs on a host whose agent has stopped or cannot reach the recorders; start or reconnect that agent", "host", n.Host)
+	}
+	return nil
 }
 
 // lastManifest returns the last manifest on this disk, or an empty one.

@@ -176,6 +176,9 @@ func checkDeclaration(request *api.RosterRequest) (addresses []netip.Prefix, err
 // remove carries out an operator's removal. While an agent runs under the host's name, only the silent
 // machines of that name can be removed.
 func remove(ro roster.Roster, host string, now int64, running, release bool) (roster.Roster, error) {
+	if now-ro.LastRunning(host) < client.DeadAfter.Microseconds() {
+		return ro, connect.Errorf(connect.CodeInvalidArgument, "services still run on a machine named %s, whose agent is down or cannot reach the recorders; start or reconnect that agent, or stop them", host)
+	}
 	changed := ro.Dismiss(host, now)
 	if running {
 		changed = ro.EndFenced(host, now)

@@ -20,7 +20,7 @@ type Incarnation struct {
 	Fenced int64 `json:"fenced,omitempty"`
 	// Until, if not 0, says that it was replaced or removed. Nothing is expected of it after this time.
 	Until int64 `json:"until,omitempty"`
-	// Returns counts the times that it joined again, each of which cleared Fenced and Until.
+	// Returns counts the times that it joined again, each of which cleared Fenced and Until, and those that it set Running.
 	Returns int64 `json:"returns,omitempty"`
 	// Missed and Back, if not 0, are its first Until and the latest return that cleared one. Time between
 	// them may have been sealed without it.
@@ -28,6 +28,8 @@ type Incarnation struct {
 	Back   int64 `json:"back,omitempty"`
 	// Cloned, if not 0, says that two machines have run as this incarnation since this time.
 	Cloned int64 `json:"cloned,omitempty"`
+	// Running, if not 0, is the latest time at which it is known from a notice to have run services.
+	Running int64 `json:"running,omitempty"`
 }
 
 // Key names an incarnation of a host.
@@ -191,7 +193,7 @@ func mergeIncarnations(a, b []Incarnation) (merged []Incarnation) {
 			continue
 		}
 		last := &merged[n-1]
-		last.Since, last.Back = min(last.Since, next.Since), max(last.Back, next.Back)
+		last.Since, last.Back, last.Running = min(last.Since, next.Since), max(last.Back, next.Back), max(last.Running, next.Running)
 		last.Missed = min(cmp.Or(last.Missed, next.Missed), cmp.Or(next.Missed, last.Missed))
 		last.Cloned = min(cmp.Or(last.Cloned, next.Cloned), cmp.Or(next.Cloned, last.Cloned))
 		if last.Returns == next.Returns {

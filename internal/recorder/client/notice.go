@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/tls"
 	"crypto/x509"
@@ -12,6 +13,7 @@ import (
 	"strings"
 
 	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/shim/tag"
 )
 
 // A start notice tells a recorder that a service is starting on a host whose agent has said farewell. The
@@ -23,30 +25,70 @@ import (
 // An agent that starts again without having said farewell gives its last promise, negated. That notice counts only
 // if the host has been removed.
 
-// startNoticeName is the server name that marks a start notice.
-const startNoticeName = "start-notice.invalid"
+// A running notice has the same form, but for its name, and for an incarnation (8 bytes) after the time. It says that
+// this incarnation ran services at that time. A standing notice says the same, and is sent by a service whose agent
+// is down. The agent signs only the incarnation, and the service writes the date (tag.DateSize bytes) before that.
 
 // longestNotice bounds the keys that a stranger can have a recorder use. Package tls limits the size of
 // an RSA key only in the certificates that it parses itself, and one of 30 kB takes seconds to check.
 const longestNotice = 8 << 10
 
-func startStatement(cluster string, farewell []byte) []byte {
-	return slices.Concat([]byte("reprise start notice 1"), farewell, []byte(cluster))
+// A noticeKind is the server name that marks a notice, how its signed statement begins, and the size of its facts.
+type noticeKind struct {
+	name, heading string
+	size          int
+}
+
+var (
+	startNotice    = noticeKind{"start-notice.invalid", "reprise start notice 1", 8}
+	runningNotice  = noticeKind{"running-notice.invalid", "reprise running notice 1", 16}
+	standingNotice = noticeKind{"standing-notice.invalid", "reprise standing notice 1", 8}
+)
+
+func (k noticeKind) statement(cluster string, facts []byte) []byte {
+	return slices.Concat([]byte(k.heading), facts, []byte(cluster))
+}
+
+// A Notice is what a host's agent has signed.
+type Notice struct {
+	Host        string
+	Time        int64
+	Running     bool   // it is a running or a standing notice, and not a start notice
+	Incarnation uint64 // 0 in a start notice
 }
 
 // StartNotice returns the bytes of a start notice. Secure is the agent's.
 func StartNotice(secure *tls.Config, cluster string, farewell int64) ([]byte, error) {
-	cert, when := secure.Certificates[0], binary.BigEndian.AppendUint64(nil, uint64(farewell))
+	return startNotice.sign(secure, cluster, nil, binary.BigEndian.AppendUint64(nil, uint64(farewell)))
+}
+
+// RunningNotice returns the bytes of a running notice. Secure is the agent's.
+func RunningNotice(secure *tls.Config, cluster string, incarnation uint64, at int64) ([]byte, error) {
+	return runningNotice.sign(secure, cluster, nil, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(at)), incarnation))
+}
+
+// StandingNotice returns the bytes of a standing notice, and where its date goes. Secure is the agent's.
+func StandingNotice(secure *tls.Config, cluster string, incarnation uint64) (notice []byte, dateAt int, err error) {
+	undated := bytes.Repeat([]byte{0xff}, tag.DateSize)
+	notice, err = standingNotice.sign(secure, cluster, undated, binary.BigEndian.AppendUint64(nil, incarnation))
+	return notice, bytes.Index(notice, binary.BigEndian.AppendUint64(undated, incarnation)), err
+}
+
+// IsRunningNotice reports whether the bytes of a notice are those of a running notice.
+func IsRunningNotice(notice []byte) bool { return bytes.Contains(notice, []byte(runningNotice.name)) }
+
+func (k noticeKind) sign(secure *tls.Config, cluster string, date, facts []byte) ([]byte, error) {
+	cert := secure.Certificates[0]
 	key, ok := cert.PrivateKey.(crypto.Signer)
 	if !ok || cert.Leaf.PublicKeyAlgorithm != x509.ECDSA {
 		return nil, errors.New("a start notice needs a host certificate with an ECDSA key, as 'reprise keys' makes")
 	}
-	signature, err := crypto.SignMessage(key, nil, startStatement(cluster, when), crypto.SHA256)
+	signature, err := crypto.SignMessage(key, nil, k.statement(cluster, facts), crypto.SHA256)
 	if err != nil {
 		return nil, err
 	}
-	hello := &tls.Config{ServerName: startNoticeName, MinVersion: tls.VersionTLS13, CurvePreferences: []tls.CurveID{tls.X25519}}
-	for piece := range slices.Chunk(slices.Concat(when, []byte{byte(len(signature))}, signature, slices.Concat(cert.Certificate...)), 255) {
+	hello := &tls.Config{ServerName: k.name, MinVersion: tls.VersionTLS13, CurvePreferences: []tls.CurveID{tls.X25519}}
+	for piece := range slices.Chunk(slices.Concat(date, facts, []byte{byte(len(signature))}, signature, slices.Concat(cert.Certificate...)), 255) {
 		hello.NextProtos = append(hello.NextProtos, string(piece))
 	}
 	var written firstWrite
@@ -69,23 +111,31 @@ func (w *firstWrite) Write(b []byte) (int, error) {
 	return 0, io.ErrClosedPipe
 }
 
-// IsStartNotice reports whether a ClientHello is a start notice.
-func IsStartNotice(hello *tls.ClientHelloInfo) bool { return hello.ServerName == startNoticeName }
+// IsNotice reports whether a ClientHello is a notice of any kind.
+func IsNotice(hello *tls.ClientHelloInfo) bool {
+	return hello.ServerName == startNotice.name || hello.ServerName == runningNotice.name || hello.ServerName == standingNotice.name
+}
 
-// ReadStartNotice returns whose a start notice is, and the time of that host's farewell. It fails unless
-// that host's agent signed it for this cluster.
-func ReadStartNotice(hello *tls.ClientHelloInfo, authority *x509.CertPool, revoked config.Revoked, cluster string) (host string, farewell int64, err error) {
-	b := []byte(strings.Join(hello.SupportedProtos, ""))
+// ReadNotice fails unless a host's agent signed the notice for this cluster. Secret is the fleet's.
+func ReadNotice(hello *tls.ClientHelloInfo, authority *x509.CertPool, revoked config.Revoked, secret uint64, cluster string) (Notice, error) {
+	k, b := startNotice, []byte(strings.Join(hello.SupportedProtos, ""))
 	if len(b) > longestNotice {
-		return "", 0, errors.New("the start notice is too long")
+		return Notice{}, errors.New("the start notice is too long")
 	}
-	if len(b) < 9 || len(b) <= 9+int(b[8]) {
-		return "", 0, errors.New("the start notice is cut short")
+	var date [tag.DateSize]byte
+	switch hello.ServerName {
+	case runningNotice.name:
+		k = runningNotice
+	case standingNotice.name:
+		k, b = standingNotice, b[copy(date[:], b):]
 	}
-	when, signature := b[:8], b[9:9+int(b[8])]
-	chain, err := x509.ParseCertificates(b[9+len(signature):])
+	if len(b) <= k.size || len(b) <= k.size+1+int(b[k.size]) {
+		return Notice{}, errors.New("the start notice is cut short")
+	}
+	facts, signature := b[:k.size], b[k.size+1:][:b[k.size]]
+	chain, err := x509.ParseCertificates(b[k.size+1+len(signature):])
 	if err != nil {
-		return "", 0, err
+		return Notice{}, err
 	}
 	options := x509.VerifyOptions{Roots: authority, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
 	for _, intermediate := range chain[1:] {
@@ -93,15 +143,26 @@ func ReadStartNotice(hello *tls.ClientHelloInfo, authority *x509.CertPool, revok
 	}
 	verified, err := chain[0].Verify(options)
 	if err != nil {
-		return "", 0, err
+		return Notice{}, err
 	}
 	state := &tls.ConnectionState{PeerCertificates: chain, VerifiedChains: verified}
 	if err := revoked.Check(state); err != nil {
-		return "", 0, err
+		return Notice{}, err
 	}
 	caller := config.CallerOf(state)
 	if caller.Role != config.RoleAgent {
-		return "", 0, errors.New("the start notice is not an agent's")
+		return Notice{}, errors.New("the start notice is not an agent's")
 	}
-	return caller.Host, int64(binary.BigEndian.Uint64(when)), chain[0].CheckSignature(x509.ECDSAWithSHA256, startStatement(cluster, when), signature)
+	n := Notice{Host: caller.Host, Time: int64(binary.BigEndian.Uint64(facts)), Running: k != startNotice}
+	switch k {
+	case runningNotice:
+		n.Incarnation = binary.BigEndian.Uint64(facts[8:])
+	case standingNotice:
+		var genuine bool
+		n.Incarnation = binary.BigEndian.Uint64(facts)
+		if n.Time, genuine = tag.ReadDate(date, secret, n.Incarnation); !genuine {
+			return Notice{}, errors.New("the notice was not dated by one of the fleet's services")
+		}
+	}
+	return n, chain[0].CheckSignature(x509.ECDSAWithSHA256, k.statement(cluster, facts), signature)
 }

@@ -26,3 +26,25 @@ type SocketAddress struct {
 	Size  uint32
 	Bytes [28]byte
 }
+
+// IsLoopback reports whether the address is in 127.0.0.0/8 or is ::1.
+func (a *SocketAddress) IsLoopback() bool {
+	const inet = 2
+	if a.Bytes[0] == inet {
+		return a.Bytes[4] == 127
+	}
+	return [16]byte(a.Bytes[8:24]) == [16]byte{15: 1}
+}
+
+// StandingNoticeFile holds a StandingNotice, in the folder of every host that an agent has run on. While that agent is
+// down, the host may be removed for its silence. So each recorded process then dates the notice and sends it to a
+// recorder: as it starts, and now and then.
+const StandingNoticeFile = "standing-notice"
+
+// A StandingNotice is a message with room for a date; see package tag.
+type StandingNotice struct {
+	Incarnation uint64
+	DateAt      uint64 // its offset in the message
+	StartNotice
+	_ uint32
+}

@@ -45,6 +45,7 @@ func (d *driver) open(setup *port.Setup) int64 {
 		why = "no ring can be made there"
 	default:
 		sendStartNotice(d.folder)
+		d.openStandingCalls()
 		d.nameBinary()
 		d.checkpoints.open(setup)
 		d.keepTracker()

@@ -129,7 +129,7 @@ func (d *driver) wait(x *exchange) {
 				break
 			}
 		}
-		events := p.sleep(max(0, min(d.untilBusy(end), d.untilCheckpoint(), d.untilResend(), d.untilWarning(), d.untilFirstThread())))
+		events := p.sleep(max(0, min(d.untilBusy(end), d.untilCheckpoint(), d.untilResend(), d.untilWarning(), d.untilFirstThread(), d.untilStandingCall())))
 		d.clock.read()
 		d.heedPlan()
 		for _, e := range events {
@@ -141,6 +141,7 @@ func (d *driver) wait(x *exchange) {
 		d.release()
 		d.resend()
 		d.warn()
+		d.keepStandingCalls()
 	}
 	d.clock.startSlice()
 }

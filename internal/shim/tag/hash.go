@@ -11,6 +11,7 @@ const (
 	ForPayload
 	ForFleet
 	ForChallenge
+	ForDate
 )
 
 // Hash is SipHash-2-4 of the 8 bytes of first and then b, under the key (secret, purpose).
