@@ -47,6 +47,7 @@ was rolled back, and has no say in the roster until it has heard from both of it
 			return n.run(a, "recorder", o.Name, func(log *slog.Logger, ready func()) error {
 				o.Dir, o.WallSkew, o.Log, o.Metrics = n.dir, n.wallSkew, log, n.page
 				o.Judge, o.Archived = catalog.Judge, catalog.ArchivedThrough
+				o.VMClock = recorder.VMClock
 				o.Serve = func(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int) {
 					ready()
 					var copying sync.WaitGroup

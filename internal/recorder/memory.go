@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 
 	"reprise.dev/reprise/internal/recorder/api"
@@ -21,18 +22,25 @@ import (
 //
 // Catching up with both peers settles it, but one may be dead for good. So the height of the disk's
 // latest roster is also noted in the machine's memory, which no restoring of a disk turns back. A
-// recorder that has merely restarted finds its disk as high as its note.
+// recorder that has merely restarted finds its disk as high as its note. The note also has the machine's
+// generation, if that is known, since a snapshot of the whole machine turns back the note with the disk.
 type memory struct {
 	disk     *disk.Disk
 	caughtUp func() bool
 	note     string // the path of a file, or "" for none
 
-	mu    sync.Mutex
-	whole bool
+	counter       generationCounter
+	generation    uint64 // when the recorder started
+	hasGeneration bool
+	restored      chan struct{} // closed once the generation is another
+
+	mu           sync.Mutex
+	whole, stale bool
 }
 
-func openMemory(d *disk.Disk, caughtUp func() bool, runDir, name string) (*memory, error) {
-	m := &memory{disk: d, caughtUp: caughtUp}
+func openMemory(d *disk.Disk, caughtUp func() bool, counter generationCounter, runDir, name string) (*memory, error) {
+	m := &memory{disk: d, caughtUp: caughtUp, counter: counter, restored: make(chan struct{})}
+	m.generation, m.hasGeneration = counter.read()
 	if runDir == "" {
 		return m, nil
 	}
@@ -41,9 +49,16 @@ func openMemory(d *disk.Disk, caughtUp func() bool, runDir, name string) (*memor
 	}
 	m.note = filepath.Join(runDir, name+".roster")
 	text, _ := os.ReadFile(m.note) // a note that cannot be read proves nothing
-	noted, noteErr := strconv.ParseInt(string(text), 10, 64)
+	notedHeight, notedGeneration, _ := strings.Cut(string(text), " ")
+	noted, noteErr := strconv.ParseInt(notedHeight, 10, 64)
+	if m.hasGeneration && notedGeneration != "" && notedGeneration != fmt.Sprint(m.generation) {
+		noteErr = errRestored
+	}
 	height, err := rosterHeight(m.disk)
 	if m.whole = noteErr == nil && err == nil && height >= noted; m.whole {
+		if m.hasGeneration && notedGeneration == "" {
+			_ = m.writeNote() // failing that, the old one stands until the next roster
+		}
 		return m, nil
 	}
 	return m, m.dropNote() // or a disk that had caught up in part could come to pass
@@ -53,7 +68,11 @@ func openMemory(d *disk.Disk, caughtUp func() bool, runDir, name string) (*memor
 func (m *memory) isWhole() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if !m.whole && m.caughtUp() {
+	if now, known := m.counter.read(); m.hasGeneration && known && now != m.generation && !m.stale {
+		m.whole, m.stale = false, true // all that it has caught up with was before the snapshot
+		close(m.restored)
+	}
+	if !m.whole && !m.stale && m.caughtUp() {
 		m.whole = true
 		_ = m.writeNote() // there was none, so none is left too low
 	}
@@ -78,7 +97,11 @@ func (m *memory) writeNote() error {
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(m.note+".new", fmt.Append(nil, height), 0o600); err != nil {
+	text := fmt.Append(nil, height)
+	if m.hasGeneration {
+		text = fmt.Append(text, " ", m.generation)
+	}
+	if err := os.WriteFile(m.note+".new", text, 0o600); err != nil {
 		return err
 	}
 	return os.Rename(m.note+".new", m.note)

@@ -45,6 +45,7 @@ type Options struct {
 	Name     string
 	Dir      string
 	RunDir   string // a folder in memory that outlasts the recorder, if there is one; see memory
+	VMClock  string // the path of the machine's VMClock device, which need not exist
 	WallSkew time.Duration
 	Log      *slog.Logger
 	Metrics  *metrics.Page
@@ -99,7 +100,19 @@ type recorder struct {
 }
 
 // Run runs a recorder until ctx ends or its disk fails. Running it again heals what can be healed.
-func Run(ctx context.Context, o Options) (err error) {
+func Run(ctx context.Context, o Options) error {
+	counter := openGenerationCounter(o.VMClock, o.Log)
+	defer counter.close()
+	for {
+		err := runOnce(ctx, o, counter)
+		if !errors.Is(err, errRestored) {
+			return err
+		}
+		o.Log.Warn("starting afresh, with no say in the roster until it has caught up with its peers", "reason", err)
+	}
+}
+
+func runOnce(ctx context.Context, o Options, counter generationCounter) (err error) {
 	self, cluster, err := o.Config.Recorder(o.Name)
 	if err != nil {
 		return err
@@ -138,7 +151,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	if err := r.restoreFaults(); err != nil {
 		return err
 	}
-	if r.memory, err = openMemory(r.disk, r.current, o.RunDir, o.Name); err != nil {
+	if r.memory, err = openMemory(r.disk, r.current, counter, o.RunDir, o.Name); err != nil {
 		return err
 	}
 	switch {
@@ -203,6 +216,8 @@ func (r *recorder) run(ctx context.Context, others []*client.Recorder) error {
 	select {
 	case err := <-served:
 		return err
+	case <-r.memory.restored:
+		return errRestored
 	case <-r.disk.Failed():
 		return fmt.Errorf("the disk is out of service; start the recorder again, on a new disk if this recurs: %w", r.disk.Err())
 	}
