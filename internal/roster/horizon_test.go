@@ -14,7 +14,7 @@ func departures() (running, after Roster) {
 	running = running.Close(10)
 	after = running.Remove("first", 20, true).Remove("left", 20, true).Remove("removed", 20, false).Remove("ran on", 20, true).
 		Remove("held", 20, true).Started("ran on", 20, 25).Remove("lately", 150, true)
-	for _, host := range []string{"first", "left", "removed", "ran on", "lately"} {
+	for _, host := range []string{"first", "left", "ran on", "lately"} {
 		after = after.Release(host, 30)
 	}
 	return running, after.Close(200)

@@ -28,6 +28,8 @@ type Roster struct {
 	// Horizon, if not 0, says that hosts which left before this time may have been dropped; see Forget.
 	Horizon int64 `json:"horizon,omitempty"`
 	Dropped int64 `json:"dropped,omitempty"` // what that has taken from Height
+	// Tombstones stand for the dropped incarnations that may still run.
+	Tombstones Tombstones `json:"tombstones,omitempty"`
 	// Archived says that a recorder has had an archive in its config. That keeps every window, so no host may be dropped.
 	Archived bool `json:"archived,omitempty"`
 }
@@ -109,7 +111,7 @@ func (r Roster) Merge(other Roster) Roster {
 	members = slices.CompactFunc(members, same)
 	return Roster{
 		Through: max(r.Through, other.Through), Members: members, Horizon: max(r.Horizon, other.Horizon), Dropped: max(r.Dropped, other.Dropped),
-		Archived:     r.Archived || other.Archived,
+		Archived: r.Archived || other.Archived, Tombstones: mergeTombstones(r.Tombstones, other.Tombstones),
 		Incarnations: mergeIncarnations(r.Incarnations, other.Incarnations), Removals: mergeRemovals(r.Removals, other.Removals),
 		Declarations: mergeDeclarations(r.Declarations, other.Declarations), Addresses: mergeAddresses(r.Addresses, other.Addresses),
 	}

@@ -15,6 +15,11 @@ const runningSlack = 5_000_000
 
 // StillRuns notes that an incarnation ran services at a time by its own clock. An old notice changes nothing.
 func (r Roster) StillRuns(host string, id uint64, at, now int64) Roster {
+	if r.Horizon != 0 && r.Horizon < at-runningSlack {
+		if r = r.unbury(host, id); !r.Knows(host) { // it was dropped, and has restarted since
+			return r.Started(host, r.Horizon, now)
+		}
+	}
 	in, known := r.incarnation(host, id)
 	if !known || at <= in.Running {
 		return r

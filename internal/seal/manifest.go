@@ -53,7 +53,7 @@ type Sighting struct {
 
 // Sighting is what another cluster learns from m.
 func (m Manifest) Sighting() Sighting {
-	m.Roster.Incarnations, m.Roster.Addresses = nil, nil // they are of no use without the cluster's own summaries
+	m.Roster.Incarnations, m.Roster.Addresses, m.Roster.Tombstones = nil, nil, nil // they are of no use without the cluster's own summaries
 	return Sighting{Roster: m.Roster}
 }
 
