@@ -59,6 +59,12 @@ func (d *Dir) readNotes() error {
 		c.owed = false
 		d.sight(0, unknownUser)
 	}
+	if !c.descended {
+		if err := d.readDescendantsNotes(); err != nil {
+			return err
+		}
+		c.descended = true
+	}
 	if time.Since(c.checkedAt) >= abi.CheckPatience*time.Microsecond/2 { // a claim may have come and gone
 		if err := d.readNotesElsewhere(); err != nil {
 			return err
@@ -122,6 +128,32 @@ func hasPage(f *os.File) (bool, error) {
 	}
 	_, err := unix.Seek(int(f.Fd()), 0, unix.SEEK_DATA)
 	return err == nil && stat.Blocks > 0, nil
+}
+
+// readDescendantsNotes makes a sighting if a process ended while no agent ran, and a descendant of it began meanwhile.
+func (d *Dir) readDescendantsNotes() error {
+	c := &d.claims
+	entries, _ := os.ReadDir(abi.NotesFolder) // readNotesElsewhere reports a failure
+	entries = slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return !strings.HasPrefix(e.Name(), abi.NotePrefix) })
+	if c.successors == 0 || len(entries) == 0 {
+		return nil
+	}
+	rings, _, err := d.List()
+	for _, id := range rings {
+		prefix := fmt.Sprintf("%s%016x.", abi.NotePrefix, uint64(c.successors.Descended(uint64(id))))
+		for _, e := range entries {
+			var stat unix.Stat_t
+			path := filepath.Join(abi.NotesFolder, e.Name())
+			if !strings.HasPrefix(e.Name(), prefix) || unix.Lstat(path, &stat) != nil || !c.trusts(stat.Uid) {
+				continue
+			}
+			if !d.holdsRing(id) {
+				d.sight(stat.Size, int64(stat.Uid))
+			}
+			_ = os.Remove(path) // another user's note stays, and counts again after the agent's next absence
+		}
+	}
+	return err
 }
 
 // readNotesElsewhere looks in abi.NotesFolder.

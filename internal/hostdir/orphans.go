@@ -54,6 +54,7 @@ type claims struct {
 	keys [ThisHost + 1][]abi.ClaimKey
 
 	successors abi.ClaimKey // or 0
+	descended  bool         // the notes of descendants have been read
 	users      []uint32     // as in Config.ServiceUsers
 	note       *os.File     // abi.UnrecordedFile
 	touched    *os.File     // abi.TouchedFile
@@ -108,6 +109,9 @@ func (d *Dir) openClaims(c Config) error {
 	}
 	if d.claims.file, err = eventFile(); err != nil {
 		return err
+	}
+	if key := d.claims.successors; key != 0 { // failing that, descendants leave notes that they need not
+		_ = unix.FcntlFlock(d.claims.file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: key.Watch(), Len: 1})
 	}
 	other, err := eventFile()
 	if err != nil {

@@ -63,6 +63,12 @@ func (k ClaimKey) Watch() int64 { return k.Start() + ClaimTags }
 // process that reads without a tag looks for such claims, and for successors, and leaves a note for them.
 func (k ClaimKey) Unmarked() ClaimKey { return ClaimKey(Mix(Mix(3, uint64(k)), 0)) }
 
+// Descended names the note in NotesFolder of a descendant that began while no agent held the Watch of its key. It may
+// take over and end before an agent is back, so the note counts if its ancestor has ended by then.
+func (k ClaimKey) Descended(ancestor uint64) ClaimKey {
+	return ClaimKey(Mix(Mix(7, uint64(k.Start()+ClaimTag(ancestor))), 0))
+}
+
 // ClaimTag is what a claim says of a process's id.
 func ClaimTag(process uint64) int64 { return int64(process % ClaimTags) }
 
