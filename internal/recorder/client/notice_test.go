@@ -23,7 +23,7 @@ func TestAStartNoticeWithAHugeKeyIsRefusedUnchecked(t *testing.T) {
 	notice := slices.Concat(make([]byte, 9),
 		must.Get(x509.CreateCertificate(rand.Reader, template, template, signer.Public(), signer)),
 		must.Get(x509.CreateCertificate(rand.Reader, template, template, huge, signer)))
-	_, _, err = ReadStartNotice(&tls.ClientHelloInfo{SupportedProtos: []string{string(notice)}}, x509.NewCertPool(), nil, "us")
+	_, err = ReadNotice(&tls.ClientHelloInfo{SupportedProtos: []string{string(notice)}}, x509.NewCertPool(), nil, 0, "us")
 	if err == nil || !strings.Contains(err.Error(), "too long") {
 		t.Errorf("got %v", err)
 	}
