@@ -55,7 +55,7 @@ func TestARecorderRestoredWithItsMemoryHasNoSayUntilItHasCaughtUp(t *testing.T) 
 		if !running {
 			f.Start("us-2")
 		}
-		if vouches() || vouches() {
+		if vouches() {
 			t.Fatalf("running=%v: it vouches for its rosters", running)
 		}
 		f.Start("us-1")

@@ -25,12 +25,14 @@ func (r Roster) StillRuns(host string, id uint64, at, now int64) Roster {
 		return r
 	}
 	in.Running, in.Returns = at, in.Returns+1
+	removals := r.removalsSinceJoin(host) // each join has settled those before it
 	if in.Until != 0 && in.Until < at-runningSlack {
+		removals = r.Removals // unless it was another machine's
 		in.Missed, in.Back = in.Until, max(now, r.Through)+1
 		in.Fenced, in.Until = cmp.Or(in.Fenced, in.Since), 0
 	}
 	news := Roster{Incarnations: []Incarnation{in}}
-	for _, removal := range r.Removals {
+	for _, removal := range removals {
 		if removal.Host == host && !removal.Left && in.Since <= removal.After && removal.After < at-runningSlack {
 			removal.Void = true
 			news.Removals = append(news.Removals, removal)

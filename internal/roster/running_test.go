@@ -27,6 +27,14 @@ func TestANoticeUndoesOnlyAnEndThatItOutlasts(t *testing.T) {
 			t.Errorf("%s: a copy of that notice changed the roster to %s", name, repeated.Encode())
 		}
 	}
+	idle := removed.Admit(Applicant{Host: "a", Incarnation: 1, Asked: 120 * second, Idle: true}, 120*second)
+	if idle.StillRuns("a", 1, 150*second, 200*second).Removals[0].Void {
+		t.Error("a removal was made void though the host had returned, and had run nothing meanwhile")
+	}
+	other := removed.Admit(Applicant{Host: "a", Incarnation: 2, Asked: 120 * second}, 120*second)
+	if !other.StillRuns("a", 1, 150*second, 200*second).Removals[0].Void {
+		t.Error("a removal stands because another machine has joined since")
+	}
 	if !ended(left.StillRuns("a", 1, 150*second, 200*second)) {
 		t.Error("the time since a farewell was taken back, though a start notice says when that ended")
 	}

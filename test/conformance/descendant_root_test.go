@@ -40,7 +40,9 @@ func TestASuccessorThatComesAndGoesWhileTheAgentIsDownIsAHole(t *testing.T) {
 			page, err := os.ReadFile(filepath.Join(path, "host"))
 			must(t, err)
 			key := abi.ClaimKey(endian.LittleEndian.Uint64(page[unsafe.Offsetof(abi.Host{}.Successors):]))
-			unlocked := func(offset int64) { pollUntil(t, "a lock is released", func() bool { return !eventfdsLocked(t, offset) }) }
+			unlocked := func(offset int64) {
+				pollUntil(t, "a lock is released", func() bool { return !eventfdsLocked(t, offset) })
+			}
 
 			if c.agentDown {
 				must(t, d.Close())
