@@ -43,7 +43,7 @@ type socket struct {
 	// These tell its connection from others; see noteConnection.
 	local      netip.AddrPort
 	clientPort uint16 // the remote port, if this end accepted
-	opened     int32  // as in a hostdir.Connection
+	opened     int64  // as in a hostdir.Connection
 }
 
 // traffic is what a flush has read since its last commit.
@@ -107,12 +107,12 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 		if remote := firstAddress(r.Data); r.Result >= 0 && remote.IsValid() {
 			hash, port := f.hashAddress(remote), remote.Port()
 			remote = netip.AddrPortFrom(remote.Addr(), 0)
-			f.setSocket(id, int32(r.Result), socket{remote: remote, tagged: tagged, remoteHash: hash, stream: true, clientPort: port, opened: int32(r.Mono / 1e6)})
+			f.setSocket(id, int32(r.Result), socket{remote: remote, tagged: tagged, remoteHash: hash, stream: true, clientPort: port, opened: r.Mono / abi.TranslatedTick})
 			f.notePeer(keyOf(remote), format.Peer{From: r.Time, To: r.Time, Answered: true})
 		}
 	case unix.SYS_GETPEERNAME: // package net asks this of every connection that it has dialled
 		if remote := firstAddress(r.Data); r.Result >= 0 && remote.IsValid() && !s.remote.IsValid() {
-			f.setSocket(id, r.FD, socket{remote: remote, stream: s.dialling, ownHash: s.ownHash, remoteHash: f.hashAddress(remote), local: s.local, opened: int32(r.Mono / 1e6)})
+			f.setSocket(id, r.FD, socket{remote: remote, stream: s.dialling, ownHash: s.ownHash, remoteHash: f.hashAddress(remote), local: s.local, opened: r.Mono / abi.TranslatedTick})
 			if s.dialling {
 				f.notePeer(keyOf(remote), format.Peer{From: r.Time, To: r.Time, Answered: true})
 			}
@@ -201,7 +201,7 @@ func (f *flush) noteConnection(id format.ProcessID, s socket, other netip.AddrPo
 		f.traffic.used = map[hostdir.Connection]bool{}
 	}
 	f.traffic.used[hostdir.Connection{
-		Local: s.local, Remote: other, Network: f.views[id].Network, Opened: int64(s.opened), Dialled: s.remote.Port() != 0, Stream: s.stream,
+		Local: s.local, Remote: other, Network: f.views[id].Network, Opened: s.opened, Dialled: s.remote.Port() != 0, Stream: s.stream,
 	}] = true
 }
 

@@ -17,7 +17,7 @@ import (
 type Connection struct {
 	Local, Remote netip.AddrPort
 	Network       uint64 // as in its process's abi.Ring
-	Opened        int64  // the second of CLOCK_MONOTONIC in which it was dialled or accepted, or 0
+	Opened        int64  // the abi.TranslatedTick in which it was dialled or accepted, or 0
 	Dialled       bool
 	Stream        bool // it is known to be TCP
 }
@@ -88,15 +88,11 @@ func (d *Dir) CheckConnections(used map[Connection]bool) (bool, error) {
 	if _, err := d.anyStrays(); err != nil || len(c.connections) == 0 {
 		return false, err
 	}
-	met := false
-	for conn := range used {
-		for _, hash := range conn.hashes(d.host.Network) {
-			if claim := c.connections[hash]; claim != nil {
-				s := c.stray(claim.tag)
-				if s.met, met = true, true; s.pid == 0 {
-					s.pid, s.user = claim.pid, unknownUser
-				}
-			}
+	found := c.matchConnections(used, d.host.Network)
+	for _, claim := range found {
+		s := c.stray(claim.tag)
+		if s.met = true; s.pid == 0 {
+			s.pid, s.user = claim.pid, unknownUser
 		}
 	}
 	if c.connectionsDue {
@@ -106,34 +102,61 @@ func (d *Dir) CheckConnections(used map[Connection]bool) (bool, error) {
 			return claim.flushes >= strayOutlives
 		})
 	}
-	return met && d.sightStrays(), nil
+	return len(found) > 0 && d.sightStrays(), nil
 }
 
-// hashes returns what a stray at the other end may have claimed. A process that does not name its network
+// Two programs at one address may dial different servers from the same port. So a client's end alone is believed
+// only if its address has few connections with the host, or if several of them match.
+const (
+	fewConnections = 8
+	severalMatches = 3
+)
+
+// matchConnections returns the claims of the strays at the other ends. A process that does not name its network
 // namespace is taken to be in the agent's. Traffic within that one is left to the claims on addresses, which expire.
-func (conn Connection) hashes(agents uint64) []abi.ConnectionHash {
-	network, loopback := cmp.Or(conn.Network, agents), conn.Remote.Addr().IsLoopback()
-	within := loopback || conn.Remote.Addr() == conn.Local.Addr()
-	if within && network == agents {
-		return nil
+func (c *claims) matchConnections(used map[Connection]bool, agents uint64) (found []*connectionClaim) {
+	type suspect struct {
+		client netip.Addr
+		tag    int64
 	}
-	if !loopback {
-		network = 0
+	crowd, matches := map[netip.Addr]int{}, map[suspect][]*connectionClaim{}
+	for conn := range used {
+		network, loopback := cmp.Or(conn.Network, agents), conn.Remote.Addr().IsLoopback()
+		within := loopback || conn.Remote.Addr() == conn.Local.Addr()
+		if within && network == agents {
+			continue
+		}
+		if !loopback {
+			network = 0
+		}
+		claim := c.connections[abi.StreamHash(network, endOf(conn.Remote), endOf(conn.Local))]
+		if claim == nil && !conn.Stream {
+			claim = c.connections[abi.DatagramHash(network, endOf(conn.Remote), conn.Local.Port())]
+		}
+		if claim != nil {
+			found = append(found, claim)
+		}
+		if claim != nil || !conn.Stream || conn.Opened == 0 || within {
+			continue
+		}
+		role, client := abi.Dials, conn.Remote
+		if conn.Dialled {
+			role, client = abi.Serves, conn.Local
+		}
+		crowd[client.Addr()]++
+		for tick := conn.Opened - 1; tick <= conn.Opened+1; tick++ {
+			if claim := c.connections[abi.TranslatedHash(role, endOf(client), tick)]; claim != nil {
+				s := suspect{client.Addr(), claim.tag}
+				matches[s] = append(matches[s], claim)
+			}
+		}
 	}
-	local, remote := abi.End{IP: conn.Local.Addr().As16(), Port: conn.Local.Port()}, abi.End{IP: conn.Remote.Addr().As16(), Port: conn.Remote.Port()}
-	hashes := []abi.ConnectionHash{abi.StreamHash(network, remote, local)}
-	if !conn.Stream {
-		return append(hashes, abi.DatagramHash(network, remote, local.Port))
+	for s, claims := range matches {
+		if crowd[s.client] <= fewConnections || len(claims) >= severalMatches {
+			found = append(found, claims[0])
+		}
 	}
-	if conn.Opened == 0 || within {
-		return hashes
-	}
-	role, client := abi.Dials, remote
-	if conn.Dialled {
-		role, client = abi.Serves, local
-	}
-	for second := conn.Opened - 1; second <= conn.Opened+1; second++ {
-		hashes = append(hashes, abi.TranslatedHash(role, client, second))
-	}
-	return hashes
+	return found
 }
+
+func endOf(a netip.AddrPort) abi.End { return abi.End{IP: a.Addr().As16(), Port: a.Port()} }

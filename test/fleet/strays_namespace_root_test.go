@@ -35,8 +35,8 @@ func TestAServiceWithNoAgentInAnotherNamespaceIsAHole(t *testing.T) {
 	dir := t.ArtifactDir()
 	f, _ := network(t, filepath.Join(dir, "us"))
 	other, pid := network(t, filepath.Join(dir, "other"))
-	f.ip(fmt.Sprint("link add eth0 type veth peer name eth0 netns ", pid), "addr add 10.97.0.1/24 dev eth0", "link set eth0 up")
-	other.ip("addr add 10.97.0.2/24 dev eth0", "link set eth0 up")
+	f.ip(fmt.Sprint("link add eth0 type veth peer name eth0 netns ", pid), "addr add 10.97.0.1/24 dev eth0", "addr add 10.96.0.1/24 dev eth0", "link set eth0 up")
+	other.ip("addr add 10.97.0.2/24 dev eth0", "addr add 10.96.0.2/24 dev eth0", "link set eth0 up")
 	translate := f.command("nft", "-f", "-")
 	translate.Stdin = strings.NewReader("table ip t {\nchain c {\ntype nat hook prerouting priority -100\ntcp dport 80 dnat to 10.97.0.1:7005\n}\n}\n")
 	if out, err := translate.CombinedOutput(); err != nil {
@@ -58,7 +58,7 @@ func TestAServiceWithNoAgentInAnotherNamespaceIsAHole(t *testing.T) {
 		"udp":        "$PEER call stray udp://10.97.0.1:7002",
 		"caller":     "$PEER serve stray tcp://:7003",
 		"asker":      "$PEER serve stray udp://:7004",
-		"translated": "$PEER call stray tcp://10.97.0.1:80",
+		"translated": "$PEER call stray tcp://10.96.0.1:80",
 		"pod":        "$PEER call stray tcp://127.0.0.1:7007",
 	} {
 		strays[host] = run(other, command, noAgent)

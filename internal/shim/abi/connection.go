@@ -34,10 +34,13 @@ func StreamHash(network uint64, own, other End) ConnectionHash {
 	return finishHash(other.mix(own.mix(Mix(4, network))))
 }
 
+// TranslatedTick is the unit of CLOCK_MONOTONIC in a TranslatedHash, in µs.
+const TranslatedTick = 100_000
+
 // TranslatedHash names a TCP connection whose server's address may have been translated, by the stray's
-// role, the client's end, and the second of CLOCK_MONOTONIC in which it was made.
-func TranslatedHash(role string, client End, second int64) ConnectionHash {
-	return finishHash(client.mix(Mix(Mix(5, uint64(role[0])), uint64(second))))
+// role, the client's end, and the TranslatedTick in which it was made.
+func TranslatedHash(role string, client End, tick int64) ConnectionHash {
+	return finishHash(client.mix(Mix(Mix(5, uint64(role[0])), uint64(tick))))
 }
 
 // DatagramHash names the datagrams from a stray's end to a port, since their reader may not know which of

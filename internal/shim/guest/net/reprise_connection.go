@@ -24,6 +24,7 @@ const (
 var repriseConnections struct {
 	dialled, accepted, datagrams repriseLatest
 
+	tick    int64 // of the latest claim
 	second  int64
 	perPeer map[netip.AddrPort]int // in that second
 }
@@ -76,7 +77,7 @@ func repriseClaimStream(role string, own, other netip.AddrPort) {
 	}
 	latest.add(shim.StreamHash(repriseNetworkOf(own), repriseEnd(own), repriseEnd(other)))
 	if !own.Addr().IsLoopback() && own.Addr() != other.Addr() {
-		latest.add(shim.TranslatedHash(role, repriseEnd(client), repriseConnections.second))
+		latest.add(shim.TranslatedHash(role, repriseEnd(client), repriseConnections.tick))
 	}
 }
 
@@ -120,6 +121,7 @@ func repriseMayClaim(peer netip.AddrPort) bool {
 	var now syscall.Timespec
 	syscall.RawSyscall(syscall.SYS_CLOCK_GETTIME, monotonic, uintptr(unsafe.Pointer(&now)), 0)
 	all := &repriseConnections
+	all.tick = now.Nano() / 1000 / shim.TranslatedTick
 	if all.perPeer == nil || all.second != now.Sec {
 		all.second, all.perPeer = now.Sec, map[netip.AddrPort]int{}
 	}
