@@ -16,7 +16,7 @@ State: partly fixed
 
 **Tried.** What is left is a service on an undeclared host from which nothing is heard. In one run the host's agent stops and its machine is switched off. In the other the agent stops, the machine loses its link to the recorders, and a service starts that answers no recorded process. Every other node sees the same in both, and the first must be sealed. A write to its address shows nothing, since that succeeds in both.
 With a working link, a machine that has restarted has an empty host folder, and so no key. Until its agent runs it is as one that never joined ([S4](S4-host-that-never-joined.md)). On loopback, or from an address that the roster lacks or has released, only tags show a host's traffic.
-Some processes send no standing notice, and a removed host that runs only those is still missed if they talk to no recorded process: those built by 0.4, those whose seccomp filter forbids it or was installed after their start, and those that are not recorded or have outgrown their thread. The last two could be given a thread for it, which has not been tried.
+Some processes send no standing notice, and a removed host that runs only those is still missed if they talk to no recorded process: those built by 0.4, those whose seccomp filter forbids it or was installed after their start, and those that are not recorded, which may not read the secret that dates a notice. One of the last that can read it could be given a thread for this, which has not been tried.
 
 **Test.** `TestAHostIsNotRemovedWhileItsServicesAreKnownToRun` in `internal/catalog`; `TestAStandingNoticeCountsOnlyWithAServicesDate` in `internal/recorder`; `TestARemovedHostWhoseServiceRunsOnIsAwaited`, `TestAServiceOnAHostThatHasLeftIsAwaited` and `TestTrafficFromARemovedHostIsNotSealed` in `test/fleet`; `TestAHostIsAwaitedAgainOnceAServiceStartsThere`, `TestAnAnswerFromAHostThatIsOffTheRosterIsPartial` and `TestARemovedHostIsNotAwaitedUnlessItRunsOn` in `internal/seal`; `TestARemovedHostIsAwaitedOnTheWordOfItsNeighbour` in `internal/agent`; `TestOnlyAHostsOwnStartNoticeIsTaken` and `TestANoticeAgainstARemovalLeavesAMemberAlone` in `internal/recorder`; `TestHostsLeaveAndAreRemoved` and `TestADeclaredHostGoesOnlyOnAnOperatorsWord` in `internal/catalog`; `TestASummaryListsThePeersOfItsProcesses` and `TestOnlyAnIdleHostSaysFarewell` in `internal/collect`; open: `TestKnownIssueAServiceOnAHostThatHasLeftIsLeftOut` in `internal/agent`
 
