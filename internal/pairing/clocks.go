@@ -1,13 +1,13 @@
 package pairing
 
 import (
-	"cmp"
+	"container/heap"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
@@ -21,9 +21,12 @@ type crossings struct {
 	// pausesGain says that the shim is from before 0.4, so a pause can make a stamp gain on its reading.
 	pausesGain bool
 	// leaves has the event before each way out too, because a way out may read the clock only after its call.
-	leaves, returns []reading
-	last            reading
-	lastMono        int64 // as recorded
+	// All but the latest are in runs, unless a pause may yet change them.
+	leaves   []reading
+	runs     []packedReadings
+	returns  packedReadings
+	last     reading
+	lastMono int64 // as recorded
 }
 
 // A reading is an event and its monotonic time.
@@ -31,6 +34,9 @@ type reading struct {
 	stamp
 	mono int64
 }
+
+// leavesBatch is how many leaves are packed at a time.
+const leavesBatch = 256
 
 // leastPause is the shortest pause that read looks for, in µs. Agents correct their clocks by less.
 const leastPause = 10_000
@@ -79,7 +85,10 @@ func (c *crossings) take(r *abi.Record, log *Log) {
 		}
 	}
 	if c.clock != 0 && returns {
-		c.returns = append(c.returns, reading{now.stamp, r.Mono})
+		c.returns.add(reading{now.stamp, r.Mono})
+	}
+	if len(c.leaves) > leavesBatch && !c.pausesGain {
+		c.packLeaves(leavesBatch)
 	}
 	c.last = now
 }
@@ -106,22 +115,52 @@ func clockNodes(all []*process) []*node {
 
 func sharedClock(readers []*process) *node {
 	n := new(node)
-	for _, p := range readers {
-		for _, l := range p.crossings.leaves {
-			// A copy's number is its monotonic time.
-			n.edges = append(n.edges, edge{stamp: stamp{seq: uint64(l.mono)}, from: &p.node, sent: l.seq, sentAt: l.time, kind: gathered})
-		}
+	n.reads.kind = gathered
+	for l := range mergedLeaves(readers) {
+		// A copy's number is its monotonic time.
+		n.reads.add(edge{stamp: stamp{uint64(l.mono), l.time}, from: l.from, sent: l.seq})
 	}
-	slices.SortFunc(n.edges, func(a, b edge) int { return cmp.Compare(a.seq, b.seq) })
-	parallel.For(len(readers), func(i int) {
-		p, earlier := readers[i], 0
-		for _, r := range p.crossings.returns {
-			count := sort.Search(len(n.edges), func(i int) bool { return n.edges[i].seq >= uint64(r.mono) })
-			if count > earlier {
-				p.edges, earlier = append(p.edges, edge{stamp: r.stamp, from: n, sent: n.edges[count-1].seq, kind: clocked}), count
-			}
+	for _, p := range readers {
+		n.readers, p.returns.kind = append(n.readers, &p.node), clocked
+	}
+	// Each return follows the last copy before it, unless an earlier return does.
+	var returns readingCursors
+	for _, p := range readers {
+		if c := (&readingCursor{unread: p.crossings.returns.encoded, from: &p.node}); c.next() {
+			heap.Push(&returns, c)
 		}
 		p.crossings = crossings{}
-	})
+	}
+	n.rewind()
+	count, latest, followed := 0, uint64(0), map[*node]int{}
+	for len(returns) > 0 {
+		r := returns[0]
+		for ; n.next() != nil && n.next().seq < uint64(r.mono); n.pop() {
+			count, latest = count+1, n.next().seq
+		}
+		if count > followed[r.from] {
+			r.from.returns.add(edge{stamp: r.stamp, from: n, sent: latest})
+			followed[r.from] = count
+		}
+		if r.next() {
+			heap.Fix(&returns, 0)
+		} else {
+			heap.Pop(&returns)
+		}
+	}
 	return n
+}
+
+// forgetRaises drops those raises of a sharedClock that every reader has passed.
+func (n *node) forgetRaises() {
+	needed := uint64(math.MaxUint64)
+	for _, reader := range n.readers {
+		if e := reader.returns.next(); e != nil {
+			needed = min(needed, e.sent)
+		}
+	}
+	passed := sort.Search(len(n.raises), func(i int) bool { return n.raises[i].Seq > needed })
+	if passed > len(n.raises)/2 { // or else moving the rest would take too long
+		n.raises = slices.Delete(n.raises, 0, passed-1)
+	}
 }

@@ -105,7 +105,8 @@ func (p *process) survey() {
 		p.remotes.take(r, t)
 		p.spliced = p.spliced || r.Op == sysSplice
 	}
-	p.ends = t.ends
+	p.crossings.packLeaves(len(p.crossings.leaves))
+	p.ends, p.crossings.leaves = t.ends, nil
 	for _, e := range p.ends {
 		e.process = p
 	}

@@ -1,11 +1,16 @@
 package pairing
 
-import "encoding/binary"
+import (
+	"cmp"
+	"encoding/binary"
+)
 
 // packedReads are the edges of a process's tagged reads, in order. They are most of a window's edges, so each is
 // stored as four varints: the growth of its number and of its time, its sender's place in a list, and the
-// difference of its sent from the last of that sender.
+// difference of its sent from the last of that sender. The edges to and from a sharedClock are stored alike.
 type packedReads struct {
+	kind    edgeKind        // of them all, or 0 for tagged; a gathered one is added with its sentAt as its time
+	dropped map[uint64]bool // the clocked ones that broke cycles
 	encoded []byte
 	senders []*node
 	places  map[*node]int // in senders
@@ -59,5 +64,10 @@ func (p *packedReads) pop() {
 	}
 	place := numbers[2]
 	p.lastSent[place] += uint64(numbers[3])
-	p.last = edge{stamp: stamp{p.last.seq + uint64(numbers[0]), p.last.time + numbers[1]}, from: p.senders[place], sent: p.lastSent[place], kind: tagged}
+	p.last = edge{stamp: stamp{p.last.seq + uint64(numbers[0]), p.last.time + numbers[1]}, from: p.senders[place], sent: p.lastSent[place], kind: cmp.Or(p.kind, tagged)}
+	if p.kind == gathered {
+		p.last.sentAt = p.last.time
+	} else if p.dropped[p.last.seq] {
+		p.last.from = nil
+	}
 }

@@ -55,3 +55,24 @@ func TestPackedReadsAreKeptWhole(t *testing.T) {
 		}
 	}
 }
+
+// Two processes of one machine answer outside clients. One is stamped too early, so the logs are read again after the clock has ordered them.
+func TestPairingHoldsLittleForAnOutsideMessage(t *testing.T) {
+	const messages = 1 << 19
+	checkpoint := abi.Record{Kind: abi.Checkpoint, Seq: 1, Stream: 1, Offset: abi.StampsFollowReadings, Time: 1, Mono: 1}
+	before, most := live(), int64(0)
+	busy := func(yield func(*abi.Record) bool) {
+		more := yield(&checkpoint)
+		for i := int64(2); more && i < messages; i++ {
+			more = yield(&abi.Record{Kind: abi.Write + abi.Kind(i%2), Seq: uint64(i), Time: i, Mono: i, FD: 4, Conn: 1, Result: 1})
+		}
+		most = max(most, live()-before)
+	}
+	early := func(yield func(*abi.Record) bool) {
+		_ = yield(&checkpoint) && yield(&abi.Record{Kind: abi.Read, Seq: 2, Time: 2, Mono: 100, FD: 4, Conn: 2, Result: 1})
+	}
+	found := Find([]Log{{Process: 1, Records: busy}, {Process: 2, Records: early}}, 0, second)
+	if most > 8*messages || len(found[1].Raises) != 1 {
+		t.Errorf("it holds %d bytes for each message, and raises %v", most/messages, found[1].Raises)
+	}
+}

@@ -37,7 +37,9 @@ type node struct {
 	process uint64
 	edges   []edge      // into it
 	reads   packedReads // more edges into it
+	returns packedReads // and those from a sharedClock
 	raises  []raise
+	readers []*node // of a sharedClock
 
 	done    int     // how many edges have been applied
 	waiters waiters // whose next edges come from events here that may still rise
@@ -131,6 +133,10 @@ func unloggedCauses(all []*process, start int64) *node {
 				n.edges = append(n.edges, edge{stamp: stamp{seq: uint64(e.time)}, from: &p.node, sent: e.seq, kind: gathered})
 			}
 		}
+		for p.returns.rewind(); p.returns.next() != nil && p.returns.next().time <= until; p.returns.pop() {
+			e := p.returns.next()
+			n.edges = append(n.edges, edge{stamp: stamp{seq: uint64(e.time)}, from: &p.node, sent: e.seq, kind: gathered})
+		}
 		p.edges = append(p.edges, added[i]...)
 	}
 	return n
@@ -188,9 +194,8 @@ func sweep(nodes []*node) {
 		n.raises, n.waiters = nil, nil
 	})
 	for ready := slices.Clone(nodes); ; {
-		for len(ready) > 0 {
-			n := ready[len(ready)-1]
-			ready = n.advance(ready[:len(ready)-1])
+		for len(ready) > 0 { // in turn, so that no reader of a sharedClock falls far behind it
+			ready = ready[0].advance(ready[1:])
 		}
 		stuck := slices.IndexFunc(nodes, func(n *node) bool { return n.next() != nil })
 		if stuck < 0 {
@@ -221,17 +226,23 @@ func (n *node) advance(ready []*node) []*node {
 
 // next returns the first edge that has not been applied, or nil.
 func (n *node) next() *edge {
-	read := n.reads.next()
-	if n.done == len(n.edges) || read != nil && read.seq < n.edges[n.done].seq {
-		return read
+	first := n.reads.next()
+	if n.done < len(n.edges) && (first == nil || n.edges[n.done].seq <= first.seq) {
+		first = &n.edges[n.done]
 	}
-	return &n.edges[n.done]
+	if e := n.returns.next(); e != nil && (first == nil || e.seq < first.seq || e.seq == first.seq && e.kind < first.kind) {
+		return e
+	}
+	return first
 }
 
 func (n *node) pop() {
-	if n.next() == n.reads.next() {
+	switch n.next() {
+	case n.reads.next():
 		n.reads.pop()
-	} else {
+	case n.returns.next():
+		n.returns.pop()
+	default:
 		n.done++
 	}
 }
@@ -239,6 +250,7 @@ func (n *node) pop() {
 func (n *node) rewind() {
 	n.done = 0
 	n.reads.rewind()
+	n.returns.rewind()
 }
 
 // waiters is a heap, by the event that each awaits.
@@ -268,6 +280,9 @@ func (n *node) floor(seq uint64) raise {
 }
 
 func (n *node) apply(e *edge) {
+	if n.readers != nil && len(n.raises) == cap(n.raises) {
+		n.forgetRaises()
+	}
 	var cause raise
 	if e.from != nil {
 		cause = e.from.floor(e.sent)
@@ -299,6 +314,12 @@ func breakCycle(n *node) *node {
 	e := weakest.next()
 	if e.match != nil {
 		e.match.refuted = true
+	}
+	if e.kind == clocked {
+		if weakest.returns.dropped == nil {
+			weakest.returns.dropped = map[uint64]bool{}
+		}
+		weakest.returns.dropped[e.seq] = true
 	}
 	heap.Remove(&e.from.waiters, slices.Index(e.from.waiters, weakest))
 	e.from, e.sentAt = nil, 0
