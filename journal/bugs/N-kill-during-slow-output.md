@@ -9,3 +9,4 @@ If the whole write is in the file, that is ordinary output to every command. If 
 **Test.** `TestAKillDuringSlowOutputReplaysWhatTheFileHolds` in `test/conformance` replaces `TestAKillDuringSlowOutputIsAHoleOnlyIfTheLineWasWritten`, which required the hole. `TestWhetherASlowPrintMayHaveReachedItsFile` in `internal/hostdir`; `TestADeathDuringASlowPrintIsJudgedOnce` in `internal/collect`
 **Cost.** New words in the ring's header, and a new use of a flag in the log. The `replay` of 0.4 reports a divergence at such an Output. A service or an agent of 0.4 still makes the hole.
 The line has the time of the exit. It is unconfirmed if the file cannot be read, if the write was cut short or was by a duplicate of the descriptor, or if another recorded process has since printed to that file. The same bytes from an unrecorded writer would be taken for it (all reasoned).
+**Checked.** 120 kills, by SIGKILL and SIGTERM, of a process whose file on ext4 was locked most of the time: none made a hole, and each replay printed just what the file held. In 2 of the last 50 the agent added the line; `check`, `find`, `state`, `step`, `export` and a rerun worked at one of those.
