@@ -279,7 +279,10 @@ func (f *fleet) reboot(host string, loseDisk bool) {
 		f.empty(agent.DataDir)
 	}
 	emptyHostFolder(agent)
-	signal(syscall.SIGKILL, nodes...)
+	// A service that had just died may have been started since the listing, and has now lost its ring.
+	// No process outlives a reboot, and this one's host would be a hole for as long as it ran.
+	late := f.nodes(func(n node) bool { return n.Host == host && !slices.Contains(nodes, n) })
+	signal(syscall.SIGKILL, append(nodes, late...)...)
 }
 
 func emptyHostFolder(agent node) {
