@@ -72,7 +72,7 @@ var planted = []struct {
 // Some bugs do harm only if a second defence is taken away too.
 var secondDefences = map[string]struct{ file, old, new string }{
 	"time after a tag from the future believed": {"collect/clock.go", "case f.doubted == 0:", "case true:"},
-	"a masked number let through":               {"export/mask/stream.go", "if parsed && (!s.hiding || s.value.complete()) {", "if parsed {"},
+	"a masked number let through":               {"export/mask/stream.go", "if parsed && !s.InsideValue() {", "if parsed {"},
 }
 
 // TestPlanted shows that the checker can fail. The repository is not touched: go build lays each
