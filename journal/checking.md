@@ -103,3 +103,20 @@ The longer wait for deletions hid a real bug, number 21. It was fixed, and the t
 
 **A planted bug can go stale.** Once wild clocks had two defences, bug 3 did no harm when put back. Of six other single changes, one was caught in one run of two, and one stopped sealing.
 So a plant that gets past may show a second defence, and not a blind checker; only taking both away tells which.
+
+## The incomplete window of a harsh storm
+
+`TestHarshStorm` was once reported to have given a sealed window that lacked something. The report has no seed, log or commit, and does not say what was lacking. **Its cause is still unknown.**
+
+To look for it, 0.1 (f6d61c3) was built again and run under its own checker. All but the first run changed the storm, and compared only lines, calls and the edges of windows. None gave an incomplete window.
+
+| Seed | Faults | Hosts restarted or replaced | Windows |
+|---|---|---|---|
+| 875474394 | The storm as it was, for 90 s | 5 | 20 |
+| 468365312 | Only kills of services, and the faults of agents that pause them or lose data, for 150 s | 14 | 34 |
+| 328715019 | A service starts just as its host restarts, and so runs on with its ring deleted | 6 | 6 |
+| 12143554 | The same, then its new agent is paused for up to 14 s half of the time, and the service is killed | 12 | 29 |
+
+The last two were aimed at [S5](bugs/S5-deleted-ring.md) and [K4](bugs/K4-late-agent-then-deleted-folder.md). Those two, [D11](bugs/D11-restarted-host-seals-lost-events.md) and [D16](bugs/D16-lost-spool-seals-lost-events.md) all sealed time without its events under faults like this storm's, and are fixed. Nothing shows that the report was any of them.
+
+The third run found a mistake of the checker's. A restart killed only the nodes that it had listed, so a service that started just then ran on. Its host was then a hole, as documented, and the checker said NO HEALING, of 0.1 and of 0.4.0 (seed 506510960) alike. A restart now kills such a service too.

@@ -2,7 +2,12 @@
 
 package inspect_test
 
-import "testing"
+import (
+	"testing"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/shim/abi"
+)
 
 // N-order-through-an-outside-peer in journal/bugs.
 func TestKnownIssueStepsThroughAClientAreStoredOutOfOrderAcrossMachines(t *testing.T) {
@@ -53,4 +58,29 @@ func TestKnownIssueACauseThroughAnAbsentHostIsStoredOutOfOrder(t *testing.T) {
 // N-faulty-clock-is-not-marked in journal/bugs. Its agent has not heard a correct recorder since the fault.
 func TestKnownIssueAHostWhoseClocksAreWrongAlikeIsNotMarked(t *testing.T) {
 	passFromAHostThatIsAhead(t, 0)
+}
+
+// N-order-through-events-before-the-run-up in journal/bugs. With the relay's checkpoint first, the order is right.
+func TestKnownIssueACauseThatWasRelayedBeforeACheckpointIsUnordered(t *testing.T) {
+	f := newSkewed(t)
+	first, relay, last := f.start("first", 5000), f.start("relay", 0), f.start("last", 0)
+	began := map[format.ProcessID]uint64{}
+	checkpoint := func(m *member) {
+		began[m.ID] = m.print().Seq + 1
+		m.CheckpointWith(2, abi.Record{Time: f.now + m.ahead, Mono: f.now})
+	}
+	f.holds = func(id format.ProcessID, segment uint64) bool { return segment >= began[id] }
+	checkpoint(first)
+	checkpoint(last)
+	cause := first.dial("10.0.0.1:50001", "10.0.0.2:80").write("asked")
+	relay.accept("10.0.0.2:80", "10.0.0.1:50001").read("asked")
+	relay.dial("10.0.0.2:50002", "10.0.0.3:80").write("passed on")
+	effect := last.accept("10.0.0.3:80", "10.0.0.2:50002").read("passed on")
+	checkpoint(relay)
+	f.now += second
+	f.from = f.now
+	for _, m := range []*member{first, relay, last} {
+		m.print()
+	}
+	f.whole().wantOrder(cause, effect)
 }

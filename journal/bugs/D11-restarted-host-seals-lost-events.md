@@ -12,4 +12,4 @@ State: fixed
 
 **Cost.** Sealed time: 5 s more is lost at each restart of a host, unless it had left cleanly (reasoned).
 
-**Checked.** The case passes, and so do 2,048 seeds of the simulation and a run of `TestHarshStorm`. The incomplete window that this storm once gave was not reproduced, so its cause is still unknown.
+**Checked.** The case passes, and so do 2,048 seeds of the simulation and a run of `TestHarshStorm`. The incomplete window that this storm once gave was not reproduced, so its cause is still unknown; [the search for it](../checking.md#the-incomplete-window-of-a-harsh-storm) is recorded.

@@ -2,7 +2,7 @@
 
 State: fixed
 
-**How it showed.** With one recorder of three killed, `hosts add` and `hosts remove` sometimes failed with "no quorum of recorders", and `fault apply` and `fault clear` could say that a cluster had not confirmed, without waiting for its hosts.
+**How it showed.** With one recorder of three killed, `hosts add` and `hosts remove` sometimes failed with "no quorum of recorders". For the same reason, `fault apply` and `fault clear` could say that a cluster had not confirmed, without waiting for its hosts.
 
 **Cause.** If that recorder was etcd's leader, the other two fail every call for the roster until they have elected another, which takes 1.5 to 3 s. Agents and recorders try again by themselves. These commands asked each recorder once.
 
@@ -11,3 +11,5 @@ State: fixed
 **Test.** `TestAnOperatorsCallsOutlastAnElection` in `internal/recorder/client`; `TestAClustersHostsAreListedDuringAnElection` in `internal/inject`
 
 **Cost.** If a quorum answers and still cannot change the roster, the error comes 20 s later (reasoned).
+
+**Checked.** One recorder of three was killed, stopped, paused or emptied, while `hosts`, `hosts add` and `remove`, `pin add`, `list` and `remove`, `fault apply`, `clear` and `list`, `pull`, `windows`, `status` and `audit` ran. Before the fix, `hosts remove` failed in 3 trials of 33, and no other command did. After it, none failed in 66 trials, but for a `fault apply` that ran at the same time as a `fault clear`: that exits 1 with "no host confirmed it", and did not fail once the two ran apart. The case of the fault commands was found by reading.

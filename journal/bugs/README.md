@@ -8,6 +8,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [K18: recording holds up a service's start](K18-start-up-waits.md)
 - [K18: a first listen waits 1.5 s](K18-wait-before-a-first-listen.md)
 - [N: an agent that lies can make earlier time partial](N-false-claim-to-have-run-early.md)
+- [N: with no tags, a run-up can hold an effect before its cause](N-order-through-events-before-the-run-up.md)
 - [N: a rerun ends where a restarted process opens a file that was written in place](N-rerun-ends-at-a-database-file.md)
 - [N: a rerun is very slow, or fails, once the change reaches a process that loops in assembly](N-rerun-spins-in-assembly.md)
 
