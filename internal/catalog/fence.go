@@ -9,6 +9,7 @@ import (
 	"reprise.dev/reprise/internal/recorder/api"
 	"reprise.dev/reprise/internal/recorder/board"
 	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/roster"
 	"reprise.dev/reprise/internal/seal"
 )
 
@@ -29,7 +30,7 @@ func (p *publisher) overdue(promise, now int64, heard time.Time) bool {
 // fenceHosts takes the cluster's silent hosts off its roster.
 func (p *publisher) fenceHosts(ctx context.Context, now int64) error {
 	for _, m := range p.manifest.Roster.Members {
-		if last := p.manifest.Heard(m); m.Until == 0 && !p.leaving(m.Host) && p.overdue(last, now, p.heard[m.Host]) {
+		if last := p.manifest.Heard(m); m.Until == 0 && !p.leaving(m.Host) && p.overdue(max(last, p.returned(m.Host, last)), now, p.heard[m.Host]) {
 			p.log.Warn("fencing a silent host", "host", m.Host, "last_heard", time.UnixMicro(last).UTC())
 			if _, err := p.cluster.Fence(ctx, m.Host, last); err != nil {
 				return err
@@ -37,6 +38,22 @@ func (p *publisher) fenceHosts(ctx context.Context, now int64) error {
 		}
 	}
 	return nil
+}
+
+// returned is when a host first joined again after a restart, if its last promise was a farewell, or else 0.
+// Nothing was expected of it before that.
+func (p *publisher) returned(host string, promise int64) (first int64) {
+	farewell := false
+	for _, in := range p.manifest.Roster.IncarnationsOf(host) {
+		farewell = farewell || p.farewells[roster.Key(host, in.ID)] >= promise
+		if in.Since > promise && (first == 0 || in.Since < first) {
+			first = in.Since
+		}
+	}
+	if !farewell {
+		return 0
+	}
+	return first
 }
 
 // sightOthers notes in the manifest what has been seen of the other clusters, and fences those

@@ -139,6 +139,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a call that was never recorded is not taken for a possible cause](N-a-call-that-is-never-recorded.md)
 - [N: a host that poses as its own clone breaks all earlier time](N-a-false-clone-breaks-all-time.md)
 - [N: a roster's horizon that only another cluster knows makes a false seal](N-a-foreign-horizon-drops-hosts.md)
+- [N: a host that returns from a farewell is fenced as it joins](N-a-host-is-fenced-as-it-returns.md)
 - [N: a long seed of the simulation does not repeat exactly](N-a-long-seed-does-not-repeat.md)
 - [N: a recorder whose config has lost its archive takes archived windows away](N-a-lost-archive-setting-drops-hosts.md)
 - [N: a paused process moves its machine's events up to 5 s later](N-a-pause-raises-the-whole-machine.md)

@@ -42,6 +42,7 @@ var keptChanges = []int{
 	2300021, // a hole for a far tag that was reported before the horizon was missed
 	2300436, // a late read from a host that had left took back a seal
 	2300492, // a sender in a cluster that could not be read was taken for lost
+	2703583, // a host was fenced just as it returned from a farewell
 	3701303, // one cluster's wrong wall clocks became the whole fleet's time
 	3701627, // a read from a hole that ended before the horizon took back a seal
 }
