@@ -52,7 +52,7 @@ func TestTheDocumentedTableIsTrue(t *testing.T) {
 func TestEveryProgramIsRun(t *testing.T) {
 	t.Parallel()
 	used := map[string]bool{motto.name: true, "cores": true, "largeheap": true, "garbage": true, "printer": true}
-	used["abrupt"], used["ports"] = true, true
+	used["abrupt"], used["ports"], used["copies"], used["grpcpings"] = true, true, true, true
 	used["reexec"], used["daemon"], used["successor"], used["closer"] = true, true, true, true
 	for _, p := range programs {
 		used[p.name] = true
