@@ -83,7 +83,11 @@ type invocation struct {
 
 func parse(name string, args []string) (in invocation) {
 	flags := flag.NewFlagSet(name, flag.ExitOnError)
+	// JSON is for programs to read, and is off because the usual reader is a person. It has no gain to measure,
+	// and no journal entry.
 	flags.BoolVar(&in.asJSON, "json", false, "print the figures as JSON")
+	// Use this to look into a run afterwards. It is off because recordings fill the disk. It has no gain to
+	// measure, and no journal entry.
 	flags.BoolVar(&in.keep, "keep", false, "keep the logs and recordings, in $TMPDIR")
 	flags.StringVar(&in.programs, "programs", "", "build nothing, and use the `folder` that 'bench programs' filled")
 	flags.StringVar(&in.against, "against", "", "take turns with the programs in this `folder`, whose figures are marked with its name")

@@ -156,6 +156,8 @@ func (a *app) root() *cobra.Command {
 	}
 	root.SetOut(a.stdout)
 	root.SetErr(a.stderr)
+	// JSON is for programs to read, and is off because the usual reader is a person. It has no gain to measure,
+	// and no journal entry.
 	root.PersistentFlags().BoolVar(&a.json, "json", false, "answer in JSON: one object, or one a line for lists")
 	root.PersistentFlags().StringVar(&a.config, "config", os.Getenv("REPRISE_CONFIG"),
 		"`file` with the recorders' addresses and the keys (default $REPRISE_CONFIG)")

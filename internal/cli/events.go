@@ -64,9 +64,14 @@ What a process printed is not stored. To show it, the process is replayed.`,
 	}
 	flags := cmd.Flags()
 	flags.StringSliceVar(&kinds, "kind", nil, "only these kinds (default "+strings.Trim(fmt.Sprint(inspect.UsualKinds), "[]")+")")
+	// This shows what a process read from the kernel. It is off because those events bury the messages; use it to
+	// study one process. It has no gain to measure. journal/log-format.md describes the events.
 	flags.BoolVar(&all, "all", false, "every kind: clock readings, system calls and the rest")
 	processFlag(cmd, &q.Processes)
 	times = a.timeFlags(cmd)
+	// This saves the replay that regenerates output; the time saved was not measured. It is off because printed
+	// lines then have no text. Use it when only the order of events is wanted, or the window cannot be replayed
+	// here. See journal/replay.md.
 	flags.BoolVar(&q.NoText, "no-text", false, "leave out what was printed, and so replay nothing")
 	cmd.MarkFlagsMutuallyExclusive("kind", "all")
 	return cmd

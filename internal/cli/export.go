@@ -93,8 +93,16 @@ Bodies hold whatever the services sent. See docs/export.md for what --mask can a
 	flags.StringVar(&o.About, "about", "", "only what holds this `text`, or is in the trace with this id")
 	processFlag(cmd, &o.Processes)
 	times = a.timeFlags(cmd)
+	// This is off so that no file is lost by mistake; use it to repeat an export. It has no gain to measure, and
+	// no journal entry.
 	flags.BoolVar(&force, "force", false, "replace the file if it exists")
+	// This keeps the named values out of the file. It is off because only the user knows the names, and it
+	// withholds any body that it cannot parse. Use it for a file that others will read. There is no gain in speed
+	// or size to measure. See journal/export.md.
 	flags.StringSliceVar(&o.Mask, "mask", nil, "hide the values of the fields, headers and parameters with these `names`")
+	// This also keeps out the values that a mask can miss. It is off because the file then shows no contents. Use
+	// it when no secret may leave. The space saved was not measured. See
+	// journal/bugs/N-mask-misses-a-value-apart-from-its-name.md.
 	flags.BoolVar(&o.NoBodies, "no-bodies", false, "leave out every body and all output")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("format"), cmd.MarkFlagRequired("output")))
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("format", cobra.FixedCompletions(export.Formats(), cobra.ShellCompDirectiveNoFileComp)))

@@ -76,6 +76,9 @@ func processFlag(cmd *cobra.Command, patterns *[]string) {
 }
 
 func decodedFlag(cmd *cobra.Command, decoded *bool) {
+	// This finds text that only the decoded form of a message has, such as a field's name. It is off because every
+	// message must then be decoded, and not just those that match; how much slower that is was not measured. Use
+	// it to search for a name or an enum. See journal/replay.md.
 	cmd.Flags().BoolVar(decoded, "decoded", false, "also search protobuf as it is shown, with field names and enums (slower)")
 }
 

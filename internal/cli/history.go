@@ -62,8 +62,12 @@ It says just what stretch it searched. It cannot know that TEXT does not appear 
 	flags.Var((*instant)(&around), "around", "roughly when it happened")
 	flags.DurationVar(&hunt.Within, "within", 10*time.Minute, "how far from that to look, at most")
 	flags.DurationVar(&hunt.Gap, "gap", 5*time.Second, "how long TEXT must be absent, at each end, for the search to stop")
+	// On 2,400 processes this took 22 and 17 s against 45 and 42, for a third of the CPU. It is off because memory
+	// is then not compared, and the next question about state has nothing to start from. Use it when the history
+	// is all that is wanted. See journal/queries.md.
 	flags.BoolVar(&hunt.Quick, "quick", false, "stop then, and not at the epoch's end: its memory is not compared, and a first \"reprise state\" is slow")
 	decodedFlag(cmd, &q.Decoded)
+	// This is off, and is turned on, for the same reasons as pull's flag of that name. See journal/cut.md.
 	flags.StringSliceVar(&r.AcceptAbsent, "accept-absent", nil, "a fenced `host` that the window may lack; repeat for each")
 	flags.StringVarP(&r.Dir, "output", "o", "", "the `folder` to pull into")
 	return cmd

@@ -56,6 +56,9 @@ func hostsRemoveCommand(a *app) *cobra.Command {
 			return a.printHosts(cmd, c)
 		}),
 	}
+	// This lets time be sealed while another machine uses the host's addresses. It is off because a removed host
+	// that still runs looks the same, and could then be left out of sealed time. Use it once the machine is known
+	// to be gone. The sealed time that it gains was not measured. See journal/bugs/N-a-departed-hosts-address.md.
 	cmd.Flags().BoolVar(&release, "release-addresses", false, "its addresses now belong to other machines, so traffic from them makes no time partial")
 	return cmd
 }

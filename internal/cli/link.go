@@ -46,6 +46,8 @@ recorded services and for Reprise's own traffic; the command line sits in the fi
 			return err
 		},
 	}
+	// A link that is cut one way shows bugs that a full cut hides. It is off because a link is usually changed as
+	// a whole. It has no gain to measure. See journal/hardening.md for such a bug.
 	cmd.Flags().BoolVar(&change.OneWay, "one-way", false, "change only the way from A to B")
 	cmd.Flags().DurationVar(&change.For, "for", 0, "heal the cut after this long")
 	return dirFlag(cmd, &dir)

@@ -23,6 +23,8 @@ type node struct {
 
 func (n *node) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&n.dir, "data-dir", "", "`folder` for its data; a file named 'ready' appears there once it is")
+	// This lets nodes on one machine have different wall clocks. It is off because it only makes a real node's
+	// clock wrong, and has no gain to measure there. The stand-in sets it. See journal/clock-sync.md.
 	cmd.Flags().DurationVar(&n.wallSkew, "wall-skew", 0, "pretend that the wall clock is wrong by this much (for the stand-in)")
 	n.addLogFlags(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("data-dir"))
@@ -30,6 +32,8 @@ func (n *node) addFlags(cmd *cobra.Command) {
 
 func (n *node) addLogFlags(cmd *cobra.Command) {
 	cmd.Flags().TextVar(&n.level, "log-level", slog.LevelInfo, "the least `level` that is logged: debug, info, warn or error")
+	// This feeds the alerts and the probes of health. It is off because it opens a port that needs no key. Set it
+	// wherever something scrapes the node. Its gain and cost were not measured. See journal/operations.md.
 	cmd.Flags().StringVar(&n.metrics, "metrics", "", "serve /metrics, /healthz and /readyz at this `address`")
 }
 

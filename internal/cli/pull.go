@@ -76,6 +76,9 @@ Such a folder serves only "reprise check" and "reprise replay --part I/N".`,
 	flags.DurationVar(&length, "length", time.Minute, "its length, with --around")
 	flags.DurationVar(&last, "last", 0, "its length, if it is to end now")
 	flags.DurationVar(&r.Wait, "wait", 0, fmt.Sprintf("how long to wait for it to be sealed (default %v, or 0s with --to)", usualWait))
+	// This gives a partial window where there is no sealed one. It is off because a window must never lack a host
+	// unless its reader knows that. Use it when the host will not be back in time. There is no gain in speed or
+	// size to measure. See journal/cut.md.
 	flags.StringSliceVar(&r.AcceptAbsent, "accept-absent", nil, "a fenced `host` that it may lack; repeat for each")
 	flags.StringVarP(&r.Dir, "output", "o", "", "the `folder` to write it to")
 	flags.Var(&r.Part, "part", "fetch only the epochs of part `I/N`")

@@ -49,7 +49,13 @@ Other processes are recorded in the same window if they are started with REPRISE
 	flags.StringVar(&o.Name, "name", "", "the process's `name` (default: that of its binary)")
 	flags.DurationVar(&o.CheckpointEvery, "checkpoint-every", time.Minute, "the length of an epoch")
 	flags.IntVar(&o.FromCheckpoint, "from-checkpoint", 0, "start the window at the checkpoint with this `number`: 0 is the first, -1 the last")
+	// This gives a window that replays from a run that had a hole. It is off because it drops all that followed
+	// the hole. Use it when only the start of the run matters. Its gain was not measured, and it has no journal
+	// entry of its own; journal/outgrowing.md has one cause of holes.
 	flags.BoolVar(&o.UntilHole, "until-hole", false, "end the window just before its first hole, if it has one")
+	// This lets a process that needs more than one core keep up: under such a load, p99 was about 1.5 s against
+	// 9.4 to 9.9. It is off here, though on in a fleet, because the hole that it makes cannot be replayed. Use it
+	// for a command that serves real traffic. See journal/outgrowing.md.
 	flags.DurationVar(&o.OutgrowAfter, "outgrow-after", 0, "take all cores, and make a hole, once traffic has queued this long; if negative, by turns of this length, as a drill (default: never)")
 	flags.Uint64Var(&o.RingSize, "ring-size", 256<<20, "the `bytes` of events that a process may be ahead of the recording")
 	flags.StringVar(&o.HostDir, "host-dir", "", "the host `folder`, for other processes to join (default: a temporary one)")

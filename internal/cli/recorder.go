@@ -64,7 +64,15 @@ was rolled back, and has no say in the roster until it has heard from both of it
 	}
 	n.addFlags(cmd)
 	cmd.Flags().StringVar(&o.Name, "name", "", "the recorder's `name` in the config")
+	// With this, a recorder that has restarted votes at once, so sealing goes on while one of its peers is down.
+	// It is off because only the operator knows a folder that is in memory, and a note that is rolled back with
+	// the disk would allow a false seal. Set it on every real recorder. The sealed time that it gains was not
+	// measured. See journal/hardening.md.
 	cmd.Flags().StringVar(&o.RunDir, "run-dir", "", "a `folder` on tmpfs that outlasts the recorder, and is never restored from a copy")
+	// This keeps one host from filling the disk. It is off because no size suits every fleet, and nothing is
+	// sealed while an honest host is over it. Set it if a host may be broken into, and you know what each should
+	// need. Its gain was not measured; it should cost about 60 bytes of index for each item. See
+	// journal/bugs/N-one-host-fills-the-recorders.md.
 	cmd.Flags().Var(&o.HostQuota, "host-quota", "the `size` that each host's data may take on this disk; it needs remove_after: 0s")
 	cobra.CheckErr(cmd.MarkFlagRequired("name"))
 	return cmd

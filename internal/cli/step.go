@@ -51,6 +51,8 @@ An event has the same state whichever way it is reached. With --json, each answe
 			return w.converse(cmd.Context(), cmd.InOrStdin())
 		}),
 	}
+	// This stops at what a process read from the kernel too. It is off because those events bury the messages; use
+	// it to study one process. It has no gain to measure. See journal/stopping.md.
 	cmd.Flags().BoolVar(&all, "all", false, "stop at every kind of event: clock readings, system calls and the rest")
 	return cmd
 }

@@ -24,6 +24,9 @@ import (
 type Config struct {
 	Recording `yaml:",inline"`
 
+	// Faults lets an injector disturb live services, in ways that replay. It is off because that harms their
+	// traffic on purpose. Turn it on for a fleet that is under test; the stand-in does. There is no gain in speed
+	// or size to measure. See journal/faults.md.
 	Faults bool `yaml:"faults"` // whether live faults may be injected
 	Keys   Keys `yaml:"keys"`   // in the file, relative to the file
 
@@ -38,18 +41,24 @@ type Config struct {
 
 // Recording holds the settings that trade cost against slack. A topology has them too.
 type Recording struct {
-	CheckpointEvery time.Duration `yaml:"checkpoint_every"`  // the length of an epoch
-	CutEvery        time.Duration `yaml:"cut_every"`         // how often each cluster publishes a cut
-	FenceAfter      time.Duration `yaml:"fence_after"`       // how long a host or cluster may stay silent
-	RemoveAfter     time.Duration `yaml:"remove_after"`      // how long a host may stay silent before time is sealed without it; 0 for ever
-	OutgrowAfter    time.Duration `yaml:"outgrow_after"`     // how long traffic may queue for one core; 0 for ever
-	RingSize        Size          `yaml:"ring_size"`         // for each process
-	SpoolSize       Size          `yaml:"spool_size"`        // for each agent
-	KeepFor         time.Duration `yaml:"keep_for"`          // how long a window is kept, unless it is pinned
-	KeepSize        Size          `yaml:"keep_size"`         // for each recorder: beyond this, the oldest go sooner; 0 for no limit
-	PinLimit        time.Duration `yaml:"pin_limit"`         // how much time all pins together may keep; 0 for no limit
-	Archive         string        `yaml:"archive,omitempty"` // the URL of an S3 bucket that everything is copied to
-	CompanionPorts  PortRange     `yaml:"companion_ports,flow"`
+	CheckpointEvery time.Duration `yaml:"checkpoint_every"` // the length of an epoch
+	CutEvery        time.Duration `yaml:"cut_every"`        // how often each cluster publishes a cut
+	FenceAfter      time.Duration `yaml:"fence_after"`      // how long a host or cluster may stay silent
+	RemoveAfter     time.Duration `yaml:"remove_after"`     // how long a host may stay silent before time is sealed without it; 0 for ever
+	OutgrowAfter    time.Duration `yaml:"outgrow_after"`    // how long traffic may queue for one core; 0 for ever
+	RingSize        Size          `yaml:"ring_size"`        // for each process
+	SpoolSize       Size          `yaml:"spool_size"`       // for each agent
+	KeepFor         time.Duration `yaml:"keep_for"`         // how long a window is kept, unless it is pinned
+	// KeepSize lets sealing go on where a recorder's disk would fill. It is off because windows then expire before
+	// KeepFor, even if the archive lacks them. Set it if the disk may not hold KeepFor of data. The sealed time
+	// that it gains was not measured. See journal/store.md.
+	KeepSize Size          `yaml:"keep_size"` // for each recorder: beyond this, the oldest go sooner; 0 for no limit
+	PinLimit time.Duration `yaml:"pin_limit"` // how much time all pins together may keep; 0 for no limit
+	// With an Archive, windows outlive their cluster: with all nine recorders gone, one of 23 s was pulled in 6 s.
+	// It is off because it needs a bucket, and makes about one request a second for each host. Set it if windows
+	// must survive the loss of a site. It was not measured at a large fleet's rate. See journal/archive.md.
+	Archive        string    `yaml:"archive,omitempty"` // the URL of an S3 bucket that everything is copied to
+	CompanionPorts PortRange `yaml:"companion_ports,flow"`
 }
 
 // A PortRange includes both its ends.

@@ -35,15 +35,23 @@ const (
 	EnvHost    = "REPRISE_HOST"    // the host folder; without it the service runs as stock Go
 	EnvProcess = "REPRISE_PROCESS" // the process's name; by default, that of its binary
 	EnvService = "REPRISE_SERVICE" // the service's name; by default, that of its binary
-	// If this is not empty, every payload that the process reads is kept. That takes many times
-	// the space, and then the process replays without waiting for any other.
+	// If this is not empty, every payload that the process reads is kept, and it replays without waiting for any
+	// other. Set for all of 60 processes, it halved the time of a replay. It is off because payloads then took
+	// about 790 bytes a message against 74, and agents over twice the CPU. Set it for a service that is often
+	// replayed by itself. See journal/payloads.md.
 	EnvKeep = "REPRISE_KEEP_PAYLOADS"
 )
 
 // These say how a service's checkpoints are taken.
 const (
+	// A longer pause lets a large heap be checkpointed where userfaultfd is forbidden. It is off because it breaks
+	// the promise of 2 ms: a fork stopped a heap of 256 MB for 22 ms, and one of 1 GB for about 50. Set it if
+	// checkpoints are put off, and the service can bear that. See journal/large-heaps.md.
 	EnvPause = "REPRISE_PAUSE_MS" // for how many ms one may stop it, in place of MaxStall
-	EnvFork  = "REPRISE_FORK"     // if not empty, it forks as though userfaultfd were forbidden
+	// This lets tests take the path that a container's seccomp profile forces. It is off because it stops the
+	// service for longer: 0.5 to 0.6 ms against 0.1 to 0.2 with a small heap. Leave it off outside tests. See
+	// journal/large-heaps.md.
+	EnvFork = "REPRISE_FORK" // if not empty, it forks as though userfaultfd were forbidden
 )
 
 // Magic numbers begin each file: seven letters, then the Version.
