@@ -16,6 +16,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"slices"
@@ -33,6 +34,10 @@ type Config struct {
 
 	// Every is the time between flushes, 2 s by default. A ring that is filling brings one on.
 	Every time.Duration
+
+	// WriterWait, if not 0, is how long Drain waits for images that are still being written. Time that
+	// is spent storing others does not count.
+	WriterWait time.Duration
 
 	// Last is the last summary that the sink committed, or nil if it knows of none.
 	Last *format.Summary
@@ -202,10 +207,16 @@ func (c *Collector) Drain(ctx context.Context) (through int64, err error) {
 		return 0, err
 	}
 	through, awaited := c.progress()
-	for {
+	for waited := time.Duration(0); ; {
 		_, pending := c.progress()
 		if !slices.ContainsFunc(pending, func(j job) bool { return slices.Contains(awaited, j) }) {
 			return through, nil
+		}
+		if !c.storing() {
+			waited += glance
+		}
+		if limit := c.config.WriterWait; limit != 0 && waited > limit {
+			return through, fmt.Errorf("a checkpoint's image was still being written after %v", limit)
 		}
 		select {
 		case <-ctx.Done():
@@ -216,6 +227,13 @@ func (c *Collector) Drain(ctx context.Context) (through int64, err error) {
 			return through, err
 		}
 	}
+}
+
+// storing reports whether the last flush left images being stored.
+func (c *Collector) storing() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.images.running != nil
 }
 
 func (c *Collector) progress() (promised int64, pending []job) {

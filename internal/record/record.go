@@ -59,7 +59,8 @@ type Result struct {
 // The names of the only host and the only cluster.
 const local = "local"
 
-// drainTime bounds the wait for the last images, whose writers may have been stopped.
+// drainTime bounds the wait for the last images, whose writers may have been stopped, and that for the command's lock.
+// It does not bound the work of storing what is there.
 const drainTime = time.Minute
 
 // Run starts cmd and records until it ends. Signals go to the command, and only its end ends Run.
@@ -98,7 +99,7 @@ func Run(cmd *exec.Cmd, o Options) (result Result, err error) {
 	}
 	defer func() { err = errors.Join(err, dir.Close()) }()
 	began := dir.Now()
-	collector, err := collect.New(dir, w, collect.Config{Host: local, Cluster: local, Joined: began})
+	collector, err := collect.New(dir, w, collect.Config{Host: local, Cluster: local, Joined: began, WriterWait: drainTime})
 	if err != nil {
 		return result, err
 	}
@@ -117,9 +118,7 @@ func Run(cmd *exec.Cmd, o Options) (result Result, err error) {
 		return result, err
 	}
 
-	ctx, stop = context.WithTimeout(context.Background(), drainTime)
-	defer stop()
-	through, err := drain(ctx, collector, w, cmd.Process.Pid)
+	through, err := drain(collector, w, cmd.Process.Pid)
 	if err != nil {
 		return result, fmt.Errorf("collecting the end of the recording: %w", err)
 	}
@@ -216,9 +215,10 @@ func fromTerminal(s os.Signal) bool {
 
 // drain collects until the process that ended has its Exit, and returns a time that the recording
 // is complete up to. A child that it had just forked holds its lock for a moment after it dies.
-func drain(ctx context.Context, collector *collect.Collector, w *window.Writer, pid int) (int64, error) {
+func drain(collector *collect.Collector, w *window.Writer, pid int) (int64, error) {
+	var first time.Time
 	for {
-		through, err := collector.Drain(ctx)
+		through, err := collector.Drain(context.Background())
 		if err != nil {
 			return 0, err
 		}
@@ -232,6 +232,11 @@ func drain(ctx context.Context, collector *collect.Collector, w *window.Writer, 
 		}
 		if last == nil || last.Exited && last.Runs[len(last.Runs)-1].To <= through {
 			return through, nil
+		}
+		if first.IsZero() {
+			first = time.Now()
+		} else if time.Since(first) > drainTime {
+			return 0, fmt.Errorf("process %d has ended, but another has held its ring for %v", pid, drainTime)
 		}
 		time.Sleep(10 * time.Millisecond)
 	}
