@@ -60,7 +60,7 @@ checks fit in one slice. The rule reads only recorded time, so it replays. How l
 ## What still holds the thread
 
 - One long call that has no ticks: assembly, a copy, or a single pass in the standard library. Stock Go cannot preempt the first two either.
-  After about a quarter of a second, assembly is [interrupted by a signal](bugs/N-assembly-loop-holds-the-thread.md), which makes a hole.
+  After about a quarter of a second, assembly that seems to wait is [interrupted by a signal](bugs/N-assembly-loop-holds-the-thread.md), which makes a hole.
 - The first 64 slow ticks of a goroutine, before its tank shrinks.
 - A recursion with no loop anywhere on the way, whose only branching is a standard library method that calls two methods of other names.
 

@@ -23,6 +23,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: an unrecorded machine at a departed host's address stops sealing](N-a-departed-hosts-address.md)
 - [N-allocator-serves-any-request: a service can have the agent allocate any file, and keep it from stopping](N-allocator-serves-any-request.md)
 - [N: any local user can keep a host's time from being sealed](N-any-user-can-prevent-seals.md)
+- [N-assembly-loop-holds-the-thread: a loop in assembly holds up every other goroutine](N-assembly-loop-holds-the-thread.md)
 - [N-fault-misses-a-sender-with-no-tags: a fault that names a recorded sender spares its connections that have no tags](N-fault-misses-a-sender-with-no-tags.md)
 - [N-faults-miss-an-own-epoll: faults and links spare a service that has its own epoll loop](N-faults-miss-an-own-epoll.md)
 - [N: with a faulty clock, an effect is stored before its cause and not marked](N-faulty-clock-is-not-marked.md)
@@ -157,7 +158,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a service can use up the inotify watches of the agent's user](N-allocator-uses-up-watches.md)
 - [N: a port that a service with no agent once used makes a hole in another fleet](N-an-old-claim-makes-a-false-hole.md)
 - [N: an old start notice voids stored seals](N-an-old-start-notice.md)
-- [N-assembly-loop-holds-the-thread: a loop in assembly holds up every other goroutine](N-assembly-loop-holds-the-thread.md)
 - [N-batch-moves-one-datagram: sendmmsg and recvmmsg move only their first datagram](N-batch-moves-one-datagram.md)
 - [N-blocked-goroutines: 300,000 blocked goroutines cost 21.7 ms a round trip](N-blocked-goroutines.md)
 - [N-blocking-read-fails: a socket that was made to block gives `EAGAIN`](N-blocking-read-fails.md)
@@ -261,6 +261,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a read from a hole that ended before the horizon took back a seal](N-read-from-a-hole-before-the-horizon.md)
 - [N-read-names-the-wrong-write: a read takes another write's tag](N-read-names-the-wrong-write.md)
 - [N-read-passes-a-short-write: a read takes more bytes than its write had](N-read-passes-a-short-write.md)
+- [N-record-gives-up-on-its-own-work: `reprise record` discards a recording that takes it over a minute to finish](N-record-gives-up-on-its-own-work.md)
 - [N: a recorder hangs after a failed sync, and neither serves nor exits](N-recorder-hangs-after-a-failed-sync.md)
 - [N: `hosts remove` can be dated before a dead host's last stamps](N-removal-precedes-a-hosts-last-stamps.md)
 - [N: a replay ignores a memory limit of cgroup v1](N-replay-ignores-cgroup-v1.md)

@@ -9,3 +9,8 @@ import "testing"
 func TestKnownIssueAMappingOnTmpfsShowsAnEarlierWriterBesideASecondOpen(t *testing.T) {
 	tryWithoutFanotify(t, probe{name: "mapped-stored-beside-an-open", anyHoles: true})
 }
+
+// N-assembly-loop-holds-the-thread: a service that installs a seccomp filter has no watchdog.
+func TestKnownIssueALoopInAssemblyLetsOthersRunUnderAFilter(t *testing.T) {
+	tryProbes(t, probe{name: "assembly-spin-filtered", anyHoles: true, dump: "it saw the store", env: "GOMAXPROCS=4"})
+}

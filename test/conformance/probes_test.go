@@ -186,6 +186,14 @@ func TestALoopInAssemblyLetsOtherGoroutinesRun(t *testing.T) {
 		probe{name: "assembly-spinners", hole: "assembly", env: "GOMAXPROCS=4"})
 }
 
+func TestALongComputationInAssemblyIsExact(t *testing.T) {
+	tryProbes(t, probe{name: "assembly-work"}, probe{name: "assembly-vector-work"})
+}
+
+func TestTheWatchdogSparesCodeThatDoesNotWait(t *testing.T) {
+	tryProbes(t, probe{name: "assembly-after-calls"}, probe{name: "filtered-action", anyHoles: true})
+}
+
 func TestAPackageMayDeclareItsOwnInt32(t *testing.T) { tryProbes(t, probe{name: "own-int32"}) }
 
 // One build takes all these flags, since each build compiles the standard library again.

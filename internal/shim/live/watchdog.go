@@ -12,35 +12,38 @@ type watchdog struct {
 	thread  int64 // whose timer it is, or 0 if there is none
 	timer   int32
 	armedAt int64
-	fixed   bool // the timer may not be made or changed
+	off     bool // there may be no timer
 }
 
 const (
 	sysTimerCreate, sysTimerSettime, sysTimerDelete = 222, 223, 226
 
-	// In µs: the time between two postponements, the CPU time until the first signal, and that between signals.
-	watchdogPeriod, watchdogDelay, watchdogInterval = 50_000, 150_000, 1000
+	// In µs: the time between two postponements, and the CPU time until the first signal.
+	watchdogPeriod, watchdogDelay = 50_000, 150_000
 )
 
 func (w *watchdog) open() {
-	w.fixed = !kernel.Survives(sysTimerCreate, sysTimerSettime, sysTimerDelete)
+	w.off = !kernel.Survives(sysTimerCreate, sysTimerSettime, sysTimerDelete)
 }
 
-// polled is part of each poll.
-func (w *watchdog) polled(now int64) {
+// polled is part of each poll. On all cores no timer is needed, and its thread might end when they are given back.
+func (w *watchdog) polled(now int64, outgrown bool) {
 	stuck := &port.TheControl().Stuck
-	stuck.G, stuck.For, stuck.Trap = 0, 0, 0
-	if now-w.armedAt >= watchdogPeriod {
+	stuck.G, stuck.For, stuck.Waited, stuck.Trap = 0, 0, 0, 0
+	if outgrown {
+		w.remove()
+		w.armedAt = 0
+	} else if now-w.armedAt >= watchdogPeriod {
 		w.armedAt = now
 		w.postpone()
 	}
 }
 
 // postpone must also follow each change of the thread that runs Go.
-func (w *watchdog) postpone() { w.arm(watchdogDelay, watchdogInterval) }
+func (w *watchdog) postpone() { w.arm(watchdogDelay) }
 
-func (w *watchdog) arm(delay, interval int64) {
-	if w.fixed {
+func (w *watchdog) arm(delay int64) {
+	if w.off {
 		return
 	}
 	if thread := kernel.Call3(sysGettid, 0, 0, 0); thread != w.thread {
@@ -52,8 +55,7 @@ func (w *watchdog) arm(delay, interval int64) {
 		}
 		w.thread = thread
 	}
-	port.TheControl().Stuck.Interval = interval
-	times := [2]kernel.Timespec{{Nsec: interval * 1000}, {Nsec: delay * 1000}}
+	times := [2]kernel.Timespec{{Nsec: port.WatchdogInterval * 1000}, {Nsec: delay * 1000}}
 	kernel.Call(sysTimerSettime, uintptr(w.timer), 0, kernel.Addr(&times), 0, 0, 0)
 }
 
@@ -64,17 +66,15 @@ func (w *watchdog) remove() {
 	}
 }
 
-// beforeCall comes before each system call of the service. A new seccomp filter may forbid the timer's
-// calls, so the timer is left to repeat. A new action for one of its signals could end the process.
+// beforeCall comes before each system call of the service. A new seccomp filter may forbid the timer's calls,
+// even the one that deletes it, and a new action for one of its signals could end the process.
 func (w *watchdog) beforeCall(c *port.Call) {
 	const sysSeccomp, setSeccomp, setFilter, sigTrap = 317, 22, 1, 5
 	switch {
-	case c.Op == sysSeccomp && c.Args[0] == setFilter, c.Op == kernel.SysPrctl && c.Args[0] == setSeccomp:
-		w.arm(watchdogDelay, watchdogDelay)
-		w.fixed = true
-	case c.Op == kernel.SysSigaction && (c.Args[0] == port.WatchdogSignal || c.Args[0] == sigTrap) && c.Args[1] != 0:
+	case c.Op == sysSeccomp && c.Args[0] == setFilter, c.Op == kernel.SysPrctl && c.Args[0] == setSeccomp,
+		c.Op == kernel.SysSigaction && (c.Args[0] == port.WatchdogSignal || c.Args[0] == sigTrap) && c.Args[1] != 0:
 		w.remove()
-		w.fixed, port.TheControl().Stuck.Trap = true, 0
+		w.off, port.TheControl().Stuck.Trap = true, 0
 	}
 }
 
@@ -92,5 +92,5 @@ func (d *driver) suspend() {
 func (d *driver) resume() {
 	d.checkpoints.unshared--
 	d.watchdog.armedAt = 0
-	d.watchdog.arm(watchdogInterval, watchdogInterval)
+	d.watchdog.arm(port.WatchdogInterval)
 }

@@ -155,18 +155,26 @@ type Control struct {
 	HeapMapped abi.Span // outside this, the heap is only reserved; a restore does not set it
 
 	// Stuck is where the watchdog's signals have found the process since its last poll: the goroutine, and its
-	// place among the ticks. For is how long it has been there, and Interval the time between signals, in µs.
+	// place among the ticks. For is how long it has been in assembly or in a stub there, Waited how much of that
+	// it seemed to wait, in µs.
 	Stuck struct {
-		G             uintptr
-		Fuel          int32
-		Checks        uint64
-		For, Interval int64
-		Trap          uint8 // not 0 if the next stub that returns from the port is to enter the handler
+		G           uintptr
+		Fuel        int32
+		Checks      uint64
+		For, Waited int64
+		Registers   struct { // at the last signal
+			General [16]uint64
+			Vector  [32]uint64
+		}
+		Trap uint8 // not 0 during a stub, whose return the handler may then have trap
 	}
 }
 
 // The watchdog's timer sends SIGFPE, which is never blocked or ignored, with a value that tells it from others.
 const WatchdogSignal, WatchdogValue = 8, 0x52505744
+
+// WatchdogInterval is the CPU time between those signals, in µs.
+const WatchdogInterval = 1000
 
 // Slice is how long a live process runs before it looks for input, in µs. A request needs about
 // three turns to get through a server, and each can wait behind one busy goroutine.

@@ -18,16 +18,21 @@
 	MOVQ 120(SP), R8; MOVQ 128(SP), R9; MOVQ 136(SP), R10; MOVQ 144(SP), R11; \
 	MOVQ 152(SP), R12; MOVQ 160(SP), R13; MOVQ 168(SP), R14; MOVQ 176(SP), R15
 
-// TRAP enters the watchdog's handler, if that has asked for it. A loop that uses a stub is nearly always in the port,
-// where it cannot be suspended.
+// A loop that uses a stub is nearly always in the port, where it cannot be suspended. So OFFER lets the watchdog's
+// handler ask for a trap during one call, and TRAP enters the handler if it has.
+#define OFFER \
+	MOVQ $const_repriseTrapAt, BX; MOVB $const_repriseTrapOffered, (BX)
+
 #define TRAP \
 	MOVQ $const_repriseTrapAt, BX; \
-	CMPB (BX), $const_repriseTrapWanted; JNE 3(PC); MOVB $const_repriseTrapTaken, (BX); BYTE $0xcc
+	CMPB (BX), $const_repriseTrapWanted; JNE 3(PC); MOVB $const_repriseTrapTaken, (BX); BYTE $0xcc; \
+	MOVB $0, (BX)
 
 // ASK leaves the answer for AX, BX, CX and DX at 24(SP).
 #define ASK(which) \
 	SAVE; \
 	MOVQ $which, 0(SP); MOVL AX, AX; MOVQ AX, 8(SP); MOVL CX, CX; MOVQ CX, 16(SP); \
+	OFFER; \
 	CALL ·repriseInstruction(SB); \
 	TRAP; \
 	RESTORE; \
@@ -47,6 +52,7 @@ port:
 	MOVQ	R10, 32(SP)
 	MOVQ	R8, 40(SP)
 	MOVQ	R9, 48(SP)
+	OFFER
 	CALL	·repriseDirect(SB)
 	TRAP
 	RESTORE

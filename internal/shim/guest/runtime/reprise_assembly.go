@@ -18,8 +18,9 @@ import (
 // handler saves its registers, and the goroutine yields from a spare stack, in a hole. Its own stack is
 // neither moved nor unwound meanwhile; the collector scans all of it, and the registers, conservatively.
 
-// repriseStuckAfter is the CPU time, in µs, for which signals must find a goroutine between the same two ticks.
-const repriseStuckAfter = 100_000
+// Signals must find a goroutine between the same two ticks for some CPU time, in µs. It is short if the goroutine
+// seems to wait. One that computes is probably hashing or encrypting a large buffer, and will end without a hole.
+const repriseStuckWaiting, repriseStuckComputing = 100_000, 10_000_000
 
 // These give the assembly its numbers.
 const (
@@ -27,8 +28,9 @@ const (
 	repriseWatchdogValue  = port.WatchdogValue
 	repriseFakeGAt        = shim.DriverBase + unsafe.Offsetof(port.Control{}.FakeG)
 
-	repriseTrapAt                       = shim.DriverBase + unsafe.Offsetof(port.Control{}.Stuck) + unsafe.Offsetof(port.Control{}.Stuck.Trap)
-	repriseTrapWanted, repriseTrapTaken = 1, 2
+	repriseTrapAt = shim.DriverBase + unsafe.Offsetof(port.Control{}.Stuck) + unsafe.Offsetof(port.Control{}.Stuck.Trap)
+
+	repriseTrapOffered, repriseTrapWanted, repriseTrapTaken = 1, 2, 3
 )
 
 // A repriseSuspension holds a suspended goroutine. It lies outside Go's memory.
@@ -58,27 +60,50 @@ func repriseWatchdog(gp *g, info *struct{ signal, _, _, _, _, overruns int32 }, 
 		repriseNoteStuck(m0.curg, 0)
 		return
 	}
+	inStub, registers := stuck.Trap != 0, repriseRegistersAt(context)
+	if !inStub && !trapped && !repriseMaySuspendAt(uintptr(registers.rip)) {
+		return
+	}
+	waits := inStub || trapped || !repriseComputes(registers)
 	if !trapped {
-		stuck.For += stuck.Interval * int64(1+info.overruns)
+		stuck.For += port.WatchdogInterval * int64(1+info.overruns)
+	}
+	if waits && !trapped { // a paused virtual machine may charge one signal with any number of overruns
+		stuck.Waited += port.WatchdogInterval * int64(min(1+info.overruns, 10))
 	}
 	switch {
-	case stuck.For < repriseStuckAfter:
-	case uintptr(unsafe.Pointer(gp))-shim.DriverBase < shim.PageSize: // in the port
+	case stuck.For < repriseStuckComputing && (!waits || stuck.Waited < repriseStuckWaiting):
+	case inStub:
 		stuck.Trap = max(stuck.Trap, repriseTrapWanted)
-	case gp != m0.curg || !canPreemptM(&m0) || readgstatus(gp) != _Grunning:
-	case trapped || repriseMaySuspendAt(uintptr(repriseRegistersAt(context).rip)):
+	case gp == m0.curg && canPreemptM(&m0) && readgstatus(gp) == _Grunning:
 		repriseSuspend(gp, context)
 	}
+}
+
+// repriseComputes reports whether more than one register has changed since the last signal. A loop that waits
+// changes a counter at most, and one that works through a buffer changes a position and what it has read.
+func repriseComputes(r *sigcontext) bool {
+	before, changed := &port.TheControl().Stuck.Registers, 0
+	general, vector := (*[16]uint64)(unsafe.Pointer(r)), (*[32]uint64)(unsafe.Pointer(&r.fpstate._xmm))
+	for i := range general {
+		changed += bool2int(before.General[i] != general[i])
+	}
+	for i := range vector {
+		changed += 2 * bool2int(before.Vector[i] != vector[i])
+	}
+	before.General, before.Vector = *general, *vector
+	return changed > 1
 }
 
 func repriseNoteStuck(gp *g, micros int64) {
 	control := port.TheControl()
 	stuck := &control.Stuck
-	stuck.G, stuck.Fuel, stuck.Checks, stuck.For = uintptr(unsafe.Pointer(gp)), repriseFuel, control.Checks, micros
+	stuck.G, stuck.Fuel, stuck.Checks = uintptr(unsafe.Pointer(gp)), repriseFuel, control.Checks
+	stuck.For, stuck.Waited = micros, 0
 }
 
-// repriseMaySuspendAt reports whether an instruction is in assembly that does not use the runtime's state.
-// It goes by files, since the names of local functions have no package.
+// repriseMaySuspendAt reports whether an instruction is in assembly that does not use the runtime's state, and
+// could be waiting, which the library's never is. It goes by files, since the names of local functions have no package.
 func repriseMaySuspendAt(pc uintptr) bool {
 	f := findfunc(pc)
 	if !f.valid() || f.flag&abi.FuncFlagAsm == 0 {
@@ -87,7 +112,7 @@ func repriseMaySuspendAt(pc uintptr) bool {
 	library := stringslite.TrimSuffix(repriseFileOfFunc(findfunc(abi.FuncPCABIInternal(memmove))), "runtime/memmove_amd64.s")
 	name, _ := stringslite.CutPrefix(repriseFileOfFunc(f), library)
 	switch root, _, _ := stringslite.Cut(name, "/"); root {
-	case "runtime", "internal", "syscall", "reflect", "sync":
+	case "runtime", "internal", "syscall", "reflect", "sync", "crypto", "hash", "math", "vendor":
 		return false
 	}
 	return true
@@ -154,7 +179,7 @@ func repriseSuspended() {
 	repriseNote(port.OpResume, 0)
 	repriseGrowth.claims.Add(-1)
 	repriseFuel = 1
-	repriseNoteStuck(gp, repriseStuckAfter)
+	repriseNoteStuck(gp, repriseStuckComputing)
 
 	s := kernel.At[repriseSuspension](gp.repriseSuspension)
 	gp.reprisePinned, gp._panic = pinned, panicking

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+	"unsafe"
 	"weak"
 
 	. "example.com/programs/program"
@@ -16,7 +17,24 @@ func init() {
 	probes["assembly-spin"] = assemblySpin
 	probes["assembly-calls"] = assemblyCalls
 	probes["assembly-spinners"] = assemblySpinners
+	probes["assembly-work"] = func() { say(mix(1 << 28)) }
+	probes["assembly-vector-work"] = func() { say(mixVector(1 << 28)) }
+	probes["assembly-after-calls"] = assemblyAfterCalls
+	probes["assembly-spin-filtered"] = func() {
+		killForTimerDelete()
+		assemblySpin()
+	}
+	probes["filtered-action"] = func() {
+		killForTimerDelete()
+		var action [4]uintptr
+		_, _, errno := syscall.RawSyscall6(syscall.SYS_RT_SIGACTION, uintptr(syscall.SIGFPE), uintptr(unsafe.Pointer(&action)), 0, 8, 0, 0)
+		say(errno, mix(1<<28))
+	}
 }
+
+// These each take about half a second, as a hash of a large buffer does. The second changes only one general register.
+func mix(times uint64) uint64
+func mixVector(times uint64) uint64
 
 // spinUntil reads a word until it is not 0, at most some number of times, and returns how many were left.
 func spinUntil(word *uint32, times uint64) uint64
@@ -40,6 +58,30 @@ func assemblyCalls() {
 	fd := Must(syscall.Open("/dev/null", syscall.O_WRONLY, 0))
 	time.AfterFunc(100*time.Millisecond, func() { atomic.StoreUint32(word, 1) })
 	say(writeUntil(word, times, fd, new([512 << 10]byte)) > 0)
+}
+
+// assemblyAfterCalls spends long in system calls with no loop, and so no tick, and then makes one from assembly.
+func assemblyAfterCalls() {
+	const size = 100 << 20
+	word, data := uint32(1), new([512 << 10]byte)
+	from, to := Must(syscall.Open("/dev/urandom", syscall.O_RDONLY, 0)), Must(syscall.Open("/dev/null", syscall.O_WRONLY, 0))
+	_, _, first := syscall.RawSyscall6(syscall.SYS_SENDFILE, uintptr(to), uintptr(from), 0, size, 0, 0)
+	_, _, second := syscall.RawSyscall6(syscall.SYS_SENDFILE, uintptr(to), uintptr(from), 0, size, 0, 0)
+	_, _, third := syscall.RawSyscall6(syscall.SYS_SENDFILE, uintptr(to), uintptr(from), 0, size, 0, 0)
+	_, _, fourth := syscall.RawSyscall6(syscall.SYS_SENDFILE, uintptr(to), uintptr(from), 0, size, 0, 0)
+	left := writeUntil(&word, 1, to, data)
+	say(first, second, third, fourth, left)
+}
+
+// killForTimerDelete installs a seccomp filter on every thread.
+func killForTimerDelete() {
+	const load, ifEqual, answer, kill, allow = 0x20, 0x15, 6, 0x80000000, 0x7fff0000
+	const noNewPrivileges, sysSeccomp, setFilter, allThreads = 38, 317, 1, 1
+	filter := []syscall.SockFilter{{Code: load}, {Code: ifEqual, Jf: 1, K: syscall.SYS_TIMER_DELETE}, {Code: answer, K: kill}, {Code: answer, K: allow}}
+	program := syscall.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
+	_, _, first := syscall.AllThreadsSyscall(syscall.SYS_PRCTL, noNewPrivileges, 1, 0)
+	_, _, second := syscall.RawSyscall(sysSeccomp, setFilter, allThreads, uintptr(unsafe.Pointer(&program)))
+	Assert(first == 0 && second == 0, "no filter: %v, %v", first, second)
 }
 
 // assemblySpin waits in assembly for another goroutine.

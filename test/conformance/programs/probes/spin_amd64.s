@@ -49,3 +49,31 @@ again:
 done:
 	MOVQ	R12, ret+32(FP)
 	RET
+
+TEXT ·mix(SB),NOSPLIT,$0-16
+	MOVQ	times+0(FP), CX
+	MOVQ	$0x5851f42d4c957f2d, BX
+	MOVQ	BX, AX
+again:
+	IMULQ	BX, AX
+	ADDQ	CX, AX
+	IMULQ	BX, AX
+	ROLQ	$7, AX
+	DECQ	CX
+	JNE	again
+	MOVQ	AX, ret+8(FP)
+	RET
+
+TEXT ·mixVector(SB),NOSPLIT,$0-16
+	MOVQ	times+0(FP), CX
+	MOVQ	$1664525, AX
+	MOVQ	AX, X0
+	MOVQ	AX, X1
+again:
+	PMULULQ	X1, X0
+	PADDQ	X1, X0
+	PMULULQ	X1, X0
+	DECQ	CX
+	JNE	again
+	MOVQ	X0, ret+8(FP)
+	RET
