@@ -23,10 +23,10 @@ func TestAHostIsNotRemovedWhileItsServicesAreKnownToRun(t *testing.T) {
 	}
 	r, began := roster.Roster{}, long.UnixMicro()
 	for host, at := range map[string]int64{"runs": now - minute, "ran": now - 61*minute} {
-		r = r.Admit(roster.Applicant{Host: host, Incarnation: 1}, began).Fence(host, began).StillRuns(host, 1, at, now)
+		r = r.Admit(roster.Applicant{Host: host, Incarnation: 1}, began).Fence(host, began).StillRuns(host, 1, 0, at, now)
 		twin := host + " twin"
 		r = r.Admit(roster.Applicant{Host: twin, Incarnation: 1}, began).Admit(roster.Applicant{Host: twin, Incarnation: 2, Asked: began + 2}, began+2)
-		r = r.StillRuns(twin, 1, at, now)
+		r = r.StillRuns(twin, 1, 0, at, now)
 		p.manifest.Chains[roster.Key(twin, 2)] = now
 	}
 	p.manifest.Roster = r

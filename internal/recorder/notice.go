@@ -72,11 +72,11 @@ func (r *recorder) noteStart(ctx context.Context, host, address string, farewell
 }
 
 // noteRunning stores a running or a standing notice. Several hosts pass on each of the first, and each of a host's
-// services sends the second, so one that adds less than a second is answered at once.
+// services sends the second, so one that adds less than a second, and no earlier start, is answered at once.
 func (r *recorder) noteRunning(ctx context.Context, n client.Notice) error {
 	stored, _ := r.running.Load(n.Host)
 	last, _ := stored.(client.Notice)
-	if last.Incarnation == n.Incarnation && n.Time < last.Time+time.Second.Microseconds() {
+	if last.Incarnation == n.Incarnation && n.Began >= last.Began && n.Time < last.Time+time.Second.Microseconds() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, rosterTimeout)
@@ -88,7 +88,7 @@ func (r *recorder) noteRunning(ctx context.Context, n client.Notice) error {
 	if n.Time > now+fleettime.MaxAhead.Microseconds() {
 		return errors.New("the notice is from the future")
 	}
-	_, err = r.awaitChange(ctx, func(ro roster.Roster) roster.Roster { return ro.StillRuns(n.Host, n.Incarnation, n.Time, now) })
+	_, err = r.awaitChange(ctx, func(ro roster.Roster) roster.Roster { return ro.StillRuns(n.Host, n.Incarnation, n.Began, n.Time, now) })
 	if err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ func TestAStandingNoticeCountsOnlyWithAServicesDate(t *testing.T) {
 	taken := func(secret, incarnation uint64, at int64) bool {
 		notice, dateAt, err := client.StandingNotice(must.Get(f.Config.Keys.AgentTLS("web")), "us", 7)
 		must.Do(t, err)
-		tag.PutDate(notice[dateAt:], secret, incarnation, at)
+		tag.PutDate(notice[dateAt:], secret, incarnation, at-day, at)
 		conn, answer := must.Get(net.Dial("tcp", f.Config.Clusters[0].Recorders[0].Address)), make([]byte, 1)
 		defer conn.Close()
 		must.Get(conn.Write(notice))

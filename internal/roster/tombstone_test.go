@@ -27,7 +27,7 @@ func TestARosterForgetsAHostThatWasRemoved(t *testing.T) {
 	for name, back := range map[string]Roster{
 		"it joins":                 r.Admit(Applicant{Host: "gone", Incarnation: 1, Asked: 10 * year}, 10*year),
 		"it restarts and joins":    r.Admit(Applicant{Host: "gone", Incarnation: 2, Asked: 10 * year, Succeeds: 1, Ran: 10*year - day}, 10*year),
-		"it says that it runs yet": r.StillRuns("gone", 1, 10*year, 10*year),
+		"it says that it runs yet": r.StillRuns("gone", 1, 0, 10*year, 10*year),
 	} {
 		if !voids(back) || !back.Awaits("gone") {
 			t.Errorf("it has run on, and %s: %s", name, back.Encode())
@@ -36,7 +36,7 @@ func TestARosterForgetsAHostThatWasRemoved(t *testing.T) {
 	if back := r.Admit(Applicant{Host: "gone", Incarnation: 2, Asked: 10 * year, Succeeds: 1, Ran: 5}, 10*year); voids(back) {
 		t.Errorf("it had died, and the roster is %s", back.Encode())
 	}
-	if !r.StillRuns("gone", 2, 10*year, 10*year).Awaits("gone") || r.StillRuns("gone", 1, year, 10*year).Knows("gone") {
+	if !r.StillRuns("gone", 2, 0, 10*year, 10*year).Awaits("gone") || r.StillRuns("gone", 1, 0, year, 10*year).Knows("gone") {
 		t.Error("a notice from after a restart was ignored, or an old one was taken")
 	}
 }
@@ -69,5 +69,16 @@ func TestARosterForgetsEarlierBoots(t *testing.T) {
 	back := r.Admit(Applicant{Host: "web", Incarnation: 1, Asked: year, Address: "10.0.0.1"}, year).Merge(copies[0])
 	if in, _ := back.incarnation("web", 1); in.Missed != r.Horizon || in.Back <= year || len(back.Present()) != 2 {
 		t.Errorf("after its return the roster is %s", back.Encode())
+	}
+}
+
+func TestARemovedHostIsKeptUntilItIsReleasedAndWhileItRunsOn(t *testing.T) {
+	_, after := departures()
+	released := after.Release("removed", 200)
+	if r := released.Close(year).Forget(day); r.Knows("removed") || !r.StillRuns("removed", 1, 0, year, year).Awaits("removed") {
+		t.Errorf("its addresses were released, and the roster is %s", r.Encode())
+	}
+	if r := released.StillRuns("removed", 1, 0, 60*second, 60*second).Close(year).Forget(day); !r.Awaits("removed") {
+		t.Errorf("its removal is void, and the roster is %s", r.Encode())
 	}
 }

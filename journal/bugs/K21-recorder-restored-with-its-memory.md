@@ -10,3 +10,4 @@ Elsewhere, the other hosts are witnesses that the snapshot does not turn back. A
 **Test.** `TestARecorderRestoredWithItsMemoryHasNoSayUntilItHasCaughtUp` in `internal/recorder`, with a file in the layout of Linux's `vmclock_abi`, since no machine with the device was at hand; `TestAHostThatTheRecordersForgetIsPutBackByAnother` in `internal/agent`; open: `TestKnownIssueARecorderRestoredWithItsMemoryForgetsNoHost` in `internal/recorder`
 **Cost.** One read of the device for each listing of rosters. A machine that is saved and resumed counts as restored, so with another recorder dead, sealing then waits for that one. Each agent reads the roster once when a host of its cluster leaves. An agent that lies can invent up to 64 absent hosts, from when its own host last joined (reasoned).
 **Checked.** The test fails without the witness. A witness [could invent any number of hosts](N-one-certificate-fills-the-roster.md).
+With a file in place of the device, the count was raised three times under three recorders. Each started afresh every time, sealing resumed, and a window across all three replayed. The test fails if the count is not read.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** After a farewell, silence is counted from the first join that follows it. So a machine that keeps restarting is still fenced.
 **Test.** `TestAHostIsNotFencedAsItReturnsFromAFarewell` in `internal/catalog`, and the seed in `TestTheFleetChanges`
 **Cost.** If such a host joins and then ships nothing, time is open for up to 15 s longer before it is partial (reasoned).
+**Checked.** The first test fails without the fix.

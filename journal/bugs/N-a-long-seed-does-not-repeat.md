@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The collector runs every 4 simulated seconds, while all else waits, and the limit is 1.5 GiB. The simulation's runtime has one stream of random numbers, no scavenger, and no such handover. Which of the first two ended the differences was not found out. Seed 2301437 then made the same 190,000 calls in the same order 14 times of 14, on a loaded machine.
 **Test.** `TestALongRunIsCollectedOnlyAtFixedTimes` in `test/simulation`
 **Cost.** None to the product. Each seed's run has changed.
+**Checked.** By reading: no check, limit on time or seed was dropped or changed. The higher limit on memory only decides when the collector starts.

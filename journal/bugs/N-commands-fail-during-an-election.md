@@ -13,3 +13,4 @@ State: fixed
 **Cost.** If a quorum answers and still cannot change the roster, the error comes 20 s later (reasoned).
 
 **Checked.** One recorder of three was killed, stopped, paused or emptied, while `hosts`, `hosts add` and `remove`, `pin add`, `list` and `remove`, `fault apply`, `clear` and `list`, `pull`, `windows`, `status` and `audit` ran. Before the fix, `hosts remove` failed in 3 trials of 33, and no other command did. After it, none failed in 66 trials, but for a `fault apply` that ran at the same time as a `fault clear`: that exits 1 with "no host confirmed it", and did not fail once the two ran apart. The case of the fault commands was found by reading.
+With each recorder of three paused in turn, `hosts add` and `hosts remove` worked. The first test fails without the fix.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The manifest notes, for each incarnation that has reported disorder beyond its promise, when it last did and how far that reaches. A verdict on that time reads back to the report. It is not noted for time that 0.4 recorded.
 **Test.** `TestDisorderMayEndAfterItsHostsLastReport` in `internal/seal`, and `TestAManifestNotesDisorderThatOutlastsItsSummary` in `internal/catalog`
 **Cost.** Format: a new field in the manifest, which 0.4 ignores, of about 80 bytes for each incarnation that has had a far tag. A verdict on such time reads up to 20 minutes of earlier summaries (reasoned).
+**Checked.** `TestDisorderMayEndAfterItsHostsLastReport` fails without the fix.

@@ -10,3 +10,4 @@ A recorder says that its time is a guess until such wall clocks agree with it, o
 **Cost.** Availability: if no recorder knows the time, some are down, the rest's wall clocks disagree in this way, recording waits until more are up or the clocks are corrected. So if two clusters of three restart with clocks that disagree, the second waits for the third, even if the first is right. Measured with two clusters of three, one an hour ahead, and a recorder down: all five waited, where 0.3.0's other cluster became ready. After 10 s a waiting recorder logs how many it hears, and how far apart their clocks are (`TestARecorderThatWaitsForTheTimeSaysWhy`). Protocol: one new field in the answer to `Clock`; a recorder of 0.4 neither sends nor heeds it. A guess that is outvoted leaves a hole, as any disagreement between clusters does.
 **Checked.** `up` with 1 to 3 clusters of 1 or 3 recorders, and hosts' clocks up to an hour out, began at once. Recorders of two and three clusters were then restarted without their saved clocks, at once and after 42 s, with a recorder or a cluster down. A majority whose clocks were right, or 2 s apart, knew the time in 5.4 s. The wait under Cost was silent, and is now logged.
 The guess was then tried in 243 simulated storms in which every machine lost its power, and the cluster with wrong clocks came up first. Sealing resumed in each that ran to its end. Eight were stopped because a partial window of that cluster alone, pulled before any other recorder was up, was stamped 30 s ahead. That is the guess itself: until another cluster answers, such a run cannot be told from one with right clocks and an outage that was 30 s longer. Refusing both would leave no recording of a cluster that restarts alone.
+Nine real recorders were restarted without their saved clocks, one cluster first. With its clocks right, sealing resumed 11 s after the others started, and with them 25 s ahead, after 41 s. Stamps were then right to 10 ms, and an earlier window stayed sealed.

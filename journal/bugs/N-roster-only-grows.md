@@ -10,3 +10,4 @@ The recorders also drop each host's earlier memberships, its earlier boots if it
 **Test.** `TestARosterForgetsAHostThatWasRemoved`, `TestARosterForgetsEarlierBoots`, `TestARosterForgetsAHostThatLeft` and `TestAForgottenHostIsNotIgnored` in `internal/roster`, `TestForgettingChangesNoVerdictAfterTheHorizon` in `internal/seal`, `TestALargeRosterForgetsTheHostsThatNoKeptWindowNeeds` in `internal/recorder`, `TestTimeBeforeARostersHorizonIsRefused` in `internal/catalog`; open: `TestKnownIssueARosterWithAnArchiveForgetsNothing` in `internal/roster`
 **Cost.** Reasoned. Format: two more fields in a roster, which 0.3 ignores; it then merges the dropped hosts back in, or stores the roster without its horizon. 0.4 likewise loses the tombstones. So upgrade every recorder before a roster is this large. `reprise hosts` does not list a dropped host. A copy of a dropped host's old start notice makes it absent again, until it is removed or its certificate is revoked.
 **Checked.** By reading, against pins, archives, a recorder that was away and recorders of 0.3. That found [a false seal](N-a-foreign-horizon-drops-hosts.md), and [lost archived windows](N-a-lost-archive-setting-drops-hosts.md). The new tests passed 30 to 100 times each.
+They fail without the tombstones, or if earlier boots are kept. No test showed that a host whose removal is void is kept, or that one is dropped once its addresses are released; `TestARemovedHostIsKeptUntilItIsReleasedAndWhileItRunsOn` does. No fleet has been run with a roster this large.

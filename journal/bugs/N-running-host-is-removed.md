@@ -13,3 +13,4 @@ State: fixed
 **Cost.** A removal takes one more round of calls, and waits up to 5 s after all of a cluster's recorders have restarted (reasoned).
 
 **Checked.** A live host's removal was asked for while one recorder of three was killed, stopped, paused or emptied. Before the fix it was accepted in 1 trial of 17, and in 2 more the command ran for a minute and failed. After it, all 66 were refused.
+With each recorder of three paused in turn, a dead host was removed in about 6 s, and a running one was refused. Each test fails without its half of the fix.

@@ -143,6 +143,9 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a host that returns from a farewell is fenced as it joins](N-a-host-is-fenced-as-it-returns.md)
 - [N: a long seed of the simulation does not repeat exactly](N-a-long-seed-does-not-repeat.md)
 - [N: a recorder whose config has lost its archive takes archived windows away](N-a-lost-archive-setting-drops-hosts.md)
+- [N: a service whose start notice was lost is left out, though it says that it runs](N-a-lost-start-notice.md)
+- [N: a notice kills a service that may not use the network](N-a-notice-kills-a-sandboxed-service.md)
+- [N: a service that starts on a departed machine takes back the time before it](N-a-notice-takes-back-earlier-time.md)
 - [N: a paused process moves its machine's events up to 5 s later](N-a-pause-raises-the-whole-machine.md)
 - [N: a notice that the recorders refuse shuts the relay](N-a-refused-notice-shuts-the-relay.md)
 - [N: a late read from a host that has left makes sealed time partial for some windows](N-a-replaced-host-takes-back-a-seal.md)

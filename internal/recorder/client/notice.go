@@ -55,6 +55,7 @@ type Notice struct {
 	Time        int64
 	Running     bool   // it is a running or a standing notice, and not a start notice
 	Incarnation uint64 // 0 in a start notice
+	Began       int64  // when the service that sent a standing notice began, or 0
 }
 
 // StartNotice returns the bytes of a start notice. Secure is the agent's.
@@ -160,7 +161,7 @@ func ReadNotice(hello *tls.ClientHelloInfo, authority *x509.CertPool, revoked co
 	case standingNotice:
 		var genuine bool
 		n.Incarnation = binary.BigEndian.Uint64(facts)
-		if n.Time, genuine = tag.ReadDate(date, secret, n.Incarnation); !genuine {
+		if n.Began, n.Time, genuine = tag.ReadDate(date, secret, n.Incarnation); !genuine {
 			return Notice{}, errors.New("the notice was not dated by one of the fleet's services")
 		}
 	}

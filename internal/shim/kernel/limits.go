@@ -52,7 +52,12 @@ func User() uint32 {
 
 // Survives reports whether the process would outlive some system calls. Where there is a seccomp
 // filter, which may answer a call by killing, a child tries them first. Their arguments are invalid.
-func Survives(calls ...uintptr) bool {
+func Survives(calls ...uintptr) bool { return survives(false, calls) }
+
+// SurvivesDialling is Survives for calling a server by TCP. A filter may forbid only some sockets, so the child makes real ones.
+func SurvivesDialling() bool { return survives(true, []uintptr{SysConnect, SysSendto, SysPpoll}) }
+
+func survives(dials bool, calls []uintptr) bool {
 	const getSeccomp, invalid = 21, ^uintptr(0)
 	if Call3(SysPrctl, getSeccomp, 0, 0) <= 0 {
 		return true
@@ -60,6 +65,10 @@ func Survives(calls ...uintptr) bool {
 	child := Call3(SysClone, 0, 0, 0)
 	if child == 0 {
 		Call3(SysPrctl, SetDumpable, 0, 0)
+		if dials {
+			Call3(SysSocket, FamilyInet, SockStream|ONonblock|OCloexec, 0)
+			Call3(SysSocket, FamilyInet6, SockStream|ONonblock|OCloexec, 0)
+		}
 		for _, nr := range calls {
 			Call(nr, invalid, invalid, invalid, invalid, invalid, invalid)
 		}

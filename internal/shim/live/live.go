@@ -214,6 +214,7 @@ func (d *driver) ask(x *exchange) {
 	default:
 		began := d.clock.mono
 		d.watchdog.beforeCall(c)
+		d.standing.beforeCall(c)
 		d.beforeChange(c)
 		d.beforeOpen(c)
 		d.syscallOnItsThread(x)

@@ -7,17 +7,18 @@ import (
 
 // sendStartNotice tells a recorder that a service is starting, if the host has left the roster; see
 // abi.StartNoticeFile. If none can be told, the service starts all the same.
-func sendStartNotice(folder int64) {
+func sendStartNotice(folder int64) (left bool) {
 	fd := kernel.Open(folder, abi.StartNoticeFile, 0)
 	if fd < 0 {
-		return
+		return false
 	}
 	var n abi.StartNotice
 	whole := kernel.ReadAt(fd, kernel.BytesOf(&n), 0) == int64(len(kernel.BytesOf(&n)))
 	kernel.Close(fd)
-	if whole && n.Size <= uint32(len(n.Message)) && kernel.Survives(kernel.SysSocket, kernel.SysConnect, kernel.SysSendto, kernel.SysPpoll) {
+	if whole && n.Size <= uint32(len(n.Message)) && kernel.SurvivesDialling() {
 		tellRecorders(&n, kernel.Timespec{Sec: abi.StartNoticeWait})
 	}
+	return true
 }
 
 // A noticeCall is a connection to a recorder, in the form that poll takes. It is over once fd is negative.

@@ -3,6 +3,7 @@ package live
 import (
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/port"
 	"reprise.dev/reprise/internal/shim/tag"
 )
 
@@ -12,6 +13,7 @@ import (
 
 type standingCalls struct {
 	allowed bool  // no seccomp filter forbids them
+	began   int64 // by the fleet's clock, once any start notice had been sent
 	checks  int64 // the agent's count of its checks, at the last look
 	due     int64 // of the next step, by the monotonic clock
 	fd      int64 // the connection, or 0
@@ -26,21 +28,23 @@ const (
 	standingAtStart = 250_000 // a starting process does wait, since it may end soon
 )
 
-// openStandingCalls sends the notice if the process starts with no agent.
+// openStandingCalls sends the notice if the process starts with no agent. If its host has left, it sends the start
+// notice instead, which this one must not overtake.
 func (d *driver) openStandingCalls() {
-	s := &d.standing
-	s.allowed = kernel.Survives(kernel.SysSocket, kernel.SysConnect, kernel.SysSendto, kernel.SysPpoll)
+	s, left := &d.standing, sendStartNotice(d.folder)
+	s.allowed = kernel.SurvivesDialling()
 	d.clock.read()
+	s.began = d.clock.fleet()
 	s.checks, s.due = d.alive.checks(d.path.keys(d.folder)), d.clock.mono+min(host().Epoch, standingEvery)
-	if s.allowed && s.checks == 0 && d.readStandingNotice() {
+	if !left && s.allowed && s.checks == 0 && d.readStandingNotice() {
 		tellRecorders(&s.notice.StartNotice, kernel.Timespec{Nsec: standingAtStart * 1000})
 	}
 }
 
-// noteFilter is told of each call that the service has made. A filter that it installs may kill for a call.
-func (s *standingCalls) noteFilter(x *exchange) {
+// beforeCall comes before each system call of the service. A filter that it installs may kill for a call.
+func (s *standingCalls) beforeCall(c *port.Call) {
 	const seccomp, setSeccomp = 317, 22
-	if c := x.call; c.Op == seccomp || c.Op == kernel.SysPrctl && c.Args[0] == setSeccomp {
+	if c.Op == seccomp || c.Op == kernel.SysPrctl && c.Args[0] == setSeccomp {
 		s.allowed = false
 	}
 }
@@ -62,7 +66,7 @@ func (d *driver) readStandingNotice() bool {
 			to.Size = 0
 		}
 	}
-	tag.PutDate(n.Message[n.DateAt:], host().Secret, n.Incarnation, d.clock.fleet())
+	tag.PutDate(n.Message[n.DateAt:], host().Secret, n.Incarnation, d.standing.began, d.clock.fleet())
 	return true
 }
 

@@ -277,7 +277,6 @@ func (d *driver) took(x *exchange, st *port.Stage, result int64) {
 
 // noteDescriptor notes the descriptor that an answered call has shown to be open.
 func (d *driver) noteDescriptor(x *exchange) {
-	d.standing.noteFilter(x)
 	switch op := x.call.Op; {
 	case x.record.Result < 0:
 	case op == kernel.SysOpenat, op == kernel.SysOpen:

@@ -60,6 +60,7 @@ func main() {
 		"unmodelled": unmodelledCall,
 		"reexec":     executesItself,
 		"closer":     closesDescriptors,
+		"offline":    goesOffline,
 		"ports":      usesPorts,
 		"abrupt":     endsAbruptly,
 		"successor":  handsOver,
