@@ -71,9 +71,10 @@ func TestAServiceWithNoAgentInAnotherNamespaceIsAHole(t *testing.T) {
 	}
 	f.eventually("the client is heard", func() bool { return strings.Contains(f.read(f.node("apart").Stdout), "hello from client") })
 
-	var holes string
+	// A refusal comes with the first hole, so one for a fresh second would lack the hosts whose agents are behind.
+	holes, met := "", time.Now()
 	f.eventually("each host but one has a hole that names its stray", func() bool {
-		refusal, _ := f.refused(next(time.Second), "--wait", "30s")
+		refusal, _ := f.refused(span{From: met, To: next(time.Second).To}, "--wait", "30s")
 		holes = fmt.Sprintf("%s", refusal.Holes)
 		for _, stray := range strays {
 			if !strings.Contains(holes, fmt.Sprintf("pid %d ", stray.Process.Pid)) {
