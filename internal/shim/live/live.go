@@ -197,7 +197,7 @@ func (d *driver) ask(x *exchange) {
 		d.overran(abi.BySlice, d.clock.mono-d.clock.ran())
 		d.wait(x)
 		d.weigh(x)
-		d.watchdog.polled(d.clock.mono, d.outgrown)
+		d.watchdog.polled(d.clock.mono)
 	case abi.OpCleared:
 		r.Result = int64(d.faults.cleared)
 	case abi.OpPings: // the answer is 0

@@ -26,14 +26,11 @@ func (w *watchdog) open() {
 	w.off = !kernel.Survives(sysTimerCreate, sysTimerSettime, sysTimerDelete)
 }
 
-// polled is part of each poll. On all cores no timer is needed, and its thread might end when they are given back.
-func (w *watchdog) polled(now int64, outgrown bool) {
+// polled is part of each poll.
+func (w *watchdog) polled(now int64) {
 	stuck := &port.TheControl().Stuck
 	stuck.G, stuck.For, stuck.Waited, stuck.Trap = 0, 0, 0, 0
-	if outgrown {
-		w.remove()
-		w.armedAt = 0
-	} else if now-w.armedAt >= watchdogPeriod {
+	if now-w.armedAt >= watchdogPeriod {
 		w.armedAt = now
 		w.postpone()
 	}
