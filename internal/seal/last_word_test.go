@@ -122,13 +122,62 @@ func TestDisorderMayEndAfterItsHostsLastReport(t *testing.T) {
 	}
 }
 
+// An agent is killed after it has spooled the promise of 300, and before its bookmark has moved from 100. Its
+// successor's backlog is dated 100, and so lies before a horizon of 200, although it was made later.
+func TestABacklogMayBeDatedBeforeAPromiseThatPrecededIt(t *testing.T) {
+	for _, content := range []string{"a birth", "later events", "an image"} {
+		f, p := newFleet("a"), born(7, "a", 210, 220)
+		more := format.Report{Process: p.Process, Next: 20, Latest: 420, Runs: []format.Run{{First: 10, Last: 19, From: 410, To: 420, Segment: 1, Epoch: 1}}}
+		f.say("a", 1, 100)
+		switch content {
+		case "a birth":
+			f.say("a", 100, 300)
+			p = born(7, "a", 410, 420)
+			f.say("a", 100, 100, p)
+		case "later events":
+			f.say("a", 100, 300, p)
+			p = more
+			f.say("a", 100, 100, p)
+		case "an image":
+			p = born(7, "a", 290, 420)
+			pending := p
+			pending.Images, pending.Pending = nil, []uint64{1}
+			f.say("a", 100, 300, pending)
+			f.say("a", 100, 100, p)
+		}
+		f.say("a", 100, 600, idle(p))
+		f.say("a", 600, 900, idle(p))
+		f.Roster = f.Roster.Close(1000)
+		if got := fmt.Sprint(f.lastWords(410, 420, 0, 200)); got != "map[0:sealed]" {
+			t.Errorf("with %s in the backlog: by horizon, got %s", content, got)
+		}
+	}
+}
+
 // Messages are held up for as much as three run-ups, so that many outlive their senders.
 func TestNoVerdictInAStormDependsOnTheHorizon(t *testing.T) {
+	stormWithHorizons(t, []uint64{65, 108, 442, 987}, func(*storm) {})
+}
+
+// Agents are also killed after a summary is in the spool, and before the bookmark has moved.
+func TestNoVerdictDependsOnTheHorizonWhenFlushesAreRepeated(t *testing.T) {
+	stormWithHorizons(t, []uint64{283, 1147}, func(s *storm) {
+		for _, h := range s.hosts {
+			if s.awake(h) && s.chance(15) {
+				s.flushWithoutBookmark(h)
+				s.asleep[h] = s.now + s.Int64N(8*second)
+			}
+		}
+	})
+}
+
+func stormWithHorizons(t *testing.T, shownBugs []uint64, alsoEachTick func(*storm)) {
 	const shortRunUp = 3 * epoch
-	eachStorm(t, []uint64{65, 108, 442, 987}, func(s *storm) error {
+	eachStorm(t, shownBugs, func(s *storm) error {
 		held := map[int64][]message{} // by the tick in which they are delivered
 		for s.now < 200*second {
 			s.step(harsh)
+			alsoEachTick(s)
 			live := slices.DeleteFunc(slices.Clone(s.processes), func(p *process) bool { return p.dead })
 			if len(live) == 0 {
 				continue

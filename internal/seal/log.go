@@ -149,7 +149,7 @@ func (v *Verdict) divide(l *log) {
 
 // addHead accounts for the events before the first that the evidence speaks of.
 func (v *Verdict) addHead(l *log, last uint64, to int64) {
-	if before := l.host.before(l.reports[0].in); before != nil { // then it was born since
+	if before := l.host.before(l.reports[0].in); before != nil && !v.hidesEvents(l, 0) { // then it was born since
 		v.addMissing(l, 0, last, before.Time+1, to)
 		return
 	}
@@ -170,6 +170,30 @@ func (v *Verdict) addHead(l *log, last uint64, to int64) {
 		v.block(forever, o.to+linger, o)
 	}
 	l.parts = append(l.parts, part{last: last, from: forever, missing: &o})
+}
+
+// hidesEvents reports whether a log's events from some number on may be in a backlog that is dated before the horizon.
+// A report within the horizon does not rule that out if its summary began before it. An agent that is killed before its
+// bookmark moves leaves a promise in the spool, and its successor dates a backlog by the promise before that one.
+func (v *Verdict) hidesEvents(l *log, first uint64) bool {
+	return slices.ContainsFunc(l.reports, func(r report) bool { return v.hides(r.in.Since) && r.Next >= first }) &&
+		!slices.ContainsFunc(l.reports, func(r report) bool { return !v.hides(r.in.Since) && r.Next <= first })
+}
+
+// hidesFate reports whether the fate of a checkpoint's image may be in such a backlog.
+func (v *Verdict) hidesFate(l *log, checkpoint uint64) bool {
+	return l.images[checkpoint] == nil &&
+		slices.ContainsFunc(l.reports, func(r report) bool { return v.hides(r.in.Since) && checkpoint < r.Next }) &&
+		!slices.ContainsFunc(l.reports, func(r report) bool { return !v.hides(r.in.Since) && slices.Contains(r.Pending, checkpoint) }) &&
+		(l.abandoned != nil || !slices.Contains(l.reports[len(l.reports)-1].Pending, checkpoint))
+}
+
+// blockHidden blocks the time of events that may be in such a backlog, for as long as their runs could linger.
+func (v *Verdict) blockHidden(l *log, from, to int64) obstacle {
+	o := l.earlierLog()
+	o.to = to
+	v.block(from, to+linger, o)
+	return o
 }
 
 // earlierLog is the obstacle that summaries from before the horizon would remove.
@@ -193,7 +217,11 @@ func (v *Verdict) addMissing(l *log, first, last uint64, from, to int64) {
 		if l.loss != nil && end < l.loss.first() {
 			o = l.lost(first, end, from, to, l.lossOf(end).Lost)
 		}
-		v.blockUnlessFenced(l.host, from, to, o)
+		if v.hidesEvents(l, first) {
+			o = v.blockHidden(l, from, to)
+		} else {
+			v.blockUnlessFenced(l.host, from, to, o)
+		}
 		l.parts = append(l.parts, part{first: first, last: end, from: from, missing: &o})
 		first = end + 1
 	}
@@ -212,6 +240,8 @@ func (v *Verdict) addTail(l *log, first uint64, from int64) {
 	switch {
 	case slices.ContainsFunc(l.reports, func(r report) bool { return r.Exited }):
 		from = never
+	case l.abandoned != nil && v.hidesEvents(l, first):
+		o = v.blockHidden(l, from, max(from+1, l.abandoned.Since))
 	case l.abandoned != nil:
 		to := max(from+1, l.abandoned.Since) // its stamps may have been ahead of its host's clock
 		o = l.lost(first, first, from, to, l.abandoned.Lost)

@@ -210,6 +210,9 @@ func (s *storm) stepHost(h *host, w weather) {
 		if w == harsh && s.chance(30) {
 			s.fence(h)
 		}
+	case h.repeats:
+		h.repeats = false
+		s.flush(h, h.promised)
 	case s.chance(5):
 		s.flush(h, h.promised)
 	case s.chance(0.7):

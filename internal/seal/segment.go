@@ -176,6 +176,8 @@ func (v *Verdict) checkStart(s *segment) {
 	}
 	before := l.parts[l.find(s.checkpoint-1)]
 	switch {
+	case v.hidesFate(l, s.checkpoint):
+		s.await(s.from, l.earlierLog())
 	case before.segment != nil:
 		s.need(before.segment, s.from, state == Broken)
 	case before.missing != nil && before.missing.earlier && state == Broken:

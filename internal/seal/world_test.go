@@ -34,6 +34,7 @@ type host struct {
 	lost          string
 	spool         []*format.Summary
 	shipped       int64
+	repeats       bool // its next flush is a backlog
 }
 
 type process struct {
@@ -214,9 +215,27 @@ func (w *world) flush(h *host, through int64) {
 	h.spool, h.promised, h.lost = append(h.spool, s), through, ""
 }
 
+// flushWithoutBookmark is a flush whose agent dies before it can note that, so that the next says it all again.
+func (w *world) flushWithoutBookmark(h *host) {
+	promised, lost, before := h.promised, h.lost, map[*process]process{}
+	for _, p := range w.processes {
+		was := *p
+		was.runs, was.images = slices.Clone(p.runs), slices.Clone(p.images)
+		for i := range was.runs {
+			was.runs[i].Heard = slices.Clone(was.runs[i].Heard)
+		}
+		before[p] = was
+	}
+	w.flush(h, w.now)
+	h.promised, h.lost, h.repeats = promised, lost, true
+	for p, was := range before {
+		*p = was
+	}
+}
+
 func (w *world) ship(h *host) {
 	for _, s := range h.spool {
-		w.stored, h.shipped = append(w.stored, s), s.Time
+		w.stored, h.shipped = append(w.stored, s), max(h.shipped, s.Time)
 	}
 	h.spool = nil
 }

@@ -161,6 +161,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a service can use up the inotify watches of the agent's user](N-allocator-uses-up-watches.md)
 - [N: a port that a service with no agent once used makes a hole in another fleet](N-an-old-claim-makes-a-false-hole.md)
 - [N: an old start notice voids stored seals](N-an-old-start-notice.md)
+- [N: sealed time turns open for ever after an agent is killed between its spool and its bookmark](N-backlog-dated-before-the-horizon.md)
 - [N-batch-moves-one-datagram: sendmmsg and recvmmsg move only their first datagram](N-batch-moves-one-datagram.md)
 - [N-blocked-goroutines: 300,000 blocked goroutines cost 21.7 ms a round trip](N-blocked-goroutines.md)
 - [N-blocking-read-fails: a socket that was made to block gives `EAGAIN`](N-blocking-read-fails.md)
