@@ -2,6 +2,7 @@ package mask
 
 import (
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -50,11 +51,12 @@ func parseByte(word []byte, base int) (value byte, ok bool) {
 }
 
 // dumpLine matches the start of a line of hex.Dump. Such a line has 16 bytes, so a name may span two.
-var dumpLine = regexp.MustCompile(`[0-9a-f]{7}0  [0-9a-f]{2} `)
+// It also matches the start of gzip or zstd behind string or URL escapes.
+var dumpLine = regexp.MustCompile(`[0-9a-f]{7}0  [0-9a-f]{2} |\\+x1f\\+x8b\\+(?:b|x08)|(?:\(|\\+x28)\\+xb5(?:/|\\+x2f)\\+xfd|%1F%8B%08|(?:\(|%28)%B5%2F%FD`)
 
-// dumped returns the start of the first line of a hex dump, or -1.
+// dumped returns the start of the first line of a hex dump, or of escaped bytes that are compressed, or -1.
 func dumped(text string) int {
-	if !strings.Contains(text, "0  ") {
+	if !slices.ContainsFunc([]string{"0  ", `\x8b`, `\xfd`, "%8B", "%FD"}, func(part string) bool { return strings.Contains(text, part) }) {
 		return -1
 	}
 	if at := dumpLine.FindStringIndex(text); at != nil {

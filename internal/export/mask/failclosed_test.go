@@ -6,6 +6,8 @@ import (
 	"encoding/base32"
 	"encoding/base64"
 	"encoding/hex"
+	"net/url"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -83,6 +85,43 @@ func TestAValueBeforeItsNameIsHidden(t *testing.T) {
 		for cut := range strings.Index(line, "SECRET") { // what an earlier write held has been shown by then
 			if got := outputCutAt(line+"\n", cut); strings.Contains(got, "SECRET") {
 				t.Errorf("%q and %q became %q", line[:cut], line[cut:], got)
+			}
+		}
+	}
+}
+
+func TestAValueBeforeItsNameIsHiddenInOtherShapes(t *testing.T) {
+	for _, write := range []string{
+		"- value: SECRET\n  name: password", "- value: |\n    a\n    SECRET\n  name: password", logged + "set {\n \"Value\": \"SECRET\",\n \"Name\": \"password\"\n}",
+		"value = SECRET, key = password", "{'value': 'SECRET', 'key': 'password'}", "new_val=SECRET key=password", "{NewValue:SECRET Field:password}",
+	} {
+		if got := outputOf(logged + "first\n" + write); strings.Contains(got, "SECRET") || !strings.Contains(got, "first") {
+			t.Errorf("%q became %q", write, got)
+		}
+	}
+	if got := New([]string{"password"}).HTTP("GET /set?id=3&value=SECRET&key=password\n\n"); !strings.HasPrefix(got, "GET /set?id=3&value=***\n") {
+		t.Errorf("a query became %q", got)
+	}
+	for _, write := range []string{logged + "value=kept\n" + logged + "password=a", `{"value":"kept"}` + "\n" + `{"password":"a"}`, "interval=kept password=a"} {
+		if got := outputOf(write); !strings.Contains(got, "kept") {
+			t.Errorf("%q became %q", write, got)
+		}
+	}
+}
+
+func TestABracketThatClosesNothingDoesNotEndABareValue(t *testing.T) {
+	if got := outputOf("password: abc)", "SECRET"); strings.Contains(got, "SECRET") {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestCompressedBytesAreHiddenBehindAPrefixOrEscapes(t *testing.T) {
+	for _, magic := range []string{gzipMagic + "\x00", zstdMagic} {
+		raw := magic + "\x01({[compressed"
+		encoded := base64.RawURLEncoding.EncodeToString([]byte(raw))
+		for _, text := range []string{"GET /state/" + encoded, "session_" + encoded, strconv.Quote(raw), strconv.Quote(strconv.Quote(raw)), url.QueryEscape(raw)} {
+			if got := outputOf(text, logged+"next"); strings.Contains(got, text[len(text)-10:]) || !strings.Contains(got, "next") {
+				t.Errorf("%q became %q", text, got)
 			}
 		}
 	}

@@ -89,6 +89,9 @@ func (q *sequel) read(m Mask, line string, named bool) (hide bool) {
 
 // endsInBareValue reports whether a line ends in a masked name's value, with nothing to mark that end.
 func (m Mask) endsInBareValue(line string) bool {
+	if !strings.ContainsAny(line, "{[(") { // then a closing bracket is part of the value
+		line = strings.TrimRight(line, "}]) \r")
+	}
 	if fields := field.FindAllStringIndex(line, -1); fields != nil {
 		line = line[fields[len(fields)-1][0]:]
 	}

@@ -37,7 +37,7 @@ func Withheld(text string) string {
 }
 
 // earlierValue matches a key whose value may be that of a name which comes later, as in value=x key=password.
-var earlierValue = regexp.MustCompile(`(?i)\b(?:vals?|values?|args|params)\\?"?[=:]`)
+var earlierValue = regexp.MustCompile(`(?i)(?:(?:\b|_)(?:vals?|args|params)|values?)\\?["']? *[=:]`)
 
 // Text hides all that follows the first masked name, or a key such as value before it.
 func (m Mask) Text(text string) string {
@@ -48,10 +48,15 @@ func (m Mask) Text(text string) string {
 	if strings.HasPrefix(text[safe:], "=") {
 		safe++
 	}
-	if key := earlierValue.FindStringIndex(text[:safe]); key != nil {
-		safe = key[1]
+	return hideAfter(text[:safe])
+}
+
+// hideAfter marks the end of the text before a masked value, and cuts that text short at a key such as value.
+func hideAfter(before string) string {
+	if key := earlierValue.FindStringIndex(before); key != nil {
+		before = before[:key[1]]
 	}
-	return text[:safe] + Hidden
+	return before + Hidden
 }
 
 // Body masks a message that is a JSON object or array. A bare number or string is withheld, since
@@ -99,7 +104,7 @@ func (m Mask) target(line string) string {
 		if name, _, ok := strings.Cut(pair, "="); ok && m.isKey(name) {
 			pairs[i] = name + "=" + Hidden
 		} else if m.holds(pair) {
-			return path + "?" + strings.Join(append(pairs[:i], m.Text(pair)), "&")
+			return path + "?" + hideAfter(strings.Join(append(pairs[:i], strings.TrimSuffix(m.Text(pair), Hidden)), "&"))
 		}
 	}
 	return path + "?" + strings.Join(pairs, "&")

@@ -154,7 +154,7 @@ func TestOutputThatBeginsAtAnUnknownPlaceMayBeInsideAValue(t *testing.T) {
 // At quadratic cost these take hours, and the test binary's own time limit fails them.
 func TestMaskingTakesLinearTime(t *testing.T) {
 	m := New([]string{"password"})
-	for _, unit := range []string{"a=", "%25", `\`, "p_", "_", "A", `a="`, "password=1&", " password=1", "[", "password:\n", "1 ", "p ", "&#38;", "password=a\nb\n"} {
+	for _, unit := range []string{"a=", "%25", `\`, "p_", "_", "A", `a="`, "password=1&", " password=1", "[", "password:\n", "1 ", "p ", "&#38;", "password=a\nb\n", "value=1\n password\n"} {
 		text := strings.Repeat(unit, (1<<20)/len(unit))
 		m.HTTP("GET /?" + text + "\nX: " + text + "\n\n" + text)
 		m.Stream().Output("msg=" + text + "\n")

@@ -37,8 +37,15 @@ func (m Mask) holds(text string) bool {
 
 const gzipMagic, zstdMagic = "\x1f\x8b\x08", "\x28\xb5\x2f\xfd"
 
+// isCompressed reports whether decoded bytes hold the start of a compressed stream. A path or a prefix may be in
+// the same run of base64, so it may be anywhere; then gzip's usual flags are asked for too, which random bytes seldom match.
+func isCompressed(text []byte) bool {
+	return bytes.HasPrefix(text, []byte(gzipMagic)) || bytes.Contains(text, []byte(zstdMagic)) ||
+		bytes.Contains(text, []byte(gzipMagic+"\x00")) || bytes.Contains(text, []byte(gzipMagic+"\x08"))
+}
+
 func (m Mask) search(text []byte, encodings int, decoded bool) (safe int, found bool) {
-	if decoded && (bytes.HasPrefix(text, []byte(gzipMagic)) || bytes.HasPrefix(text, []byte(zstdMagic))) {
+	if decoded && isCompressed(text) {
 		return 0, true
 	}
 	safe = len(text) + 1

@@ -2,6 +2,7 @@ package mask
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -68,12 +69,10 @@ func (s *Stream) Output(text string) string {
 			withheld.Reset()
 		}
 	}
-	wholeLines, continues := s.partial == "" && strings.HasSuffix(text, "\n"), false
-	for line := range strings.Lines(text) {
-		shown := s.piece(line, continues)
-		continues = wholeLines
+	lines := slices.Collect(strings.Lines(text))
+	for i, shown := range s.maskLines(lines) {
 		if shown == "" {
-			withheld.WriteString(line)
+			withheld.WriteString(lines[i])
 		} else {
 			flush()
 			out.WriteString(shown)
@@ -85,6 +84,27 @@ func (s *Stream) Output(text string) string {
 		s.value = extent{}
 	}
 	return out.String()
+}
+
+// maskLines returns what may be shown of each line of a write. A record of several lines is
+// withheld from a key such as value on, if a later line of it has a masked name.
+func (s *Stream) maskLines(lines []string) (shown []string) {
+	wholeLines := s.partial == "" && strings.HasSuffix(lines[len(lines)-1], "\n")
+	record := 0 // the first line of the current record that has not been searched for such a key
+	for i, line := range lines {
+		shown = append(shown, s.piece(line, wholeLines && i > 0))
+		if recordStart.MatchString(line) || isStructured(line) {
+			record = i
+		}
+		if !s.named {
+			continue
+		}
+		if key := slices.IndexFunc(shown[record:i], earlierValue.MatchString); key >= 0 {
+			clear(shown[record+key:])
+		}
+		record = i
+	}
+	return shown
 }
 
 // Body masks the next piece that was sent or received, as Mask.Body does, unless it is inside a masked value.
