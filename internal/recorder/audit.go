@@ -20,10 +20,29 @@ import (
 // auditPatience is how long a deed that is done in any case waits for its entry to reach a quorum.
 const auditPatience = 500 * time.Millisecond
 
+// Entries never expire, and a client chooses its purposes. So it may state purposeBurst new ones at once, and
+// one more in each purposeEvery. Its other pulls are served, and logged under unstatedPurpose.
+const (
+	purposeBurst    = 500
+	purposeEvery    = 10 * time.Second
+	unstatedPurpose = "further pulls, too many to log their purposes"
+)
+
 // pulls remembers those that were logged lately, so that each costs one entry and not one a chunk.
 type pulls struct {
 	mu     sync.Mutex
 	logged map[audit.Deed]*loggedPull
+	repaid map[string]time.Time // by client: when it will have its whole burst again
+}
+
+// mayState reports whether a client may have one more purpose logged, and if so counts that.
+func (p *pulls) mayState(client string, now time.Time) bool {
+	owed := max(0, p.repaid[client].Sub(now)) + purposeEvery
+	if owed > purposeBurst*purposeEvery {
+		return false
+	}
+	p.repaid[client] = now.Add(owed)
+	return true
 }
 
 type loggedPull struct {
@@ -41,6 +60,9 @@ func (r *recorder) auditPull(ctx context.Context, purpose string) error {
 	deed := deedOf(ctx, audit.Pull, fmt.Sprintf("%.200s", cmp.Or(purpose, "no purpose was given")))
 	r.pulls.mu.Lock()
 	maps.DeleteFunc(r.pulls.logged, func(_ audit.Deed, p *loggedPull) bool { return time.Since(p.at) > audit.Again })
+	if r.pulls.logged[deed] == nil && !r.pulls.mayState(deed.Who, time.Now()) {
+		deed.Detail = unstatedPurpose
+	}
 	p, begun := r.pulls.logged[deed]
 	if !begun {
 		p = &loggedPull{at: time.Now(), done: make(chan struct{})}
@@ -67,6 +89,9 @@ func (r *recorder) auditFaults(ctx context.Context, n *api.Notice) error {
 	var b fault.Bulletin
 	if err := json.Unmarshal(n.Value, &b); err != nil {
 		return fmt.Errorf("the bulletin cannot be read: %w", err)
+	}
+	if len(b.Orders) == 0 { // a stalled disk holds up the entry and the answer, but not the clearing
+		defer time.AfterFunc(2*auditPatience, func() { r.post(n) }).Stop()
 	}
 	if len(b.Orders) == 0 || b.Cleared != 0 {
 		detail := "faults applied through " + time.UnixMicro(b.Cleared).UTC().Format(time.RFC3339Nano)

@@ -86,6 +86,11 @@ func TestAQuotaReturnsAsItemsExpire(t *testing.T) {
 	f.Config.CutEvery = often
 	f.StartAll()
 	must.Eventually(t, "room", func() error { return putTo(t, c.Recorders[0], must.Get(c.WrapChunk([32]byte{}, chunk(10).Body))) })
+
+	// What expired has left no credit, so the same size reaches the quota again.
+	second := must.Get(c.WrapChunk([32]byte{}, chunk(10_000).Body))
+	must.Eventually(t, "room", func() error { return putTo(t, c.Recorders[0], second) })
+	wantOverQuota(t, c, c.Recorders[0])
 }
 
 func TestASummaryThatWouldNeverExpireIsRefused(t *testing.T) {

@@ -133,7 +133,7 @@ func runOnce(ctx context.Context, o Options, counter generationCounter) (err err
 	r := &recorder{Options: o, fleet: fleet, cluster: fleet.Cluster(cluster.Name), changes: make(chan *rosterChange, 1024)}
 	r.seals.asked = make(chan struct{}, 1)
 	r.pinCounts = map[string]pinCount{}
-	r.pulls.logged = map[audit.Deed]*loggedPull{}
+	r.pulls.logged, r.pulls.repaid = map[audit.Deed]*loggedPull{}, map[string]time.Time{}
 	if r.identity, err = newIdentity(o.Config, o.Name, r.cluster); err != nil {
 		return err
 	}
