@@ -2,12 +2,17 @@ package agent
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/must"
@@ -96,5 +101,41 @@ func TestANoticeThatIsNotTakenLeavesTheRelayOpen(t *testing.T) {
 		_ = call.(*net.TCPConn).CloseWrite()
 		_, _ = io.Copy(io.Discard, call)
 		_ = call.Close()
+	}
+}
+
+func TestAStrangersLingeringSocketDoesNotHoldUpTheRelay(t *testing.T) {
+	name := &unix.SockaddrUnix{Name: "@relay-test-" + rand.Text()}
+	conn := guarded(must.Get(net.ListenPacket("unixgram", name.Name)))
+	defer conn.Close()
+	must.Do(t, conn.(localConn).raw.Control(func(fd uintptr) {
+		if allowed, err := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_PASSRIGHTS); err == nil && allowed != 0 {
+			t.Error("the socket takes descriptors")
+		}
+		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_PASSRIGHTS, 1) // as on a kernel that lacks the option
+	}))
+
+	listener := must.Get(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer listener.Close() // which resets the socket, and so ends the wait
+	socket := must.Get(unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0))
+	must.Do(t, unix.Connect(socket, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}, Port: int(listener.Addr().(*net.TCPAddr).AddrPort().Port())}))
+	must.Do(t, unix.SetsockoptLinger(socket, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1, Linger: 3600}))
+	for block, err := make([]byte, 1<<20), error(nil); err == nil; {
+		_, err = unix.SendmsgN(socket, block, nil, nil, unix.MSG_DONTWAIT)
+	}
+	sender := must.Get(unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0))
+	must.Do(t, unix.Sendmsg(sender, []byte{0}, unix.UnixRights(socket), name, 0))
+	must.Do(t, errors.Join(unix.Close(socket), unix.Close(sender)))
+
+	ended := make(chan error, 1)
+	go func() {
+		_, _, err := conn.ReadFrom(make([]byte, 16))
+		ended <- err
+	}()
+	select {
+	case err := <-ended:
+		must.Do(t, err)
+	case <-time.After(time.Minute):
+		t.Fatal("the read does not end")
 	}
 }

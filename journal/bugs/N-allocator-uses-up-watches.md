@@ -7,3 +7,4 @@ State: fixed
 **Fix.** A file counts for at least 256 KiB, so a cgroup of 128 MB can have about 4,000.
 **Test.** `TestACgroupCannotUseUpTheAgentsWatchesWithSmallFiles` in `internal/hostdir`
 **Cost.** A recorded process's few files take 2 or 3 MB of an allowance of at least 256 MB (reasoned).
+**Checked.** By reading only. A caller with no total, as where its cgroup cannot be seen and `--user-memory` is not given, is not bounded by this.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** A notice of over 8 KiB is refused unread. One that a service can send has 2 KiB at most.
 **Test.** `TestAStartNoticeWithAHugeKeyIsRefusedUnchecked` in `internal/recorder/client`
 **Cost.** None.
+**Checked.** By reading, the length is checked before any certificate is parsed.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** Both sockets refuse descriptors, with `SO_PASSRIGHTS`. Before Linux 6.16 there is no such option, so the agent also signals the thread each millisecond while it receives, which ends the wait.
 **Test.** `TestAStrangersLingeringSocketHoldsUpNoCheck` in `internal/hostdir`, which turns the option off
 **Cost.** Reasoned: one `poll` in place of a `recvmsg` at each check. On an older kernel, a flood of such datagrams can make a check take about a second, and one that is queued on the relay's socket as the agent stops can delay that.
+**Checked.** `TestAStrangersLingeringSocketDoesNotHoldUpTheRelay` in `internal/agent` shows the same for the relay's socket. By reading, the agent has no other abstract socket. [A flood of plain datagrams can hide a brief service](N-flood-hides-a-service-with-no-agent.md).

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** Inputs are written only into real folders, and read only from regular files. Otherwise they are made again each time.
 **Test.** `TestNoLinkInACacheIsFollowed` in `internal/replay/inputs`
 **Cost.** A cache that its user had linked to another disk is no longer added to, so `state` and `step` replay the whole epoch each time (reasoned).
+**Checked.** By reading, the only other user of the cache is a rerun, which writes there only in a folder that it has just emptied.

@@ -8,6 +8,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [K18: recording holds up a service's start](K18-start-up-waits.md)
 - [K18: a first listen waits 1.5 s](K18-wait-before-a-first-listen.md)
 - [N: an agent that lies can make earlier time partial](N-false-claim-to-have-run-early.md)
+- [N: a local user's flood can hide a brief service that has no agent](N-flood-hides-a-service-with-no-agent.md)
 - [N: with no tags, a run-up can hold an effect before its cause](N-order-through-events-before-the-run-up.md)
 - [N: a rerun ends where a restarted process opens a file that was written in place](N-rerun-ends-at-a-database-file.md)
 - [N: a rerun is very slow, or fails, once the change reaches a process that loops in assembly](N-rerun-spins-in-assembly.md)
@@ -172,6 +173,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-checkpoint-exceeds-cgroup: a checkpoint's copy gets the service killed for memory](N-checkpoint-exceeds-cgroup.md)
 - [N-children-leak-threads: each child that is started during a slow call leaves a thread for ever](N-children-leak-threads.md)
 - [A host that left cleanly makes a hole, or voids seals, when it returns](N-clean-return-costs-sealed-time.md)
+- [N: a client can fill the audit log, which never expires](N-client-fills-the-audit-log.md)
 - [N: a client can pin all time, and so stop retention](N-client-pins-all-time.md)
 - [N: taking a cluster out of the config stops every reader for good](N-cluster-taken-out.md)
 - [N: `hosts add` fails just after one recorder is killed](N-commands-fail-during-an-election.md)
@@ -237,6 +239,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: `export --mask` withholds all output after one ordinary line](N-mask-hides-all-later-output.md)
 - [N: `export --mask` misses camel case, and some values of several lines](N-mask-misses-longer-names.md)
 - [N: `export --mask` misses printed bytes, and names that are spelt as words](N-mask-misses-printed-bytes.md)
+- [N: `export --mask` shows a value on a line before its name, and gzip after a path](N-mask-shows-a-value-before-its-name.md)
 - [N-metadata-with-no-message: gRPC metadata is missed, or listed at a later reply](N-metadata-with-no-message.md)
 - [N: a misspelt `from` matches nothing, silently](N-misspelt-sender.md)
 - [N: one host's certificate can stop its cluster's roster for good](N-one-certificate-fills-the-roster.md)
@@ -329,6 +332,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-slow-output-out-of-order: lines that waited for a slow file are recorded in another order than the file's](N-slow-output-out-of-order.md)
 - [N-small-window-makes-a-hole: bulk writes to a small window make a hole](N-small-window-makes-a-hole.md)
 - [N: a cluster that restarts with its clocks ahead takes back earlier seals](N-split-takes-back-a-seal.md)
+- [N: faults cannot be cleared while the recorders' disks stall](N-stalled-disk-keeps-faults-in-force.md)
 - [N-standby-is-another-thread: signals are lost while a standby runs Go](N-standby-is-another-thread.md)
 - [N: a start notice holds up a service for 5 s for each recorder](N-start-notice-holds-up-a-service.md)
 - [N: a local user can have time sealed without an unrecorded process](N-stranger-hides-an-unrecorded-process.md)
