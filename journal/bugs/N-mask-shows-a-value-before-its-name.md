@@ -7,3 +7,4 @@ State: fixed
 **Fix.** Within a write, a record is withheld from such a key on if a later line of it has a masked name. The key may have a prefix, single quotes or spaces, and counts in a query. A closing bracket ends a value only if its line opens one. The start of gzip or zstd counts anywhere in decoded bytes, and behind string or URL escapes it hides its line.
 **Test.** `TestAValueBeforeItsNameIsHiddenInOtherShapes`, `TestABracketThatClosesNothingDoesNotEndABareValue` and `TestCompressedBytesAreHiddenBehindAPrefixOrEscapes` in `internal/export/mask`
 **Cost.** More is hidden. Random base64 is taken for compressed bytes about once in 500 MB (reasoned).
+**Checked.** None of the 22 is in the export now.

@@ -6,4 +6,5 @@ State: fixed
 **Cause.** A recorder stores the audit entry first. It went on if that failed, but waited for as long as the disk did.
 **Fix.** If the entry takes over a second, the clearing is posted without it.
 **Test.** `TestAStalledDiskDoesNotKeepFaultsInForce` in `internal/recorder`
-**Cost.** The entry may then be stored after the faults have ended, and `fault clear` still waits out its time limit.
+**Cost.** The entry may then be stored after the faults have ended, and `fault clear` still exits 1 after its time limit if no recorder answers.
+**Checked.** With that file system frozen again, the service answered its calls after `fault clear`.
