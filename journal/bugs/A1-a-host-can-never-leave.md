@@ -23,4 +23,4 @@ Some processes send no standing notice, and a removed host that runs only those 
 **Cost.** All reasoned. Sealing pauses for 15 s when a host leaves. A service on a host that has left starts one roster change later, and up to 2 s if no recorder answers. If a departed host's address passes to a machine that is not recorded, its traffic [makes time partial](N-a-departed-hosts-address.md). The roster keeps a host that has left [until its time has expired](N-roster-only-grows.md), and about 100 bytes for each boot and 20 for each further address. A summary grows by about 25 bytes for each peer, and recorders and clients of 0.2 refuse it, so upgrade those before the agents. Since 0.4, any agent with services sends S4's datagrams from its start until it joins; recorders of 0.3 ignore a notice against a removal. Since 0.5, a service makes one more `fcntl` every 30 s, and under seccomp one more trial fork at its start. While its agent is down it starts up to 0.25 s later, and opens one connection to a recorder every 30 s, which it holds for 0.5 s and never waits for. A host whose services run is no longer removed: its time stays partial until its agent is back or they end, and `hosts remove` is refused or undone.
 
 **Checked.** `up` and `down` with the same, fewer and more hosts kept every seal, and replayed. See also [a clean return](N-clean-return-costs-sealed-time.md), [late logs](N-late-logs-leave-seals-standing.md) and [farewells](N-farewell-counted-twice-or-never.md). An agent that is stopped just as it resumes from a long pause says no farewell, since its clock is unconfirmed; its host is fenced, and removed after `remove_after`. Renamed hosts, unrecorded peers on loopback, and a wiped disk or host folder all sealed with no operator. In network namespaces, so did a restart and a clean replacement, and a machine that booted with no agent was refused. Only the time of its traffic is: the gaps between its calls are sealed. This found [a service on a replaced machine](N-service-on-a-replaced-machine.md), [a reused address](N-a-departed-hosts-address.md), [an old notice](N-an-old-start-notice.md), [a slow start](N-start-notice-holds-up-a-service.md) and [the roster's size](N-roster-only-grows.md).
-With their agents killed, an idle service, one under heavy load and one whose ring had overflowed each kept its host from being removed. An attack on the standing notice found [a killed service](N-a-notice-kills-a-sandboxed-service.md), [a false seal](N-a-lost-start-notice.md) and [lost seals](N-a-notice-takes-back-earlier-time.md).
+With their agents killed, an idle service, one under heavy load and one whose ring had overflowed each kept its host from being removed. An attack on the standing notice found [a killed service](N-a-notice-kills-a-sandboxed-service.md), [a false seal](N-a-lost-start-notice.md) and [lost seals](N-a-notice-takes-back-earlier-time.md). After those fixes, three hosts joined, had their agents restarted under load and left, and one came back with its service first. All that time was sealed, and replayed. `TestARemovedHostWhoseServiceRunsOnIsAwaited` passed 20 runs on a busy machine.
