@@ -177,19 +177,42 @@ func (s *Summary) Chunks() []Hash {
 }
 
 // Encode returns the stored form of s: its fields in order, as varints and counted strings and
-// lists, compressed.
+// lists, compressed. The fields that 0.5 added come first, in a frame that zstd skips, so that 0.4 reads the rest.
 func (s *Summary) Encode() []byte {
 	var c coder
+	stored := []byte{Version, summaryLetter}
+	if s.ClockError != 0 || s.Kernel.Clock != 0 || len(s.Ends) > 0 {
+		c.annex(s)
+		stored, c.b = appendSkippable(stored, annexFrame, c.b), nil
+	}
 	c.summary(s)
-	stored := compress([]byte{Version, summaryLetter}, c.b)
+	stored = compress(stored, c.b)
 	// One that compresses too well is padded with a frame that zstd skips.
 	if size := max(c.memory, len(c.b)); size > summaryLimit(len(stored)) && size <= maxLists {
-		const skippable = 0x184d2a50
-		padding := size/summaryExpansion - len(stored)
-		stored = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(stored, skippable), uint32(padding))
-		stored = append(stored, make([]byte, padding)...)
+		stored = appendSkippable(stored, paddingFrame, make([]byte, size/summaryExpansion-len(stored)))
 	}
 	return stored
+}
+
+// The magic numbers of the frames that zstd skips. Each is followed by its length, in four bytes.
+const (
+	paddingFrame = 0x184d2a50
+	annexFrame   = 0x184d2a51
+)
+
+func appendSkippable(b []byte, magic uint32, content []byte) []byte {
+	b = binary.LittleEndian.AppendUint32(b, magic)
+	b = binary.LittleEndian.AppendUint32(b, uint32(len(content)))
+	return append(b, content...)
+}
+
+// annexOf returns the content of the annex that some frames begin with, or nil.
+func annexOf(frames []byte) []byte {
+	if len(frames) < 8 || binary.LittleEndian.Uint32(frames) != annexFrame {
+		return nil
+	}
+	content := frames[8:]
+	return content[:min(int(binary.LittleEndian.Uint32(frames[4:])), len(content))]
 }
 
 // summaryExpansion is how many times its stored size a summary may take in memory. Readers keep
@@ -210,6 +233,7 @@ func ParseSummary(b []byte) (*Summary, error) {
 	if err != nil {
 		return nil, err
 	}
+	annex := annexOf(b)
 	if b, err = decompress(b); err != nil {
 		return nil, malformed("summary: %v", err)
 	}
@@ -219,6 +243,11 @@ func ParseSummary(b []byte) (*Summary, error) {
 	c, s := coder{b: b, reading: true, limit: limit, old: letter == oldSummaryLetter}, new(Summary)
 	if c.summary(s); c.failed || len(c.b) != 0 {
 		return nil, malformed("summary")
+	}
+	if c.b = annex; len(annex) > 0 {
+		if c.annex(s); c.failed { // a later version may add to its end
+			return nil, malformed("summary: its annex")
+		}
 	}
 	return s, nil
 }
@@ -253,10 +282,10 @@ func (c *coder) tail(s *Summary) {
 		c.bool(&p.Answered)
 		c.bool(&p.Outside)
 	})
-	// A summary of 0.4 ends here, and so does any that has no more to say.
-	if c.reading && len(c.b) == 0 || !c.reading && s.ClockError == 0 && s.Kernel.Clock == 0 && len(s.Ends) == 0 {
-		return
-	}
+}
+
+// annex codes the fields that 0.4 does not have.
+func (c *coder) annex(s *Summary) {
 	c.ints(&s.ClockError, &s.Kernel.Before, &s.Kernel.After)
 	c.uints(&s.Kernel.Clock, &s.Kernel.Switches)
 	list(c, &s.Ends, func(p *PeerEnds) {
