@@ -53,7 +53,7 @@ type Mark struct {
 	Manifest seal.Manifest `json:"manifest"`
 	// Sure is Manifest.Stored, as it was when the recorders last knew that they had lost nothing.
 	Sure map[string]int64 `json:"sure"`
-	// Through is the time up to which every host that is not fenced is surely copied.
+	// Through is the time up to which all is surely copied, but for what a fenced host has yet to ship.
 	Through int64 `json:"through"`
 }
 

@@ -107,7 +107,13 @@ func (c *Copier) Turn(ctx context.Context, last Mark) (behind bool, err error) {
 	copied.Stored = s.to
 	next := Mark{Turn: last.Turn + 1, By: c.cluster.Recorders[c.Place].Name, Manifest: last.Manifest.Merge(copied), Sure: last.Sure, Through: last.Through}
 	if copied.Stored = s.promised; sure {
-		next.Sure, next.Through = s.to, max(last.Through, copied.Settled())
+		through := copied.Settled()
+		for host, to := range s.to { // Settled does not wait for the time of a membership that has ended
+			if to < live.Stored[host] {
+				through = min(through, s.promised[host])
+			}
+		}
+		next.Sure, next.Through = s.to, max(last.Through, through)
 	}
 	text, err := json.Marshal(next)
 	if err != nil {

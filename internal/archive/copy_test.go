@@ -112,3 +112,19 @@ func TestWhatUnsureRecordersHaveIsCopiedButNotCounted(t *testing.T) {
 	h.fleet.Start("us-1")
 	h.copyUntil(func(m Mark) bool { return m.Through == h.live.Settled() })
 }
+
+// Retention deletes on the strength of Through. copyUntil checks each mark's against what the archive holds.
+func TestABacklogOfAnEndedMembershipHoldsTheMarkBack(t *testing.T) {
+	for name, change := range map[string]func(roster.Roster) roster.Roster{
+		"it is back":   func(r roster.Roster) roster.Roster { return r.Fence("a", began+9*minute).Join("a", began+70*minute) },
+		"it has left":  func(r roster.Roster) roster.Roster { return r.Remove("a", began+9*minute, true) },
+		"it is fenced": func(r roster.Roster) roster.Roster { return r.Fence("a", began+9*minute) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHistory(t)
+			h.promise("a", minute, 4*minute, 4*minute)
+			h.live.Roster = change(h.live.Roster).Fence("b", began).Close(began + 80*minute)
+			h.copyUntil(func(m Mark) bool { return m.Through == h.live.Settled() && m.Sure["a"] == h.live.Stored["a"] })
+		})
+	}
+}
