@@ -67,7 +67,13 @@ type Copied struct {
 	// Needed says that the cluster's recorders do not answer, or have all been emptied since, so
 	// that the archive is read in their place.
 	Needed bool
+
+	// fills says that the recorders lack some summaries that the archive has, as they do once they are
+	// all restored from a backup, so that it is read beside them.
+	fills bool
 }
+
+func (c *Copied) isRead() bool { return c.Needed || c.fills }
 
 // consult starts to read a cluster's archive. The result is to be called with what its recorders
 // said, and waits longer if that was nothing.
@@ -90,6 +96,9 @@ func (c *Catalog) consult(ctx context.Context, i int) func(live seal.Manifest, f
 		select {
 		case copied := <-answer:
 			copied.Needed = copied.Turn > 0 && (failure != nil || forgets(live, copied.Manifest))
+			for host, stored := range copied.Manifest.Stored {
+				copied.fills = copied.fills || stored > live.Stored[host]
+			}
 			return copied
 		case <-time.After(patience):
 			return Copied{Failure: fmt.Errorf("it did not answer within %v", patience)}
@@ -102,10 +111,35 @@ func forgets(live, copied seal.Manifest) bool {
 	return live.Roster.Through == 0 || len(live.Roster.Merge(copied.Roster).Members) > len(live.Roster.Members)
 }
 
+// fillGaps has a cluster's archive read from now on, if it vouches for some time from a horizon through
+// an instant that a host's summaries skip. It reports whether that changed anything.
+func (v *view) fillGaps(verdict *seal.Verdict, horizon, to int64) (changed bool) {
+	for i := range v.copies {
+		copied, covered := &v.copies[i], map[string]int64{}
+		if copied.isRead() || copied.Turn == 0 {
+			continue
+		}
+		for _, m := range slices.Backward(copied.Manifest.Roster.Members) { // so that a host's first membership stands
+			covered[m.Host] = max(horizon, m.Since)
+		}
+		for _, s := range verdict.Summaries() { // each host's are in order
+			if s.Cluster == copied.Manifest.Cluster {
+				copied.fills = copied.fills || s.Since > covered[s.Host] && copied.Manifest.Stored[s.Host] > covered[s.Host]
+				covered[s.Host] = max(covered[s.Host], s.Time)
+			}
+		}
+		for host, through := range covered {
+			copied.fills = copied.fills || through < min(to, copied.Manifest.Stored[host])
+		}
+		changed = changed || copied.fills
+	}
+	return changed
+}
+
 // archived lists a cluster's summaries from its archive. If that fails, they show as a gap.
 func (c *Catalog) archived(ctx context.Context, v *view, i int, from, to int64) (entries []client.Entry) {
 	copied := &v.copies[i]
-	if !copied.Needed || len(copied.Manifest.Stored) == 0 {
+	if !copied.isRead() || len(copied.Manifest.Stored) == 0 {
 		return nil
 	}
 	items, err := c.archives[i].Summaries(ctx, max(from, v.began-1), min(to, slices.Max(slices.Collect(maps.Values(copied.Manifest.Stored)))))
@@ -130,4 +164,13 @@ func (c *Catalog) sources(v *view, i int) []source {
 		return []source{c.archives[i], c.fleet.Clusters[i]}
 	}
 	return []source{c.fleet.Clusters[i], c.archives[i]}
+}
+
+// archiveHas reports whether a cluster's archive has a summary within a page of an instant.
+func (c *Catalog) archiveHas(ctx context.Context, v *view, i int, from int64) bool {
+	if v.copies[i].Turn == 0 {
+		return false
+	}
+	items, _ := c.archives[i].Summaries(ctx, from, from+page.Microseconds()) // a failure shows when the page is read
+	return len(items) > 0
 }

@@ -105,7 +105,7 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 		if errors.Is(v.failures[i], context.DeadlineExceeded) {
 			v.failures[i] = errSilent(cluster)
 		}
-		if v.copies[i] = copied(v.manifests[i], v.failures[i]); v.copies[i].Needed {
+		if v.copies[i] = copied(v.manifests[i], v.failures[i]); v.copies[i].isRead() {
 			v.manifests[i] = withArchived(v.manifests[i], v.copies[i].Manifest)
 		}
 		wg.Wait()
@@ -189,6 +189,9 @@ func (c *Catalog) judgeBack(ctx context.Context, v *view, from, to, back int64) 
 		}
 		evidence.Manifests = v.manifests
 		verdict := seal.Judge(evidence)
+		if verdict.Span(from, to).State != seal.Sealed && v.fillGaps(verdict, evidence.Horizon, to) {
+			continue
+		}
 		earlier := evidence.Horizon > v.began && verdict.WantsEarlier(from, to)
 		later := false
 		for host, stored := range v.lackingHosts(verdict, verdict.Span(from, to), evidence.RunUp) {

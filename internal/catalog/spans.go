@@ -79,7 +79,8 @@ func (c *Catalog) isEmpty(ctx context.Context, v *view, from, to int64) bool {
 	defer cancel()
 	occupied := make([]bool, len(c.fleet.Clusters))
 	c.eachCluster(func(i int, cluster *client.Cluster) {
-		occupied[i] = v.copies[i].Needed || v.failures[i] == nil && len(v.manifests[i].Stored) > 0 && lastSummary(ctx, cluster, to) >= from
+		occupied[i] = v.copies[i].Needed || v.failures[i] == nil && len(v.manifests[i].Stored) > 0 && lastSummary(ctx, cluster, to) >= from ||
+			c.archiveHas(ctx, v, i, from)
 	})
 	return !slices.Contains(occupied, true)
 }
