@@ -88,13 +88,17 @@ type Pin struct {
 	Clusters []string
 }
 
-// Pins lists the pins.
+// Pins lists the pins. With an error that is retention.ErrUnsure, there may be others.
 func (c *Catalog) Pins(ctx context.Context) ([]Pin, error) {
 	var pins []Pin
+	var unsure error
 	for _, cluster := range c.fleet.Clusters {
 		kept, err := retention.Read(ctx, cluster)
 		if err != nil {
 			return nil, err
+		}
+		if !kept.Sure {
+			unsure = errors.Join(unsure, fmt.Errorf("cluster %s may have other pins: %w", cluster.Name, retention.ErrUnsure))
 		}
 		for _, p := range kept.Pins {
 			if p.State == retention.Removed {
@@ -109,5 +113,5 @@ func (c *Catalog) Pins(ctx context.Context) ([]Pin, error) {
 			}
 		}
 	}
-	return pins, nil
+	return pins, unsure
 }

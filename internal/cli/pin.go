@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"reprise.dev/reprise/internal/catalog"
+	"reprise.dev/reprise/internal/retention"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -32,7 +34,7 @@ func pinAddCommand(a *app) *cobra.Command {
 			if err := c.Pin(cmd.Context(), name, from.UnixMicro(), to.UnixMicro()); err != nil {
 				return fmt.Errorf("%w\nOther clusters may hold the pin: repeat this, or run 'reprise pin remove %s'", err, name)
 			}
-			return a.printPins(cmd, c)
+			return a.printChangedPins(cmd, c)
 		}),
 	}
 	cmd.Flags().Var((*instant)(&from), "from", "the window's first instant")
@@ -54,18 +56,29 @@ func pinRemoveCommand(a *app) *cobra.Command {
 			if err := c.Unpin(cmd.Context(), cmd.Flags().Arg(0)); err != nil {
 				return err
 			}
-			return a.printPins(cmd, c)
+			return a.printChangedPins(cmd, c)
 		}),
 	}
 }
 
-func (a *app) printPins(cmd *cobra.Command, c *catalog.Catalog) error {
-	pins, err := c.Pins(cmd.Context())
-	if err != nil {
-		return err
+// printChangedPins follows a change that has been made, whether or not every other pin can be seen.
+func (a *app) printChangedPins(cmd *cobra.Command, c *catalog.Catalog) error {
+	err := a.printPins(cmd, c)
+	if errors.Is(err, retention.ErrUnsure) {
+		fmt.Fprintln(cmd.ErrOrStderr(), "reprise: that is done, but", err)
+		return nil
 	}
-	return printList(a, "PIN\tFROM\tTO\tHELD IN", pins, func(p catalog.Pin) (string, any) {
+	return err
+}
+
+func (a *app) printPins(cmd *cobra.Command, c *catalog.Catalog) error {
+	pins, unsure := c.Pins(cmd.Context())
+	if unsure != nil && !errors.Is(unsure, retention.ErrUnsure) {
+		return unsure
+	}
+	err := printList(a, "PIN\tFROM\tTO\tHELD IN", pins, func(p catalog.Pin) (string, any) {
 		return fmt.Sprintf("%s\t%s\t%s\t%s", p.Name, showTime(p.From), showTime(p.To), strings.Join(p.Clusters, ", ")),
 			map[string]any{"name": p.Name, "from": window.Time(p.From), "to": window.Time(p.To), "clusters": p.Clusters}
 	})
+	return cmp.Or(err, unsure)
 }

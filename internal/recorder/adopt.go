@@ -26,7 +26,7 @@ func (s *sweeper) adoptPins(ctx context.Context, ours retention.Kept) (adopted b
 		theirs, _ := retention.Read(reach, other) // with an error, there are no pins
 		cancel()
 		for _, p := range theirs.Pins {
-			if p.State != retention.Held || slices.ContainsFunc(ours.Pins, func(o retention.Pin) bool { return o.Name == p.Name }) {
+			if p.State != retention.Held || slices.ContainsFunc(ours.Pins, func(o retention.Pin) bool { return o.Key() == p.Key() }) {
 				continue
 			}
 			adopted, ours.Pins = true, append(ours.Pins, p)

@@ -69,9 +69,9 @@ func (r *recorder) putPin(ctx context.Context, client string, items []*api.Item)
 	if err != nil {
 		return unavailable(err)
 	}
-	old, known := latestPins(own)[pin.Name]
+	old, known := latestPins(own)[pin.Key()]
 	known = known && old.State != retention.Removed
-	changes := known && old.From == pin.From && old.To == pin.To && pin.Turn > old.Turn
+	changes := known && pin.Turn > old.Turn
 	put := r.disk.PutUrgent
 	switch {
 	case changes && pin.State == retention.Removed:
@@ -117,7 +117,7 @@ func (r *recorder) checkPinLimit(pin retention.Pin, stored, pending []*api.Label
 		return nil
 	}
 	for _, l := range pending {
-		if p, err := retention.ParsePin(l.Summary); err == nil && p.Turn >= latest[p.Name].Turn {
+		if p, err := retention.ParsePin(l.Summary); err == nil && p.Turn >= latest[p.Key()].Turn {
 			kept = kept.With(r.keptBy(p))
 		}
 	}
@@ -179,12 +179,12 @@ func listPins(list func(*api.ListRequest) (*api.ListResponse, error), topic stri
 }
 
 // latestPins returns the state of each pin that some items give.
-func latestPins(labels []*api.Label) map[string]retention.Pin {
+func latestPins(labels []*api.Label) map[retention.Key]retention.Pin {
 	byTurn := func(a, b *api.Label) int { return cmp.Or(cmp.Compare(a.Time, b.Time), bytes.Compare(a.Id, b.Id)) }
-	pins := map[string]retention.Pin{}
+	pins := map[retention.Key]retention.Pin{}
 	for _, l := range slices.SortedFunc(slices.Values(labels), byTurn) {
 		if p, err := retention.ParsePin(l.Summary); err == nil {
-			pins[p.Name] = p
+			pins[p.Key()] = p
 		}
 	}
 	return pins

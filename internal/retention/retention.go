@@ -17,6 +17,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/recorder/client"
@@ -40,8 +41,18 @@ type Pin struct {
 	From  int64    `json:"from"`
 	To    int64    `json:"to"`
 	State PinState `json:"state"`
-	Turn  int64    `json:"turn"` // of two with one name, the higher stands
+	Turn  int64    `json:"turn"` // of two with one Key, the higher stands
 }
+
+// A Key tells pins apart. A name is for one window at a time, but it can be given to a second while the
+// recorders that know of the first cannot be reached. Both are then kept.
+type Key struct {
+	Name     string
+	From, To int64
+}
+
+// Key returns what p has in common with its earlier and later states.
+func (p Pin) Key() Key { return Key{p.Name, p.From, p.To} }
 
 // A PinState is how far a pin has come.
 type PinState string
@@ -88,14 +99,16 @@ func Read(ctx context.Context, c *client.Cluster) (Kept, error) {
 	for _, e := range horizons.Entries {
 		k.Horizon = e.Time
 	}
-	latest := map[string]Pin{}
+	latest := map[Key]Pin{}
 	for _, e := range pins.Entries { // in order of turn
 		// Recorders refuse a malformed pin. One that 0.1 stored names no window, and can never be deleted.
 		if p, err := ParsePin(e.Summary); err == nil {
-			latest[p.Name] = p
+			latest[p.Key()] = p
 		}
 	}
-	k.Pins = slices.SortedFunc(maps.Values(latest), func(a, b Pin) int { return cmp.Compare(a.Name, b.Name) })
+	k.Pins = slices.SortedFunc(maps.Values(latest), func(a, b Pin) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To))
+	})
 	return k, nil
 }
 
@@ -125,28 +138,30 @@ func Add(ctx context.Context, c *client.Cluster, name string, from, to int64) er
 
 // AddSince is Add for a cluster that recorded nothing before a first instant.
 func AddSince(ctx context.Context, c *client.Cluster, first int64, name string, from, to int64) error {
-	old, err := find(ctx, c, name)
+	k, err := Read(ctx, c)
 	if err != nil {
 		return err
 	}
-	return add(ctx, c, first, old, from, to)
+	p, standing := Pin{Name: name, From: from, To: to, Turn: k.lastTurn(name)}, k.standing(name)
+	switch i := slices.IndexFunc(standing, func(old Pin) bool { return old.Key() == p.Key() }); {
+	case i < 0 && len(standing) > 0:
+		return fmt.Errorf("the pin %q is for another window; remove it, or choose another name", name)
+	case i < 0 || standing[i].State != Held:
+		return add(ctx, c, first, p)
+	case !k.Sure: // its removal may be among what cannot be seen
+		return p.become(ctx, c, Held)
+	}
+	return nil
 }
 
-// Adopt adds another cluster's pin to one that has never had a pin of that name. Its items are those
+// Adopt adds another cluster's pin to one that has never had that pin. Its items are those
 // that a first Add would write, so it cannot undo a removal that races with it.
 func Adopt(ctx context.Context, c *client.Cluster, p Pin) error {
-	return add(ctx, c, 0, Pin{Name: p.Name, State: Removed}, p.From, p.To)
+	p.Turn = 0
+	return add(ctx, c, 0, p)
 }
 
-func add(ctx context.Context, c *client.Cluster, first int64, old Pin, from, to int64) error {
-	name := old.Name
-	switch {
-	case old.State != Removed && (old.From != from || old.To != to):
-		return fmt.Errorf("the pin %q is for another window; remove it, or choose another name", name)
-	case old.State == Held:
-		return nil
-	}
-	p := Pin{Name: name, From: from, To: to, Turn: old.Turn}
+func add(ctx context.Context, c *client.Cluster, first int64, p Pin) error {
 	if err := p.become(ctx, c, Asked); errors.Is(err, client.ErrRefused) {
 		_ = p.become(ctx, c, Removed) // in case some recorder took it; the others refuse this too
 		return err
@@ -159,7 +174,7 @@ func add(ctx context.Context, c *client.Cluster, first int64, old Pin, from, to 
 	if err != nil {
 		return err
 	}
-	if first <= to && max(from, first) < k.Horizon {
+	if first <= p.To && max(p.From, first) < k.Horizon {
 		return errors.Join(fmt.Errorf("it is too late: cluster %s no longer keeps that time", c.Name), p.become(ctx, c, Removed))
 	}
 	return p.become(ctx, c, Held)
@@ -167,19 +182,38 @@ func add(ctx context.Context, c *client.Cluster, first int64, old Pin, from, to 
 
 // Remove removes a pin from one cluster, and reports whether it was there.
 func Remove(ctx context.Context, c *client.Cluster, name string) (bool, error) {
-	p, err := find(ctx, c, name)
-	if err != nil || p.State == Removed {
+	k, err := Read(ctx, c)
+	if err != nil {
 		return false, err
 	}
-	return true, p.become(ctx, c, Removed)
+	standing := k.standing(name)
+	if len(standing) == 0 && !k.Sure {
+		return false, fmt.Errorf("cluster %s may have that pin: %w", c.Name, ErrUnsure)
+	}
+	for _, p := range standing {
+		p.Turn = k.lastTurn(name)
+		err = errors.Join(err, p.become(ctx, c, Removed))
+	}
+	return len(standing) > 0, err
 }
 
-func find(ctx context.Context, c *client.Cluster, name string) (Pin, error) {
-	k, err := Read(ctx, c)
-	if i := slices.IndexFunc(k.Pins, func(p Pin) bool { return p.Name == name }); i >= 0 {
-		return k.Pins[i], nil
+// standing returns the pins of a name that have not been removed.
+func (k Kept) standing(name string) []Pin {
+	return slices.DeleteFunc(slices.Clone(k.Pins), func(p Pin) bool { return p.Name != name || p.State == Removed })
+}
+
+// lastTurn returns a turn that no pin of a name is beyond. Turns are counted from 1, so if some cannot be seen
+// then the time in µs is such a turn.
+func (k Kept) lastTurn(name string) (turn int64) {
+	if !k.Sure {
+		turn = time.Now().UnixMicro()
 	}
-	return Pin{Name: name, State: Removed}, err
+	for _, p := range k.Pins {
+		if p.Name == name {
+			turn = max(turn, p.Turn)
+		}
+	}
+	return turn
 }
 
 func (p *Pin) become(ctx context.Context, c *client.Cluster, state PinState) error {

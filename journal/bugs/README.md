@@ -162,6 +162,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a service can use up the inotify watches of the agent's user](N-allocator-uses-up-watches.md)
 - [N: a port that a service with no agent once used makes a hole in another fleet](N-an-old-claim-makes-a-false-hole.md)
 - [N: an old start notice voids stored seals](N-an-old-start-notice.md)
+- [N: the archive's mark leaps over a backlog, and retention deletes time that was never copied](N-archive-mark-leaps-over-a-backlog.md)
 - [N: sealed time turns open for ever after an agent is killed between its spool and its bookmark](N-backlog-dated-before-the-horizon.md)
 - [N-batch-moves-one-datagram: sendmmsg and recvmmsg move only their first datagram](N-batch-moves-one-datagram.md)
 - [N-blocked-goroutines: 300,000 blocked goroutines cost 21.7 ms a round trip](N-blocked-goroutines.md)
@@ -242,6 +243,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: `export --mask` shows a value on a line before its name, and gzip after a path](N-mask-shows-a-value-before-its-name.md)
 - [N-metadata-with-no-message: gRPC metadata is missed, or listed at a later reply](N-metadata-with-no-message.md)
 - [N: a misspelt `from` matches nothing, silently](N-misspelt-sender.md)
+- [N: nodes of 0.4 could read no summary of a new agent](N-new-summaries-stop-earlier-nodes.md)
 - [N: one host's certificate can stop its cluster's roster for good](N-one-certificate-fills-the-roster.md)
 - [N: one client can end pinning for good](N-one-client-ends-pinning.md)
 - [N: one cluster's wrong wall clocks became the whole fleet's time](N-one-clusters-clocks-set-the-time.md)
@@ -255,6 +257,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: the page's test hoped for its race](N-page-test-hoped-for-its-race.md)
 - [N: a heartbeat is linked to a later one, and a partial read is not ordered](N-pairing-against-a-model.md)
 - [Seed 402144: a partial window did not say that it lacked a host of a fenced cluster](N-partial-window-hides-a-new-host.md)
+- [N: a confirmed pin vanishes if it was made while an earlier pin of its name could not be seen](N-pins-change-while-others-cannot-be-seen.md)
 - [N: a client can pin the limit once with each recorder](N-pins-race-past-the-limit.md)
 - [N: a setuid or setcap service that reaches the host folder by another path is left out](N-privileged-binary-by-another-path.md)
 - [N-ps-leaves-out-host-dir: `ps --json` leaves out a field for some nodes](N-ps-leaves-out-host-dir.md)
@@ -318,6 +321,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: an event that is restamped past a cut can be in neither of two adjacent windows](N-restamped-event-in-no-window.md)
 - [N: two pulls of one span, or a window and its parts, could hold different events](N-restamping-differs-between-pulls.md)
 - [N: restamping puts an effect before its cause in a run-up](N-restamping-inverts-a-run-up.md)
+- [N: recorders that are all restored from a backup hide the archive](N-restored-recorders-hide-the-archive.md)
 - [Seed 1070219: a run-up held an effect that was stamped before its cause](N-run-up-before-the-horizon.md)
 - [N: `hosts remove` drops a host whose agent is running](N-running-host-is-removed.md)
 - [N: a recorder with an old config seals time without a new cluster](N-seal-without-a-cluster.md)
