@@ -224,6 +224,7 @@ const (
 	IPv6Only             = 26
 	IPv6HopLimit         = 51 // IPV6_RECVHOPLIMIT
 	TCPMaxSegment        = 2
+	TCPInfo              = 11
 	TCPNotSentLowWater   = 25
 
 	MsgOutOfBand        = 0x1

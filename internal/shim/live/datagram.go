@@ -70,7 +70,7 @@ func (t *flows) routeOf(a *address) (*route, uint64) {
 // routeTo finds the recorded process that receives what s sends to an address.
 func (d *driver) routeTo(s *socket, to *address) (route, bool) {
 	if entry, ok := d.lookUp(s, to); ok {
-		return route{process: entry.Process, ports: entry.Companion, local: entry.Remote == 0 && !entry.shared}, true
+		return route{process: entry.Process, ports: entry.Companion, local: entry.Remote == 0 && !entry.shared, shared: entry.shared}, true
 	}
 	known, id := theFlows().routeOf(to)
 	way := *known
@@ -115,6 +115,8 @@ func (d *driver) writeDatagram(x *exchange, s *socket) {
 	m.Tag = tag.Tag{Size: uint64(r.Result), Seq: r.Seq, Time: r.Time, Sum: tag.DatagramSum(host().Secret, s.ownPort, st.Payload[:r.Result])}
 	if way.local {
 		m.Tag.Epoch = d.epoch()
+	} else if way.shared {
+		s.nameSource(&m)
 	}
 	d.greet(&m)
 	d.tellDatagram(&m, &to, &way)
@@ -218,11 +220,14 @@ func (d *driver) peekDatagram(s *socket) (p peeked) {
 		return p
 	}
 	d.receiveTags()
-	f, sum := s.inbound(), tag.DatagramSum(host().Secret, sourcePort(&p.source), t.peeked[:p.size])
-	p.tag = f.match(sum)
+	if s.filledAt == 0 {
+		s.filledAt = d.clock.fleet()
+	}
+	sum := tag.DatagramSum(host().Secret, sourcePort(&p.source), t.peeked[:p.size])
+	p.tag = s.match(sum, &p.source)
 	if known, id := t.routeOf(&p.source); p.tag == 0 && s.copies != 1 && known.address == id && d.clock.mono < known.until {
 		for deadline := d.tagDeadline(); p.tag == 0 && !known.local && !known.missed && d.awaitTags(deadline); {
-			p.tag = f.match(sum)
+			p.tag = s.match(sum, &p.source)
 		}
 		known.missed, p.unlinked = p.tag == 0, p.tag == 0
 	}
@@ -244,6 +249,7 @@ func (d *driver) readDatagram(x *exchange, s *socket) {
 	} else if !p.present {
 		f := s.inbound()
 		f.markMissed(d.clock.mono, s.reusesPort)
+		s.filledAt = 0
 		if f.doubts = 0; f.backlog {
 			f.drops, f.backlog = d.dropsAt(s), false
 		}
@@ -270,7 +276,7 @@ func (d *driver) readDatagram(x *exchange, s *socket) {
 		return
 	}
 	a := &t.arrivals[p.tag]
-	if r.Result > 0 && d.doubted(s, a) {
+	if r.Result > 0 && (d.doubted(s, a) || d.wentElsewhere(s, a)) {
 		r.Kind, r.Flags = abi.Read, r.Flags|abi.Kept|abi.Unlinked
 	} else if d.hear(r, &a.from, &a.Tag); r.Result > int64(len(payload)) {
 		r.Flags |= abi.Kept

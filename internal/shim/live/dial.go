@@ -38,6 +38,9 @@ func (d *driver) connect(x *exchange, s *socket) {
 	s.counting, s.dialledAt, s.refused = s.dialled, d.clock.mono, s.dialling
 	s.greetedFirst = listed
 	if to.internet() && listed {
+		if entry.shared {
+			d.clock.read() // or else a stall before the call would make the Hello look older than the connection
+		}
 		d.introduce(s, &entry)
 	} else if to.internet() {
 		d.lookAgain(s) // an entry is made before its port opens, so a listener that has just opened is found now

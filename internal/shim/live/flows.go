@@ -89,6 +89,7 @@ type route struct {
 	process uint64
 	ports   uint64 // as in abi.Listener
 	local   bool
+	shared  bool // as in a listing
 	missed  bool // a later datagram had no tag, so another program may have the address now
 	until   int64
 }

@@ -95,6 +95,9 @@ func (d *driver) meet(s *socket) {
 	}
 	d.receiveTags()
 	f := t.find(in)
+	if f != nil && !f.closed && f.sockets == 0 {
+		d.doubtOldHello(s, f)
+	}
 	if f != nil && f.follows && !f.closed && f.sockets == 0 && kernel.Poll(int64(s.fd), 0, 0)&kernel.PollHup != 0 {
 		// This connection has ended, so it may be the earlier one. The flow is left for one that has not.
 		s.counting = false

@@ -57,10 +57,10 @@ func (s *socket) dropAcked() {
 
 // retransmitting reports whether TCP's timer has run out since it last had an acknowledgement.
 func (s *socket) retransmitting() bool {
-	const tcpInfo, retransmits, probes = 11, 2, 3 // it probes if the bytes could not even leave
+	const retransmits, probes = 2, 3 // it probes if the bytes could not even leave
 	var info [8]byte
 	size := uint32(len(info))
-	kernel.Call(kernel.SysGetsockopt, uintptr(s.fd), kernel.SolTCP, tcpInfo, kernel.Addr(&info), kernel.Addr(&size), 0)
+	kernel.Call(kernel.SysGetsockopt, uintptr(s.fd), kernel.SolTCP, kernel.TCPInfo, kernel.Addr(&info), kernel.Addr(&size), 0)
 	return info[retransmits] > 0 || info[probes] > 0
 }
 

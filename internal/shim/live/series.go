@@ -47,6 +47,9 @@ func (d *driver) takeDatagramMessage(m *tag.Message, f *flow, source *address) w
 		}
 		return stale
 	}
+	if m.Kind == tag.Datagram && m.Flags&tag.SameSource != 0 {
+		m.Tag.Sum ^= source.sum()
+	}
 	if m.Kind == tag.Datagram && source.loopback() && source.port() == m.Hello.Port {
 		t.receiving[source.port()] = series{peer: m.Hello.Sender, flow: m.Flow, last: m.Tag}
 	}

@@ -141,6 +141,68 @@ func (d *driver) abandonSharers(s *socket) {
 	}
 }
 
+// A process keeps tags that were meant for another sharer: those of datagrams, and those of a connection whose client closed
+// before any answer. It must not take them for those of an unrecorded sender that uses the same port.
+
+// sharersSkew is how much earlier than its bytes a tag may seem to be, by an ordinary error of its sender's clock, in µs.
+const sharersSkew = 250_000
+
+// doubtOldHello is told of the flow that waits for an accepted connection. If the Hello is older than
+// the connection, it counts only once its client has answered a challenge, which one that has ended cannot.
+func (d *driver) doubtOldHello(s *socket, f *flow) {
+	early := d.clock.fleet() - f.since - sharersSkew
+	if early <= 0 || !s.remote.internet() || kernel.Option(int64(s.fd), kernel.SolSocket, kernel.SoReusePort) <= 0 {
+		return
+	}
+	const sinceLastSent, roundTrip = 11, 17 // in ms and µs; nothing has been sent since the handshake
+	var info [18]uint32
+	size := uint32(len(kernel.BytesOf(&info)))
+	kernel.Call(kernel.SysGetsockopt, uintptr(s.fd), kernel.SolTCP, kernel.TCPInfo, kernel.Addr(&info), kernel.Addr(&size), 0)
+	if early <= 1000*int64(info[sinceLastSent])+2*int64(info[roundTrip]) {
+		return
+	}
+	f.proven, f.ofThisLife, f.challenge = false, false, 0
+	if f.closed = f.ended != 0; f.closed {
+		theFlows().empty(&f.queue)
+	}
+}
+
+// nameSource makes the Sum of a datagram to a shared port depend on its source's IP address, by which the kernel chooses a sharer.
+func (s *socket) nameSource(m *tag.Message) {
+	if own := localAddress(s.fd); own.wildcard() {
+		m.Flags |= tag.SameSource
+	} else {
+		m.Tag.Sum ^= own.sum()
+	}
+}
+
+// sum is what an IP address adds to a datagram's Sum.
+func (a *address) sum() uint64 {
+	var words [2]uint64
+	words[0], words[1] = a.ip()
+	return tag.DatagramSum(host().Secret, 0, kernel.BytesOf(&words))
+}
+
+// match is flow.match for a datagram that has come to s from a source.
+func (s *socket) match(sum uint64, source *address) int32 {
+	if s.reusesPort {
+		if found := s.inbound().match(sum ^ source.sum()); found != 0 {
+			return found
+		}
+	}
+	return s.inbound().match(sum)
+}
+
+// wentElsewhere reports whether a tag came so long before its datagram that its own may have gone to another sharer,
+// and if so moves our clock past it.
+func (d *driver) wentElsewhere(s *socket, found *arrival) bool {
+	if !s.reusesPort || found.Time >= s.filledAt-sharersSkew {
+		return false
+	}
+	d.follow(&found.from, &found.Tag)
+	return true
+}
+
 // setUnlisted says whether s may have traffic with a recorded process that has no tags; see abi.Ring.Unlisted.
 func (d *driver) setUnlisted(s *socket, unlisted bool) {
 	switch {

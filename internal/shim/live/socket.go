@@ -36,6 +36,7 @@ type socket struct {
 	toSharers  bool   // it has greeted all who share its peer's port, and none has answered
 	offered    uint32 // how many messages it has sent since its Hello
 	declined   uint64 // the tagPorts at which it has given up on an answer
+	filledAt   int64  // the fleet's time when a datagram was first found since the socket was last empty, or 0
 
 	unlisted     bool // it counts in Ring.Unlisted
 	greetedFirst bool // its Hello went before any bytes, so the answer should come before any

@@ -59,6 +59,8 @@ const (
 	LongOnly = Unsure
 	// NotYours, in a Stop, says that the connection has gone to another process that shares the port.
 	NotYours = Unsure
+	// SameSource, in a Datagram to a shared port, says that it leaves from this message's IP address, which the Sum has yet to include.
+	SameSource = Unsure
 	// Relayed, in an Unsent with no Hello, says that the Tag has a Relay's time, and its age as the Offset. 0.4 ignores it.
 	Relayed = Unsure
 
