@@ -75,6 +75,7 @@ type agent struct {
 	succeeds    uint64 // as in a roster.Applicant
 	witness     witness
 	departure   departure
+	streams     recentUntagged
 	hasJoined   atomic.Bool               // since this agent started
 	reported    atomic.Pointer[time.Time] // when a report was last taken, or else when the agent started
 
@@ -207,11 +208,15 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 			a.Ready()
 		}
 	})
+	var untagged func(collect.Untagged)
+	if a.Config.Faults {
+		untagged = a.streams.note
+	}
 	for ; ctx.Err() == nil; joined = 0 {
 		c, err := collect.New(dir, a.sink, collect.Config{
 			Host: a.Host, Cluster: a.Cluster, Incarnation: a.incarnation,
 			Every: a.Config.CutEvery, Last: a.sink.last(), Joined: joined, Heard: a.clock.Heard,
-			ClockError: a.clock.Ahead, Kernel: a.sampleKernel,
+			ClockError: a.clock.Ahead, Kernel: a.sampleKernel, Untagged: untagged,
 		})
 		if err != nil {
 			return err

@@ -22,18 +22,20 @@ type planner struct {
 	aimed    map[uint64]int
 	senders  map[uint64]int
 	receipt  []byte
+	repeatAt time.Time // when a receipt that has Streams is posted again
 	untagged []uint64
 }
 
 // spreadFaults keeps the host's plan up to date until ctx ends. Receipts go out by themselves,
 // so that a recorder which hangs cannot hold up the clearing of a fault.
 func (a *agent) spreadFaults(ctx context.Context, dir *hostdir.Dir) {
-	const lifetime = time.Minute // of a receipt, which only the command that is waiting reads
+	const lifetime = time.Minute // of a receipt
 	p := &planner{agent: a, dir: dir, receipt: []byte("{}")}
 	for tick := time.Tick(time.Second); ctx.Err() == nil; {
 		changed := a.board.Changed()
-		if receipt := p.turn(); !bytes.Equal(receipt, p.receipt) {
-			p.receipt = receipt
+		streams := a.streams.list(a.Cluster)
+		if receipt := p.turn(streams); !bytes.Equal(receipt, p.receipt) || len(streams) > 0 && time.Now().After(p.repeatAt) {
+			p.receipt, p.repeatAt = receipt, time.Now().Add(lifetime/3)
 			now := a.clock.Now()
 			notice := &api.Notice{Key: board.Receipts + a.Host, Value: receipt, Posted: now, Expires: now + lifetime.Microseconds()}
 			go func() { _ = a.cluster.Post(ctx, notice) }() // failing that, the command says that it did not reach us
@@ -47,11 +49,11 @@ func (a *agent) spreadFaults(ctx context.Context, dir *hostdir.Dir) {
 }
 
 // turn brings the plan up to date, and returns the receipt for it.
-func (p *planner) turn() []byte {
+func (p *planner) turn(streams []fault.Stream) []byte {
 	bulletin := fault.Gather(p.board.Read(board.Faults))
 	now := p.dir.Now()
 	rules := bulletin.Plan(p.dir.Plan(), now)
-	receipt := fault.Receipt{Cleared: bulletin.Cleared, Aimed: map[uint64]int{}, Senders: map[uint64]int{}, NoRoom: bulletin.Unplanned(rules, now)}
+	receipt := fault.Receipt{Cleared: bulletin.Cleared, Aimed: map[uint64]int{}, Senders: map[uint64]int{}, NoRoom: bulletin.Unplanned(rules, now), Streams: streams}
 	if !p.Config.Faults {
 		rules, receipt.Disabled = nil, len(rules) > 0
 	}

@@ -100,6 +100,10 @@ func (a *app) judgeReach(orders []fault.Order, reach *inject.Reach) error {
 		} else if reach.Senders[o.ID] == 0 {
 			fmt.Fprintf(a.stderr, "Fault %x (%v) names no process as its sender that is running on those hosts which confirmed it; a peer that is not recorded is named outside.\n", o.ID, o.Fault)
 		}
+		if hosts := reach.Untagged[o.ID]; len(hosts) > 0 {
+			fmt.Fprintf(a.stderr, "Fault %x (%v) may spare some connections: on %s, a process that it names has a listener or a connection that gets no tags. "+
+				"Any peer there is taken for outside, which a fault with from: outside reaches.\n", o.ID, o.Fault, strings.Join(hosts, ", "))
+		}
 	}
 	return nil
 }

@@ -52,6 +52,8 @@ type Config struct {
 	ClockError func() int64
 	// Kernel, if not nil, returns a summary's Kernel.
 	Kernel func() format.KernelSample
+	// Untagged, if not nil, is told of the streams without tags that each summary covers, or that are still open.
+	Untagged func(Untagged)
 }
 
 const (

@@ -260,6 +260,9 @@ func (f *flush) commit(ctx context.Context, s *format.Summary) error {
 	}
 	f.left = s.Farewell
 	clear(f.runs)
+	if f.config.Untagged != nil {
+		f.tellUntagged()
+	}
 	f.commitTraffic()
 	b := bookmark{
 		Promised: s.Time, Flushed: true, Orphan: orphan, Sighting: f.sighting, LostThrough: f.saved.LostThrough,

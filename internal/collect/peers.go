@@ -37,6 +37,7 @@ type socket struct {
 	dialling bool           // a stream that has not been seen to connect
 	stream   bool           // it is known to be one
 	tagged   bool
+	untagged bool // it has had bytes without tags; see noteUntagged
 
 	ownHash, remoteHash uint64 // of its two addresses with their ports, or 0
 
@@ -54,6 +55,7 @@ type traffic struct {
 	paths     map[string]bool         // the named Unix sockets with which bytes were exchanged without tags
 	datagrams map[netip.AddrPort]bool // the peers that have answered on a socket which may not be a stream
 	used      map[hostdir.Connection]bool
+	untagged  map[untaggedKey]bool
 }
 
 type peerKey struct {
@@ -138,6 +140,7 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 		if r.Result > 0 && s.remote.IsValid() {
 			f.notePeer(keyOf(s.remote), format.Peer{From: r.Time, To: r.Time, Outside: true})
 			f.noteEnd(keyOf(s.remote), s.end())
+			f.noteUntagged(id, r.FD, s)
 			if s.stream {
 				f.noteConnection(id, s, s.otherEnd())
 			}
@@ -172,6 +175,7 @@ func (f *flush) noteRead(m *mark, r *abi.Record, known sockets) {
 		f.notePeer(keyOf(remote), read)
 		if r.Peer == 0 { // or else only this read's tag is missing
 			f.noteEnd(keyOf(remote), s.end())
+			f.noteUntagged(m.Process.ID, r.FD, s)
 		}
 		if remote.Port() != 0 && !s.stream {
 			if f.traffic.datagrams == nil {

@@ -89,4 +89,17 @@ type Receipt struct {
 	Untagged []uint64       `json:"untagged,omitempty"` // orders that name a sender, and a process with a listener that gets no tags
 	NoRoom   []uint64       `json:"no_room,omitempty"`  // orders that are heard of and not in force
 	Disabled bool           `json:"disabled,omitempty"` // the host's config does not allow faults
+	// Streams are there whether or not any fault is, so that a command can refuse one before it has any effect.
+	Streams []Stream `json:"streams,omitempty"`
+}
+
+// A Stream says that a process has lately had bytes without tags, on connections to or from a listener's address.
+type Stream struct {
+	Name     string `json:"name"`
+	Service  string `json:"service"`
+	Cluster  string `json:"cluster"`
+	Listener string `json:"listener"`
+	Network  string `json:"network,omitempty"`  // for a loopback address, whose it is
+	Dialled  bool   `json:"dialled,omitempty"`  // the process is the client
+	Unlisted bool   `json:"unlisted,omitempty"` // as in abi.Ring
 }

@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -57,7 +56,7 @@ type Reach struct {
 	Disabled  []string            // hosts whose config does not allow faults
 	Aimed     map[uint64]int      // how many processes each order names
 	Senders   map[uint64]int      // and how many it names as a sender
-	untagged  map[uint64][]string // the hosts on which an order spares connections, since they have no tags to name their sender
+	Untagged  map[uint64][]string // the hosts on which an order may spare connections, since they have no tags to name their sender
 	noRoom    []uint64            // orders that some host has heard of, and not put in force
 }
 
@@ -66,8 +65,11 @@ func (c *Controller) Apply(ctx context.Context, faults []fault.Fault) ([]fault.O
 	if !c.enabled {
 		return nil, nil, errors.New("fault injection is off; to allow it, set faults: true in the config here and on the hosts")
 	}
-	now, current, err := c.look(ctx)
+	now, current, receipts, err := c.look(ctx)
 	if err != nil {
+		return nil, nil, err
+	}
+	if err := checkSpared(faults, receipts); err != nil {
 		return nil, nil, err
 	}
 	if n := len(current.Plan(nil, now)); n+len(faults) > abi.MaxRules {
@@ -84,30 +86,13 @@ func (c *Controller) Apply(ctx context.Context, faults []fault.Fault) ([]fault.O
 		_, heard := r.Aimed[id]
 		return heard
 	})
-	if err != nil {
-		return b.Orders, reach, err
+	if err == nil && slices.ContainsFunc(b.Orders, func(o fault.Order) bool { return slices.Contains(reach.noRoom, o.ID) }) {
+		return nil, nil, c.withdraw(ctx, b.Orders, now, expires+linger.Microseconds())
 	}
-	if refusal := reach.refusal(b.Orders); refusal != nil {
-		return nil, nil, errors.Join(refusal, c.withdraw(ctx, b.Orders, now, expires+linger.Microseconds()))
-	}
-	return b.Orders, reach, nil
+	return b.Orders, reach, err
 }
 
-// refusal says why some of the orders cannot do just what they say, or is nil.
-func (r *Reach) refusal(orders []fault.Order) error {
-	for _, o := range orders {
-		if slices.Contains(r.noRoom, o.ID) {
-			return fmt.Errorf("other faults were applied meanwhile, and there is room for %d in all, so these have been withdrawn; wait, or run 'reprise fault clear'", abi.MaxRules)
-		}
-		if hosts := r.untagged[o.ID]; len(hosts) > 0 {
-			return fmt.Errorf("fault %x (%v) would spare some connections, so these faults have been withdrawn: on %s, a process that it names has a listener "+
-				"or a connection that gets no tags, and each end takes the other for outside; leave out the sender, or add outside to from", o.ID, o.Fault, strings.Join(hosts, ", "))
-		}
-	}
-	return nil
-}
-
-// withdraw takes back orders.
+// withdraw takes back orders for which some host had no room, as when commands run together, and returns the error to report.
 func (c *Controller) withdraw(ctx context.Context, orders []fault.Order, now, expires int64) error {
 	var b fault.Bulletin
 	for _, o := range orders {
@@ -118,12 +103,12 @@ func (c *Controller) withdraw(ctx context.Context, orders []fault.Order, now, ex
 		_, kept := r.Aimed[id]
 		return !kept
 	})
-	return err
+	return errors.Join(fmt.Errorf("other faults were applied meanwhile, and there is room for %d in all, so these have been withdrawn; wait, or run 'reprise fault clear'", abi.MaxRules), err)
 }
 
 // List returns the faults that are in force, or are yet to begin.
 func (c *Controller) List(ctx context.Context) ([]fault.Order, error) {
-	now, b, err := c.look(ctx)
+	now, b, _, err := c.look(ctx)
 	return unexpired(b, now), err
 }
 
@@ -133,7 +118,7 @@ func unexpired(b fault.Bulletin, now int64) []fault.Order {
 
 // Clear ends every fault, and returns those that it knew of. It works even if faults are off.
 func (c *Controller) Clear(ctx context.Context) ([]fault.Order, *Reach, error) {
-	now, b, err := c.look(ctx)
+	now, b, _, err := c.look(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -142,8 +127,8 @@ func (c *Controller) Clear(ctx context.Context) ([]fault.Order, *Reach, error) {
 	return unexpired(b, now), reach, err
 }
 
-// look asks the first cluster that answers for the bulletins so far, and for a time after them all.
-func (c *Controller) look(ctx context.Context) (now int64, b fault.Bulletin, err error) {
+// look asks the first cluster that answers for the bulletins and receipts so far, and for a time after them all.
+func (c *Controller) look(ctx context.Context) (now int64, b fault.Bulletin, receipts map[string][]byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*patience)
 	defer cancel()
 	type sight struct {
@@ -173,9 +158,9 @@ func (c *Controller) look(ctx context.Context) (now int64, b fault.Bulletin, err
 		for _, o := range b.Orders {
 			now = max(now, o.Applied+1)
 		}
-		return now, b, nil
+		return now, b, seen.Read(board.Receipts), nil
 	}
-	return 0, b, fmt.Errorf("no cluster can be reached; faults that are in force will expire by themselves: %w", err)
+	return 0, b, nil, fmt.Errorf("no cluster can be reached; faults that are in force will expire by themselves: %w", err)
 }
 
 // spread posts a bulletin in every cluster, and waits for the receipts that show it was heard.
@@ -238,7 +223,7 @@ func members(ctx context.Context, cluster *client.Cluster) []string {
 }
 
 func tally(hosts []string, receipts map[string][]byte, heard func(fault.Receipt) bool) *Reach {
-	reach := &Reach{Aimed: map[uint64]int{}, Senders: map[uint64]int{}, untagged: map[uint64][]string{}}
+	reach := &Reach{Aimed: map[uint64]int{}, Senders: map[uint64]int{}, Untagged: map[uint64][]string{}}
 	for _, host := range hosts {
 		var r fault.Receipt
 		switch {
@@ -253,7 +238,7 @@ func tally(hosts []string, receipts map[string][]byte, heard func(fault.Receipt)
 				reach.Senders[id] += r.Senders[id]
 			}
 			for _, id := range r.Untagged {
-				reach.untagged[id] = append(reach.untagged[id], host)
+				reach.Untagged[id] = append(reach.Untagged[id], host)
 			}
 			reach.noRoom = append(reach.noRoom, r.NoRoom...)
 		}

@@ -9,3 +9,4 @@ State: partly fixed
 and one whose error or close the loop has been told of, since it may then drop what it cannot read. Left to try: delete and add an exclusive entry; change a one-shot entry as the service arms it; hold a blocking read in its worker.
 **Test.** `TestFaultsAndLinksReachAServiceWithItsOwnEpoll` in `test/fleet`; `TestKnownIssueAFaultMissesAnExclusiveEpollEntry` shows what is left.
 **Cost.** While a fault is in force, or in a stand-in with links, each read of such a socket takes up to three more `poll` calls, and each hold two of `epoll_ctl`. Reasoned.
+**Checked.** A review read the code for closed and reused descriptors and sets, and found nothing. It ran no loop but the test's.

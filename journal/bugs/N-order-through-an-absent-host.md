@@ -8,3 +8,4 @@ State: partly fixed
 **Tried.** The order can still be wrong, and is marked, if the relayed time does not arrive: the network loses it, a process on the way was built by 0.4, or a second faulty clock gives a later time, which takes its place. A process cannot tell that a message is lost unless its reads wait for one, and the logs of the hosts that are present are then the same whether the absent host wrote just before or just after it read. Left to try, for two faulty clocks only: hold several times.
 **Test.** `TestATimeThatIsTooFarAheadToFollowIsPassedOn` in `internal/shim/live`, `TestATimeFromAClockThatIsAheadIsNeverFollowedAndSoonDropped` in `internal/shim/tag`, the seed in `TestAHostGoesAstray` in `test/simulation`, `TestACauseThroughAnAbsentHostIsOrderedOrMarked` in `internal/inspect`; for what remains, `TestKnownIssueACauseThroughAnAbsentHostIsStoredOutOfOrder` there
 **Cost.** For 10 s after a tag from the far future, the processes that hear of it send a second message of 30 bytes with each tag. 0.4 ignores that message. More events of a partial window are marked. All reasoned.
+**Checked.** A review read the relay and its tests, and found nothing. It ran no real host that was far behind.

@@ -8,4 +8,4 @@ State: partly fixed
 **Tried.** An untagged message between two recorded processes still takes about 100 bytes (measured), since its writes are searched and its links can be refuted. So does an untagged datagram. Each stamp that rises takes about 50, and while it reads the log of a process built by 0.3 it holds 28 for each outside message. Left to try: sweep the logs in order of recorded time, and drop each edge once it is more than 10 s behind the sweep. That changes every step of the pairing, and was not built, since a mistake there gives a wrong order, where this bug gives a `pull` that must be done in parts.
 **Test.** `TestPairingHoldsLittleForATaggedMessage`, `TestPairingHoldsLittleForAnOutsideMessage` and, for what remains, `TestKnownIssuePairingHoldsEveryUntaggedMessage` in `internal/pairing`
 **Cost.** None.
-**Checked.** Real windows of bulk transfers and of Larkspur were ordered as before by the packing of tagged reads. With the shared clocks packed too, 1,500 random sets of logs gave the same findings as before. On 3 million random events with many raised stamps, the peak fell from 185 to 69 bytes for each outside message (measured). The writes of a connection on which one was refused are held too, at 32 bytes each.
+**Checked.** Real windows of bulk transfers and of Larkspur were ordered as before by the packing of tagged reads. With the shared clocks packed too, 1,500 random sets of logs gave the same findings as before. On 3 million random events with many raised stamps, the peak fell from 185 to 69 bytes for each outside message (measured). The writes of a connection on which one was refused are held too, at 32 bytes each. In a review, 18,543 steps of an outside client through four hosts of one machine were all stored in order.

@@ -217,6 +217,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a node with another fleet's certificate starts, and waits for ever](N-foreign-certificate-starts.md)
 - [N: a service that restarts through a child leaves the record silently](N-graceful-restart.md)
 - [N: SIGHUP leaves an unfinished rerun's folder](N-hang-up-leaves-a-reruns-folder.md)
+- [N: a fault that spares nothing is refused, and a refused crash still kills](N-harmless-fault-is-refused.md)
 - [N: a stranger's start notice takes seconds of a recorder's time](N-huge-key-in-a-start-notice.md)
 - [N: an injector's certificate can make `fault clear` do nothing](N-injector-blocks-clear.md)
 - [N-ipv6-packet-passes-for-loopback: another machine can pass for a peer on this one](N-ipv6-packet-passes-for-loopback.md)
@@ -329,6 +330,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a seed of the simulation depended on the real date](N-seeds-depend-on-the-date.md)
 - [N: a recorded service that closes every descriptor hangs](N-service-closes-the-shims-descriptors.md)
 - [N: a service on a machine that was replaced under its name is left out](N-service-on-a-replaced-machine.md)
+- [N: on a shared port, an outside peer's message is shown as a recorded process's](N-sharer-takes-anothers-tags.md)
 - [N-short-tag-reflected: a short tag is valid in both directions](N-short-tag-reflected.md)
 - [N-short-tags-can-be-guessed: a local user can guess at a distant peer's tags](N-short-tags-can-be-guessed.md)
 - [N-signals-for-one-thread: SIGPIPE from a blocking write, and a tgkill of a locked goroutine, are lost](N-signals-for-one-thread.md)

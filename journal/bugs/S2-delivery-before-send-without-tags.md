@@ -9,4 +9,4 @@ State: partly fixed
 At the cut, a connection that was dialled after it is seen only if that is stamped within 250 ms of it, plus the error that [agents report of their clocks](N-faulty-clock-is-not-marked.md). It remains for a clock whose agent does not know that it is wrong. Such a read is listed as from outside, and marked. To be sure, every `pull` would have to wait for 5 s more of sealed time, which was not built, since it would delay every window.
 **Test.** `TestUntaggedReadsFollowTheirWrites`, `TestDoubtfulEndsAreNotPaired`, `TestTheCutIsClosedOverAnUntaggedWrite` and the others in `internal/inspect/paired_test.go`; `TestADialFarAfterTheCutIsSeenIfItsAgentReportsTheClock` in `internal/inspect`; `TestDeliveriesAreOrderedBehindAFirewall` in `test/fleet`; for what remains, `TestKnownIssueEqualDatagramsWithNoTagsAreUnordered`, `TestKnownIssueEqualTranslatedConnectionsAreUnordered` and `TestKnownIssueADialFarAfterTheCutIsNotSeen` in `internal/inspect`
 **Cost.** `pull` and `record` decode every log, up to five times, and if any stamp rises they hold [some bytes for each message](N-pairing-holds-every-message.md) meanwhile (reasoned; see N-order-through-an-outside-peer for measurements). `pull --part` does this only at the window's ends. Format: 16 more bytes for each descriptor in a checkpoint's record; a window with corrections is of version 3, which 0.2 refuses. An event's time can differ between two windows, near their ends. With a clock that is reported wrong, `pull` waits for that much more sealed time.
-**Checked.** Adjacent windows, parts, repeated pulls, strangers with equal bytes, and memory. That found [events in no window](N-restamped-event-in-no-window.md), [pulls that differ](N-restamping-differs-between-pulls.md), [false pairs](N-equal-contents-are-no-proof.md) and [unbounded memory](N-pairing-holds-every-message.md). Behind a firewall and in Larkspur, eight adjacent windows then listed each event once, parts merged to the whole, and two pulls were the same. A rerun of a connection that never had tags lists both ends as assumed; its [`diff` was wrong](N-diff-behind-a-firewall.md). The firewall test passed 20 times of 20 beside load.
+**Checked.** Adjacent windows, parts, repeated pulls, strangers with equal bytes, and memory. That found [events in no window](N-restamped-event-in-no-window.md), [pulls that differ](N-restamping-differs-between-pulls.md), [false pairs](N-equal-contents-are-no-proof.md) and [unbounded memory](N-pairing-holds-every-message.md). Behind a firewall and in Larkspur, eight adjacent windows then listed each event once, parts merged to the whole, and two pulls were the same. A rerun of a connection that never had tags lists both ends as assumed; its [`diff` was wrong](N-diff-behind-a-firewall.md). The firewall test passed 20 times of 20 beside load. A review read the longer look past the cut, and found that honest hosts, killed and paused, report no error that would widen it.

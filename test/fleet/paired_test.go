@@ -32,7 +32,7 @@ func TestAFaultIsRefusedBehindAFirewall(t *testing.T) {
 	eu.ip("rule add to 10.99.0.11 ipproto udp blackhole")
 	eu.signal(syscall.SIGUSR1, eu.node("web"))
 	eu.awaitSaying("web", "heard", 1)
-	// A busy host may be too slow to confirm a fault, so it is applied until that has.
+	// It is applied until both agents have reported the connection.
 	us.eventually("the fault is refused", func() bool {
 		defer us.ok("fault", "clear")
 		return strings.Contains(us.run("fault", "apply", us.faultFile("{kind: error, from: web, to: server}")).stderr, "would spare some connections")

@@ -80,6 +80,53 @@ func TestARerunKeepsToTheProcessesThatShareAPort(t *testing.T) {
 	}
 }
 
+// Five processes share a port, so one has a listener with no tags. But only an outside client calls it.
+func TestAListenerForOutsidePeersDoesNotStopAFault(t *testing.T) {
+	t.Parallel()
+	f, ip := &fleet{T: t, dir: t.ArtifactDir()}, loopback()
+	topology := `
+clusters: [{name: us, recorders: 1}]
+hosts: [{name: us-1, cluster: us}]
+processes:
+  - {name: client, host: us-1, command: [%[1]s, client, %[2]q]}
+  - {name: server-main, host: us-1, command: [%[1]s, server, %[2]q, main]}
+  - {name: scraper, host: us-1, record: false, command: [%[1]s, client, %[3]q]}
+`
+	sharers := []string{"a", "b", "c", "d", "e"}
+	for _, name := range sharers {
+		topology += "  - {name: server-" + name + ", host: us-1, command: [%[1]s, server, %[3]q, " + name + "]}\n"
+	}
+	f.start(fmt.Sprintf(topology, program("sharedport"), ip+".1:7000", ip+".1:7001"))
+	for _, name := range sharers {
+		f.eventually(name+" answers", func() bool { return slices.Contains(f.words("scraper"), "200"+name) })
+	}
+	f.pull(since(time.Now())) // the agent has seen all of that
+	f.ok("fault", "apply", f.faultFile("{kind: error, from: client, to: 'server-*', for: 1h}"))
+	f.eventually("the fault is in force", func() bool { return slices.Contains(f.words("client"), "503") })
+	if got := f.outcomes("client"); !slices.Equal(got, []string{"503"}) {
+		t.Errorf("the calls that the fault names ended in %q", got)
+	}
+}
+
+func TestARefusedFaultHasNoEffect(t *testing.T) {
+	f, _ := sharePort(t, "a", "b", "c", "d", "e")
+	// Until the agent has reported the connections, the file is applied, and the crash is rightly felt.
+	f.eventually("the file is refused", func() bool {
+		before := f.node("pinger").Pid
+		a := f.run("fault", "apply", f.faultFile("{kind: crash, process: pinger, for: 1h}", "{kind: delay, from: client, to: 'server-*', by: 1ms}"))
+		if !strings.Contains(a.stderr, "would spare some connections") {
+			f.eventually("the pinger has restarted", func() bool { return !slices.Contains([]int{0, before}, f.node("pinger").Pid) })
+			f.ok("fault", "clear")
+			f.outcomes("pinger")
+			return false
+		}
+		if f.outcomes("pinger"); a.code == 0 || f.node("pinger").Pid != before {
+			t.Errorf("%v, and the pinger %d is now %d", a, before, f.node("pinger").Pid)
+		}
+		return true
+	})
+}
+
 func TestAFaultThatWouldSpareAListenerWithNoTagsIsRefused(t *testing.T) {
 	f, _ := sharePort(t, "a", "b", "c", "d", "e") // one more than an address has entries
 	refuses := func(fault string) bool {
@@ -90,13 +137,14 @@ func TestAFaultThatWouldSpareAListenerWithNoTagsIsRefused(t *testing.T) {
 		}
 		return refused
 	}
-	// A busy host may be too slow to confirm a fault, so each is applied until it has.
+	// Each is applied until the agent has reported the connections.
 	for _, fault := range []string{"{kind: error, from: client, to: 'server-*'}", "{kind: drop, from: 'server-*', to: client}", "{kind: partition, between: [client, 'server-*']}"} {
 		f.eventually(fault+" is refused", func() bool { return refuses(fault) })
 	}
 	for _, fault := range []string{"{kind: error, to: 'server-*'}", "{kind: error, from: outside, to: 'server-*'}", "{kind: error, from: client, to: client}"} {
-		if refuses(fault) {
-			t.Errorf("%s spares nothing, and is refused", fault)
+		if a := f.ok("fault", "apply", f.faultFile(fault)); strings.Contains(a.stderr, "spare some connections") {
+			t.Errorf("%s spares nothing: %v", fault, a)
 		}
+		f.ok("fault", "clear")
 	}
 }

@@ -93,8 +93,14 @@ func Aims(r *abi.Rule, p *Party) bool {
 // Sends reports whether a party is one that a rule names as a sender. It is true of all if the rule names the outside.
 func Sends(r *abi.Rule, p *Party) bool { return names(&r.From, p) || matches(&r.From, []byte(Outside)) }
 
-// NeedsTags reports whether a rule would spare some of a party's traffic, for lack of the tags that name its sender.
+// NeedsTags reports whether a rule may spare some of a party's traffic, for lack of the tags that name its sender.
 func NeedsTags(r *abi.Rule, p *Party) bool {
 	namesSender := r.Kind == abi.Partition && r.From.Size == 0 || !matches(&r.From, []byte(Outside))
 	return namesSender && (targets(r, p) || names(&r.From, p))
+}
+
+// Spares reports whether a rule covers what one party sends to another, but only if tags name the sender.
+func Spares(r *abi.Rule, from, to *Party) bool {
+	outside := Party{Name: abi.NameOf(Outside)}
+	return joins(r, from, to) && !joins(r, &outside, to)
 }
