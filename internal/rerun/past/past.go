@@ -52,6 +52,8 @@ type Life struct {
 	LastFault uint64
 	// Clears are the answers to OpCleared that told of a new clearing.
 	Clears []abi.Record
+	// LeastWall and MostWall bound the Wall of its answers from a little before the change on. They are 0 if it has none.
+	LeastWall, MostWall int64
 
 	Tempo     Tempo
 	HighestFD int32

@@ -122,6 +122,9 @@ func (st *student) read(r *abi.Record) {
 	if format.IsAnswer(r) {
 		st.toldAt = r.Time
 	}
+	if r.Wall != 0 && r.Time >= st.from {
+		st.LeastWall, st.MostWall = min(cmp.Or(st.LeastWall, r.Wall), r.Wall), max(cmp.Or(st.MostWall, r.Wall), r.Wall)
+	}
 	switch r.Kind {
 	case abi.Checkpoint:
 		if r.Seq == st.Segments[0].Checkpoint {

@@ -58,7 +58,8 @@ func (p *process) noteAnswer(q *Question, recorded *abi.Record) {
 			stat = o.Stat
 		}
 		if len(stat) >= statSize {
-			s.age = recorded.Mono + recorded.Wall - int64(binary.LittleEndian.Uint64(stat[changedAt:]))*1e6
+			// An injected fault steps the process's clock, and not the one that stamps files.
+			s.age = min(recorded.Mono+recorded.Wall, recorded.Time) - int64(binary.LittleEndian.Uint64(stat[changedAt:]))*1e6
 		}
 		d.sightings[name] = s
 	case recorded.Result == failure(unix.ENOENT) && p.world.changed && (len(misses) == 0 || p.last.Time-misses[len(misses)-1].time >= coarse):
@@ -113,6 +114,7 @@ type liveMakings struct {
 	any     int64
 	folder  int64 // one that may be a folder
 	old     int64 // one that may lead to older files: a symbolic link, or a folder that was moved
+	step    int64 // how far the host's wall clock may have been stepped meanwhile
 	files   map[abi.FileID]bool
 	sockets []newName
 }
@@ -161,11 +163,25 @@ func (m *liveMakings) mayExplain(s sighting) bool {
 	case m.any > s.time:
 		return false
 	case s.age != unknownAge:
-		return s.age <= s.time-m.any+grain
+		return s.age <= s.time-m.any+grain+m.step
 	case s.id != 0:
 		return m.files[s.id]
 	}
 	return m.folder <= s.time
+}
+
+// wallClockStep is the widest difference between the offsets that the wall clock of a host's processes had from the monotonic one.
+func wallClockStep(processes []*process) int64 {
+	var offsets []int64
+	for _, p := range processes {
+		if p.LeastWall != 0 {
+			offsets = append(offsets, p.LeastWall, p.MostWall)
+		}
+	}
+	if len(offsets) == 0 {
+		return 0
+	}
+	return slices.Max(offsets) - slices.Min(offsets)
 }
 
 // doubtMadeNames lists, on each host, the recorded answers that a name which only one run made may have changed.
@@ -177,7 +193,7 @@ func (w *World) doubtMadeNames() {
 		}
 	}
 	for _, processes := range hosts {
-		live := &liveMakings{any: never, folder: never, old: never, files: map[abi.FileID]bool{}}
+		live := &liveMakings{any: never, folder: never, old: never, step: wallClockStep(processes), files: map[abi.FileID]bool{}}
 		var makers []*process
 		for _, p := range processes {
 			if p.left {

@@ -123,3 +123,26 @@ func TestAProcessFindsTheNameOfASocketThatItHasBound(t *testing.T) {
 		t.Errorf("its stat is %v, and its folder holds %v", stat, p.lists(now))
 	}
 }
+
+// Only the live run makes "v2". By the process's clock, the name that leads there is then an hour old.
+func TestASteppedClockDoesNotHideANameOfTheLiveRun(t *testing.T) {
+	const hour = 3600e6
+	// Each gives how far a clock is from the fleet's: the host's when the name is made, and the process's then and at the lookup.
+	for name, c := range map[string]struct{ host, before, after int64 }{
+		"a fault in force throughout": {0, hour, hour},
+		"a slow host is set right":    {-hour, -hour, 0},
+	} {
+		b := windowtest.New(t)
+		log, stat := fileLog{b.Start("a", 1)}, make([]byte, statSize)
+		change := log.Add(abi.Record{Kind: abi.Clock, Op: abi.OpClock})
+		log.change(onPath(unix.SYS_MKDIRAT, toChange, "v2"))
+		binary.LittleEndian.PutUint64(stat[changedAt:], uint64(b.Now+c.host)/1e6)
+		found := log.call(unix.SYS_NEWFSTATAT, abi.Record{FD: -1, Digest: toStat, Data: pieces(stat)})
+		w, ps := studied(t, b, change)
+		p, right := ps[0], found.Time-found.Mono
+		p.LeastWall, p.MostWall, found.Wall = right+c.before, right+c.after, right+c.after
+		if p.noteAnswer(onPath(unix.SYS_NEWFSTATAT, toStat, "next"), &found); !w.assumes(mayBeMadeLive) {
+			t.Errorf("%s: the rerun assumes %v", name, w.outcome.Assumed)
+		}
+	}
+}
