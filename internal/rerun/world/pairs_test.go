@@ -101,3 +101,18 @@ func TestACopyOfAListenerAcceptsItsConnections(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadThatWasBlockedAtTheChangeGetsItsBytes(t *testing.T) {
+	b := windowtest.New(t)
+	log := b.Start("a", 1)
+	log.Add(abi.Record{Kind: abi.Pending, Op: unix.SYS_READ, Result: 1})
+	change := log.Add(abi.Record{Kind: abi.Clock, Op: abi.OpClock})
+	done := log.Add(abi.Record{Kind: abi.Poll, Op: abi.OpWait, Data: int32Bytes(int(1<<abi.WakeupShift | abi.JobDone))})
+	log.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_READ, Flags: abi.Collect, Result: 4, Data: pieces([]byte("line")), Time: b.Now + 50})
+	_, ps := studied(t, b, change)
+	collect := question(unix.SYS_READ, 0, "some room")
+	collect.Flags = abi.Collect
+	if got := ps[0].model(done.Time+1, collect).Result; got != 4 {
+		t.Errorf("the read returns %d", got)
+	}
+}

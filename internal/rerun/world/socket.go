@@ -153,6 +153,10 @@ func (s *socket) addressPieces(address []byte) []byte {
 
 func (s *socket) read(q *Question, r *abi.Record) []byte {
 	p := s.owner
+	// A recorded job ends at the poll that found it done. Its bytes have the time at which they were collected, which is later.
+	if q.Flags&abi.Collect != 0 && s.kind == abi.Device && len(s.inbox) > 0 {
+		s.inbox[0].at = min(s.inbox[0].at, r.Time)
+	}
 	if s.firstInput() > r.Time {
 		if s.recorded == nil || !s.recorded.Blocks || !p.block(q, r, s.firstInput()-r.Time) {
 			s.told, r.Result = false, failure(unix.EAGAIN)
