@@ -2,6 +2,7 @@ package past
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -22,6 +23,16 @@ func (st *student) share(o *Opening, fd int32) {
 	st.open[fd], st.HighestFD = o, max(st.HighestFD, fd)
 }
 
+func (o *Opening) noteAcceptor(fd int32) {
+	if len(o.Copies) > 0 && !slices.Contains(o.acceptedBy, fd) {
+		o.acceptedBy = append(o.acceptedBy, fd)
+		o.Sharded = len(o.acceptedBy) > 1
+	}
+}
+
+// WasRead reports whether the recording has a read of it that took something.
+func (o *Opening) WasRead() bool { return o.lastRead != 0 }
+
 // isDup reports whether a call duplicates its descriptor. Only the digest shows the command of fcntl.
 func isDup(r *abi.Record) bool {
 	if r.Op == unix.SYS_FCNTL {
@@ -41,7 +52,8 @@ func fcntlDigest(fd int32, command uint64) uint32 {
 }
 
 // A socketKey names a socket in a checkpoint: one end of a connection, of which a process may hold both, or else by its addresses.
-// Those of one process that share a port by SO_REUSEPORT are so taken for one, which any of their descriptors may read.
+// Listeners of one process that share a port by SO_REUSEPORT are so taken for one. Datagram sockets are kept apart,
+// even if they are copies: each gets what it read in the recording, which is right in either case.
 type socketKey struct {
 	kind          abi.DescriptorType
 	conn          uint64
@@ -56,5 +68,5 @@ func keyOf(d *abi.Descriptor, local, remote []byte) (socketKey, bool) {
 	}
 	at, internet := AddrPort(local)
 	bound := at.Port() != 0 || !internet && Address(local) != ""
-	return socketKey{kind: d.Type, local: string(local), remote: string(remote)}, bound && (d.Type == abi.Listening || d.Type == abi.Datagrams)
+	return socketKey{kind: d.Type, local: string(local), remote: string(remote)}, bound && d.Type == abi.Listening
 }

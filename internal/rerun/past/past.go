@@ -104,6 +104,10 @@ type Opening struct {
 	Local, Remote  []byte // as the kernel lays them out
 
 	Copies []int32 // its other descriptors at the checkpoint
+	// Sharded is set if it accepted through several of those. They may then be separate listeners that share a port.
+	Sharded bool
+	// Refusals gives the last write before each read of a datagram socket that failed with ECONNREFUSED. Both are events.
+	Refusals map[uint64]uint64
 
 	Listener   *Opening // that accepted it
 	Peer       *Opening // the other end, if that is in a Life too
@@ -153,6 +157,8 @@ type Opening struct {
 	firstNamed  uint64  // and that write
 	settled     bool    // it is sure to have a Peer, which its Conn will find
 	lastRead    uint64  // its latest Read
+	lastWrite   uint64  // and Write
+	acceptedBy  []int32 // the descriptors through which it has accepted
 	taken       uint64  // the bytes that it has read in the log
 	reads       tagging
 	writes      tagging

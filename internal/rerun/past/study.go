@@ -333,6 +333,7 @@ func (st *student) syscall(r *abi.Record) {
 			o.taken += uint64(r.Result)
 			o.lastRead = r.Seq
 		}
+		o.noteRefusal(r)
 		o.reads.note(r)
 		switch o.noteLink(r); {
 		case r.Flags&abi.Unlinked != 0:
@@ -352,6 +353,7 @@ func (st *student) syscall(r *abi.Record) {
 		st.add(int32(r.Result), abi.Datagrams, r) // until it is seen to connect or listen
 	case r.Op == unix.SYS_ACCEPT4 && ok:
 		listener := st.opening(r)
+		listener.noteAcceptor(r.FD)
 		o := st.add(int32(r.Result), abi.Stream, r)
 		o.Listener, o.Remote, o.Conn = listener, addressIn(r.Data), r.Conn
 		o.tag(r)
@@ -412,6 +414,16 @@ func (st *student) syscall(r *abi.Record) {
 		q := question{r.Op, r.Digest}
 		st.answers[q] = append(st.answers[q], own(r))
 	}
+}
+
+func (o *Opening) noteRefusal(read *abi.Record) {
+	if o.Type != abi.Datagrams || read.Result != -int64(unix.ECONNREFUSED) {
+		return
+	}
+	if o.Refusals == nil {
+		o.Refusals = map[uint64]uint64{}
+	}
+	o.Refusals[read.Seq] = o.lastWrite
 }
 
 // serves reports whether r is traffic with an outside client. Clients never get ahead of their schedule.
@@ -492,6 +504,7 @@ func (st *student) write(o *Opening, r *abi.Record) {
 	switch {
 	case r.Kind != abi.Write && r.Result <= 0:
 	case r.Kind == abi.Write:
+		o.lastWrite = r.Seq
 		if o.tag(r); r.Flags&abi.Tagged != 0 && (!o.settled || r.Time >= st.from && r.Time <= st.until) {
 			st.Writes[r.Seq] = &Write{Time: r.Time, From: o}
 		}

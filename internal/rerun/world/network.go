@@ -458,6 +458,9 @@ func (s *socket) accept(r *abi.Record) {
 		s.told, r.Result = false, failure(unix.EAGAIN)
 		return
 	}
+	if s.recorded != nil && s.recorded.Sharded {
+		s.owner.assume(past.Address(s.local), "several of its listeners share this port, and each connection was given to the first that asked")
+	}
 	accepted := s.backlog[0].socket
 	s.backlog, accepted.packets = s.backlog[1:], s.packets
 	r.Result, r.Data = s.owner.add(accepted), accepted.addressPieces(accepted.remote)
@@ -465,6 +468,19 @@ func (s *socket) accept(r *abi.Record) {
 	if accepted.talk != nil {
 		accepted.talk.begin(r.Time)
 	}
+}
+
+// chooseReader picks among the datagram sockets that one process has at an address, of which first is one. They may
+// be copies, or share the port. It prefers one that read in the recording, since nothing may be reading the others.
+func (s *socket) chooseReader(first *socket, address []byte) *socket {
+	all := slices.DeleteFunc(s.candidates(address, abi.Datagrams), func(c *socket) bool {
+		return c.descriptors == 0 || c.owner != first.owner || !slices.Equal(c.local, first.local) || !slices.Equal(c.remote, first.remote)
+	})
+	if len(all) < 2 {
+		return first
+	}
+	s.owner.assume(past.Address(address), "a process has several descriptors for this port, and its datagrams were all given to one")
+	return all[max(0, slices.IndexFunc(all, func(c *socket) bool { return c.recorded != nil && c.recorded.WasRead() }))]
 }
 
 func (s *socket) sendDatagram(q *Question, r *abi.Record) {
@@ -477,12 +493,13 @@ func (s *socket) sendDatagram(q *Question, r *abi.Record) {
 		if slices.ContainsFunc(s.candidates(address, abi.Datagrams), shares) {
 			s.owner.assume(past.Address(address), "several processes share this port, and its datagrams were all given to the first")
 		}
+		to = s.chooseReader(to, address)
 		f := s.frame(r, q.Input(0), r.Time+s.latencyTo(to, r.Time))
 		f.sender, r.Flags, r.Peer = s.addressAt(to), r.Flags|abi.Tagged, uint64(to.owner.Process.ID)
 		s.owner.post(to, f)
 	} else if s.unknown && len(q.Input(1)) == 0 && len(s.inbox) == 0 { // a socket holds one error at a time
 		s.receive(&frame{at: r.Time + 2*nearby, end: true, result: failure(unix.ECONNREFUSED)})
-	} else if s.dialled && len(q.Input(1)) == 0 {
+	} else if len(s.remote) > 0 && len(q.Input(1)) == 0 { // a checkpoint does not mark a datagram socket as dialled
 		s.refuseLater(r.Time)
 	}
 }

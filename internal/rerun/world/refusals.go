@@ -54,7 +54,11 @@ func (s *socket) refuseLater(now int64) {
 	p.post(s, &frame{at: now + 2*s.latencyTo(closed[0], now), end: true, result: failure(unix.ECONNREFUSED)})
 }
 
-// forgetRefusals drops the recorded refusals of the datagrams that a process, which now leaves its log, had yet to send.
-func (s *socket) forgetRefusals() {
-	s.inbox = slices.DeleteFunc(s.inbox, func(f *frame) bool { return isRefusal(f) && f.at > s.owner.last.Time+longWait })
+// forgetRefusals drops the recorded refusals of the datagrams that a process, which leaves its log at an event, had yet to send.
+// Those of an outside server stay, since the model cannot tell when that one is closed.
+func (s *socket) forgetRefusals(seq uint64) {
+	if len(s.recorded.Refusals) == 0 || len(s.candidates(s.remote, abi.Datagrams)) == 0 {
+		return
+	}
+	s.inbox = slices.DeleteFunc(s.inbox, func(f *frame) bool { return isRefusal(f) && s.recorded.Refusals[f.event] >= seq })
 }

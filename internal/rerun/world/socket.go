@@ -78,8 +78,8 @@ func (s *socket) resume(seq uint64) {
 	switch {
 	case s.talk != nil:
 		s.talk.resume(seq)
-	case s.kind == abi.Datagrams && s.dialled:
-		s.forgetRefusals()
+	case s.kind == abi.Datagrams && s.recorded != nil:
+		s.forgetRefusals(seq)
 	case s.kind == abi.Device && len(s.inbox) > 0: // the model has not seen the reads that were made in step
 		last := s.inbox[len(s.inbox)-1]
 		s.inbox = slices.DeleteFunc(s.inbox, func(f *frame) bool { return f.event < seq && (f != last || !f.end) })
