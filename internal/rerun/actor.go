@@ -83,6 +83,8 @@ func (a *actor) Epoch() int64 { return a.log.epoch() }
 
 func (a *actor) ReadAt(b []byte, address int64) (int, error) { return a.puppet.ReadAt(b, address) }
 
+func (a *actor) Mirrors() (abi.Mirrors, error) { return a.puppet.Mirrors() }
+
 func (a *actor) Follow(payload []byte, checks uint64, written *[]byte) error {
 	r := &a.ahead[a.next]
 	a.next++

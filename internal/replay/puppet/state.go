@@ -25,14 +25,28 @@ func (p *Puppet) Digest() (format.Hash, error) {
 
 // Header returns the header that an image of the process would have now, but for its Seq.
 func (p *Puppet) Header() (h abi.Image, err error) {
-	var c port.Control
-	if _, err := p.ReadAt(unsafe.Slice((*byte)(unsafe.Pointer(&c)), unsafe.Sizeof(c)), abi.DriverBase); err != nil {
+	c, err := p.control()
+	if err != nil {
 		return h, err
 	}
 	h = p.header
 	h.SP, h.BP, h.G, h.Call = uint64(c.SP), uint64(c.BP), uint64(c.G), uint64(c.Call)
 	h.Extents, err = p.Extents()
 	return h, err
+}
+
+// Mirrors returns the process's list of its copies of files. That of a binary of 0.4 or earlier is empty.
+func (p *Puppet) Mirrors() (m abi.Mirrors, err error) {
+	c, err := p.control()
+	if err == nil && c.Mirrors != 0 {
+		_, err = p.ReadAt(unsafe.Slice((*byte)(unsafe.Pointer(&m)), unsafe.Sizeof(m)), int64(c.Mirrors))
+	}
+	return m, err
+}
+
+func (p *Puppet) control() (c port.Control, err error) {
+	_, err = p.ReadAt(unsafe.Slice((*byte)(unsafe.Pointer(&c)), unsafe.Sizeof(c)), abi.DriverBase)
+	return c, err
 }
 
 // WriteImage writes an image of the process, as the checkpoint numbered seq.

@@ -25,6 +25,7 @@ type disk struct {
 	listings map[string][]lookup     // of each folder, since the change
 	live     map[string][]liveChange // see liveNames
 	changed  bool                    // since the life left its log
+	mapped   bool                    // learnMappedFiles has looked
 	stale    bool                    // an earlier life may have left other files than it did live
 
 	madeInRerun  map[uint32]bool            // those of made that succeeded after the life left its log
@@ -70,6 +71,7 @@ type handle struct {
 	statted   []byte        // what fstat last said in the recording, if the process followed that
 	offset    int64
 	appending bool
+	wrote     bool     // the model has answered a write
 	listed    int      // how many times getdents has been answered
 	rebuilt   bool     // the listing is the model's
 	unlisted  [][]byte // and these are its entries that are yet to be read
@@ -438,6 +440,10 @@ func (h *handle) answer(q *Question, r *abi.Record) bool {
 		h.read(q, r)
 	case unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_PWRITE64, unix.SYS_PWRITEV:
 		r.Result = q.Result
+		if !h.wrote && !h.known() { // it may have been mapped since the process left its log
+			p.disk.mapped = false
+		}
+		h.wrote = true
 	case unix.SYS_LSEEK:
 		base := [...]int64{0, h.offset, h.end()}[min(q.Args[2], 2)]
 		if r.Result = base + int64(q.Args[1]); base < 0 {

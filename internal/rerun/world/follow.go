@@ -89,7 +89,7 @@ func (p *process) objection(r *abi.Record, q *Question) string {
 	}
 	s, ok := p.descriptors[r.FD].(*socket)
 	switch {
-	case p.inheritedFile(q, p.opened[r.Seq]) != nil:
+	case p.inheritedFile(q, p.foundBy(q, r)) != nil:
 		return "its last life had left a file otherwise"
 	case !ok:
 	case r.Op == unix.SYS_CONNECT:
@@ -110,6 +110,14 @@ func (p *process) objection(r *abi.Record, q *Question) string {
 		}
 	}
 	return ""
+}
+
+// foundBy is the regular file that a recorded open or stat found, or 0.
+func (p *process) foundBy(q *Question, r *abi.Record) abi.FileID {
+	if q != nil && atForm(q).Op == unix.SYS_NEWFSTATAT {
+		return recordedFile(r)
+	}
+	return p.opened[r.Seq].FileID()
 }
 
 func (p *process) socketOpenedBy(r *abi.Record) *socket {

@@ -23,7 +23,10 @@ type scripted struct {
 	Actor
 	question *Question
 	next     *abi.Record
+	mirrors  abi.Mirrors
 }
+
+func (s *scripted) Mirrors() (abi.Mirrors, error) { return s.mirrors, nil }
 
 func (s *scripted) Question() (*Question, error)           { return s.question, nil }
 func (s *scripted) Peek(int) (*abi.Record, error)          { return s.next, nil }

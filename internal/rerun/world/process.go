@@ -101,6 +101,9 @@ func (p *process) plan() error {
 		if err != nil {
 			return err
 		}
+		if err := p.learnMappedFiles(); err != nil {
+			return err
+		}
 		due, asked = p.dueFor(q), q.Op == abi.OpWait
 		if until := p.pausedUntil(); until > p.last.Time {
 			due, asked = max(until, p.last.Time+p.pace), false

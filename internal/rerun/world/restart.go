@@ -96,8 +96,8 @@ func (p *process) inheritDisk() {
 	p.inheritNames()
 }
 
-// inheritedFile is the file of an earlier life that a call on a path is about, or nil. The opening is the recorded one, if any.
-func (p *process) inheritedFile(q *Question, o *past.Opening) *file {
+// inheritedFile is the file of an earlier life that a call on a path is about, or nil. The id is that of the file which the recorded call found, or 0.
+func (p *process) inheritedFile(q *Question, id abi.FileID) *file {
 	if q == nil || !p.disk.stale {
 		return nil
 	}
@@ -105,7 +105,7 @@ func (p *process) inheritedFile(q *Question, o *past.Opening) *file {
 		return nil
 	}
 	name := p.pathOf(q, 0, 0)
-	if f := cmp.Or(p.disk.files[name], p.disk.held[o.FileID()]); f != nil && f.inherited {
+	if f := cmp.Or(p.disk.files[name], p.disk.held[id]); f != nil && f.inherited {
 		return f
 	} else if !f.known() {
 		return p.disk.movedAbove(name)
@@ -121,7 +121,7 @@ func (p *process) endsRun(q *Question, now int64) bool {
 		return false
 	}
 	recorded, _ := p.Answer(q.Op, q.Digest, now)
-	f, flags := p.inheritedFile(q, p.opened[recorded.Seq].IfOpenedBy(q.Digest)), atForm(q).Args[2]
+	f, flags := p.inheritedFile(q, p.opened[recorded.Seq].IfOpenedBy(q.Digest).FileID()), atForm(q).Args[2]
 	if f == nil || !f.lost || stats && !f.replaced || !stats && (flags&unix.O_ACCMODE == unix.O_WRONLY || flags&unix.O_TRUNC != 0) {
 		return false
 	}

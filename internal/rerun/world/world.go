@@ -48,6 +48,8 @@ type Actor interface {
 	Epoch() int64
 	// ReadAt reads the process's memory.
 	ReadAt(b []byte, address int64) (int, error)
+	// Mirrors lists its copies of mapped files, as they are at its question.
+	Mirrors() (abi.Mirrors, error)
 }
 
 // A Question is one that a process asks at the port.

@@ -82,6 +82,9 @@ const (
 	Stack
 )
 
+// Mirrors lists the runtime's copies of mapped files that are complete, and begin at the file's start. The unused entries are zero.
+type Mirrors [16]struct{ FD, Start, FileSize uint64 }
+
 // A Span is the addresses from Start up to End.
 type Span struct{ Start, End uint64 }
 

@@ -45,6 +45,8 @@ var (
 	repriseMappingsLock mutex
 	repriseMappings     []repriseMapped // in rising order, outside the heap
 	repriseMirrors      int             // how many of them are mirrors
+	repriseFilling      int             // and how many of those are still being read from their files
+	repriseWholeMirrors shim.Mirrors    // for a rerun, which learns from them what the files hold
 	repriseTampered     bool            // a call has changed the runtime's own memory, for good
 
 	// repriseInexact is not 0 while a checkpoint would be false. The driver reads it.
@@ -84,9 +86,13 @@ func repriseMapping(r *repriseRequest) (result int64) {
 	default:
 		result = repriseChange(r, start, end)
 	}
+	repriseFilling += bool2int(unread.mirror)
 	repriseUnlockMappings()
 	if unread.mirror {
 		unread.fill()
+		lock(&repriseMappingsLock)
+		repriseFilling--
+		repriseUnlockMappings()
 	}
 	return result
 }
@@ -98,12 +104,18 @@ func (r *repriseRequest) pass() int64 {
 }
 
 func repriseUnlockMappings() {
-	inexact, mirrors := repriseTampered, 0
+	inexact, mirrors, whole := repriseTampered, 0, 0
 	for i := range repriseMappings {
 		m := &repriseMappings[i]
 		inexact = inexact || !m.exact()
 		mirrors += bool2int(m.mirror)
+		if m.mirror && m.offset == 0 && m.fileSize <= m.end-m.start && repriseFilling == 0 && whole < len(repriseWholeMirrors) {
+			entry := &repriseWholeMirrors[whole]
+			entry.FD, entry.Start, entry.FileSize = uint64(m.fd), uint64(m.start), uint64(m.fileSize)
+			whole++
+		}
 	}
+	clear(repriseWholeMirrors[whole:])
 	repriseInexact, repriseMirrors = uint64(bool2int(inexact)), mirrors
 	unlock(&repriseMappingsLock)
 }
@@ -382,6 +394,7 @@ func repriseUnlist(start, end uintptr) int {
 // repriseRestoreMappings follows a restore, which maps each extent whole and writable. An access that
 // faulted live must fault in a replay too.
 func repriseRestoreMappings() {
+	port.TheControl().Mirrors = uintptr(unsafe.Pointer(&repriseWholeMirrors))
 	from := uintptr(shim.MappingsBase)
 	for _, m := range repriseMappings {
 		kernel.Call3(kernel.SysMunmap, from, m.start-from, 0)
