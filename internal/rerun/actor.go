@@ -31,6 +31,7 @@ type actor struct {
 	cursor *window.Cursor
 	ahead  []abi.Record // decoded, and from next on still to happen
 	next   int
+	left   bool // an event has happened that its log does not hold
 
 	puppet         *puppet.Puppet
 	worker, placed *worker // who has its turn, and whose core the process is on
@@ -100,7 +101,7 @@ func (a *actor) Follow(payload []byte, checks uint64, written *[]byte) error {
 }
 
 func (a *actor) Happen(r *abi.Record, payload []byte, checks uint64) error {
-	a.cursor, a.ahead, a.unread, a.runUp = nil, nil, nil, runUp{}
+	a.cursor, a.ahead, a.unread, a.runUp, a.left = nil, nil, nil, runUp{}, true
 	if err := a.log.append(r); err != nil {
 		return err
 	}
@@ -128,6 +129,9 @@ func (a *actor) answer(r *abi.Record, payload []byte, checks uint64, written *[]
 		a.scratch = withPayload(a.scratch, r.Data, payload)
 		answer.Data = a.scratch
 	}
+	if a.left {
+		answer.Flags |= a.pacing(r)
+	}
 	if written != nil {
 		answer.Flags |= abi.Show
 		a.owed = append(a.owed, owed{r.Seq, r.Result, r.Digest, written})
@@ -135,6 +139,14 @@ func (a *actor) answer(r *abi.Record, payload []byte, checks uint64, written *[]
 	a.puppet.Queue(&answer)
 	a.asking = false
 	return nil
+}
+
+// pacing returns abi.Paced if the process was in assembly, live, at the time of an answer.
+func (a *actor) pacing(r *abi.Record) abi.Flags {
+	if _, slow := a.life.Tempo.SlowSlice(r.Time); slow {
+		return abi.Paced
+	}
+	return 0
 }
 
 func (a *actor) Rest() error {
@@ -169,7 +181,7 @@ func (a *actor) Offer(events []abi.Record, checks uint64) (taken int, err error)
 		return 0, a.restore()
 	}
 	for _, r := range events {
-		r.Checks = checks
+		r.Checks, r.Flags = checks, r.Flags|a.pacing(&r)
 		a.puppet.Queue(&r)
 	}
 	a.puppet.Queue(&abi.Record{Op: abi.OpAsk})

@@ -1,9 +1,10 @@
 # N: a rerun is very slow, or fails, once the change reaches a process that loops in assembly
 
-State: open
+State: partly fixed
 
 **How it showed.** A goroutine searched 32 MB again and again. A rerun that delayed a request to its process failed with "the process spun", and wrote no window.
 **Cause.** A process that has left its log is preempted after 2,048 checks, which are taken to last 300 µs. Assembly has no checks, so here one took 0.6 ms. Work in assembly that does end takes no simulated time, apart from the recorded stalls.
-**Tried.** No fix was written. Using the recorded length of a slice at that time was rejected, since it would make every other goroutine of the process a thousand times slower. Left to try: the runtime already knows which goroutines have slow checks (`repriseGauge`), and could count each of theirs as many. That changes what every recorded preemption counts.
-**Test.** `TestKnownIssueASliceInAssemblyIsAsShortInARerunAsLive` in `internal/rerun/world`
-**Cost.** None.
+**Fix.** The runtime counts each goroutine's slices of few ticks. One that has had three since it last blocked is preempted in a rerun after as many checks as in its last, and that slice lasts as long as the recorded one of that time. That is listed as assumed. The search then made 393 rounds, and 407 live.
+**Tried.** A goroutine that enters assembly only after the change has had no such slice. A review's search that began at a delayed request made 20,000 rounds where it had made 1,300, took 127 s, and listed nothing. It is now listed, if the recording has 16 slow slices in a row from then on; it is still too fast, and slow to rerun. Giving the recorded slices to whichever goroutine runs was rejected, since it would make ordinary requests a thousand times slower. The time of a call into assembly can only be measured, and a rerun must give the same bytes on any machine.
+**Test.** `TestRerunKeepsThePaceOfAGoroutineInAssembly` in `test/conformance`; `TestOnlyASliceInAssemblyLastsAsLongAsItDidLive`, `TestAStallDoesNotTakeAGoroutineOutOfAssembly`, `TestLongWorkInAssemblyAfterTheChangeIsAssumed` and, for what is left, `TestKnownIssueASliceInAssemblyIsAsShortInARerunAsLive` in `internal/rerun/world`
+**Cost.** Two stores and a test at each preemption check, live too. The tape has a new flag, which is never stored. The count is in the service's binary, so one that was built with 0.4 or earlier reruns as before. Reasoned.

@@ -10,8 +10,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: an agent that lies can make earlier time partial](N-false-claim-to-have-run-early.md)
 - [N: a local user's flood can hide a brief service that has no agent](N-flood-hides-a-service-with-no-agent.md)
 - [N: with no tags, a run-up can hold an effect before its cause](N-order-through-events-before-the-run-up.md)
-- [N: a rerun ends where a restarted process opens a file that was written in place](N-rerun-ends-at-a-database-file.md)
-- [N: a rerun is very slow, or fails, once the change reaches a process that loops in assembly](N-rerun-spins-in-assembly.md)
 
 ## Partly fixed
 
@@ -36,6 +34,8 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-overflowed-tags-invert-order: after a pause, reads are stored before their writes](N-overflowed-tags-invert-order.md)
 - [N: a whole pull holds 60 bytes for each message](N-pairing-holds-every-message.md)
 - [N: recorded peers are listed as outside peers](N-recorded-peers-listed-as-outside.md)
+- [N: a rerun ends where a restarted process opens a file that was written in place](N-rerun-ends-at-a-database-file.md)
+- [N: a rerun is very slow, or fails, once the change reaches a process that loops in assembly](N-rerun-spins-in-assembly.md)
 - [N: a cluster's roster only grows](N-roster-only-grows.md)
 - [N-slow-output-file: a slow file behind stdout or stderr stops every goroutine](N-slow-output-file.md)
 - [N-tags-over-16-bytes: tags can take more than 16 bytes a message](N-tags-over-16-bytes.md)
@@ -282,6 +282,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-rerun-delays-a-close: a rerun of the stand-in delays a close that the link did not](N-rerun-delays-a-close.md)
 - [N: a rerun serves a pooled, untagged client's requests twice, or never](N-rerun-doubles-pooled-untagged-requests.md)
 - [N: a rerun ends at a restart, for want of a file whose bytes it knows](N-rerun-ends-at-a-file-it-had-read.md)
+- [N: in a rerun, a read of a pipe that was blocked at the change fails](N-rerun-fails-a-blocked-read.md)
 - [N-rerun-fails-a-chmod: in a rerun, `os.Chmod` and `os.Chown` fail on a file that it made](N-rerun-fails-a-chmod.md)
 - [N-rerun-fails-getpid: in a rerun, a process's id is -38](N-rerun-fails-getpid.md)
 - [N: after a rerun's change, net.FileListener, os.Pipe and socketpair fail](N-rerun-fails-new-copies-and-pairs.md)
@@ -291,6 +292,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a rerun removes a folder that is not empty, and takes any two new files for one](N-rerun-ignores-the-rules-of-folders.md)
 - [N: a rerun does not find the folder of a file that it has just made](N-rerun-lacks-a-new-files-folder.md)
 - [N: a rerun lists the live run's files in a folder](N-rerun-lists-live-folders.md)
+- [N: a rerun loses refusals, and gives datagrams to the wrong socket of a port](N-rerun-misplaces-datagrams.md)
 - [N-rerun-misses-a-close-before-the-checkpoint: in a rerun, writes never fail on a connection that was closed before the checkpoint](N-rerun-misses-a-close-before-the-checkpoint.md)
 - [N: a rerun misses the pause of a process to which nothing is sent](N-rerun-misses-a-pause.md)
 - [N: a rerun never preempts a goroutine that keeps making calls](N-rerun-never-preempts-a-goroutine-that-makes-calls.md)

@@ -16,6 +16,15 @@ type Tempo struct {
 	beats    []effort // from then on
 	stalls   []Stall  // in order
 	timeouts []Stall  // from the deadline of each wait that reached it, to the wait's end; in order
+
+	slow      []slowSlice // in order
+	sinceSlow int64       // the time since the last of those, less the stalls
+}
+
+// A slowSlice is one that had few preemption checks.
+type slowSlice struct {
+	Stall
+	gap int64 // the time since the one before, less the stalls
 }
 
 // An effort is some steps, and the time that they took.
@@ -61,9 +70,40 @@ func (t *Tempo) NextStall(at int64) (Stall, bool) {
 	return t.stalls[i], true
 }
 
+// SlowSlice is how long a slice of few preemption checks lasted at about a time. It reports false if there was none then.
+func (t *Tempo) SlowSlice(at int64) (int64, bool) {
+	const near = 20_000
+	if len(t.slow) == 0 {
+		return 0, false
+	}
+	i := sort.Search(len(t.slow), func(i int) bool { return t.slow[i].To > at })
+	if i == len(t.slow) || i > 0 && t.slow[i].From-at > near && t.slow[i].gap > near {
+		i--
+	}
+	s := t.slow[i]
+	return s.To - s.From, (s.From-near <= at || i > 0 && s.gap <= near) && at <= s.To+near
+}
+
+// InAssembly reports whether many slices of few preemption checks followed each other, between two times.
+func (t *Tempo) InAssembly(from, to int64) bool {
+	const many = 16 // a busy host makes a few of them by itself
+	run := 0
+	for _, s := range t.slow {
+		if s.From < from || s.To > to || s.gap > SliceTime {
+			run = 0
+		} else if run++; run == many {
+			return true
+		}
+	}
+	return false
+}
+
 // step notes how long it took from one event to the next, r, unless the process was waiting.
 // Only what is before until is kept in detail.
 func (t *Tempo) step(since int64, r *abi.Record, until int64) {
+	if r.Op == abi.OpWait {
+		t.sinceSlow += r.Time - since
+	}
 	if r.Op == abi.OpWait || r.Kind == abi.Checkpoint || r.Kind == abi.Exit {
 		return
 	}
@@ -74,6 +114,12 @@ func (t *Tempo) step(since int64, r *abi.Record, until int64) {
 	}
 	if r.Time < t.from || since > until {
 		return
+	}
+	const fewChecks = 64 // a goroutine that makes more than this puts more work between them
+	if r.Op == abi.OpPreempt && r.Checks <= fewChecks && took.time >= SliceTime/2 {
+		t.slow, t.sinceSlow = append(t.slow, slowSlice{Stall{since, r.Time}, t.sinceSlow}), 0
+	} else {
+		t.sinceSlow += min(r.Time-since, longestStep)
 	}
 	if took.time > 2*longestStep {
 		t.stalls = append(t.stalls, Stall{r.Time - took.time + longestStep, r.Time})

@@ -15,15 +15,16 @@ import (
 // dueFor is when a process that has left its log gets the answer to q, or meets a fate.
 func (p *process) dueFor(q *Question) int64 {
 	soonest := p.last.Time + p.pace
+	slice, inAssembly := p.slowSlice(q)
 	// An outside client's next turn must not come before the goroutine that answers its last one has run.
-	if q.Op == abi.OpWait || q.Op == abi.OpPreempt && q.Checks >= past.SliceChecks {
+	if q.Op == abi.OpWait || q.Op == abi.OpPreempt && q.Checks >= past.SliceChecks || inAssembly {
 		for _, s := range p.sockets {
 			s.paused = false
 		}
 	}
 	switch q.Op {
 	case abi.OpPreempt: // the pace of the other events includes the poll's own time
-		return p.last.Time + max(1, past.Computing(q.Checks))
+		return p.last.Time + max(1, past.Computing(q.Checks), slice)
 	case abi.OpWait:
 	default:
 		return soonest
@@ -43,6 +44,16 @@ func (p *process) dueFor(q *Question) int64 {
 		due = min(due, p.fates[0].Time)
 	}
 	return max(due, soonest)
+}
+
+// slowSlice is how long the slice lasts that q ends, if it is that of a goroutine in assembly. Otherwise it reports false.
+func (p *process) slowSlice(q *Question) (int64, bool) {
+	if q.Op == abi.OpPreempt && q.Sent != 0 {
+		if lasts, ok := p.Tempo.SlowSlice(p.last.Time); ok {
+			return lasts, true
+		}
+	}
+	return 0, false
 }
 
 // deadline is when the wait that q asks for times out. It counts from the last time that the
@@ -101,6 +112,9 @@ func (p *process) invent(now int64) error {
 	}
 	if waits(q) && q.Args[abi.SharedDraw] != 0 {
 		p.assume("random numbers", "goroutines that share a rand.Rand drew from it in the rerun's order, so one that the change did not touch may have got other numbers")
+	}
+	if _, inAssembly := p.slowSlice(q); inAssembly {
+		p.assume("its speed", "a goroutine that had been in assembly was taken to stay there, at the recorded pace, for as long as it did not block")
 	}
 	if p.endsRun(q, now) {
 		return nil

@@ -136,6 +136,10 @@ const (
 	Peeked   // a Read of a stream that left its bytes to be read again
 )
 
+// Paced, to the process, has a goroutine with slow ticks preempted after as many checks as in its last slice. Such a
+// goroutine spends its time in assembly. Its question OpPreempt has a Sent of 1. Binaries of 0.4 and earlier do neither.
+const Paced = Mismatch
+
 // An Op is a question: a Linux amd64 system call's number, or one of these.
 type Op uint16
 

@@ -48,6 +48,9 @@ TEXT ·Due(SB),NOSPLIT|NOFRAME,$0-1
 	MOVQ	control_Checks(BX), AX
 	CMPQ	AX, control_Limit(BX)
 	JAE	done
+	MOVB	control_Paced(BX), AX
+	TESTB	AX, control_SlowSlice(BX)
+	JNE	done
 	CMPQ	control_Deadline(BX), $0
 	JEQ	early
 	RDTSC

@@ -168,6 +168,12 @@ type Control struct {
 		}
 		Trap uint8 // not 0 during a stub, whose return the handler may then have trap
 	}
+
+	// The asker is also preempted when both of these are set. Paced says that the tape's last answer had abi.Paced.
+	// SlowSlice says that a goroutine with slow ticks has made as many checks as in its last slice.
+	Paced, SlowSlice bool
+
+	Mirrors uintptr // the address of an abi.Mirrors; only a restore sets it
 }
 
 // The watchdog's timer sends SIGFPE, which is never blocked or ignored, with a value that tells it from others.

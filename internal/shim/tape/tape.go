@@ -68,6 +68,7 @@ func Answer(c *port.Call) {
 		c.Accept(&s, &r, payload, pieces)
 		d.showParts, d.last = r.Flags&abi.ShowParts != 0, r.Seq
 		port.TheControl().Limit, port.TheControl().Refused = abi.Runaway, false
+		port.TheControl().Paced = r.Flags&abi.Paced != 0
 		if r.Checks != 0 {
 			port.TheControl().Limit = r.Checks
 		}
@@ -124,6 +125,9 @@ func (d *driver) ask(c *port.Call, s *port.Shape, seq uint64, flags abi.Flags) {
 	q.Checks = port.TheControl().Checks
 	if c.MayPark {
 		q.Flags |= abi.MayPark
+	}
+	if c.Op == abi.OpPreempt && port.TheControl().SlowSlice {
+		q.Sent = 1
 	}
 
 	n := abi.PutPiece(d.scratch[:], kernel.BytesOf(&c.Args))

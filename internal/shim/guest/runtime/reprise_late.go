@@ -46,7 +46,7 @@ func (g *repriseGauge) resumed(before uint32) {
 // blocked is told that the goroutine has blocked or ended.
 //
 //go:nosplit
-func (g *repriseGauge) blocked() { g.turns, g.computed, g.waited = 0, 0, 0 }
+func (g *repriseGauge) blocked() { g.turns, g.computed, g.waited, g.slowSlices = 0, 0, 0, 0 }
 
 // repriseWakes is told that the running goroutine is waking gp, which may be the one to write its reply.
 //

@@ -31,6 +31,9 @@ type repriseGauge struct {
 	checks   uint8 // made in this slice, with this tank
 	turns    uint8 // that it has had since it last blocked
 
+	slowSlices uint8 // that it has had to itself with a tank of one tick, since it last blocked or the tank grew
+	lastChecks uint8 // in the last of those
+
 	// See reprise_late.go.
 	computed uint8 // full slices since it last blocked, woke another or used a socket
 	waited   uint8 // slices for which its work has waited behind goroutines that compute
@@ -43,7 +46,23 @@ func (g *repriseGauge) tank() int32 { return repriseTank >> g.halvings }
 // inTime doubles the tank once it has run out many times in one slice.
 func (g *repriseGauge) inTime() {
 	if g.checks++; g.checks == 64 {
-		g.checks, g.halvings = 0, max(g.halvings, 1)-1
+		g.checks, g.halvings, g.slowSlices = 0, max(g.halvings, 1)-1, 0
+	}
+}
+
+// repriseSlow is how many slices of few ticks show that a goroutine is in assembly, and was not just stalled.
+const repriseSlow = 3
+
+// endsSlowSlice reports whether a rerun may end the slice here. Its usual count of checks would take such a goroutine minutes.
+func (g *repriseGauge) endsSlowSlice() bool {
+	return g.slowSlices == repriseSlow && g.checks >= g.lastChecks
+}
+
+// noteSlowSlice is told that the goroutine is about to be preempted.
+func (g *repriseGauge) noteSlowSlice() {
+	askedNothing := repriseNow-repriseSliceBegan < 1000 // an answer moves the clock by 1 µs or more
+	if g.tank() == 1 && askedNothing {
+		g.slowSlices, g.lastChecks = min(g.slowSlices+1, repriseSlow), g.checks
 	}
 }
 
@@ -85,12 +104,16 @@ func repriseRefuel() {
 	if prof.hz.Load() != 0 {
 		repriseProfile(gp)
 	}
+	port.TheControl().SlowSlice = gauge.endsSlowSlice()
 	if !gate.Due() {
+		port.TheControl().SlowSlice = false
 		gauge.inTime()
 		return
 	}
 	began := repriseSliceBegan
+	gauge.noteSlowSlice()
 	systemstack(reprisePreempt)
+	port.TheControl().SlowSlice = false
 	gauge.preempted(repriseSliceBegan - began)
 	before := gauge.countSlice(repriseSliceBegan - began)
 	if goschedguarded(); repriseAlone {

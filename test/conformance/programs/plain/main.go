@@ -5,6 +5,7 @@ import . "example.com/programs/program"
 
 func main() {
 	Main(map[string]Func{
+		"searcher":     searcher,
 		"goroutines":   goroutines,
 		"datarace":     dataRace,
 		"select":       selects,
