@@ -55,6 +55,7 @@ func TestEveryProgramIsRun(t *testing.T) {
 	used["abrupt"], used["ports"], used["copies"], used["grpcpings"] = true, true, true, true
 	used["reexec"], used["daemon"], used["successor"], used["closer"] = true, true, true, true
 	used["offline"] = true
+	used["searcher"], used["ledger"] = true, true
 	for _, p := range programs {
 		used[p.name] = true
 	}
