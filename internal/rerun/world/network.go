@@ -343,7 +343,7 @@ const connectTimeout = 127_000_000
 func (s *socket) dial(q *Question, now int64) int64 {
 	p, address := s.owner, slices.Clone(q.Input(0))
 	if s.kind == abi.Datagrams && s.unixRefuses(address) {
-		return failure(unix.ECONNREFUSED)
+		return failure(s.refusalAt(address, abi.Datagrams))
 	}
 	s.remote, s.dialled = address, true
 	s.peer, s.talk, s.unknown = nil, nil, false // whatever it went on to do in the recording
@@ -379,7 +379,7 @@ func (s *socket) dial(q *Question, now int64) int64 {
 		latency = s.controlLatency(now)
 		listener.ring(call{now + latency, server}, false)
 	case ours:
-		s.connectErr = unix.ECONNREFUSED
+		s.connectErr = s.refusalAt(address, abi.Listening)
 	default:
 		if s.connectErr = s.outage(q, now); s.connectErr == 0 && !s.callOutside(now) {
 			s.connectErr = unix.ECONNREFUSED

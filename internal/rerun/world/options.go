@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise.dev/reprise/internal/rerun/past"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
@@ -17,6 +18,9 @@ func (s *socket) setOption(q *Question) {
 	o, value := option{q.Args[1], q.Args[2]}, q.Input(0)
 	if o == (option{unix.SOL_SOCKET, unix.SO_LINGER}) {
 		s.abrupt = slices.Equal(value, words(1)) // on, for no seconds
+	}
+	if o.level == unix.SOL_SOCKET && (o.name == unix.SO_REUSEPORT || o.name == unix.SO_REUSEADDR && s.kind == abi.Datagrams) {
+		s.reuses = s.reuses || !slices.Equal(value, int32Bytes(0))
 	}
 	if !s.owner.left {
 		return
@@ -91,23 +95,30 @@ func (s *socket) typeOfSocket() int {
 func (s *socket) optionOfAnother(q *Question, r *abi.Record) bool {
 	p, asked := s.owner, *q
 	asked.Args[3] = 0 // the room for the value, which like that for its size is not in a digest
+	nearest, ok := p.answerOnAny(&asked, 4, r.Time, func(o *past.Opening) bool { return o.Type == s.kind })
+	if ok {
+		p.assume("the kernel", "an option of a socket was taken to be that of a recorded socket of the same kind")
+		r.Result, r.Data = nearest.Result, nearest.Data
+	}
+	return ok
+}
+
+// answerOnAny is the recorded answer to q, nearest in time, on the descriptor of any opening that fits. For buffer, see digestOn.
+func (p *process) answerOnAny(q *Question, buffer int, now int64, fits func(*past.Opening) bool) (abi.Record, bool) {
 	var answers []abi.Record
 	tried := map[int32]bool{}
 	for _, o := range p.Openings {
-		if o.Type != s.kind || tried[o.FD] {
+		if !fits(o) || tried[o.FD] {
 			continue
 		}
 		tried[o.FD] = true
-		if answer, ok := p.Answer(q.Op, digestOn(o.FD, &asked, 4), r.Time); ok {
+		if answer, ok := p.Answer(q.Op, digestOn(o.FD, q, buffer), now); ok {
 			answers = append(answers, answer)
 		}
 	}
 	if len(answers) == 0 {
-		return false
+		return abi.Record{}, false
 	}
-	distance := func(a abi.Record) int64 { return max(a.Time-r.Time, r.Time-a.Time) }
-	nearest := slices.MinFunc(answers, func(a, b abi.Record) int { return cmp.Compare(distance(a), distance(b)) })
-	p.assume("the kernel", "an option of a socket was taken to be that of a recorded socket of the same kind")
-	r.Result, r.Data = nearest.Result, nearest.Data
-	return true
+	distance := func(a abi.Record) int64 { return max(a.Time-now, now-a.Time) }
+	return slices.MinFunc(answers, func(a, b abi.Record) int { return cmp.Compare(distance(a), distance(b)) }), true
 }

@@ -32,13 +32,37 @@ func (s *socket) unixRefuses(address []byte) bool {
 	return ours && found == nil
 }
 
-// refusesWrite reports whether the sending of a datagram fails with ECONNREFUSED.
-func (s *socket) refusesWrite(q *Question, now int64) bool {
-	if i := slices.IndexFunc(s.inbox, isRefusal); i >= 0 && s.inbox[i].at <= now {
-		s.inbox = slices.Delete(s.inbox, i, i+1)
-		return true
+// refusalAt is the error for an address at which recorded processes no longer receive. That of a Unix socket may have lost its name.
+func (s *socket) refusalAt(address []byte, kind abi.DescriptorType) unix.Errno {
+	name, errno, latest := socketName(address), unix.ECONNREFUSED, int64(-1)
+	if name == "" {
+		return errno
 	}
-	return s.unixRefuses(s.destination(q))
+	for _, c := range s.candidates(address, kind) {
+		if f := c.owner.disk.files[name]; f != nil && c.owner.last.Time > latest {
+			if errno, latest = unix.ECONNREFUSED, c.owner.last.Time; f.gone {
+				errno = unix.ENOENT
+			}
+		}
+	}
+	return errno
+}
+
+// sendError is why the sending of a datagram fails, or 0.
+func (s *socket) sendError(q *Question, now int64) unix.Errno {
+	refusal := slices.IndexFunc(s.inbox, isRefusal)
+	switch {
+	case s.talk != nil:
+	case refusal >= 0 && s.inbox[refusal].at <= now:
+		s.inbox = slices.Delete(s.inbox, refusal, refusal+1)
+		return unix.ECONNREFUSED
+	case !s.unixRefuses(s.destination(q)):
+	case len(q.Input(1)) > 0:
+		return s.refusalAt(q.Input(1), abi.Datagrams)
+	default:
+		return unix.ECONNREFUSED
+	}
+	return 0
 }
 
 // refuseLater sends a connected UDP socket the news that no socket has the address any more.

@@ -31,6 +31,7 @@ type socket struct {
 	dialled bool
 	unknown bool              // a datagram socket is connected to an address that the recording does not know
 	options map[option][]byte // those that were set after the process left its log
+	reuses  bool              // an option lets it share its address
 	pairEnd
 
 	connectAt         int64 // when its handshake ends, while that is still to be told
@@ -107,8 +108,7 @@ func (s *socket) answer(q *Question, r *abi.Record) (payload []byte, ok bool) {
 		r.Result = s.dial(q, r.Time)
 		r.Conn = s.conn
 	case q.Op == unix.SYS_BIND:
-		s.bindTo(q.Input(0))
-		s.owner.noteBind(q.Input(0))
+		s.bind(q, r)
 	case q.Op == unix.SYS_LISTEN:
 		s.listen()
 	case q.Op == unix.SYS_ACCEPT4:
@@ -253,12 +253,14 @@ func (s *socket) senderPieces(q *Question, f *frame, truncated bool) []byte {
 func (s *socket) write(q *Question, r *abi.Record) {
 	const maxFrame = 64 << 10
 	b := q.Input(0)
+	if s.kind == abi.Datagrams {
+		if r.Result = failure(s.sendError(q, r.Time)); r.Result < 0 {
+			return
+		}
+	}
 	switch {
 	case s.kind == abi.Stream && (s.shut || s.broken || s.isReset(r.Time)):
 		r.Result = failure(unix.EPIPE)
-		return
-	case s.kind == abi.Datagrams && s.talk == nil && s.refusesWrite(q, r.Time):
-		r.Result = failure(unix.ECONNREFUSED)
 		return
 	case s.kind == abi.Device || s.kind == abi.Stream && len(b) == 0 && !s.packets:
 		r.Result = int64(len(b))
