@@ -100,3 +100,19 @@ func TestWhichOfTwoListenersOnAPortAcceptsIsAssumed(t *testing.T) {
 		}
 	}
 }
+
+func TestADatagramIsNotDeliveredIfItIsTooLongOrFromAStranger(t *testing.T) {
+	b := windowtest.New(t)
+	client := holding(b, "a", abi.Datagrams, address("127.0.0.1:999"), address("127.0.0.1:53"), 4)
+	holding(b, "b", abi.Datagrams, address("127.0.0.1:53"), address("127.0.0.1:999"), 4)
+	holding(b, "c", abi.Datagrams, address("127.0.0.1:54"), address("127.0.0.1:999"), 4)
+	_, ps := studied(t, b, client.Add(abi.Record{Kind: abi.Clock, Op: abi.OpClock}))
+	if got := named(ps, "b").model(b.Now, question(unix.SYS_WRITE, 4, string(make([]byte, 65508)))).Result; got != failure(unix.EMSGSIZE) {
+		t.Errorf("a write of 65,508 bytes gives %d", got)
+	}
+	named(ps, "c").model(b.Now, question(unix.SYS_WRITE, 4, "stranger"))
+	named(ps, "b").model(b.Now+ms, question(unix.SYS_WRITE, 4, "peer"))
+	if got := named(ps, "a").model(b.Now+10*ms, question(unix.SYS_READ, 4, "room for all")).Result; got != 4 {
+		t.Errorf("the client reads %d bytes", got)
+	}
+}

@@ -54,6 +54,10 @@ func endOfTags(at int64) *frame {
 
 // receive queues a frame. On a stream it cannot arrive before those ahead of it.
 func (s *socket) receive(f *frame) {
+	const every = 16 // frames, since counting is slow
+	if s.kind == abi.Stream && f.process != 0 && !f.recorded && len(s.inbox)%every == every-1 && s.unread() > s.room() {
+		s.owner.assume("a connection", tookEveryWrite)
+	}
 	if s.closed {
 		return
 	}

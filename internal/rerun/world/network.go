@@ -493,7 +493,9 @@ func (s *socket) sendDatagram(q *Question, r *abi.Record) {
 		if slices.ContainsFunc(s.candidates(address, abi.Datagrams), shares) {
 			s.owner.assume(past.Address(address), "several processes share this port, and its datagrams were all given to the first")
 		}
-		to = s.chooseReader(to, address)
+		if to = s.chooseReader(to, address); to.ignores(s) {
+			return
+		}
 		f := s.frame(r, q.Input(0), r.Time+s.latencyTo(to, r.Time))
 		f.sender, r.Flags, r.Peer = s.addressAt(to), r.Flags|abi.Tagged, uint64(to.owner.Process.ID)
 		s.owner.post(to, f)

@@ -59,6 +59,13 @@ func (s *socket) answerAsPair(q *Question, r *abi.Record) bool {
 		s.flags = s.flags&^unix.O_NONBLOCK | q.Args[2]&unix.O_NONBLOCK
 	case q.Op == unix.SYS_FCNTL && (q.Args[1] == unix.F_GETPIPE_SZ || q.Args[1] == unix.F_SETPIPE_SZ):
 		r.Result = max(int64(q.Args[2]), 64<<10)
+	case q.Op == unix.SYS_SHUTDOWN && s.socketType != 0:
+		if q.Args[1] != unix.SHUT_RD {
+			s.shutdown(false)
+		}
+		if q.Args[1] != unix.SHUT_WR {
+			s.mate.shutdown(false)
+		}
 	case q.Op == unix.SYS_FSTAT:
 		stat, mode := make([]byte, statSize), uint32(unix.S_IFSOCK|0o777)
 		if s.socketType == 0 {
@@ -100,12 +107,19 @@ func (s *socket) writeToMate(q *Question, r *abi.Record) {
 		to.inbox = append(to.inbox, &frame{at: r.Time, bytes: slices.Clone(b), epoch: -1})
 		to.endReads(1)
 	}
+	if to.unread() > s.room() {
+		s.owner.assume("a pipe or socket pair", tookEveryWrite)
+	}
 }
 
 // shutMate tells the other end of a pair that s will write no more.
-func (s *socket) shutMate() {
+func (s *socket) shutMate(closed bool) {
 	if to := s.mate; !to.closed && s.socketType != unix.SOCK_DGRAM {
-		to.inbox = append(to.inbox, &frame{at: s.owner.last.Time, end: true})
+		f := &frame{at: s.owner.last.Time, end: true}
+		if closed && len(s.inbox) > 0 && !s.inbox[0].end && s.socketType != 0 {
+			f.result = failure(unix.ECONNRESET)
+		}
+		to.inbox = append(to.inbox, f)
 		to.endReads(len(to.readers))
 	}
 }

@@ -116,3 +116,45 @@ func TestAReadThatWasBlockedAtTheChangeGetsItsBytes(t *testing.T) {
 		t.Errorf("the read returns %d", got)
 	}
 }
+
+func TestASocketPairEndsAsInLinux(t *testing.T) {
+	w, p, now := afterLiveChanges(t, false, func(fileLog) {})
+	pair := func() (a, b int64) {
+		fds, _, _ := abi.NextPiece(p.model(now, question(unix.SYS_SOCKETPAIR, unix.AF_UNIX, "", unix.SOCK_STREAM|unix.SOCK_NONBLOCK)).Data)
+		return int64(binary.LittleEndian.Uint32(fds)), int64(binary.LittleEndian.Uint32(fds[4:]))
+	}
+	call := func(op abi.Op, fd int64) int64 { return p.model(now, question(op, fd, "x")).Result }
+
+	a, b := pair()
+	call(unix.SYS_WRITE, a)
+	call(unix.SYS_CLOSE, b)
+	if first, second := call(unix.SYS_READ, a), call(unix.SYS_READ, a); first != failure(unix.ECONNRESET) || second != 0 {
+		t.Errorf("after a close with bytes unread, reads give %d and %d", first, second)
+	}
+	a, b = pair()
+	p.model(now, question(unix.SYS_SHUTDOWN, b, "", unix.SHUT_RD))
+	if wrote, read := call(unix.SYS_WRITE, a), call(unix.SYS_READ, b); wrote != failure(unix.EPIPE) || read != 0 || w.assumes("") {
+		t.Errorf("after a shutdown for reading, a write gives %d and a read %d: %v", wrote, read, w.outcome.Assumed)
+	}
+	a, _ = pair()
+	if p.model(now, question(unix.SYS_WRITE, a, string(make([]byte, 1<<20)))); !w.assumes(tookEveryWrite) {
+		t.Error("it holds a megabyte, and nothing is assumed")
+	}
+}
+
+func TestAConnectionThatHoldsMoreThanLinuxWouldIsAssumed(t *testing.T) {
+	for writes, assumed := range map[int]bool{32: false, 128: true} {
+		w, p, now := afterLiveChanges(t, false, func(fileLog) {})
+		at := string(address("127.0.0.1:80"))
+		listener, client := p.newSocket(now, unix.AF_INET, unix.SOCK_STREAM), p.newSocket(now, unix.AF_INET, unix.SOCK_STREAM)
+		p.model(now, question(unix.SYS_BIND, listener, at))
+		p.model(now, question(unix.SYS_LISTEN, listener, ""))
+		p.model(now, question(unix.SYS_CONNECT, client, at))
+		for range writes {
+			p.model(now+ms, question(unix.SYS_WRITE, client, string(make([]byte, 64<<10))))
+		}
+		if w.assumes(tookEveryWrite) != assumed {
+			t.Errorf("after %d writes of 64 kB the rerun assumes %v", writes, w.outcome.Assumed)
+		}
+	}
+}

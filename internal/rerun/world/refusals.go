@@ -48,10 +48,28 @@ func (s *socket) refusalAt(address []byte, kind abi.DescriptorType) unix.Errno {
 	return errno
 }
 
+// maxDatagram is the most bytes that UDP carries to an address.
+func maxDatagram(address []byte) int64 {
+	if to, _ := past.AddrPort(address); to.Addr().Unmap().Is4() {
+		return 65507
+	}
+	return 65527
+}
+
+// ignores reports whether s is a UDP socket that is connected to another port than a sender's. If no
+// recorded socket has that address, NAT may lead from it to the sender.
+func (s *socket) ignores(sender *socket) bool {
+	peer, connected := past.AddrPort(s.remote)
+	from, _ := past.AddrPort(sender.local)
+	return connected && peer.Port() != from.Port() && len(s.candidates(s.remote, abi.Datagrams)) > 0
+}
+
 // sendError is why the sending of a datagram fails, or 0.
 func (s *socket) sendError(q *Question, now int64) unix.Errno {
 	refusal := slices.IndexFunc(s.inbox, isRefusal)
 	switch {
+	case s.family != unix.AF_UNIX && q.Result > maxDatagram(s.destination(q)):
+		return unix.EMSGSIZE
 	case s.talk != nil:
 	case refusal >= 0 && s.inbox[refusal].at <= now:
 		s.inbox = slices.Delete(s.inbox, refusal, refusal+1)

@@ -73,6 +73,32 @@ func (s *socket) create(q *Question) *socket {
 
 func (s *socket) outside() bool { return s.talk != nil }
 
+const tookEveryWrite = "it was taken to have room for more unread bytes than Linux gives by default, so no write waited"
+
+// room is about how many unread bytes Linux holds by default before a write waits.
+func (s *socket) room() int {
+	switch {
+	case s.family == unix.AF_UNIX:
+		return 208 << 10
+	case s.mate != nil:
+		return 64 << 10
+	}
+	return 4 << 20
+}
+
+// unread counts the bytes in the inbox that the rerun has written, until they are more than there is room for.
+func (s *socket) unread() (n int) {
+	for _, f := range s.inbox {
+		if !f.recorded && f.event == 0 {
+			n += len(f.bytes) - f.read
+		}
+		if n > s.room() {
+			break
+		}
+	}
+	return n
+}
+
 // resume hands the socket over to the model, as its process leaves its log at an event.
 func (s *socket) resume(seq uint64) {
 	s.stuck = s.kind == abi.Stream && s.connectAt == 0
@@ -124,6 +150,8 @@ func (s *socket) answer(q *Question, r *abi.Record) (payload []byte, ok bool) {
 	case q.Op == unix.SYS_SHUTDOWN:
 		if q.Args[1] != unix.SHUT_RD {
 			s.shutdown(false)
+		} else if !slices.ContainsFunc(s.inbox, func(f *frame) bool { return f.end }) {
+			s.owner.assume("the kernel", "a connection that was shut down for reading was taken to go on as before")
 		}
 	case q.Op == unix.SYS_FCNTL && q.Args[1] == unix.F_GETFL:
 		r.Result = unix.O_RDWR | unix.O_NONBLOCK
@@ -353,7 +381,7 @@ func (s *socket) sendRecorded(r *abi.Record) {
 
 func (s *socket) shutdown(closed bool) {
 	if s.mate != nil && !s.shut {
-		s.shutMate()
+		s.shutMate(closed)
 	}
 	if p := s.owner; s.peer != nil && !s.shut {
 		f := &frame{end: true, reset: closed, recorded: !p.left || p.dead && p.killedAsRecorded()}
