@@ -47,6 +47,7 @@ type file struct {
 	gone    bool
 	folder  bool
 	socket  bool
+	attributes
 
 	id          abi.FileID
 	seen        *int64 // its size when it was last looked at, if it has been
@@ -172,9 +173,12 @@ func (p *process) openFile(q *Question, recorded *past.Opening) *handle {
 		if f.gone || !f.touched {
 			p.noteNewName(q, f.name)
 		}
+		if flags&unix.O_CREAT != 0 && (f.gone || !f.touched) {
+			f.madeWith = uint32(q.Args[3])
+		}
 		f.gone = false
 		f.truncate(0)
-		p.change(f)
+		p.modify(f)
 	}
 	if recorded.FileID() != 0 && !ofTheKernel(f.name) && (!p.left || !f.touched && f.size < 0) {
 		f.observeSize(recorded.Size)
@@ -212,7 +216,10 @@ func (p *process) changePath(q *Question, succeeds bool) bool {
 		p.noteNewName(q, f.name)
 	}
 	p.change(f)
-	p.change(left)
+	if p.change(left); left.folder {
+		left.madeWith = uint32(q.Args[2])
+		p.modify(left)
+	}
 	return true
 }
 
@@ -250,7 +257,13 @@ func (p *process) pathCall(q *Question, r *abi.Record) bool {
 		return p.changePath(atForm(q), r.Result == 0)
 	}
 	if q.Op == unix.SYS_FCHMODAT || q.Op == unix.SYS_FCHOWNAT {
-		return p.setAttribute(q, r)
+		if !p.setAttribute(q, r) {
+			p.recall(q, r)
+		}
+		if q.Op == unix.SYS_FCHMODAT && r.Result == 0 {
+			p.noteMode(q)
+		}
+		return true
 	}
 	asked := q.Op
 	if q = atForm(q); !isPathCall(q) {
@@ -319,6 +332,8 @@ func (p *process) pathCall(q *Question, r *abi.Record) bool {
 	return true
 }
 
+const mayChangeAttribute = "its mode or owner was taken to be allowed to change, and a later look does not show a new owner"
+
 // setAttribute answers a change of mode or owner, if the rerun knows the file and the recording has no answer.
 func (p *process) setAttribute(q *Question, r *abi.Record) bool {
 	name := p.pathOf(q, 0, 0)
@@ -329,7 +344,7 @@ func (p *process) setAttribute(q *Question, r *abi.Record) bool {
 	if f.gone {
 		r.Result = failure(unix.ENOENT)
 	} else {
-		p.assume(name, "its mode or owner was taken to be allowed to change, and a later look does not show the change")
+		p.assume(name, mayChangeAttribute)
 	}
 	return true
 }
@@ -349,6 +364,7 @@ func (f *file) stat(recorded []byte, p *process) []byte {
 			p.cannotAnswer(f.name, "its size was given as 0, since the recording never asked")
 		}
 	}
+	f.update(stat, len(recorded) >= statSize)
 	p.numberFile(f, stat)
 	length := f.size
 	if length < 0 {
@@ -385,7 +401,7 @@ func (h *handle) follow(r *abi.Record, q *Question) {
 		if h.size < 0 && h.seen != nil {
 			h.size, h.under = *h.seen, min(h.under, *h.seen)
 		}
-		if h.owner.change(h.file); h.appending && h.end() < 0 {
+		if h.owner.modify(h.file); h.appending && h.end() < 0 {
 			h.overwritten = true // where these bytes go is not known, so the recording's are read in their place
 			break
 		}
@@ -407,7 +423,9 @@ func (h *handle) follow(r *abi.Record, q *Question) {
 		}
 	case r.Op == unix.SYS_FTRUNCATE:
 		h.truncate(int64(q.Args[1]))
-		h.owner.change(h.file)
+		h.owner.modify(h.file)
+	case r.Op == unix.SYS_FCHMOD:
+		h.permitted = new(uint32(q.Args[1]))
 	case r.Op == unix.SYS_FALLOCATE && q.Args[1] == 0 && h.size >= 0:
 		h.size = max(h.size, int64(q.Args[2]+q.Args[3]))
 	case r.Op == unix.SYS_FSTAT && !h.owner.left:
@@ -465,7 +483,9 @@ func (h *handle) answer(q *Question, r *abi.Record) bool {
 			r.Result = unix.O_RDWR
 		}
 	case unix.SYS_FSYNC, unix.SYS_FDATASYNC, unix.SYS_SYNC_FILE_RANGE, unix.SYS_FTRUNCATE, unix.SYS_FALLOCATE,
-		unix.SYS_FADVISE64, unix.SYS_READAHEAD, unix.SYS_FCHMOD, unix.SYS_FCHOWN:
+		unix.SYS_FADVISE64, unix.SYS_READAHEAD, unix.SYS_FCHMOD:
+	case unix.SYS_FCHOWN:
+		p.assume(h.name, mayChangeAttribute)
 	default:
 		return false
 	}

@@ -154,6 +154,8 @@ func (p *process) apply(r *abi.Record, q *Question) []byte {
 			p.bind(int32(r.Result), d)
 		}
 	case q != nil && p.changePath(atForm(q), ok):
+	case q != nil && ok && q.Op == unix.SYS_FCHMODAT:
+		p.noteMode(q)
 	case q != nil && ok && atForm(q).Op == unix.SYS_NEWFSTATAT:
 		stat, _, _ := abi.NextPiece(r.Data)
 		f := p.identify(p.pathOf(atForm(q), 0, 0), identity(stat))

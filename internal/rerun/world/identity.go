@@ -18,7 +18,7 @@ import (
 const unnamed = "a file that was open before the window"
 
 // The layout of a struct stat.
-const statSize, inodeAt, modeAt, sizeAt = 144, 8, 24, 48
+const statSize, inodeAt, modeAt, sizeAt, modifiedAt = 144, 8, 24, 48, 88
 
 func newDisk() *disk {
 	return &disk{

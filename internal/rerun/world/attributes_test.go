@@ -1,0 +1,29 @@
+package world
+
+import (
+	"encoding/binary"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+func TestANewFileHasItsModeAndTheTimeOfItsLastWrite(t *testing.T) {
+	_, p, now := afterLiveChanges(t, false, func(fileLog) {})
+	fd := p.model(now, question(unix.SYS_OPENAT, unix.AT_FDCWD, "new", 0, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, 0o600)).Result
+	check := func(want uint32, second uint64) {
+		t.Helper()
+		stat, _, _ := abi.NextPiece(p.model(now, question(unix.SYS_FSTAT, fd, "")).Data)
+		if mode, at := binary.LittleEndian.Uint32(stat[modeAt:]), binary.LittleEndian.Uint64(stat[modifiedAt:]); mode != unix.S_IFREG|want || at != second {
+			t.Errorf("its mode is %o and its time %d, want %o and %d", mode, at, want, second)
+		}
+	}
+	p.last.Mono, p.last.Wall = 5e6, 1000e6
+	p.model(now, question(unix.SYS_WRITE, fd, "text"))
+	check(0o600, 1005)
+	p.model(now, question(unix.SYS_FCHMOD, fd, "", 0o755))
+	check(0o755, 1005)
+	p.model(now, question(unix.SYS_FCHMODAT, unix.AT_FDCWD, "new", 0, 0o640))
+	check(0o640, 1005)
+}
