@@ -278,6 +278,8 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a replay ignores a memory limit of cgroup v1](N-replay-ignores-cgroup-v1.md)
 - [N-reply-to-a-duplicate-has-no-tag: the reply to a duplicated datagram had no tag](N-reply-to-a-duplicate-has-no-tag.md)
 - [N: a rerun lists names as assumed that no change can have touched](N-rerun-assumes-unrelated-names.md)
+- [N: in a rerun, every bind succeeds](N-rerun-binds-a-taken-address.md)
+- [N: in a rerun, a new file is from 1970 and has the mode 0644](N-rerun-dates-new-files-1970.md)
 - [N: a request that the change did not touch gets other random numbers, and nothing says so](N-rerun-deals-other-numbers.md)
 - [N-rerun-delays-a-close: a rerun of the stand-in delays a close that the link did not](N-rerun-delays-a-close.md)
 - [N: a rerun serves a pooled, untagged client's requests twice, or never](N-rerun-doubles-pooled-untagged-requests.md)
@@ -289,6 +291,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-rerun-fails-where-tags-end: no rerun is possible after a connection has lost its tags](N-rerun-fails-where-tags-end.md)
 - [N: a rerun goes by a tag that the window has corrected](N-rerun-goes-by-a-wrong-tag.md)
 - [N: an outside client can overrun HTTP/2's flow control in a rerun, and that is not listed](N-rerun-ignores-flow-control.md)
+- [N: a rerun carries bytes that Linux would refuse, and lists nothing](N-rerun-ignores-limits-of-sockets.md)
 - [N: a rerun removes a folder that is not empty, and takes any two new files for one](N-rerun-ignores-the-rules-of-folders.md)
 - [N: a rerun does not find the folder of a file that it has just made](N-rerun-lacks-a-new-files-folder.md)
 - [N: a rerun lists the live run's files in a folder](N-rerun-lists-live-folders.md)
