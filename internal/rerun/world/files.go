@@ -36,6 +36,10 @@ type disk struct {
 	misses    map[string][]lookup
 	newNames  []newName         // in order of time
 	boundAt   map[string]uint64 // the last bind of a Unix socket to each name; the greatest number if the model made it
+
+	firstMade  map[uint32]int64 // when each of madeInRerun first succeeded
+	firstBound map[string]int64 // and when the model first bound each name
+	symlinks   map[string]bool  // the names that the life has made as such
 }
 
 type file struct {

@@ -25,6 +25,7 @@ func newDisk() *disk {
 		files: map[string]*file{}, held: map[abi.FileID]*file{}, made: map[uint32]bool{}, missing: map[string][]lookup{}, listings: map[string][]lookup{},
 		madeInRerun: map[uint32]bool{}, firstUses: map[string]uint64{}, liveOpenings: map[string][]*past.Opening{},
 		sightings: map[string]sighting{}, misses: map[string][]lookup{}, boundAt: map[string]uint64{},
+		firstMade: map[uint32]int64{}, firstBound: map[string]int64{}, symlinks: map[string]bool{},
 	}
 }
 

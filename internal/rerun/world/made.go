@@ -1,6 +1,7 @@
 package world
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"math"
@@ -32,6 +33,7 @@ const changedAt = 104
 type sighting struct {
 	seq  uint64
 	time int64 // in the recording
+	at   int64 // and in the rerun
 	age  int64 // how long before that its inode had last changed, or unknownAge
 	id   abi.FileID
 }
@@ -52,7 +54,7 @@ func (p *process) noteAnswer(q *Question, recorded *abi.Record) {
 	switch misses := d.misses[name]; {
 	case ofTheKernel(name) || q.Op != unix.SYS_NEWFSTATAT && (q.Op != unix.SYS_OPENAT || q.Args[2]&unix.O_CREAT != 0):
 	case recorded.Result >= 0 && !seen:
-		s := sighting{seq: p.seq, time: recorded.Time, age: unknownAge, id: recordedFile(recorded)}
+		s := sighting{seq: p.seq, time: recorded.Time, at: p.last.Time, age: unknownAge, id: recordedFile(recorded)}
 		stat, _, _ := abi.NextPiece(recorded.Data)
 		if o := p.opened[recorded.Seq]; o != nil && q.Op == unix.SYS_OPENAT {
 			stat = o.Stat
@@ -96,6 +98,7 @@ func (p *process) noteBind(address []byte) {
 	f := &file{name: name, socket: true}
 	p.disk.files[name], p.disk.boundAt[name] = f, math.MaxUint64
 	p.change(f)
+	p.disk.firstBound[name] = cmp.Or(p.disk.firstBound[name], p.last.Time)
 	if !slices.ContainsFunc(p.Openings, func(o *past.Opening) bool { return o.Opened >= p.leftAt && boundName(o) == name }) {
 		p.disk.newNames = append(p.disk.newNames, newName{name, p.last.Time})
 	}
@@ -128,7 +131,7 @@ func (m *liveMakings) add(p *process) {
 			continue
 		}
 		m.any, m.folder = min(m.any, c.Time), min(m.folder, c.Time)
-		if renames := op == unix.SYS_RENAMEAT || op == unix.SYS_RENAMEAT2; op == unix.SYS_SYMLINKAT || renames && !newSources[c.Seq] {
+		if leadsToOld(op, newSources[c.Seq]) {
 			m.old = min(m.old, c.Time)
 		}
 	}
@@ -136,7 +139,7 @@ func (m *liveMakings) add(p *process) {
 		name := boundName(o)
 		if name != "" && p.disk.boundAt[name] < o.Opened {
 			m.any, m.sockets = min(m.any, o.OpenedAt), append(m.sockets, newName{name, o.OpenedAt})
-		} else if o.File != 0 && o.Size == 0 && o.Opened >= p.leftAt && !p.disk.madeInRerun[o.OpenDigest] && o.Written {
+		} else if p.mayHaveMade(o) && !p.disk.madeInRerun[o.OpenDigest] {
 			m.any, m.files[o.File] = min(m.any, o.OpenedAt), true
 		}
 	}
@@ -193,11 +196,13 @@ func (w *World) doubtMadeNames() {
 		}
 	}
 	for _, processes := range hosts {
+		var shifts []shift
 		live := &liveMakings{any: never, folder: never, old: never, step: wallClockStep(processes), files: map[abi.FileID]bool{}}
 		var makers []*process
 		for _, p := range processes {
 			if p.left {
 				live.add(p)
+				shifts = append(shifts, p.shifts()...)
 			}
 			if len(p.disk.newNames) > 0 {
 				makers = append(makers, p)
@@ -206,6 +211,7 @@ func (w *World) doubtMadeNames() {
 		for _, p := range processes {
 			modelled := p.modelledNames()
 			p.doubtSightings(live, modelled)
+			p.doubtShifts(shifts, live.step, modelled)
 			p.doubtListedSockets(live.sockets)
 			for _, maker := range makers {
 				p.doubtMisses(maker, modelled)
@@ -235,6 +241,9 @@ func (p *process) modelledNames() map[string]bool {
 				add(name)
 			}
 		}
+	}
+	for life := p; life != nil; life = life.before {
+		maps.DeleteFunc(names, func(name string, _ bool) bool { return life.disk.symlinks[name] }) // what they lead to is not modelled
 	}
 	return names
 }

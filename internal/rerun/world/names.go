@@ -36,6 +36,9 @@ func linkArgs(q *Question) (i, folderArg int) {
 // noteMade notes that a call on a path has succeeded.
 func (p *process) noteMade(q *Question) {
 	if p.disk.made[q.Digest] = true; p.left {
+		if !p.disk.madeInRerun[q.Digest] {
+			p.disk.firstMade[q.Digest] = p.last.Time
+		}
 		p.disk.madeInRerun[q.Digest] = true
 	}
 }
@@ -46,6 +49,7 @@ func (p *process) noteLink(q *Question) {
 	i, folderArg := linkArgs(q)
 	name := p.pathOf(q, i, folderArg)
 	p.noteNewName(q, name)
+	p.disk.symlinks[name] = q.Op == unix.SYS_SYMLINKAT
 	delete(p.disk.files, name)
 	p.fileAt(name)
 }
