@@ -70,3 +70,11 @@ func TestTheNameOfAUnixSocketIsInUseUntilItIsRemoved(t *testing.T) {
 	p.model(now, onPath(unix.SYS_UNLINKAT, toChange, name))
 	check("removed", unix.ENOENT, 0)
 }
+
+func TestAnAcceptOnASocketThatDoesNotListenFails(t *testing.T) {
+	_, p, now := afterLiveChanges(t, false, func(fileLog) {})
+	fd := p.newSocket(now, unix.AF_INET, unix.SOCK_STREAM)
+	if got := p.model(now, question(unix.SYS_ACCEPT4, fd, "")).Result; got != failure(unix.EINVAL) {
+		t.Errorf("it gives %d", got)
+	}
+}

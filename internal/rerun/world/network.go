@@ -450,7 +450,7 @@ func (s *socket) listen() {
 }
 
 func (s *socket) accept(r *abi.Record) {
-	if len(s.backlog) == 0 && len(s.inbox) > 0 { // it is no listener
+	if len(s.backlog) == 0 && (len(s.inbox) > 0 || s.recorded == nil && s.kind != abi.Listening) { // it is no listener
 		r.Result = failure(unix.EINVAL)
 		return
 	}
