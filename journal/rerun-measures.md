@@ -38,3 +38,7 @@ So with bbolt the measure shows only that nothing is invented: a rerun cannot fo
 
 At a load of 250 to 480, with [the fix for handshakes](bugs/N-rerun-slows-handshakes.md), each of the four systems kept its incident in 100 of 100 reruns. 0.3.0 kept Larkspur's in 150 of 150, on another recording.
 So the one miss above did not come again, and its window was not kept. Its cause is not known; it was within the aim, and that rerun had listed a change of order.
+
+## Measured again for 0.5
+
+At a load of 600 to 1,200, with [mapped files](bugs/N-rerun-ends-at-a-database-file.md), restarts invented no violation in 100 reruns for each of the three kinds of log, and no rerun ended early.

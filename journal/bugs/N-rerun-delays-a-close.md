@@ -7,3 +7,4 @@ State: fixed
 **Fix.** They take as long as half a handshake. A close still cannot overtake the bytes before it.
 **Test.** `TestACloseAcrossClustersTakesAsLongAsItDidLive` in `internal/rerun/world`
 **Cost.** The same change to the same window can give another rerun than 0.4 did. Reasoned.
+**Checked.** By reading only: a close is queued behind the bytes of its connection, and takes the time of the recorded handshakes between its clusters.

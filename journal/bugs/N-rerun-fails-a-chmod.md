@@ -7,3 +7,4 @@ State: fixed
 **Fix.** They succeed if the rerun made the file, which is listed as assumed, and fail with `ENOENT` if it has since removed it.
 **Test.** `TestTheModeAndOwnerOfANewFileCanBeSet` in `internal/rerun/world`
 **Cost.** None.
+**Checked.** A real service set the mode of a new file by name and by descriptor. The calls succeeded, but [a later look was wrong](N-rerun-dates-new-files-1970.md). On a name that never existed the call is still unanswered.

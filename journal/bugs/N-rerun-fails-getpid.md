@@ -7,3 +7,4 @@ State: fixed
 **Fix.** Failing that, it is the id that the window has for that process.
 **Test.** `TestAProcessKnowsItsIDThoughTheRecordingNeverAsked` in `internal/rerun/world`
 **Cost.** None.
+**Checked.** A real service that asked only in the rerun got an id. The window has it from the process itself, so it is that of its own namespace.

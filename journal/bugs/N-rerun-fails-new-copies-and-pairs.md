@@ -7,3 +7,4 @@ State: fixed
 **Fix.** A socket's type, family and the options set in the rerun follow from the model. Any other option is that of a recorded socket of the same kind, which is assumed. Pipes and Unix socket pairs carry their bytes, blocking or not. All descriptors of a listener share it, as do those of a datagram socket that were copied after the checkpoint, and input wakes each. A socket with no peer has no peer's address.
 **Test.** `TestRerunMakesPipesSocketPairsAndCopiesOfSockets` in `test/conformance`; those in `pairs_test.go` in `internal/rerun/world`
 **Cost.** None. A rerun's window does not list the reads of a new pair as deliveries.
+**Checked.** Real services used stream, datagram and packet pairs, pipes and a copied listener, live and after a delay of 1 µs. That found [missing rules](N-rerun-ignores-limits-of-sockets.md), and that [every bind succeeded](N-rerun-binds-a-taken-address.md). See also [shared ports](N-rerun-misplaces-datagrams.md).

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The call fails with `EINVAL`, as in Linux.
 **Test.** `TestAnAcceptOnAConnectionFails` in `internal/rerun/world`
 **Cost.** None.
+**Checked.** A real service accepted on a socket that was not listening. The rerun did not panic, but the call failed with `EAGAIN`; it now fails with `EINVAL` too.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The connected socket that sent it reads `ECONNREFUSED`. It is still listed as unanswered.
 **Test.** `TestAnUnknownServerRefusesADatagram` in `internal/rerun/world`
 **Cost.** None.
+**Checked.** A real service sent to an unknown port only in the rerun. It read the refusal, which was listed.

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** They are dropped when the process leaves its log.
 **Test.** `TestAPipeDoesNotRepeatWhatWasReadBeforeTheChange` in `internal/rerun/world`
 **Cost.** None.
+**Checked.** A real service passed each request through a pipe from before the window, and printed what it had live. A read that was blocked at the change [failed](N-rerun-fails-a-blocked-read.md).

@@ -289,6 +289,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-rerun-fails-getpid: in a rerun, a process's id is -38](N-rerun-fails-getpid.md)
 - [N: after a rerun's change, net.FileListener, os.Pipe and socketpair fail](N-rerun-fails-new-copies-and-pairs.md)
 - [N-rerun-fails-where-tags-end: no rerun is possible after a connection has lost its tags](N-rerun-fails-where-tags-end.md)
+- [N: in a rerun, a link leads to a name that is yet to be made](N-rerun-finds-a-name-too-soon.md)
 - [N: a rerun goes by a tag that the window has corrected](N-rerun-goes-by-a-wrong-tag.md)
 - [N: an outside client can overrun HTTP/2's flow control in a rerun, and that is not listed](N-rerun-ignores-flow-control.md)
 - [N: a rerun carries bytes that Linux would refuse, and lists nothing](N-rerun-ignores-limits-of-sockets.md)
