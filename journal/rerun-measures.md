@@ -42,3 +42,7 @@ So the one miss above did not come again, and its window was not kept. Its cause
 ## Measured again for 0.5
 
 At a load of 600 to 1,200, with [mapped files](bugs/N-rerun-ends-at-a-database-file.md), restarts invented no violation in 100 reruns for each of the three kinds of log, and no rerun ended early.
+
+At a load of 600 to 1,200, a delay of 1 µs left the election's incident in place in 100 of 100 reruns, the leases' in 100, and **the queue's in only 83**. Larkspur answered no request at that load.
+Four of the queue's 22 incidents went. For three, the rerun listed messages that were read the other way round; for one, in four reruns, it listed nothing.
+The window was not kept, so the cause is not known. On a second recording, both 0.4.0 and this code kept the incident in 10 reruns of 10.
