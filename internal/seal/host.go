@@ -189,7 +189,11 @@ func (v *Verdict) blockUnlessFenced(h *host, from, to int64, o obstacle) {
 			back = h.members[i+1].Since
 		}
 		v.block(from, min(to, m.Until), o)
-		v.block(max(from, m.Until+1), min(to, back), obstacle{state: Partial, wait: Wait{Host: h.name}})
+		absent := Stretch{From: max(from, m.Until+1), To: min(to, back)}
+		v.block(absent.From, absent.To, obstacle{state: Partial, wait: Wait{Host: h.name}})
+		if o.state == Open && h.removals[i].After == 0 && absent.From <= absent.To {
+			v.fenced = append(v.fenced, absent)
+		}
 		from = max(from, back+1)
 	}
 	v.block(from, to, o)

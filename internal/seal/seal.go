@@ -120,6 +120,7 @@ type Verdict struct {
 	segments       []*segment // by process, then in order
 	obstacles      []obstacle
 	awaited        Stretches // the time that some host or cluster is yet to account for
+	fenced         []Stretch // the time that a fenced host may yet account for
 	unread         obstacle  // of the events reported before the horizon, those that may be stamped latest
 }
 

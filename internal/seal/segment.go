@@ -199,6 +199,10 @@ func (v *Verdict) checkHeard(s *segment) {
 				continue
 			}
 			sender := v.sender(h.Sender, run.From-v.runUp)
+			if sender == nil && v.onlyFenced(run.From-v.runUp, run.To) {
+				s.await(run.From, unknownSender(h.Sender, v.hides(run.From-v.runUp)))
+				continue
+			}
 			if sender == nil { // it was born too lately to be known, or died too long ago
 				v.lacks(s, run.From, unknownSender(h.Sender, !v.awaits(run.From-v.runUp, run.To)))
 				continue

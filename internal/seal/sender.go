@@ -35,6 +35,11 @@ func (v *Verdict) awaits(from, to int64) bool {
 	return slices.ContainsFunc(v.awaited, func(s Stretch) bool { return s.From <= to && s.To >= from })
 }
 
+// onlyFenced reports whether such a summary may still come, but only from a host that is fenced.
+func (v *Verdict) onlyFenced(from, to int64) bool {
+	return !v.awaits(from, to) && slices.ContainsFunc(v.fenced, func(s Stretch) bool { return s.From <= to && s.To >= from })
+}
+
 // awaitsAllAfter reports whether all time from an instant on is open.
 func (v *Verdict) awaitsAllAfter(t int64) bool {
 	return slices.ContainsFunc(v.awaited, func(s Stretch) bool { return s.From <= t && s.To >= never })
