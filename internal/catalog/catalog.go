@@ -183,6 +183,9 @@ func (c *Catalog) judgeBack(ctx context.Context, v *view, from, to, back int64) 
 	c.wanted = func(s *format.Summary) bool { return s.Since <= to+nearAhead.Microseconds() || lacking[s.Host] }
 	for ahead := slack.Microseconds(); ; {
 		evidence := seal.Evidence{Horizon: from - back, RunUp: c.settings.RunUp().Microseconds()}
+		for _, m := range v.manifests { // the config may have changed since
+			evidence.RunUp = max(evidence.RunUp, m.LongestRunUp(from))
+		}
 		var err error
 		if evidence.Summaries, err = c.summaries(ctx, v, evidence.Horizon, to+ahead); err != nil {
 			return nil, err

@@ -145,6 +145,7 @@ func (p *publisher) publish(ctx context.Context, offset *time.Duration) error {
 	p.turned = time.Now()
 	p.sightOthers(now, time.Now().Add(*offset).UnixMicro())
 	p.noteChains()
+	p.manifest.NoteRunUp(p.settings.RunUp().Microseconds())
 	if err := p.cluster.Put(ctx, client.Note(client.TopicManifests, now, p.manifest.Encode())); err != nil {
 		return err
 	}

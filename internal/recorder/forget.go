@@ -18,14 +18,15 @@ func (r *recorder) forgetHosts(ctx context.Context, kept retention.Kept) error {
 		_, err := r.awaitChange(ctx, func(ro roster.Roster) roster.Roster { return ro })
 		return err
 	}
-	if len(known.Encode()) < largeRoster || known.Forget(firstKept(kept.Horizon, kept.Pins)-r.pinMargin()).Horizon == known.Horizon {
+	if len(known.Encode()) < largeRoster || known.Forget(firstKept(kept.Horizon, kept.Pins)-r.keptMargin(kept)).Horizon == known.Horizon {
 		return nil
 	}
 	pins, err := retention.Advance(ctx, r.cluster, kept.Horizon) // so that no pin can race with this
 	if err != nil {
 		return err
 	}
-	before := firstKept(kept.Horizon, pins) - r.pinMargin()
+	kept.Pins = pins
+	before := firstKept(kept.Horizon, pins) - r.keptMargin(kept)
 	_, err = r.awaitChange(ctx, func(ro roster.Roster) roster.Roster { return ro.Forget(before) })
 	return err
 }

@@ -53,6 +53,15 @@ func (r *recorder) pinMargin() int64 {
 	return (r.Config.RunUp() + 2*r.Config.CheckpointEvery).Microseconds()
 }
 
+// keptMargin is pinMargin for all that is kept, some of which may have been recorded with longer epochs.
+func (r *recorder) keptMargin(kept retention.Kept) int64 {
+	runUp := r.lastManifest().LongestRunUp(firstKept(kept.Horizon, kept.Pins))
+	if runUp <= r.Config.RunUp().Microseconds() {
+		return r.pinMargin()
+	}
+	return runUp + runUp/4 // a longer run-up than the least is eight epochs
+}
+
 // putPin stores a client's pin, unless it would keep too much. A pin that this disk holds can always be
 // removed, and can be confirmed unless another recorder knows that it was removed.
 //

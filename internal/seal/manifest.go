@@ -32,6 +32,8 @@ type Manifest struct {
 	// Overhangs has an entry, by roster.Key, for each incarnation that has reported disorder beyond its
 	// promise: the Time of the last summary that did, and the latest instant that any of them spoils.
 	Overhangs map[string]Stretch `json:"overhangs,omitempty"`
+	// RunUps has each bound on a run-up that the cluster's config has given, in µs, and the latest cut at which it did.
+	RunUps map[int64]int64 `json:"run_ups,omitempty"`
 	// Others holds what this cluster last saw of each other one. It matters if one falls silent, or forgets.
 	Others map[string]Sighting `json:"others,omitempty"`
 }
@@ -110,8 +112,11 @@ func Sight(manifests []Manifest, cluster string) (s Sighting) {
 func (m Manifest) Merge(other Manifest) Manifest {
 	stored, chains, others := map[string]int64{}, map[string]int64{}, map[string]Sighting{}
 	both := []Manifest{m, other}
-	m.Overhangs = nil
+	m.Overhangs, m.RunUps = nil, nil
 	for _, from := range both {
+		for runUp, through := range from.RunUps {
+			m.addRunUp(runUp, through)
+		}
 		for key, s := range from.Overhangs {
 			m.addOverhang(key, s)
 		}
@@ -159,6 +164,27 @@ func (m Manifest) Settled() int64 {
 		}
 	}
 	return t
+}
+
+// NoteRunUp records the bound on a run-up that is in force at the cut.
+func (m *Manifest) NoteRunUp(runUp int64) { m.addRunUp(runUp, m.Roster.Through) }
+
+func (m *Manifest) addRunUp(runUp, through int64) {
+	if m.RunUps == nil {
+		m.RunUps = map[int64]int64{}
+	}
+	m.RunUps[runUp] = max(m.RunUps[runUp], through)
+}
+
+// LongestRunUp returns the greatest bound that any time from an instant on may have been sealed under, or 0 if none
+// is recorded. A segment that began under one setting can last into the next.
+func (m Manifest) LongestRunUp(from int64) (longest int64) {
+	for runUp, through := range m.RunUps {
+		if from <= through+runUp {
+			longest = max(longest, runUp)
+		}
+	}
+	return longest
 }
 
 // Heard is the time up to which a member has accounted for itself.

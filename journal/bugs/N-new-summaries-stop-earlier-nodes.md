@@ -7,3 +7,4 @@ State: fixed
 **Fix.** They are in a frame that zstd skips, so 0.4 reads the rest as before.
 **Test.** `TestTheNewFieldsOfASummaryAreWhereEarlierVersionsSkipThem` in `internal/format`.
 **Cost.** Eight bytes a summary, and those fields are not compressed. A client of 0.4 lacks the fixes that use them.
+**Checked.** The script that first showed it on real processes now passes.

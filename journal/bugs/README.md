@@ -214,6 +214,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a recorded binary crashes at start under a low limit on open files](N-few-descriptors.md)
 - [N: a recorder panics when it meets a limit on file size](N-file-size-limit-crashes-a-recorder.md)
 - [N-first-exchange-on-a-unix-stream: the first request and reply on a Unix stream have no tags](N-first-exchange-on-a-unix-stream.md)
+- [N: the test of a first image's killed writer fails on a busy machine](N-first-image-test-times-the-machine.md)
 - [N: a node with another fleet's certificate starts, and waits for ever](N-foreign-certificate-starts.md)
 - [N: a service that restarts through a child leaves the record silently](N-graceful-restart.md)
 - [N: SIGHUP leaves an unfinished rerun's folder](N-hang-up-leaves-a-reruns-folder.md)
@@ -334,11 +335,13 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a recorder with an old config seals time without a new cluster](N-seal-without-a-cluster.md)
 - [N: a second delay is not made if its message comes on a new connection](N-second-delay-on-a-new-connection.md)
 - [N: a seed of the simulation depended on the real date](N-seeds-depend-on-the-date.md)
+- [N: while a host is only fenced, other hosts' time is called broken](N-sender-on-a-fenced-host-is-called-lost.md)
 - [N: a recorded service that closes every descriptor hangs](N-service-closes-the-shims-descriptors.md)
 - [N: a service on a machine that was replaced under its name is left out](N-service-on-a-replaced-machine.md)
 - [N: on a shared port, an outside peer's message is shown as a recorded process's](N-sharer-takes-anothers-tags.md)
 - [N-short-tag-reflected: a short tag is valid in both directions](N-short-tag-reflected.md)
 - [N-short-tags-can-be-guessed: a local user can guess at a distant peer's tags](N-short-tags-can-be-guessed.md)
+- [N: lowering `checkpoint_every` turns sealed time broken, and retention deletes a pin's run-up](N-shorter-epochs-break-sealed-time.md)
 - [N-signals-for-one-thread: SIGPIPE from a blocking write, and a tgkill of a locked goroutine, are lost](N-signals-for-one-thread.md)
 - [N-slow-output-makes-holes: a kill during slow output always makes a hole, or under an older agent none](N-slow-output-makes-holes.md)
 - [N-slow-output-out-of-order: lines that waited for a slow file are recorded in another order than the file's](N-slow-output-out-of-order.md)

@@ -1,0 +1,24 @@
+package recorder_test
+
+import (
+	"testing"
+	"time"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/must"
+	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/retention"
+	"reprise.dev/reprise/internal/roster"
+	"reprise.dev/reprise/internal/seal"
+)
+
+// The recorders' own run-up is 15 minutes. That of the pinned time was a day, so the days on each side of it stay.
+func TestAPinKeepsTheRunUpThatItsTimeWasRecordedWith(t *testing.T) {
+	p := newPast(t, often)
+	m := seal.Manifest{Cluster: "us", Roster: roster.Roster{Through: p.now - 6*day}}
+	m.NoteRunUp(day)
+	must.Do(t, p.f.Dial(config.RoleRecorder).Cluster("us").Put(t.Context(), client.Note(client.TopicManifests, p.now, m.Encode())))
+	must.Do(t, retention.Add(t.Context(), p.c, "incident", p.now-7*day-1e6, p.now-7*day+1e6))
+	p.restart(60*time.Hour, 0)
+	p.awaitOnly(0, 1, 2, 3, 6, 7, 8)
+}
