@@ -236,7 +236,10 @@ func (f *fleet) trace(n node, calls, how string, flags ...string) (release func(
 	}
 	return func() {
 		_ = cmd.Process.Signal(syscall.SIGTERM)
-		_ = cmd.Wait() // it ends by that signal, or with its victim
+		// If its victim is just exiting, strace can wait for one of its threads for ever, and keep it from being restarted.
+		stuck := time.AfterFunc(10*time.Second, func() { _ = cmd.Process.Kill() })
+		defer stuck.Stop()
+		_ = cmd.Wait() // it ends by a signal, or with its victim
 	}
 }
 
