@@ -208,13 +208,24 @@ done:
 	RET
 
 // watchdog ends repriseCatch. It may change any register, since sigreturn restores them all.
-TEXT watchdog<>(SB),NOSPLIT,$24-0
+// The fake goroutine goes in TLS too, since R14 is loaded from there after each call into assembly.
+TEXT watchdog<>(SB),NOSPLIT,$32-0
 	MOVQ	(TLS), AX
+	MOVQ	AX, 24(SP)
 	MOVQ	SI, BX
 	MOVQ	DX, CX
 	MOVQ	$const_repriseFakeGAt, R14
+	CMPQ	AX, R14
+	JEQ	call
+	MOVQ	R14, (TLS)
+call:
 	XORPS	X15, X15
 	CALL	·repriseWatchdog<ABIInternal>(SB)
+	MOVQ	24(SP), AX
+	CMPQ	AX, R14
+	JEQ	done
+	MOVQ	AX, (TLS)
+done:
 	MOVL	$1, AX
 	RET
 
