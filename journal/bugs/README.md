@@ -7,7 +7,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 
 - [K18: recording holds up a service's start](K18-start-up-waits.md)
 - [K18: a first listen waits 1.5 s](K18-wait-before-a-first-listen.md)
-- [N: while a host is only fenced, the readers of its new processes are said to have lost events](N-a-fenced-hosts-new-process-breaks-time.md)
 - [N: assembly that uses an approximate instruction diverges on another processor](N-approximate-instructions-diverge.md)
 - [N: an agent that lies can make earlier time partial](N-false-claim-to-have-run-early.md)
 - [N: a local user's flood can hide a brief service that has no agent](N-flood-hides-a-service-with-no-agent.md)
