@@ -16,4 +16,4 @@ Two system calls every 50 ms while the process is active, and one POSIX timer (r
 **Checked.** By hand: loops of `PAUSE`, `RDTSC` and `sched_yield`; during `init`, on a locked thread, and on the standby's. Four goroutines made overlapping calls of 0.5 s, each with its only pointer in a register, beside collections, a trace, profiles and children, with Go 1.26 and 1.27.
 A review of the first fix found three faults, which no release had. SHA-1, SHA-512, CRC-32, AES-GCM and XOR of 1 GB made holes. Long system calls in plain Go left a trap set for the next stub, which made a hole, or killed a service that had blocked SIGTRAP.
 And a service that reset SIGFPE under its own filter was killed for `timer_delete`. `signal.Notify`, `Ignore` and `Reset`, a division by zero, a CPU profile, children and `exec` were unaffected.
-Go's own `TestLabelSystemstack` then crashed in the handler, whose stack checks used the interrupted goroutine's bounds after a call into assembly. The handler now has the fake goroutine in TLS too. No test here shows that crash.
+Go's own `TestLabelSystemstack` then crashed in the handler, whose stack checks used the interrupted goroutine's bounds after a call into assembly. The handler now has the fake goroutine in TLS too. The probe `assembly-after-calls` grows its stack to show that.

@@ -69,8 +69,17 @@ func assemblyAfterCalls() {
 	_, _, second := syscall.RawSyscall6(syscall.SYS_SENDFILE, uintptr(to), uintptr(from), 0, size, 0, 0)
 	_, _, third := syscall.RawSyscall6(syscall.SYS_SENDFILE, uintptr(to), uintptr(from), 0, size, 0, 0)
 	_, _, fourth := syscall.RawSyscall6(syscall.SYS_SENDFILE, uintptr(to), uintptr(from), 0, size, 0, 0)
-	left := writeUntil(&word, 1, to, data)
-	say(first, second, third, fourth, left)
+	left, grown := writeUntil(&word, 1, to, data), growStack(int(word), 600)
+	say(first, second, third, fourth, left, grown)
+}
+
+// growStack has the runtime copy megabytes, in assembly and on the system stack, where the watchdog's signals find it.
+func growStack(i, depth int) byte {
+	var frame [64 << 10]byte
+	if frame[i] = 1; depth > 0 {
+		return growStack(i, depth-1) + frame[depth]
+	}
+	return frame[0]
 }
 
 // killForTimerDelete installs a seccomp filter on every thread.
