@@ -73,8 +73,8 @@ func TestAServiceWithNoAgentInAnotherNamespaceIsAHole(t *testing.T) {
 
 	// A refusal comes with the first hole, so one for a fresh second would lack the hosts whose agents are behind.
 	holes, met := "", time.Now()
-	f.eventually("each host but one has a hole that names its stray", func() bool {
-		refusal, _ := f.refused(span{From: met, To: next(time.Second).To}, "--wait", "30s")
+	namesAll := func(s span) bool {
+		refusal, _ := f.refused(s, "--wait", "30s")
 		holes = fmt.Sprintf("%s", refusal.Holes)
 		for _, stray := range strays {
 			if !strings.Contains(holes, fmt.Sprintf("pid %d ", stray.Process.Pid)) {
@@ -82,7 +82,10 @@ func TestAServiceWithNoAgentInAnotherNamespaceIsAHole(t *testing.T) {
 			}
 		}
 		return true
-	})
+	}
+	f.eventually("each host but one has a hole that names its stray", func() bool { return namesAll(span{From: met, To: next(time.Second).To}) })
+	later := next(time.Second)
+	f.eventually("all of those holes last", func() bool { return namesAll(later) })
 	if strings.Contains(holes, `"apart"`) {
 		t.Errorf("a host that had no such traffic has a hole: %s", holes)
 	}
