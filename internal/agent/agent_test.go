@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -274,6 +275,11 @@ func TestALossIsOwnedUpTo(t *testing.T) {
 		"the host is lost": func(t *testing.T, agent *node) {
 			must.Do(t, errors.Join(os.RemoveAll(agent.dir), os.RemoveAll(agent.hostDir)))
 		},
+		"the end of the spool is lost": func(t *testing.T, agent *node) {
+			for _, path := range must.Get(filepath.Glob(agent.dir + "/spool/*")) {
+				must.Do(t, os.Truncate(path, must.Get(os.Stat(path)).Size()/2))
+			}
+		},
 		"the spool is damaged": func(t *testing.T, agent *node) {
 			for _, path := range must.Get(filepath.Glob(agent.dir + "/spool/*")) {
 				file := must.Get(os.OpenFile(path, os.O_WRONLY, 0))
@@ -290,8 +296,20 @@ func TestALossIsOwnedUpTo(t *testing.T) {
 			for _, r := range f.recorders {
 				r.kill()
 			}
-			for s.work(time.Second); s.Header.Tail == 0; {
+			// Only what is committed and not shipped can be lost. So the spool is to hold over four times what
+			// may have been shipped, and no flush is to be half done. The ring is released after each commit.
+			mayBeShipped := spoolSize(agent)
+			for s.work(time.Second); spoolSize(agent) <= 4*mayBeShipped; {
 				s.work(100 * time.Millisecond)
+			}
+			for range 2 { // the second flush reports any image that the first left pending
+				s.Add(abi.Record{Kind: abi.Syscall})
+				must.Eventually(t, "a flush", func() error {
+					if head := atomic.LoadUint64(&s.Header.Commit) >> abi.TurnBits; atomic.LoadUint64(&s.Header.Tail) != head {
+						return errors.New("the ring is not empty")
+					}
+					return nil
+				})
 			}
 			harm(t, agent.kill())
 			for _, r := range f.recorders {
@@ -312,6 +330,15 @@ func TestALossIsOwnedUpTo(t *testing.T) {
 			})
 		})
 	}
+}
+
+func spoolSize(agent *node) (size int64) {
+	for _, path := range must.Get(filepath.Glob(agent.dir + "/spool/*")) {
+		if info, err := os.Stat(path); err == nil { // or it has been shipped and deleted
+			size += info.Size()
+		}
+	}
+	return size
 }
 
 func TestACheckpointThatIsPutOffIsReported(t *testing.T) {

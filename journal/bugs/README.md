@@ -189,6 +189,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a cured crash still resets a connection that it had not accepted](N-cured-crash-still-resets-a-backlog.md)
 - [N: with a damaged cache, a player shows another message's payload](N-damaged-inputs-are-half-used.md)
 - [N: a flipped bit in an agent's `peers` file keeps its host from ever joining](N-damaged-peers-file-prevents-joining.md)
+- [N: the test of a damaged spool did not make sure that anything was lost](N-damaged-spool-test-hopes-for-a-loss.md)
 - [N: another user can lock a node's data folder, and read audit entries there](N-data-folder-open-to-other-users.md)
 - [N-data-from-before-an-upgrade: pull writes a window of 0.1's data that no version can read](N-data-from-before-an-upgrade.md)
 - [N-database-on-tmpfs-is-unrecorded: bbolt on tmpfs is one long hole in a container](N-database-on-tmpfs-is-unrecorded.md)
