@@ -50,8 +50,8 @@ same edits then fit v1.81 to v1.85.
 
 The hold is in the goroutine that would hand the message over, not in the connection's reader, so other messages pass. A client gives
 up when its context ends. A server does not: a slow network delivers a request whose caller has gone, and that is the very case
-that causes double bookings. Its handler may find its context already ended, where a slow network would have delayed the
-cancellation too. `Transport.ResponseHeaderTimeout` does not fire during a hold.
+that causes double bookings. The server has read the request by then, so the hold undoes what that began
+([deadlines](bugs/N-late-grpc-request-skips-its-handler.md), [closing](bugs/N-held-request-keeps-its-server-open.md)).
 
 ## What it costs, and how we know that nothing changed
 

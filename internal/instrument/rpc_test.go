@@ -45,6 +45,17 @@ func TestRPCHooks(t *testing.T) {
 				t.Fatalf("%v\n%s", err, out)
 			}
 
+			t.Run("a server does not act on a held request", func(t *testing.T) {
+				var out bytes.Buffer
+				cmd := exec.CommandContext(t.Context(), filepath.Join(dir, "program"), "unseen")
+				cmd.Stdout, cmd.Stderr = &out, &out
+				o := record.Options{Window: filepath.Join(dir, "unseen"), CheckpointEvery: time.Hour}
+				if result, err := record.Run(cmd, o); err != nil || result.ExitCode != 0 {
+					t.Fatalf("exit code %d, %v\n%s", result.ExitCode, err, &out)
+				}
+				replayMessages(t, o.Window)
+			})
+
 			var got bytes.Buffer
 			cmd := exec.CommandContext(t.Context(), filepath.Join(dir, "program"))
 			cmd.Stdout, cmd.Stderr = &got, &got

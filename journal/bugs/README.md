@@ -221,11 +221,13 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a service that restarts through a child leaves the record silently](N-graceful-restart.md)
 - [N: SIGHUP leaves an unfinished rerun's folder](N-hang-up-leaves-a-reruns-folder.md)
 - [N: a fault that spares nothing is refused, and a refused crash still kills](N-harmless-fault-is-refused.md)
+- [N: `Shutdown` and `IdleTimeout` wait for a request that has not come](N-held-request-keeps-its-server-open.md)
 - [N: a stranger's start notice takes seconds of a recorder's time](N-huge-key-in-a-start-notice.md)
 - [N: an injector's certificate can make `fault clear` do nothing](N-injector-blocks-clear.md)
 - [N-ipv6-packet-passes-for-loopback: another machine can pass for a peer on this one](N-ipv6-packet-passes-for-loopback.md)
 - [N-kill-during-slow-output: a kill while output is blocked on its file can make a hole](N-kill-during-slow-output.md)
 - [N: a host that dies just after reporting a loss leaves time open for ever](N-last-loss-stays-open.md)
+- [N: a gRPC request that is delayed past its deadline is handled only by chance](N-late-grpc-request-skips-its-handler.md)
 - [Late logs of a removed or replaced host leave its seals standing](N-late-logs-leave-seals-standing.md)
 - [N-lease-fails-a-readers-open: a process that reads a mapped file on tmpfs gets `EWOULDBLOCK`](N-lease-fails-a-readers-open.md)
 - [N-light-load-makes-a-hole: a service at a tenth of a core takes all cores](N-light-load-makes-a-hole.md)

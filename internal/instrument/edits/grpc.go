@@ -31,7 +31,7 @@ var GRPC = []Edit{
 	before(grpcClient, "t.closeStream(s, io.EOF, rstStream, http2.ErrCodeNo, status, mdata, true)", "s.repriseStatus = status; ",
 		"know a status that came from the server"),
 
-	field(grpcServer, "http2Server", "reprise *repriseSocket"),
+	field(grpcServer, "http2Server", "reprise *repriseSocket; repriseHungUp atomic.Bool"),
 	after(grpcServer, "rawConn := conn", "; reprise := repriseCarry(conn)",
 		"mark the socket before the TLS handshake"),
 	after(grpcServer, "t := &http2Server{", "reprise: reprise.Secured(conn),",
@@ -52,6 +52,19 @@ var GRPC = []Edit{
 	after(grpcServer, "if t.pingStrikes > maxPingStrikes", " && !t.reprise.ExcusesPings()",
 		"keep a client whose pings a rerun plays ahead of the replies"),
 
+	before(grpcServer, "if len(mdata) > 0 {\n\t\ts.ctx = metadata.NewIncomingContext(", "s.repriseContext = s.ctx; ",
+		"let a hold move the call's deadline"),
+	before(grpcServer, "oldCancel := s.cancel", "s.repriseTimer = timer; ",
+		"let a hold move the call's deadline"),
+	{File: grpcServer, Old: "t.closeStream(s, false, 0, false)", New: "t.repriseReset(s)",
+		Why: "keep a cancellation behind a held request"},
+	before(grpcServer, "t.Close(err)\n\t\t\treturn\n\t\t}\n\t\tswitch frame", "t.repriseHungUp.Store(!t.reprise.Closed()); ",
+		"know that the client ended the connection"),
+	{File: grpcServer, Old: "range streams {\n\t\ts.cancel()", New: "range streams {\n\t\tt.repriseCancel(s)",
+		Why: "keep the connection's end behind a held request"},
+	before(grpcServer, "t.drainEvent = grpcsync.NewEvent()", "t.reprise.Drain(); ",
+		"notice a held request that outlasts a graceful stop"),
+
 	after(grpcUtil, "payload = compData", "; hdr = transport.RepriseHeader(hdr, data)",
 		"keep the plain bytes of a compressed message"),
 	after(grpcUtil, "pf, compressed, err := p.recvMsg(maxReceiveMessageSize)", "; err = repriseEnd(s, compressed.Len(), err)",
@@ -59,7 +72,7 @@ var GRPC = []Edit{
 	before(grpcUtil, "if payInfo != nil {\n\t\tpayInfo.compressedLength", "if out, err = repriseDeliver(s, out); err != nil { return nil, err }; ",
 		"deliver a message"),
 
-	field(grpcTransport+"server_stream.go", "ServerStream", "repriseItems bool; repriseCopy mem.BufferSlice"),
+	field(grpcTransport+"server_stream.go", "ServerStream", "repriseItems bool; repriseCopy mem.BufferSlice; repriseContext context.Context; repriseTimer any"),
 	before(grpcCalls, "ss := &serverStream{", "stream.RepriseStreams(sd.ClientStreams, sd.ServerStreams); ",
 		"know how a request can be duplicated"),
 	before(grpcCalls, "var appErr error", "sd = repriseOpen(stream, sd); ",

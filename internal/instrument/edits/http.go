@@ -20,7 +20,7 @@ const (
 )
 
 var http1Server = []Edit{
-	field(httpServer, "conn", "reprise *RepriseSocket"),
+	field(httpServer, "conn", "reprise *RepriseSocket; repriseWas uint64; repriseIdleBy time.Time"),
 	field(httpServer, "response", "reprise *RepriseStream; repriseSent RepriseMessage"),
 	field(httpTransfer, "body", "reprise RepriseMessage"),
 	before(httpServer, "var inFlightResponse *response", "c.reprise = RepriseCarry(c.rwc); ",
@@ -31,6 +31,11 @@ var http1Server = []Edit{
 		"a hijacked connection no longer speaks HTTP"),
 	{File: httpServer, Old: "serverHandler{c.server}.ServeHTTP(w, w.req)", New: "w.repriseDeliver(serverHandler{c.server}).ServeHTTP(w, w.req)",
 		Why: "deliver the request"},
+	after(httpServer, "w, err := c.readRequest(ctx)", "; c.repriseWas = c.curState.Load()",
+		"keep the state that the connection has while its request is held"),
+	{File: httpServer, Old: "idleTimeout(); d > 0 {\n\t\t\tc.rwc.SetReadDeadline(time.Now().Add(d))",
+		New: "idleTimeout(); d > 0 {\n\t\t\tc.repriseIdleBy = time.Now().Add(d); c.rwc.SetReadDeadline(c.repriseIdleBy)",
+		Why: "keep the deadline that the connection has while its request is held"},
 	after(httpTransfer, "n, err = b.src.Read(p)", "; b.reprise.Show(p[:n])",
 		"show the request's body"),
 	before(httpTransfer, "switch rr := b.hdr.(type) {", "b.reprise.ShowTrailer(hdr); ",
@@ -111,6 +116,10 @@ var http2Faults = []Edit{
 // http2 returns the edits for one release. Go 1.27 moved this code, and took a prefix off its names.
 // It also made the server's timeouts methods, which call is for.
 func http2(release, server, client, prefix, noBody, call string) []Edit {
+	idleTimeout := "sc.srv.IdleTimeout"
+	if call != "" {
+		idleTimeout = "sc.hs.IdleTimeout()"
+	}
 	edits := []Edit{
 		field(server, prefix+"serverConn", "reprise *RepriseSocket"),
 		field(server, prefix+"responseWriterState", "reprise *RepriseStream; repriseSent RepriseMessage"),
@@ -124,8 +133,19 @@ func http2(release, server, client, prefix, noBody, call string) []Edit {
 			"rw.rws.reprise = sc.reprise.HTTP2(RepriseServer, rw.rws.stream.id, req.Method, req.URL); "+
 				"rw.rws.stream.reprise = rw.rws.reprise; "+
 				"rw.rws.reprise.ServerTimeouts(rw, sc.hs.ReadTimeout"+call+", sc.hs.WriteTimeout"+call+"); "+
-				"req.Body = rw.rws.reprise.DeliverRequest(req.URL, req.Host, req.Header).TeeBody(req.Body); ",
-			"deliver the request"),
+				"req.Body = rw.rws.reprise.DeliverRequest(req.URL, req.Host, req.Header).TeeBody(req.Body); "+
+				"if rw.rws.reprise.Unseen() { sc.writeFrameFromHandler("+prefix+"FrameWriteRequest{write: "+
+				prefix+"streamError(rw.rws.stream.id, "+prefix+"ErrCodeRefusedStream)}) }; ",
+			"deliver the request, or refuse one that was held until after GOAWAY"),
+		before(server, "sc.hpackEncoder = hpack.NewEncoder(",
+			"sc.reprise.ServeHTTP2("+idleTimeout+", sc.onIdleTimer, func() bool { return "+prefix+"h1ServerKeepAlivesDisabled(sc.hs) }); ",
+			"let the connection time out while a request is held"),
+		before(server, "sc.idleTimer.Reset(", "sc.reprise.BeginIdle(); ",
+			"know when the connection would time out"),
+		{File: server, Old: "if sc.idleTimer != nil {\n\t\tsc.idleTimer.Stop()", New: "if sc.idleTimer != nil {\n\t\tsc.reprise.EndIdle(sc.idleTimer.Stop())",
+			Why: "know whether the connection has other requests"},
+		after(server, "sc.needToSendGoAway = true\n\tsc.goAwayCode = code", "; sc.reprise.GoAway()",
+			"close to the requests that are held"),
 		after(server, "rws.sentHeader = true", "; rws.repriseSent = rws.reprise.SendReply(rws.status, rws.snapHeader, rws.handlerDone)",
 			"send the reply"),
 		before(server, "if err := rws.conn.writeDataFromHandler(rws.stream, p, endStream)", "if !rws.handlerDone { rws.repriseSent.Show(p) }; ",

@@ -1,12 +1,13 @@
 package rpc
 
 // A test adds this file to package rpc, where it stands in for a fault. A request or reply that
-// says "slow" is held for a moment, and a reply that says "NEVER" for good.
+// says "slow" is held for a moment, and a reply that says "NEVER" for good. One that says "gated" is held until letGo.
 
 import (
 	"bytes"
 	"internal/reprise/abi"
 	"internal/reprise/port"
+	"sync/atomic"
 	"time"
 	_ "unsafe"
 )
@@ -14,12 +15,33 @@ import (
 //go:linkname held
 var held = make(chan struct{}, 2)
 
+var gated, released atomic.Uint64
+
+func holding() bool {
+	holds.Lock()
+	defer holds.Unlock()
+	return holds.release[gated.Load()] != nil
+}
+
+func letGo() { released.Store(gated.Load() + 1) }
+
+//go:linkname gate
+var gate struct {
+	holding func() bool
+	letGo   func()
+}
+
 func init() {
+	gate.holding, gate.letGo = holding, letGo
+	cleared = func() int64 { return int64(released.Load()) }
 	tell = func(m port.Message, method string, body []byte) port.Message {
 		switch {
 		case m.Op != abi.OpDeliver || m.Flags&abi.Collect != 0:
 		case bytes.Contains(bytes.ToLower(body), []byte("slow")):
 			m.Kind, m.Result = abi.Fault, int64(10*time.Millisecond)
+		case bytes.Contains(body, []byte("gated")):
+			m.Kind, m.Seq, m.Result = abi.Fault, gated.Add(1), int64(time.Hour)
+			return m
 		case bytes.Contains(body, []byte("NEVER")):
 			m.Kind, m.Result = abi.Fault, int64(time.Hour)
 		}

@@ -130,6 +130,13 @@ func (p *process) delayAgain(q *Question, r *abi.Record) bool {
 	return false
 }
 
+// guesses words what the hooks say that they have guessed about a request that they hold.
+var guesses = map[abi.Guess]string{
+	abi.LateCancel:   "a caller gave up while its request was held, and its cancellation was taken to be as late as the request; one that came right behind it would have cut the handler short",
+	abi.OutlastsStop: "a server that was draining waited over 5 s for a held request, where it would have closed the connection to new calls",
+	abi.OutlastsIdle: "a request was held for longer than its server waits for one, and its connection was taken to stay open",
+}
+
 // pushBack makes an outside client's next large write wait while a delay holds an item of its stream. Flow control
 // would have stopped the client, and a server resets a stream that overruns its window.
 func (p *process) pushBack(held *abi.Record) {

@@ -30,3 +30,15 @@ func TestAnOutsideClientWaitsWhileAnItemOfItsStreamIsHeld(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatTheHooksGuessOfAHeldRequestIsAssumed(t *testing.T) {
+	for guess, words := range map[abi.Guess]string{abi.LateCancel: "gave up", abi.OutlastsStop: "draining", abi.OutlastsIdle: "stay open"} {
+		w, ps := changed(lifeOf("a", "h"))
+		ps[0].leave(0, "")
+		q := &Question{Record: abi.Record{Op: abi.OpGuess}}
+		q.Args[0] = uint64(guess)
+		if ps[0].model(ms, q); !w.assumes(words) {
+			t.Errorf("after guess %d, the rerun assumes nothing with %q", guess, words)
+		}
+	}
+}

@@ -219,6 +219,8 @@ func (p *process) answer(q *Question, r *abi.Record) []byte {
 		p.instruct(q, r)
 	case abi.OpCleared:
 		r.Result = p.cleared(r.Time)
+	case abi.OpGuess:
+		p.assume("the change", guesses[abi.Guess(q.Args[0])])
 	case abi.OpPings:
 		if s, ok := d.(*socket); ok && s.talk != nil && s.talk.excusePings() {
 			r.Result = 1

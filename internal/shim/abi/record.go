@@ -159,6 +159,17 @@ const (
 	OpBody                         // as OpSend: more of a message's body; no event, and never answered
 	OpCleared                      // none; what injected faults began before the event numbered Result has been cleared
 	OpPings                        // fd: a gRPC server is about to drop this client for too many pings; a Result of 1, which only a rerun gives, keeps it
+	OpGuess                        // a Guess, which a rerun lists; the answer is 0
+)
+
+// A Guess is a point at which the hooks cannot know what a real delay of a request would have done.
+type Guess uintptr
+
+// The guesses.
+const (
+	LateCancel   Guess = iota + 1 // a gRPC caller gave up during the hold
+	OutlastsStop                  // a gRPC server would have stopped waiting for new calls
+	OutlastsIdle                  // an HTTP server might have closed the connection
 )
 
 // SharedDraw is the argument of OpWait and OpPreempt that is 1 if, since the last of them, a goroutine has drawn

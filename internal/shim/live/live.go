@@ -200,7 +200,7 @@ func (d *driver) ask(x *exchange) {
 		d.watchdog.polled(d.clock.mono)
 	case abi.OpCleared:
 		r.Result = int64(d.faults.cleared)
-	case abi.OpPings: // the answer is 0
+	case abi.OpPings, abi.OpGuess: // the answer is 0
 	case abi.OpWatch:
 		r.Result = d.watch(r.FD)
 	case abi.OpUnwatch:

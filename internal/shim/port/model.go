@@ -59,7 +59,7 @@ const (
 func modelOf(c *Call, memory *probe) model {
 	const reads, writes = OnFD | Takes | WaitsOnFD, OnFD | Gives | WaitsOnFD
 	switch c.Op {
-	case abi.OpClock, abi.OpTimer, abi.OpCleared, abi.OpExit:
+	case abi.OpClock, abi.OpTimer, abi.OpCleared, abi.OpGuess, abi.OpExit:
 		return model{traits: Modelled}
 	case abi.OpWait, abi.OpPreempt:
 		return with(Takes, data(1, 2))

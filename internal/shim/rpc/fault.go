@@ -113,9 +113,7 @@ func (s *Stream) hold(ctx context.Context, f firing, again bool) error {
 	}
 	defer s.queue.endHold()
 	if s.side == Server {
-		ctx = context.Background() // a slow network delivers a request whether or not its client has given up
-		s.timeouts.stop()
-		defer s.timeouts.start()
+		return s.holdRequest(f, d)
 	}
 	return s.wait(ctx, f.event, d)
 }

@@ -44,7 +44,11 @@ func (s *Socket) HTTP2(side Side, id uint32, method string, u *url.URL) *Stream 
 	if s == nil || id%2 == 0 { // a pushed stream, whose request nobody sent
 		return nil
 	}
-	return s.http(side, id, method, u)
+	stream := s.http(side, id, method, u)
+	if side == Server {
+		stream.host = (*http2Host)(s)
+	}
+	return stream
 }
 
 func (s *Socket) http(side Side, id uint32, method string, u *url.URL) *Stream {

@@ -5,12 +5,17 @@ import (
 	"testing/synctest"
 	"time"
 	_ "unsafe" // for linkname
+
+	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// The stock runtime lacks this.
+// The stock runtime lacks these.
 //
 //go:linkname neverCleared runtime.repriseCleared
 func neverCleared() int64 { return 0 }
+
+//go:linkname noGuess runtime.repriseGuess
+func noGuess(abi.Guess) {}
 
 func TestDelaysOfQueuedItemsDoNotAddUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -27,6 +27,9 @@ func runtimeCleared() int64
 //go:linkname excusePings runtime.repriseExcusePings
 func excusePings(fd uintptr) bool
 
+//go:linkname guess runtime.repriseGuess
+func guess(abi.Guess)
+
 // These are variables so that a test can play a fault.
 var (
 	tell    = runtimeTell

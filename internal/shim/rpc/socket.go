@@ -22,6 +22,8 @@ type Socket struct {
 	secure   bool    // it was under TLS by then
 	requests uint32  // how many HTTP/1 requests it has carried
 
+	serving serving
+
 	// Messages can be delivered after their socket is closed, when the port has forgotten it.
 	peer, conn uint64
 }

@@ -42,6 +42,8 @@ type Stream struct {
 
 	replyBy  atomic.Pointer[time.Time]
 	timeouts timeouts
+	host     Host
+	behind   behind
 	queue    queue
 }
 
@@ -120,7 +122,7 @@ func (s *Stream) Send(body []byte) Message {
 // message to the application, so that when a fault holds the message, nothing else waits.
 //
 // A client gives up on a late reply when ctx ends, and the reply is then never delivered. A
-// server gets a late request regardless, as it would from a slow network.
+// server gets a late request regardless, as it would from a slow network, unless it has closed to it.
 func (s *Stream) Deliver(ctx context.Context, body []byte) (Message, error) {
 	if s == nil {
 		return Message{}, nil

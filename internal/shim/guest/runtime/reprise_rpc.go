@@ -48,3 +48,6 @@ func repriseCleared() int64 { return repriseNote(shim.OpCleared, 0) }
 
 //go:linkname repriseExcusePings
 func repriseExcusePings(fd uintptr) bool { return repriseNote(shim.OpPings, fd) == 1 }
+
+//go:linkname repriseGuess
+func repriseGuess(g shim.Guess) { repriseNote(shim.OpGuess, uintptr(g)) }

@@ -7,10 +7,15 @@ import (
 	"fmt"
 	"log"
 	"net"
+	"os"
 	"time"
 )
 
 func main() {
+	if len(os.Args) > 1 {
+		unseen()
+		return
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
 	secure := callHTTP(ctx)

@@ -15,6 +15,8 @@ func repriseHandler(s *rpc.Stream, h Handler) Handler {
 	switch refusal := s.Refusal(); {
 	case refusal == rpc.ErrRefused:
 		return HandlerFunc(func(w ResponseWriter, _ *Request) { Error(w, refusal.Error(), StatusServiceUnavailable) })
+	case s.Unseen():
+		return HandlerFunc(func(ResponseWriter, *Request) { panic(ErrAbortHandler) })
 	case refusal != nil:
 		return HandlerFunc(func(_ ResponseWriter, r *Request) {
 			io.Copy(io.Discard, r.Body) // until then, HTTP/1 does not notice a client that gives up

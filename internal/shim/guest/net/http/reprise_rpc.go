@@ -7,6 +7,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"time"
 
 	"reprise.dev/reprise/internal/shim/rpc"
 )
@@ -47,12 +48,44 @@ func (w *response) repriseDeliver(h Handler) Handler {
 		read = 0 // the server has lifted that deadline
 	}
 	w.reprise.ServerTimeouts(w, read, w.conn.server.WriteTimeout)
+	w.reprise.HostedBy((*repriseHost)(w.conn))
 	request := w.reprise.DeliverRequest(w.req.URL, w.req.Host, w.req.Header)
+	if w.reprise.Unseen() {
+		w.conn.rwc.Close() // or the server would wait for the rest of the body
+	}
 	// The server asks what type the body has, so it cannot be wrapped; what it reads from can.
 	if b, ok := any(w.reqBody).(*body); ok && b != nil {
 		b.reprise = request
 	}
 	return repriseHandler(w.reprise, h)
+}
+
+// A repriseHost is an HTTP/1 server's connection, as a hold sees it.
+type repriseHost conn
+
+// Forget makes the connection idle again, or new, so that Shutdown and the idle timeout close it.
+func (h *repriseHost) Forget(bool) (context.Context, func(time.Duration) bool) {
+	c := (*conn)(h)
+	c.curState.Store(c.repriseWas)
+	if hook := c.server.ConnState; hook != nil {
+		hook(c.rwc, StateIdle) // it has been told StateActive, which StateNew may not follow
+	}
+	open, stop := context.Background(), func() {}
+	if state, _ := c.getState(); state == StateNew {
+		// Whether this times out depends on whether the handshake was late too.
+		stopGuess := rpc.GuessOpenAfter(c.server.readHeaderTimeout())
+		stop = func() { stopGuess() }
+	} else if !c.repriseIdleBy.IsZero() {
+		open, stop = context.WithDeadline(open, c.repriseIdleBy)
+	}
+	return open, func(time.Duration) bool {
+		defer stop()
+		if open.Err() != nil || c.reprise.Closed() {
+			return false
+		}
+		c.setState(c.rwc, StateActive, runHooks)
+		return !c.server.shuttingDown()
+	}
 }
 
 // repriseSend notes an HTTP/1 request.

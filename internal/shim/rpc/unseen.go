@@ -1,0 +1,200 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// A request is held after its server has read it. This file has the server go on as if it had not.
+
+// ErrUnseen is what a server gets in place of a held request to which it has closed.
+var ErrUnseen = errors.New("reprise: the server closed before a held request came")
+
+// A Host is a server's side of a request.
+type Host interface {
+	// Forget undoes what the server did on reading the request, which is the first of its call or a later item. The context
+	// ends if the server closes to it. When the hold is over, recall redoes all that, and reports whether the request still has a way in.
+	Forget(first bool) (open context.Context, recall func(held time.Duration) bool)
+}
+
+// HostedBy must be called on an HTTP/1 or gRPC server's stream before anything is delivered.
+func (s *Stream) HostedBy(h Host) {
+	if s != nil {
+		s.host = h
+	}
+}
+
+// Unseen reports whether the server closed to an HTTP request while it was held.
+func (s *Stream) Unseen() bool { return errors.Is(s.Refusal(), ErrUnseen) }
+
+// holdRequest is hold for a server. What is left of the fault's delay is d.
+func (s *Stream) holdRequest(f firing, d time.Duration) error {
+	s.timeouts.stop()
+	defer s.timeouts.start()
+	if f.verdict == 0 { // a pause, which finds the request already there
+		return s.wait(context.Background(), f.event, d)
+	}
+	first := s.delivered <= 1
+	if first {
+		s.socket.serving.unseen.Add(1)
+		defer s.socket.serving.unseen.Add(-1)
+	}
+	s.behind.begin()
+	began := time.Now()
+	open, recall := s.host.Forget(first)
+	err := s.wait(open, f.event, d)
+	held := time.Since(began)
+	arrives := recall(held)
+	s.behind.end(time.Duration(f.verdict) - max(d, 0) + held)
+	if err != nil || !arrives {
+		return ErrUnseen
+	}
+	return nil
+}
+
+// behind is the ways in which a caller has ended a call while its request is held.
+type behind struct {
+	mu      sync.Mutex
+	holding bool
+	ends    []callEnd
+}
+
+type callEnd struct {
+	came time.Time
+	do   func()
+}
+
+// Holding reports whether a request of the stream is being held.
+func (s *Stream) Holding() bool {
+	if s == nil {
+		return false
+	}
+	s.behind.mu.Lock()
+	defer s.behind.mu.Unlock()
+	return s.behind.holding
+}
+
+// Behind calls end, which acts on a caller's cancellation. That cannot overtake a held request, and is as late as it is.
+func (s *Stream) Behind(end func()) {
+	b := &s.behind
+	b.mu.Lock()
+	holding := b.holding
+	if holding {
+		b.ends = append(b.ends, callEnd{time.Now(), end})
+	}
+	b.mu.Unlock()
+	if !holding {
+		end()
+	}
+}
+
+func (b *behind) begin() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.holding = true
+}
+
+func (b *behind) end(late time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.ends) > 0 {
+		guess(abi.LateCancel)
+	}
+	for _, e := range b.ends {
+		time.AfterFunc(time.Until(e.came.Add(late)), e.do)
+	}
+	b.holding, b.ends = false, nil
+}
+
+// serving is what the holds on a server's connection need to know of it.
+type serving struct {
+	unseen atomic.Int32 // how many calls have their first request held
+
+	// The rest is for net/http's HTTP/2.
+	open        context.Context // until the server has sent GOAWAY
+	goAway      func()
+	stopping    func() bool
+	idleTimeout time.Duration
+	onIdle      func()
+	idleBy      atomic.Pointer[time.Time] // when the connection would time out but for its latest request; nil if it has others
+}
+
+// Closed reports whether this end has closed the socket.
+func (s *Socket) Closed() bool { return s != nil && s.raw.Control(func(uintptr) {}) != nil }
+
+// Drain says that a gRPC server has begun to close the connection. It takes calls until the client has answered a ping,
+// and so waits for one that is late, as it does for one that is held; but not for ever.
+func (s *Socket) Drain() {
+	const patience = 5 * time.Second // in outgoingGoAwayHandler
+	if s != nil && s.serving.unseen.Load() > 0 {
+		time.AfterFunc(patience, func() {
+			if s.serving.unseen.Load() > 0 {
+				guess(abi.OutlastsStop)
+			}
+		})
+	}
+}
+
+// GuessOpenAfter owns up, unless stop is called first, to keeping a connection that a timeout might have closed. One of 0 or less is none.
+func GuessOpenAfter(timeout time.Duration) (stop func() bool) {
+	if timeout <= 0 {
+		return func() bool { return false }
+	}
+	return time.AfterFunc(timeout, func() { guess(abi.OutlastsIdle) }).Stop
+}
+
+// ServeHTTP2 begins an HTTP/2 server's connection. The server calls onIdle when that has timed out.
+func (s *Socket) ServeHTTP2(idleTimeout time.Duration, onIdle func(), stopping func() bool) {
+	if s != nil {
+		v := &s.serving
+		v.idleTimeout, v.onIdle, v.stopping = idleTimeout, onIdle, stopping
+		v.open, v.goAway = context.WithCancel(context.Background())
+	}
+}
+
+// GoAway says that an HTTP/2 server takes no more requests on the connection.
+func (s *Socket) GoAway() {
+	if s != nil {
+		s.serving.goAway()
+	}
+}
+
+// BeginIdle says that an HTTP/2 server has started the connection's idle timer.
+func (s *Socket) BeginIdle() {
+	if s != nil {
+		by := time.Now().Add(s.serving.idleTimeout)
+		s.serving.idleBy.Store(&by)
+	}
+}
+
+// EndIdle says that a request has come, and whether the idle timer was running.
+func (s *Socket) EndIdle(wasIdle bool) {
+	if s != nil && !wasIdle {
+		s.serving.idleBy.Store(nil)
+	}
+}
+
+type http2Host Socket
+
+func (h *http2Host) Forget(bool) (context.Context, func(time.Duration) bool) {
+	v := &h.serving
+	stopGuess, stopIdle := GuessOpenAfter(v.idleTimeout), func() bool { return false }
+	if by := v.idleBy.Load(); by != nil {
+		stopIdle = time.AfterFunc(time.Until(*by), func() {
+			if v.idleBy.Load() == by {
+				stopGuess()
+				v.onIdle()
+			}
+		}).Stop
+	}
+	return v.open, func(time.Duration) bool {
+		stopIdle()
+		stopGuess()
+		return !v.stopping() || !(*Socket)(h).Closed() // it also closes once its client has
+	}
+}

@@ -1,0 +1,17 @@
+# N: `Shutdown` and `IdleTimeout` wait for a request that has not come
+
+State: fixed
+
+**How it showed.** Found by a tester of clients. A POST on a kept-alive connection was 2 s late. Behind a slow proxy, `Shutdown` or an `IdleTimeout` of 1 s closed the connection, and the request was lost. In a rerun the server waited and served it, and nothing was assumed.
+
+**Cause.** A request is held after net/http has read it, when its connection is active and has no idle deadline. [F13](F13-late-http-timeouts.md) had mended only the timeouts of the request itself.
+
+**Fix.** On HTTP/1 the connection gets back its state and its idle deadline for the hold. On HTTP/2 the idle timeout runs on, and GOAWAY refuses the held streams. A request is never delivered once its server has closed the connection, on gRPC too. Where the truth depends on what else was late, a rerun lists its guess ([faults.md](../../docs/faults.md#a-late-request)).
+
+**Tried.** Delivering before the connection is marked active would spare a `ConnState` hook two calls. But with no fault at all, a request could then be listed as delivered and be dropped by a `Shutdown`.
+
+**Test.** `TestRPCHooks` in `internal/instrument`, with `unseen.go`.
+
+**Cost.** One more reading of the clock whenever an HTTP/2 connection with an idle timeout becomes idle. A live delay can now lose a request, where a real one would. Reasoned.
+
+**Checked.** The tester's case passes, and so does F13's.
