@@ -343,6 +343,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a recorded service that closes every descriptor hangs](N-service-closes-the-shims-descriptors.md)
 - [N: a service on a machine that was replaced under its name is left out](N-service-on-a-replaced-machine.md)
 - [N: on a shared port, an outside peer's message is shown as a recorded process's](N-sharer-takes-anothers-tags.md)
+- [N-shim-answers-for-a-stream: recording hangs a service's stream, or loses its bytes](N-shim-answers-for-a-stream.md)
 - [N-short-tag-reflected: a short tag is valid in both directions](N-short-tag-reflected.md)
 - [N-short-tags-can-be-guessed: a local user can guess at a distant peer's tags](N-short-tags-can-be-guessed.md)
 - [N: lowering `checkpoint_every` turns sealed time broken, and retention deletes a pin's run-up](N-shorter-epochs-break-sealed-time.md)

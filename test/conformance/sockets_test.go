@@ -50,6 +50,16 @@ func TestSocketsAnswerAsInStockGo(t *testing.T) {
 		"roomyreads":    "short",
 		"rawread":       "wrong 0",
 		"batches":       "moved 3 0 3 c\nmoved 3 0 3 c\n",
+
+		"copiedwrite":    "received 1000000",
+		"directsendfile": "received 1000000",
+		"shortwrite":     "received 1000000",
+		"wholewrites":    "write 80000",
+		"shortread":      `read "HEADbody"`,
+		"widepeek":       `peeked "HEADbody"`,
+		"peekoffset":     `peeked "cd"`,
+		"readmark":       `read "HEADbody"`,
+		"urgent":         `read "ipABOR"`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

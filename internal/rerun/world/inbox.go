@@ -121,6 +121,26 @@ func (s *socket) take(f *frame, n int, peek bool) []byte {
 	return b
 }
 
+// peekFurther adds the frames that have come to b, which a peek at n bytes has found in the first.
+func (s *socket) peekFurther(b []byte, n int, now int64) []byte {
+	b, last, stopped := slices.Clip(b), s.inbox[0], false
+	for _, f := range s.inbox[1:] {
+		if len(b) == n || max(f.at, f.held) > now {
+			break
+		}
+		if !stopped && f.doubt != "" {
+			s.owner.cannotAnswer(past.Address(s.remote), f.doubt)
+		}
+		if last, stopped = f, stopped || f.end || f.turn || f.doubt != ""; !stopped {
+			b = append(b, s.take(f, n-len(b), true)...)
+		}
+	}
+	if len(b) < n {
+		s.shown, s.told = last, false
+	}
+	return b
+}
+
 // postpone holds the frame that a recorded read took until a time.
 func (s *socket) postpone(read *abi.Record, until int64) { s.hold(s.expected(read), until) }
 
@@ -148,6 +168,21 @@ func (s *socket) firstInput() int64 {
 	return never
 }
 
+// firstNews is firstInput, apart from what a peek has shown already.
+func (s *socket) firstNews() int64 {
+	next := 0
+	if s.shown != nil {
+		next = slices.Index(s.inbox, s.shown) + 1
+	}
+	switch next {
+	case 0:
+		return s.firstInput()
+	case len(s.inbox):
+		return never
+	}
+	return max(s.firstInput(), s.inbox[next].at, s.inbox[next].held)
+}
+
 // nextWakeup is when the process is next woken for this socket.
 func (s *socket) nextWakeup() int64 {
 	switch {
@@ -158,14 +193,14 @@ func (s *socket) nextWakeup() int64 {
 	case s.told || s.recorded != nil && s.recorded.Blocks:
 		return never
 	}
-	return s.firstInput()
+	return s.firstNews()
 }
 
 func (s *socket) wake(now int64) (bits abi.Wakeup) {
 	if s.stuck || s.connectAt != 0 {
 		bits, s.stuck, s.connectAt = abi.Writable, false, 0
 	}
-	if s.firstInput() <= now {
+	if s.firstNews() <= now {
 		bits, s.told = bits|abi.Readable, true
 	}
 	return bits

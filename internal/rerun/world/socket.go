@@ -42,9 +42,10 @@ type socket struct {
 	successor         *socket // a listener that the rerun made, in place of this recorded one
 
 	inbox   []*frame
-	told    bool // the process has been woken for the inbox or backlog, and has not emptied it
-	paused  bool // the next frame waits its turn
-	stuck   bool // a write may be waiting for room that it lacked in the recording
+	told    bool   // the process has been woken for the inbox or backlog, and has not emptied it
+	shown   *frame // the last that had come at a short peek, so that only a later one is news
+	paused  bool   // the next frame waits its turn
+	stuck   bool   // a write may be waiting for room that it lacked in the recording
 	wrote   uint64
 	heard   uint64
 	part    int   // how much of write heard has been read
@@ -185,7 +186,7 @@ func (s *socket) read(q *Question, r *abi.Record) []byte {
 	if q.Flags&abi.Collect != 0 && s.kind == abi.Device && len(s.inbox) > 0 {
 		s.inbox[0].at = min(s.inbox[0].at, r.Time)
 	}
-	if s.firstInput() > r.Time {
+	if s.shown = nil; s.firstInput() > r.Time {
 		if s.recorded == nil || !s.recorded.Blocks || !p.block(q, r, s.firstInput()-r.Time) {
 			s.told, r.Result = false, failure(unix.EAGAIN)
 		}
@@ -219,6 +220,10 @@ func (s *socket) read(q *Question, r *abi.Record) []byte {
 
 	offset := f.offset + f.read
 	payload := s.take(f, int(q.Result), peeks(q))
+	first := len(payload)
+	if s.kind == abi.Stream && !s.packets && peeks(q) {
+		payload = s.peekFurther(payload, int(q.Result), r.Time)
+	}
 	if s.talk != nil && len(s.inbox) == 0 && len(f.bytes) == 1 {
 		s.talk.finishRequest(r.Time)
 	}
@@ -233,13 +238,15 @@ func (s *socket) read(q *Question, r *abi.Record) []byte {
 	}
 	if s.kind == abi.Datagrams || s.kind == abi.Stream && r.Result > 0 {
 		r.Kind, r.Conn = abi.Read, s.conn
-		if f.process != 0 {
+		if f.process != 0 && len(payload) > first {
+			r.Flags, r.Peer = r.Flags|abi.Unlinked, f.process
+		} else if f.process != 0 {
 			r.Flags, r.Peer, r.Sent, r.Offset = r.Flags|abi.Tagged, f.process, f.seq, uint64(offset)
 		}
 		if s.kind == abi.Stream && peeks(q) {
 			r.Flags |= abi.Peeked
 		}
-		if f.epoch == p.actor.Epoch() && r.Result == int64(len(payload)) {
+		if f.epoch == p.actor.Epoch() && r.Result == int64(first) {
 			r.Data = pieces(nil)
 		} else {
 			r.Flags |= abi.Kept

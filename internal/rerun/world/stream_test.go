@@ -89,6 +89,29 @@ func TestARerunDoesNotDeliverPeekedBytesTwice(t *testing.T) {
 	wantReadable(t, ps[1], read)
 }
 
+func TestAPeekInARerunSeesEachWriteAsItComes(t *testing.T) {
+	s := newOldStream(t, 4)
+	s.read(&s.early, 0, "abc")
+	_, ps := studied(t, s.Builder, s.change)
+	in := ps[1].descriptors[4].(*socket)
+	now := in.firstInput()
+	in.receive(&frame{at: now + ms, bytes: []byte("de"), process: uint64(s.writer.ID), seq: s.early.Seq + 9})
+	q := question(unix.SYS_RECVFROM, 4, "")
+	q.Args[3], q.Result = unix.MSG_PEEK, 8
+	for _, want := range []string{"abc", "abcde"} {
+		if in.nextWakeup() != now || in.wake(now)&abi.Readable == 0 {
+			t.Fatalf("the reader is woken at %d, not at %d", in.nextWakeup(), now)
+		}
+		if got := string(in.read(q, &abi.Record{Time: now})); got != want {
+			t.Errorf("the peek saw %q, want %q", got, want)
+		}
+		now += ms
+	}
+	if in.nextWakeup() != never {
+		t.Error("the reader is woken for what it has seen")
+	}
+}
+
 func TestARerunCarriesTheWritesOfACopiedDescriptor(t *testing.T) {
 	for name, inherited := range map[string][]int32{"before the checkpoint": {4, 6}, "after it": {4}} {
 		t.Run(name, func(t *testing.T) {

@@ -35,7 +35,7 @@ func (d *driver) connect(x *exchange, s *socket) {
 	r.Result = d.stage.Run()
 	s.connected, s.dialling = r.Result == 0, r.Result == -kernel.EINPROGRESS
 	s.dialled = s.connected || s.dialling
-	s.counting, s.dialledAt, s.refused = s.dialled, d.clock.mono, s.dialling
+	s.counting, s.dialledAt = s.dialled, d.clock.mono
 	s.greetedFirst = listed
 	if to.internet() && listed {
 		if entry.shared {

@@ -157,7 +157,7 @@ func (d *driver) faultDelivery(x *exchange, s *socket) {
 func (d *driver) faultRead(x *exchange, s *socket) bool {
 	r, now := &x.record, d.clock.fleet()
 	if s.judged != 0 {
-		if now >= s.judged || s.polled && !s.watched && !s.loop.mayMute() {
+		if now >= s.judged || s.polled && !s.watched() && !s.loop.mayMute() {
 			s.judged = 0
 			return false
 		}
@@ -165,7 +165,7 @@ func (d *driver) faultRead(x *exchange, s *socket) bool {
 		d.holdUntil(s, s.judged)
 		return true
 	}
-	if d.faults.Idle() || !s.watched && !s.loop.mayMute() || s.copies > 0 || s.batch.left > 0 || flagsOf(x)&kernel.MsgPeek != 0 {
+	if d.faults.Idle() || !s.watched() && !s.loop.mayMute() || s.copies > 0 || s.batch.left > 0 || flagsOf(x)&kernel.MsgPeek != 0 {
 		return false
 	}
 	hello, arrived, ok := d.nextArrival(s)

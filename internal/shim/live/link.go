@@ -10,7 +10,7 @@ import (
 
 // mayHold reports whether there are simulated links, and whether the process would hear of a release.
 func (s *socket) mayHold() bool {
-	return host().Links != [abi.MaxClusters]abi.Link{} && (s.watched && !s.polled || s.loop.mayMute())
+	return host().Links != [abi.MaxClusters]abi.Link{} && (s.watched() && !s.polled || s.loop.mayMute())
 }
 
 // heldStream reports whether a stream's next bytes are still on their way.
@@ -71,13 +71,26 @@ func (d *driver) release() {
 		if s.kind == stream && d.heldStream(s) {
 			continue
 		}
-		if s.loop.unmute(); !s.watched {
+		if s.loop.unmute(); !s.watched() {
 			continue
 		}
-		bits := abi.Readable
-		if s.hungUp && s.refused {
-			bits |= abi.Writable
+		switch {
+		case s.descriptors > 1:
+			d.rearmCopies(s)
+		case s.hungUp: // writeStream may have held back an error
+			d.poller.wake(s.fd, abi.Readable|abi.Writable)
+		default:
+			d.poller.wake(s.fd, abi.Readable)
 		}
-		d.poller.wake(s.fd, bits)
+	}
+}
+
+// rearmCopies wakes each of a socket's descriptors. It goes through the kernel, since one Poll may not hold them all.
+func (d *driver) rearmCopies(s *socket) {
+	for fd, left := int32(0), s.descriptors; fd < maxFiles && left > 0; fd++ {
+		if d.files[fd].socket == s.number {
+			d.poller.rearm(fd)
+			left--
+		}
 	}
 }

@@ -63,6 +63,12 @@ func (e *loopEntry) unmute() {
 	}
 }
 
+func (e *loopEntry) rearm() {
+	if e.present && !e.unfit && !e.muted {
+		e.modify(e.event.Events)
+	}
+}
+
 func (e *loopEntry) modify(events uint32) int64 {
 	event := e.event
 	event.Events = events

@@ -62,7 +62,7 @@ func (d *driver) accept(x *exchange, l *socket) {
 	d.listAgain(l)
 	result := st.Run()
 	if s := d.addSocket(result, l.family, kind); s != nil {
-		s.connected, s.refused, s.target, s.packets = true, false, d.stagedAddress(), l.packets
+		s.connected, s.target, s.packets = true, d.stagedAddress(), l.packets
 		if kind == stream {
 			d.meet(s)
 			d.setUnlisted(l, !l.listed()) // as when it was inherited

@@ -32,7 +32,6 @@ func (d *driver) longPacket(x *exchange) bool {
 	d.lose(&cause)
 	if s != nil {
 		d.stopCounting(s)
-		s.refused = true
 	}
 	x.shape.Traits, x.shape.Long = x.shape.Traits&^port.Modelled, false
 	d.unmodelled(x)

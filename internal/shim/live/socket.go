@@ -15,9 +15,9 @@ type socket struct {
 	nextFree      int32
 	descriptors   int32
 	copied        bool  // it has had more than one, as when it is about to be given away
-	fd            int32 // the descriptor that Wakeups are for
-	watched       bool
-	modeSet       bool // the process has set its flags, so it may block
+	fd            int32 // one of its descriptors
+	watchers      int32 // how many of them the process waits on
+	modeSet       bool  // the process has set its flags, so it may block
 	kind          socketKind
 	packets       bool // SOCK_SEQPACKET: a stream in which a read takes one whole write, so neither may be made shorter
 	family        uint16
@@ -45,7 +45,6 @@ type socket struct {
 	dialling  bool // and the handshake is not over
 	connected bool // the handshake went well
 	named     bool // the client's end of this Unix stream has the name that nameOwnEnd gave it
-	refused   bool // the process may be waiting to be told that it can write
 	hungUp    bool
 	dialledAt int64
 
@@ -152,7 +151,7 @@ func (d *driver) addSocket(fd int64, family uint16, kind socketKind) *socket {
 		return nil
 	}
 	s := socketAt(number)
-	*s = socket{number: number, descriptors: 1, fd: int32(fd), kind: kind, family: family, refused: true, held: s.held, resending: s.resending}
+	*s = socket{number: number, descriptors: 1, fd: int32(fd), kind: kind, family: family, held: s.held, resending: s.resending}
 	d.files[fd] = file{socket: number}
 	d.opened(fd)
 	if kind == stream {
@@ -198,7 +197,10 @@ func (d *driver) adopt(fd int32) *socket {
 	return d.addOfType(int64(fd), uint16(kernel.Option(int64(fd), kernel.SolSocket, kernel.SoDomain)), socketType)
 }
 
+func (s *socket) watched() bool { return s.watchers > 0 }
+
 func (d *driver) closeSocket(s *socket, fd int32) {
+	d.setWatched(s, fd, false)
 	if s.loop.fd == fd {
 		s.loop.unmute() // the entry lasts if the socket has another descriptor
 		s.loop = loopEntry{unfit: s.loop.unfit}
@@ -214,7 +216,7 @@ func (d *driver) closeSocket(s *socket, fd int32) {
 	d.announceEnd(s)
 	d.sockets.closed.add(s)
 	s.detach()
-	s.kind, s.watched, s.nextFree, d.sockets.free = 0, false, d.sockets.free, s.number
+	s.kind, s.nextFree, d.sockets.free = 0, d.sockets.free, s.number
 }
 
 // moveSocket finds another of a socket's descriptors, when the one in use closes first.
@@ -248,6 +250,10 @@ func (d *driver) socketCall(x *exchange, s *socket) {
 		d.took(x, &d.stage, result)
 	case x.call.Op == kernel.SysSetsockopt:
 		s.lowWater = lowWater{}
+		const peekOffset = 42 // SO_PEEK_OFF: a peek no longer begins at the next byte to be read
+		if x.call.Args[1] == kernel.SolSocket && x.call.Args[2] == peekOffset {
+			d.stopCounting(s)
+		}
 		d.runSocketCall(x)
 	case x.call.Op == kernel.SysShutdown && x.call.Args[1] != kernel.ShutRead && s.tagged:
 		d.hangUp(x, s)
@@ -280,9 +286,10 @@ func (d *driver) readOutside(x *exchange, s *socket) {
 		return
 	}
 	d.keepCopy(x, s)
-	cut := d.cutsRead(x, s)
-	if st := &d.stage; cut {
-		st.SetPayload(&x.shape, st.Payload[:s.batch.left])
+	size := x.shape.Room
+	if st := &d.stage; d.cutsRead(x, s) {
+		size = uintptr(s.batch.left)
+		st.SetPayload(&x.shape, st.Payload[:size])
 		d.took(x, st, st.Run())
 	} else {
 		d.run(x)
@@ -290,9 +297,12 @@ func (d *driver) readOutside(x *exchange, s *socket) {
 	if r := &x.record; r.Result > 0 {
 		r.Kind, r.Flags = abi.Read, r.Flags|abi.Kept
 		r.Conn = s.conn
-		// A short read empties a TCP socket. Saying so saves the read that would only fail.
-		if s.kind == stream && s.family != kernel.FamilyUnix && !s.hungUp && !cut && flagsOf(x) == 0 && uintptr(r.Result) < x.shape.Room {
+		// Saying that a TCP socket is empty saves the read that would only fail. A short read
+		// does not show that it is: it also stops at an urgent mark, or at a kTLS control record.
+		if s.kind == stream && s.family != kernel.FamilyUnix && !s.hungUp && flagsOf(x) == 0 && uintptr(r.Result) < size && !s.readable() {
 			r.Flags |= abi.Dry
+		} else if s.kind == stream && flagsOf(x)&kernel.MsgPeek == 0 {
+			d.noteCut(x, s, size)
 		}
 	} else if r.Result != -kernel.EAGAIN {
 		s.hungUp = s.hungUp || x.shape.Room > 0 // epoll has yet to say so

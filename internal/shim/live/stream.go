@@ -13,10 +13,7 @@ import (
 func (d *driver) noticeStream(s *socket, e kernel.EpollEvent, bits abi.Wakeup) abi.Wakeup {
 	if s.dialling && bits&abi.Writable != 0 {
 		d.noticeDial(s, e)
-	} else if !s.refused && s.connected && !s.polled {
-		bits &^= abi.Writable // nothing waits for it
 	}
-	s.refused = s.refused && bits&abi.Writable == 0
 	s.hungUp = s.hungUp || e.Events&(kernel.PollReadHup|kernel.PollHup|kernel.PollErr) != 0
 	if bits&abi.Readable != 0 && d.heldStream(s) {
 		bits &^= abi.Readable | abi.Broken
@@ -147,7 +144,8 @@ func (d *driver) readStream(x *exchange, s *socket) {
 	}
 }
 
-// readTagged takes bytes of one write at most, so that each Read has one Write.
+// readTagged takes bytes of one write at most, so that each Read has one Write. A peek is left whole, or it could
+// never see past the first.
 func (d *driver) readTagged(x *exchange, s *socket) {
 	st, r := &d.stage, &x.record
 	// The bytes must be counted before their tag is looked for. That tag may yet be corrected, and
@@ -170,14 +168,15 @@ func (d *driver) readTagged(x *exchange, s *socket) {
 		head = head[:max(n, 0)]
 	}
 	// An edge-triggered loop of the service's own may take a short read to mean that the socket is empty.
-	switch room := x.shape.Room; {
-	case s.polled, s.packets:
-		st.SetPayload(&x.shape, st.Payload[:room])
+	size := x.shape.Room
+	switch {
+	case s.polled, s.packets, flagsOf(x)&kernel.MsgPeek != 0:
 	case seen == 0:
-		st.SetPayload(&x.shape, st.Payload[:min(room, limit)])
+		size = min(size, limit)
 	default:
-		st.SetPayload(&x.shape, st.Payload[:min(room, limit, seen)])
+		size = min(size, limit, seen)
 	}
+	st.SetPayload(&x.shape, st.Payload[:size])
 	if d.took(x, st, st.Run()); r.Result <= 0 {
 		return
 	}
@@ -216,7 +215,11 @@ func (d *driver) readTagged(x *exchange, s *socket) {
 		}
 		s.heard = a.Tag
 	}
-	if flagsOf(x) == 0 && !s.readable() {
+	switch {
+	case flagsOf(x)&kernel.MsgPeek != 0:
+	case uintptr(r.Result) < seen || s.readable(): // fewer bytes than SO_RCVLOWAT do not make it readable
+		d.noteCut(x, s, size)
+	case flagsOf(x) == 0:
 		r.Flags |= abi.Dry
 	}
 }
@@ -261,12 +264,12 @@ func (d *driver) writeStream(x *exchange, s *socket) {
 	case s.hungUp && d.heldStream(s) && kernel.Poll(int64(s.fd), 0, 0) != 0:
 		// A reset may not cross a simulated link ahead of the bytes before it. gRPC retries without
 		// a pause for as long as its writer has failed and its reader has not.
-		r.Result, s.refused = -kernel.EAGAIN, true
+		r.Result = -kernel.EAGAIN
 		return
 	case flagsOf(x)&^usual != 0 || d.mayWait(x) || s.packets && size == 0: // an empty packet has no offset of its own
 		d.stopCounting(s)
 		d.writeOutside(x, s)
-		s.refused = true
+		d.noteCut(x, s, size)
 		return
 	}
 	d.lookAgain(s)
@@ -278,9 +281,8 @@ func (d *driver) writeStream(x *exchange, s *socket) {
 	control := x.call.Op == kernel.SysSendmsg && d.stage.Msg.ControlLen > 0
 	sure := s.connected && !s.hungUp && !control && !s.misjudged
 	if size > 0 && (s.tagged || d.mayBeGreeted(s)) {
-		// A write that may not fit is made shorter, so that few need a correction. Package net goes on with the rest.
 		const leastCut = 16 << 10
-		if s.watched && !s.polled && !s.packets {
+		if s.mayCutWrite(x) {
 			size = min(size, max(room, leastCut))
 		}
 		d.writeTagged(x, s, size, sure && size <= room && d.fitsSurely(s, size, room, queued))
@@ -296,11 +298,24 @@ func (d *driver) writeStream(x *exchange, s *socket) {
 	switch {
 	case r.Kind == abi.Write:
 		s.sent += uint64(r.Result)
-		s.refused = s.refused || uintptr(r.Result) < size
-	case r.Result == -kernel.EAGAIN:
-		s.refused = true
-	case r.Result < 0:
+		d.noteCut(x, s, size)
+	case r.Result < 0 && r.Result != -kernel.EAGAIN:
 		d.followEnd(s)
+	}
+}
+
+// mayCutWrite reports whether a write that may not fit can be made shorter, so that few need a correction. Package net
+// goes on with the rest of a write or a writev, but not of a sendmsg. On a Unix socket, callers count on whole writes.
+func (s *socket) mayCutWrite(x *exchange) bool {
+	return s.watched() && !s.polled && s.family != kernel.FamilyUnix && (x.call.Op == kernel.SysWrite || x.call.Op == kernel.SysWritev)
+}
+
+// noteCut is told how many bytes the driver let a call move. If that is what ended it, the caller may take the socket to be
+// full or empty, as epoll(7) allows, and wait for an edge that the kernel has no reason to give.
+func (d *driver) noteCut(x *exchange, s *socket, size uintptr) {
+	if x.record.Result == int64(size) && size < x.shape.Size() {
+		d.poller.rearm(x.record.FD)
+		s.loop.rearm()
 	}
 }
 

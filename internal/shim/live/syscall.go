@@ -12,6 +12,7 @@ const maxFiles = 1 << 20
 type file struct {
 	socket     int32 // its number among the sockets, or 0
 	open       bool
+	watched    bool // it is a socket's, and the process waits on it
 	own        bool // it is the driver's; see keep
 	manner     manner
 	whence     whence

@@ -52,9 +52,15 @@ func (p *poller) remove(fd int64) int64 {
 	return kernel.Call(kernel.SysEpollCtl, uintptr(p.epoll), kernel.EpollDelete, uintptr(fd), 0, 0, 0)
 }
 
-func (p *poller) addFile(fd int32) int64 {
+func fileEvent(fd int32) kernel.EpollEvent {
 	const all = kernel.PollIn | kernel.PollOut | kernel.PollReadHup | kernel.EpollEdge
-	return p.add(int64(fd), kernel.EpollEvent{Events: all, FD: fd, Source: fromFile})
+	return kernel.EpollEvent{Events: all, FD: fd, Source: fromFile}
+}
+
+// rearm has the kernel report afresh what a descriptor is ready for, if it is watched.
+func (p *poller) rearm(fd int32) {
+	event := fileEvent(fd)
+	kernel.Call(kernel.SysEpollCtl, uintptr(p.epoll), epollModify, uintptr(fd), kernel.Addr(&event), 0, 0)
 }
 
 func (p *poller) full() bool { return p.count == len(p.wakeups) }
@@ -81,18 +87,28 @@ func (p *poller) sleep(micros int64) []kernel.EpollEvent {
 }
 
 func (d *driver) watch(fd int32) int64 {
-	result := d.poller.addFile(fd)
+	result := d.poller.add(int64(fd), fileEvent(fd))
 	if s := d.adopt(fd); result == 0 && s != nil {
-		s.fd, s.watched = fd, true
+		d.setWatched(s, fd, true)
 	}
 	return result
 }
 
 func (d *driver) unwatch(fd int32) int64 {
-	if s := d.socketOf(fd); s != nil && s.fd == fd {
-		s.watched = false
+	if s := d.socketOf(fd); s != nil {
+		d.setWatched(s, fd, false)
 	}
 	return d.poller.remove(int64(fd))
+}
+
+func (d *driver) setWatched(s *socket, fd int32, watched bool) {
+	switch f := &d.files[fd]; {
+	case watched && !f.watched:
+		s.watchers++
+	case !watched && f.watched:
+		s.watchers--
+	}
+	d.files[fd].watched = watched
 }
 
 // trim gives back, once a second, the memory that a burst of jobs has left behind.

@@ -30,6 +30,8 @@ func main() {
 		"madeblocking": madeBlocking, "firstlisten": firstListen, "firstbind": firstBind,
 		"rawread": rawRead, "batches": batches, "unixcalls": unixCalls, "packets": packets,
 		"discarded": discarded, "longpackets": longPackets, "roomyreads": roomyReads,
+		"copiedwrite": copiedWrite, "directsendfile": directSendfile, "wholewrites": wholeWrites, "shortwrite": shortWrite,
+		"shortread": shortRead, "widepeek": widePeek, "peekoffset": peekOffset, "readmark": readMark, "urgent": urgent,
 		"bigwrite": func() { bigWrite(false) }, "lowwater": func() { bigWrite(true) },
 	} {
 		programs[name] = func(context.Context) { f() }
