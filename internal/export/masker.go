@@ -124,14 +124,12 @@ func (m *masker) add(l line) error {
 	return m.next(l)
 }
 
-// metadata masks lines of "name: value". A binary value has no names to go by, so it is withheld.
+// metadata masks lines of "name: value".
 func (m *masker) metadata(lines string) (masked string) {
 	for line := range strings.Lines(lines) {
 		line = strings.TrimSuffix(line, "\n")
-		if name, value, ok := strings.Cut(line, ": "); !ok {
+		if !strings.Contains(line, ": ") {
 			line = mask.Withheld(line)
-		} else if strings.HasSuffix(strings.ToLower(name), "-bin") {
-			line = name + ": " + mask.Withheld(value)
 		}
 		masked += m.mask.Field(line) + "\n"
 	}

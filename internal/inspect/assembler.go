@@ -127,8 +127,9 @@ func (a *assembler) observe(r *abi.Record, said []byte, wanted bool) error {
 				opening.merged = true // the message brings the same metadata
 			}
 		} else {
-			a.unsearched.noteEncrypted(r, said)
+			a.unsearched.noteProtocol(r, said)
 		}
+		a.unsearched.noteArchive(said)
 		if u.record.Data = nil; r.Kind != abi.Read {
 			u.record.Data = slices.Clone(r.Data)
 		}
@@ -187,6 +188,7 @@ func (a *assembler) part(of *abi.Record, part []byte) error {
 	case abi.PartTraits(of.Result)&abi.Encoded != 0:
 		return a.decode(head, of, part)
 	default:
+		a.unsearched.noteArchive(part)
 		return a.add(head, of, part)
 	}
 	return nil

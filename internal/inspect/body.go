@@ -32,6 +32,10 @@ func isGRPC(r *abi.Record) bool {
 	return (r.Kind == abi.Send || r.Kind == abi.Deliver) && len(r.Data) > 0 && r.Data[0] == '/'
 }
 
+func isHTTP(r *abi.Record) bool {
+	return (r.Kind == abi.Send || r.Kind == abi.Deliver) && !isGRPC(r)
+}
+
 func (in *Inspector) schema(p *window.Process) (*schema.Schema, error) {
 	load, ok := in.schemas.Load(p.Binary)
 	if !ok {

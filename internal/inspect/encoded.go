@@ -5,46 +5,14 @@ import (
 	"compress/gzip"
 	"compress/zlib"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"slices"
-	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
 
 	"reprise.dev/reprise/internal/shim/abi"
 )
-
-// Unsearched counts what a replay came upon and could not read. A nil one counts nothing.
-type Unsearched struct {
-	compressed, encrypted atomic.Int64
-	strays                strays
-}
-
-// List names it.
-func (u *Unsearched) List() (list []string) {
-	if u == nil {
-		return nil
-	}
-	if n := u.compressed.Load(); n > 0 {
-		list = append(list, fmt.Sprintf("compressed HTTP bodies (%d) that are not valid gzip, deflate or zstd, or are cut short, or began before their epoch, or expand over %d times or beyond 1 GiB", n, maxRatio))
-	}
-	if n := u.encrypted.Load(); n > 0 {
-		list = append(list, fmt.Sprintf("reads and writes (%d) that look like TLS, on connections that are neither net/http's nor gRPC's", n))
-	}
-	if events := u.strays.list(); events != "" {
-		list = append(list, "what is in no message, such as a refused request, an unread body or a blocking read; the text is in the bytes of "+events)
-	}
-	return list
-}
-
-// noteEncrypted counts a read or a write that begins with a record of TLS application data.
-func (u *Unsearched) noteEncrypted(r *abi.Record, said []byte) {
-	if u != nil && r.Kind != abi.Output && len(said) >= 3 && string(said[:3]) == "\x17\x03\x03" {
-		u.encrypted.Add(1)
-	}
-}
 
 const (
 	// These bound the work that a body can cause, since anyone may have sent it. Its first freeBytes may have any ratio.
@@ -52,12 +20,6 @@ const (
 	// maxDecoders bounds the memory of one segment's unfinished bodies.
 	maxDecoders = 1024
 )
-
-func (u *Unsearched) noteCompressed() {
-	if u != nil {
-		u.compressed.Add(1)
-	}
-}
 
 // decode adds a part of a compressed body. Once that proves unreadable, its parts are added as they are.
 func (a *assembler) decode(head uint64, of *abi.Record, part []byte) error {
@@ -80,6 +42,9 @@ func (a *assembler) decode(head uint64, of *abi.Record, part []byte) error {
 		a.decoders[head] = d
 	}
 	if err := d.feed(part, func(plain []byte) error { return a.add(head, of, plain) }); err != nil || d.err == nil {
+		if d.envelopes != nil && d.envelopes.between() {
+			a.stopDecoding(head) // the next message needs nothing of this one, and the end of a sized body is not announced
+		}
 		return err
 	}
 	delete(a.decoders, head)
@@ -101,14 +66,15 @@ func (a *assembler) stopDecoding(head uint64) (cut bool) {
 // A decoder decompresses a body as its parts come. The libraries can only pull their input, so it has
 // a goroutine, which runs while feed waits for it.
 type decoder struct {
-	input  chan []byte
-	output chan []byte // nil asks for input; it is closed once err is set
-	resume chan struct{}
-	unread []byte
-	fed    bool  // input is still open
-	err    error // io.EOF at the body's end
-	taken  int   // bytes of input
-	frames *zstdFrames
+	input     chan []byte
+	output    chan []byte // nil asks for input; it is closed once err is set
+	resume    chan struct{}
+	unread    []byte
+	fed       bool  // input is still open
+	err       error // io.EOF at the body's end
+	taken     int   // bytes of input
+	frames    *zstdFrames
+	envelopes *envelopes
 }
 
 func newDecoder(encoding abi.PartTraits) *decoder {
@@ -139,7 +105,12 @@ func (d *decoder) run(encoding abi.PartTraits) (err error) {
 			plain = z
 		}
 	default:
-		err = errors.ErrUnsupported
+		if encoding&abi.Enveloped == 0 {
+			return errors.ErrUnsupported
+		}
+		d.envelopes = newEnvelopes(source, encoding)
+		defer d.envelopes.endMessage()
+		plain = d.envelopes
 	}
 	for buffer, total := make([]byte, 32<<10), 0; err == nil; {
 		var n int
@@ -201,6 +172,7 @@ func (d *decoder) feed(part []byte, each func([]byte) error) (err error) {
 
 // stop reports whether the input ended within a block.
 func (d *decoder) stop() (cut bool) {
+	cut = d.envelopes != nil && d.envelopes.inflating
 	close(d.input)
 	for range d.output {
 		cut = true

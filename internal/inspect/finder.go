@@ -21,7 +21,7 @@ func (in *Inspector) newFinder(q Search, segments map[*window.Segment]bool, seam
 		searches: map[*window.Segment]*segmentSearch{}, seams: seams,
 	}
 	for s := range segments {
-		search := &segmentSearch{asked: map[call]bool{}, bodies: map[uint64]*utterance{}, tails: tails{}, strayTails: map[strayChannel]tail{}}
+		search := &segmentSearch{asked: map[call]bool{}, bodies: map[uint64]*utterance{}, tails: tails{}, strayTails: map[strayChannel]tail{}, websockets: map[channel]*websocket{}}
 		search.assembler = newAssembler(s, q.Unsearched, func(u *utterance) error { return f.hear(search, u) })
 		search.heard.Store(s.From - 1)
 		f.searches[s] = search
@@ -48,6 +48,9 @@ func (f *finder) listen(ctx context.Context) ([]*utterance, error) {
 func (f *finder) finish(err error) ([]*utterance, error) {
 	for s, search := range f.searches {
 		err = cmp.Or(err, search.finish())
+		for c, w := range search.websockets {
+			f.q.Unsearched.noteWebSocket(s, c, w)
+		}
 		f.seams.add(s, search.tails, search.openings)
 	}
 	return append(f.found, f.seams.join(f.in, f.text)...), err
@@ -90,6 +93,7 @@ type segmentSearch struct {
 	openings []opening
 
 	strayTails map[strayChannel]tail
+	websockets map[channel]*websocket
 }
 
 // A call names an RPC within one process.
@@ -129,6 +133,7 @@ func (f *finder) hear(search *segmentSearch, u *utterance) error {
 			f.q.Unsearched.strays.listed(u.segment, r, n)
 		}
 	}
+	unframed := search.unframe(u, f.text)
 	if !f.chooses(r) {
 		return f.hearLater(u)
 	}
@@ -144,6 +149,9 @@ func (f *finder) hear(search *segmentSearch, u *utterance) error {
 	}
 	if !found && completes(before, u.said, f.text) {
 		found, u.before = true, before
+	}
+	if !found && unframed != nil {
+		u, found = unframed, true
 	}
 	if !found && continues && mayComplete(before, u.said, f.text) {
 		search.openings = append(search.openings, opening{u.clone(), before})
@@ -206,6 +214,8 @@ func (f *finder) holds(u *utterance) (bool, error) {
 	case bytes.Contains(u.said, f.text), bytes.Contains(u.metadata, f.text),
 		len(f.text) == traceIDLength && strings.Contains(u.trace, f.q.Text):
 		return true, nil
+	case isHTTP(&u.record):
+		return f.holdsInHead(u), nil
 	case !f.decoded || u.part || !isGRPC(&u.record):
 		return false, nil
 	}

@@ -69,7 +69,7 @@ func (s searches) find(t *testing.T, text string) (found []inspect.Message) {
 }
 
 func (s searches) everyPlace(t *testing.T) {
-	texts := []string{"grpc-metadata", "grpc-binary", "grpc-header", "grpc-trailer", "silent-metadata", "silent-header", "read-in-halves"}
+	texts := []string{"grpc-metadata", "grpc-binary", "grpc-header", "grpc-trailer", "silent-metadata", "silent-header", "read-in-halves", "masked-frame"}
 	for _, place := range []string{"-host", "-path-end", "-request-trailer", "-reply-trailer", "-zipped"} {
 		texts = append(texts, "h1"+place, "h2"+place)
 	}
@@ -81,6 +81,9 @@ func (s searches) everyPlace(t *testing.T) {
 		if !shown[inspect.Send] || !shown[inspect.Deliver] {
 			t.Errorf("%s is found and shown in %v", text, shown)
 		}
+	}
+	if found := s.find(t, "handler-zipped"); len(found) != 4 {
+		t.Errorf("a compressed call that net/http served, and its reply, are found at %d ends", len(found))
 	}
 	h, err := s.History(t.Context(), inspect.Search{Text: "nowhere"})
 	if err != nil || len(h.Unsearched) == 0 || !strings.Contains(h.Unsearched[0], "compressed HTTP bodies (4)") {

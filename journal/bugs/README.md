@@ -337,6 +337,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [Seed 1070219: a run-up held an effect that was stamped before its cause](N-run-up-before-the-horizon.md)
 - [N: `hosts remove` drops a host whose agent is running](N-running-host-is-removed.md)
 - [N: a recorder with an old config seals time without a new cluster](N-seal-without-a-cluster.md)
+- [N: a search silently misses compressed gRPC that net/http carries, and masked WebSocket frames](N-search-misses-framed-messages.md)
 - [N: a second delay is not made if its message comes on a new connection](N-second-delay-on-a-new-connection.md)
 - [N: a seed of the simulation depended on the real date](N-seeds-depend-on-the-date.md)
 - [N: while a host is only fenced, other hosts' time is called broken](N-sender-on-a-fenced-host-is-called-lost.md)

@@ -89,6 +89,8 @@ func (m Mask) HTTP(message string) string {
 func (m Mask) Field(line string) string {
 	if name, _, ok := strings.Cut(line, ": "); ok && m.isKey(name) {
 		return name + ": " + Hidden
+	} else if ok && strings.HasSuffix(strings.ToLower(name), "-bin") { // gRPC's binary metadata has no names to go by
+		line = name + ": " + Withheld(line[len(name)+2:])
 	}
 	return m.Text(line)
 }
@@ -100,8 +102,9 @@ func (m Mask) target(line string) string {
 		return m.Text(line)
 	}
 	pairs := strings.Split(query, "&")
+	binary := slices.Contains(pairs, "encoding=proto") // a GET of the Connect protocol, whose message has no names to go by
 	for i, pair := range pairs {
-		if name, _, ok := strings.Cut(pair, "="); ok && m.isKey(name) {
+		if name, _, ok := strings.Cut(pair, "="); ok && (m.isKey(name) || binary && name == "message") {
 			pairs[i] = name + "=" + Hidden
 		} else if m.holds(pair) {
 			return path + "?" + hideAfter(strings.Join(append(pairs[:i], strings.TrimSuffix(m.Text(pair), Hidden)), "&"))

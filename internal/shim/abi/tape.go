@@ -120,6 +120,8 @@ const (
 	Deflate
 	Zstd
 	OtherEncoding
+	Enveloped // it is messages with gRPC's 5-byte prefix, and the encoding is of those that the prefix marks as compressed
+	Base64    // it is gRPC-Web's text form of such messages
 
-	Encoded = Gzip | Deflate | Zstd | OtherEncoding
+	Encoded = Gzip | Deflate | Zstd | OtherEncoding | Enveloped | Base64
 )

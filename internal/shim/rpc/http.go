@@ -111,18 +111,34 @@ func withBody(m Message, header map[string][]string) Message {
 	if len(header["Content-Length"]) == 0 {
 		m.traits &^= abi.Sized
 	}
-	switch strings.ToLower(strings.Join(header["Content-Encoding"], ",")) {
-	case "", "identity":
-	case "gzip", "x-gzip":
-		m.traits |= abi.Gzip
-	case "deflate":
-		m.traits |= abi.Deflate
-	case "zstd":
-		m.traits |= abi.Zstd
+	whole := encoding(header["Content-Encoding"])
+	each := encoding(header["Grpc-Encoding"]) | encoding(header["Connect-Content-Encoding"])
+	if types := header["Content-Type"]; len(types) > 0 && strings.HasPrefix(types[0], "application/grpc-web-text") {
+		each |= abi.Base64
+	}
+	switch {
+	case each == 0:
+		m.traits |= whole
+	case whole == 0:
+		m.traits |= abi.Enveloped | each
 	default:
 		m.traits |= abi.OtherEncoding
 	}
 	return m
+}
+
+func encoding(names []string) abi.PartTraits {
+	switch strings.ToLower(strings.Join(names, ",")) {
+	case "", "identity":
+		return 0
+	case "gzip", "x-gzip":
+		return abi.Gzip
+	case "deflate":
+		return abi.Deflate
+	case "zstd":
+		return abi.Zstd
+	}
+	return abi.OtherEncoding
 }
 
 func (s *Stream) requestHead(u *url.URL, host string, header map[string][]string) *[]byte {

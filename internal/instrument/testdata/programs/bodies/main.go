@@ -18,6 +18,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	_ "google.golang.org/grpc/encoding/gzip"
 	grpctesting "google.golang.org/grpc/interop/grpc_testing"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/types/known/wrapperspb"
@@ -32,6 +33,8 @@ func main() {
 	answerFirst()
 	callAndClose()
 	callGRPC()
+	serveGRPCOverHTTP()
+	sendMaskedFrame()
 	readInHalves()
 	refuse()
 	refuseUnderTLS()
@@ -179,6 +182,44 @@ func callGRPC() {
 		must(stream.Header())
 		cancel()
 	}
+}
+
+// serveGRPCOverHTTP makes a compressed call to a gRPC server that is a handler of net/http.
+func serveGRPCOverHTTP() {
+	handler := grpc.NewServer()
+	handler.RegisterService(&grpc.ServiceDesc{ServiceName: "handler", Methods: []grpc.MethodDesc{{
+		MethodName: "Echo",
+		Handler: func(_ any, _ context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+			text := new(wrapperspb.StringValue)
+			return text, decode(text)
+		},
+	}}}, nil)
+	server := httptest.NewUnstartedServer(handler)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	defer server.Close()
+	conn := must(grpc.NewClient(server.Listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials())))
+	defer conn.Close()
+	text := wrapperspb.String(strings.Repeat("handler-zip", 100) + "ped")
+	must(0, conn.Invoke(context.Background(), "/handler/Echo", text, text, grpc.UseCompressor("gzip")))
+}
+
+// sendMaskedFrame sends one message over a WebSocket.
+func sendMaskedFrame() {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		conn, frames, err := http.NewResponseController(w).Hijack()
+		must(0, err)
+		defer conn.Close()
+		fmt.Fprint(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n")
+		must(io.ReadFull(frames, make([]byte, 18)))
+	}))
+	defer server.Close()
+	request := must(http.NewRequest("GET", server.URL, nil))
+	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {"websocket"}}
+	conn := must(server.Client().Do(request)).Body.(io.ReadWriter)
+	fmt.Fprint(conn, "\x81\x8c    MASKED\rFRAME") // a key of spaces changes the case
+	must(io.ReadAll(conn))
 }
 
 // refuse sends a request that net/http turns away by itself.

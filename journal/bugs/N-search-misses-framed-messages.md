@@ -1,0 +1,12 @@
+# N: a search silently misses compressed gRPC that net/http carries, and masked WebSocket frames
+
+State: fixed
+
+**How it showed.** Found by a tester of clients. For a gzip call to `grpc.Server.ServeHTTP`, `find` said that nothing held its text, and `history` that all was searched. A WebSocket client's messages were missed alike.
+**Cause.** A search knew of just two things that hide text: `Content-Encoding` and TLS. It took all other bytes for plain.
+**Fix.** The hooks mark a body with `Grpc-Encoding`, `Connect-Content-Encoding` or gRPC-Web's base64, and a search decodes its messages or names it. It looks in binary metadata and Connect's GET too.
+It tries every other stream as WebSocket frames, as well as raw, and names one that it read only in part. It names what looks like HTTP/2's headers or compressed data, and with `--decoded` the protobuf that net/http carried.
+The mask already withheld such bodies. It let out binary metadata in an HTTP head, and the protobuf of a Connect GET, and now hides those.
+**Test.** `TestEnvelopedMessagesAreDecoded`, `TestAnEnvelopeThatCannotBeReadIsNamed`, `TestEncodedTextInAHeadIsFound` and `TestTextOnAPlainConnectionIsFoundOrNamed` in `internal/inspect`; `TestRPCsThatHTTPCarriesDoNotLeak`; `TestSearchesSeeAllThatWasSaid`
+**Cost.** Three more lookups in each recorded HTTP header, and a few more passes over what is searched (not measured). Bytes that look like one of these by chance are named too. In a binary built before 0.5, such gRPC is named and not decoded, and gRPC-Web's base64 is neither.
+**Checked.** Connect, gRPC-Web and WebSocket were tested with frames made by hand, and not with their libraries.
