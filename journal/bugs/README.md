@@ -222,6 +222,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: SIGHUP leaves an unfinished rerun's folder](N-hang-up-leaves-a-reruns-folder.md)
 - [N: a fault that spares nothing is refused, and a refused crash still kills](N-harmless-fault-is-refused.md)
 - [N: `Shutdown` and `IdleTimeout` wait for a request that has not come](N-held-request-keeps-its-server-open.md)
+- [N: a delayed HTTP/2 upload silently delays the other uploads on its connection](N-held-upload-fills-the-window.md)
 - [N: a stranger's start notice takes seconds of a recorder's time](N-huge-key-in-a-start-notice.md)
 - [N: an injector's certificate can make `fault clear` do nothing](N-injector-blocks-clear.md)
 - [N-ipv6-packet-passes-for-loopback: another machine can pass for a peer on this one](N-ipv6-packet-passes-for-loopback.md)

@@ -29,10 +29,16 @@ func letGo() { released.Store(gated.Load() + 1) }
 var gate struct {
 	holding func() bool
 	letGo   func()
+	starved func() bool
 }
 
 func init() {
 	gate.holding, gate.letGo = holding, letGo
+	var starved atomic.Bool
+	gate.starved, guess = starved.Load, func(g abi.Guess) {
+		starved.CompareAndSwap(false, g == abi.FillsWindow)
+		runtimeGuess(g)
+	}
 	cleared = func() int64 { return int64(released.Load()) }
 	tell = func(m port.Message, method string, body []byte) port.Message {
 		switch {

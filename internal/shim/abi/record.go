@@ -170,6 +170,7 @@ const (
 	LateCancel   Guess = iota + 1 // a gRPC caller gave up during the hold
 	OutlastsStop                  // a gRPC server would have stopped waiting for new calls
 	OutlastsIdle                  // an HTTP server might have closed the connection
+	FillsWindow                   // an HTTP/2 connection had no room for another request's body during the hold
 )
 
 // SharedDraw is the argument of OpWait and OpPreempt that is 1 if, since the last of them, a goroutine has drawn

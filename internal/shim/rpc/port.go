@@ -27,13 +27,14 @@ func runtimeCleared() int64
 //go:linkname excusePings runtime.repriseExcusePings
 func excusePings(fd uintptr) bool
 
-//go:linkname guess runtime.repriseGuess
-func guess(abi.Guess)
+//go:linkname runtimeGuess runtime.repriseGuess
+func runtimeGuess(abi.Guess)
 
 // These are variables so that a test can play a fault.
 var (
 	tell    = runtimeTell
 	cleared = runtimeCleared
+	guess   = runtimeGuess
 )
 
 // Recorded reports whether the process is being recorded, or replayed.

@@ -122,6 +122,7 @@ type serving struct {
 	idleTimeout time.Duration
 	onIdle      func()
 	idleBy      atomic.Pointer[time.Time] // when the connection would time out but for its latest request; nil if it has others
+	starved     atomic.Bool               // the connection has several requests, and no room for a body that has yet to come
 }
 
 // Closed reports whether this end has closed the socket.
@@ -179,10 +180,21 @@ func (s *Socket) EndIdle(wasIdle bool) {
 	}
 }
 
+// Starved says, after each frame, whether an HTTP/2 server's connection has no room for a body that has yet to come, and has
+// several requests. A held request's body takes up that room. To give it back would let each held request buffer as much again.
+func (s *Socket) Starved(starved bool) {
+	if s != nil && !s.serving.starved.Swap(starved) && starved && s.serving.unseen.Load() > 0 {
+		guess(abi.FillsWindow)
+	}
+}
+
 type http2Host Socket
 
 func (h *http2Host) Forget(bool) (context.Context, func(time.Duration) bool) {
 	v := &h.serving
+	if v.starved.Load() {
+		guess(abi.FillsWindow)
+	}
 	stopGuess, stopIdle := GuessOpenAfter(v.idleTimeout), func() bool { return false }
 	if by := v.idleBy.Load(); by != nil {
 		stopIdle = time.AfterFunc(time.Until(*by), func() {

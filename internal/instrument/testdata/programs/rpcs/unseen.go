@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"io"
 	"log"
 	"net"
 	"net/http"
@@ -22,6 +23,7 @@ import (
 var gate struct {
 	holding func() bool
 	letGo   func()
+	starved func() bool
 }
 
 // unseen checks that a server goes on as if a held request had not come, and panics if one does not.
@@ -31,6 +33,7 @@ func unseen() {
 	}
 	staged("a call outlives its caller's connection", func(d time.Duration) bool { return outlivesCaller("Unary", d, true) })
 	stopsGRPC()
+	fillsWindow()
 	for _, kind := range []string{"h1", "h2c"} {
 		staged("Shutdown: "+kind, func(time.Duration) bool { return closesHTTP(kind, 0) })
 		staged("IdleTimeout: "+kind, func(d time.Duration) bool { return closesHTTP(kind, d) })
@@ -215,4 +218,39 @@ func closesHTTP(kind string, idle time.Duration) (wasHeld bool) {
 		log.Panic(kind, ": a request was handled after its server had closed to it")
 	}
 	return true
+}
+
+// fillsWindow checks that the hooks say when a held upload keeps another waiting, and only then.
+func fillsWindow() {
+	var protocols http.Protocols
+	protocols.SetUnencryptedHTTP2(true)
+	server := &http.Server{Protocols: &protocols, Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) })}
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	go server.Serve(listener)
+	defer finish(func() { check(server.Close()) })
+	client := http.Client{Transport: &http.Transport{Protocols: &protocols}}
+	post := func(path string, size int) (over func() bool) {
+		return begin(func() {
+			must(client.Post("http://"+listener.Addr().String()+path, "", strings.NewReader(strings.Repeat("x", size))))
+		})
+	}
+	for _, size := range []int{1 << 18, 3 << 20} {
+		large := post("/gated", size)
+		await("the upload is held", gate.holding)
+		other := post("/other", 1<<19)
+		if size < 1<<20 {
+			if await("the other upload passes", other); gate.starved() {
+				log.Panic("a window with room in it is said to be full")
+			}
+		} else {
+			await("the full window is noted", func() bool {
+				if other() { // it came before the window had filled
+					other = post("/other", 1<<19)
+				}
+				return gate.starved()
+			})
+		}
+		gate.letGo()
+		await("both uploads end", func() bool { return large() && other() })
+	}
 }
