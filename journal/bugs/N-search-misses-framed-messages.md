@@ -9,4 +9,4 @@ It tries every other stream as WebSocket frames, as well as raw, and names one t
 The mask already withheld such bodies. It let out binary metadata in an HTTP head, and the protobuf of a Connect GET, and now hides those.
 **Test.** `TestEnvelopedMessagesAreDecoded`, `TestAnEnvelopeThatCannotBeReadIsNamed`, `TestEncodedTextInAHeadIsFound` and `TestTextOnAPlainConnectionIsFoundOrNamed` in `internal/inspect`; `TestRPCsThatHTTPCarriesDoNotLeak`; `TestSearchesSeeAllThatWasSaid`
 **Cost.** Three more lookups in each recorded HTTP header, and a few more passes over what is searched (not measured). Bytes that look like one of these by chance are named too. In a binary built before 0.5, such gRPC is named and not decoded, and gRPC-Web's base64 is neither.
-**Checked.** Connect, gRPC-Web and WebSocket were tested with frames made by hand, and not with their libraries.
+**Checked.** Text was found at every end of connect-go's compressed Connect, gRPC and gRPC-Web calls, and of gorilla/websocket's messages with and without compression. A masked export held none of it. gRPC-Web's base64 was only made by hand, and WebSocket over HTTP/2 was not tried.
