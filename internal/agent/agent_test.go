@@ -311,7 +311,9 @@ func TestALossIsOwnedUpTo(t *testing.T) {
 					return nil
 				})
 			}
-			harm(t, agent.kill())
+			agent.kill()
+			s.work(100 * time.Millisecond) // so that there are events to compare from after the loss
+			harm(t, agent)
 			for _, r := range f.recorders {
 				r.start()
 			}

@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The test waits until the spool holds over four times what may have been shipped, and the ring is empty. Its checks are unchanged. A new case cuts off the end of the spool.
 **Test.** The same, which passed 40 runs of 40 beside other load.
 **Cost.** None.
+**Checked.** By a reader who did not write the change, against 6de79c9. The checks are the same, but an empty ring left no event from after the loss for them to compare. The service now also works while the agent is dead; that passed 20 runs of 20. A kill in the middle of a flush is left to `TestNothingIsLostAsNodesAreKilledAndFrozen`. The same reader found `TestAServiceWithNoAgentInAnotherNamespaceIsAHole` as strict as it was: one later second must still have all six holes, and none on the host that had no such traffic.
