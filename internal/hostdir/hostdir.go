@@ -225,12 +225,17 @@ func configure(h *abi.Host, c Config) {
 	atomic.StoreUint64(&h.RingSize, c.RingSize)
 	atomic.StoreUint64(&h.FirstPort, c.FirstPort)
 	atomic.StoreUint64(&h.LastPort, c.LastPort)
-	var network unix.Stat_t
-	_ = unix.Stat(abi.NetworkFile, &network) // or else it is unknown
-	atomic.StoreUint64(&h.Network, network.Ino)
+	atomic.StoreUint64(&h.Network, ownNetwork())
 	for i, name := range c.Clusters {
 		h.Clusters[i] = abi.NameOf(name)
 	}
+}
+
+// ownNetwork names the agent's network namespace, or is 0 if that is unknown.
+func ownNetwork() uint64 {
+	var network unix.Stat_t
+	_ = unix.Stat(abi.NetworkFile, &network)
+	return network.Ino
 }
 
 // Close lets go of the folder, and leaves it for its services and the next agent.

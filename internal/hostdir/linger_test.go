@@ -28,7 +28,7 @@ func TestAStrangersLingeringSocketHoldsUpNoCheck(t *testing.T) {
 		}
 		sender := must.Get(unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0))
 		must.Eventually(t, "room for the datagram", func() error {
-			d.claims.readContacts() // any process of the machine may have filled the queue
+			d.readContacts() // any process of the machine may have filled the queue
 			return unix.Sendmsg(sender, []byte{0}, unix.UnixRights(socket), must.Get(unix.Getsockname(contacts)), unix.MSG_DONTWAIT)
 		})
 		must.Do(t, unix.Close(socket))

@@ -65,7 +65,11 @@ type claims struct {
 	owed      bool // a note was in a file that has been replaced
 	prevented bool // a foreignLock was seen, and a process that it left with no claim may still run
 
-	contacts   *os.File         // an abi.ContactSocket, or nil
+	contacts   *os.File // an abi.ContactSocket, or nil
+	contactBit uint64   // stands for that in an abi.ContactNote
+	notePrefix string   // of those notes in this network namespace
+	notesRead  map[noteID]bool
+	notesDue   bool             // a datagram has come since they were last read
 	contacted  bool             // a datagram has come since the listeners were last checked
 	flushBegun bool             // a flush has checked since the strays were last aged
 	strays     map[int64]*stray // by tag: those that have sent to that, or have had traffic with this host
@@ -96,7 +100,8 @@ func (d *Dir) openClaims(c Config) error {
 		d.claims.successors = abi.ClaimKey(HostID(fmt.Sprint(c.Secret, " ", c.Name, " ", resolved)))
 	}
 	d.claims.users = c.ServiceUsers
-	d.claims.contacts, d.claims.strays = openContacts(), map[int64]*stray{}
+	d.claims.strays = map[int64]*stray{}
+	d.openContacts()
 	d.claims.connections = map[abi.ConnectionHash]*connectionClaim{}
 	if d.claims.note, err = d.openNote(abi.UnrecordedFile, aclWrite, 0); err != nil {
 		return err

@@ -2,12 +2,17 @@ package hostdir
 
 import (
 	"encoding/binary"
+	"encoding/hex"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"net"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,6 +28,7 @@ type stray struct {
 	pid, user int64                     // as the kernel gave them with its datagram; pid is 0 if none came
 	keys      map[abi.ClaimKey]*contact // those in its datagrams
 	met       bool                      // it has had traffic with this host
+	disputed  bool                      // more than one user has sent its tag
 	sighted   bool
 	ended     bool
 	flushes   int // how many have begun since it ended
@@ -34,6 +40,12 @@ type contact struct {
 	flushes int   // how many have begun since a claim to serve was withdrawn
 }
 
+// A noteID tells an abi.ContactNote from an earlier one of the same name.
+type noteID struct {
+	inode uint64
+	made  int64
+}
+
 // A Dialled is an address that has answered one of the host's processes.
 type Dialled struct {
 	netip.AddrPort
@@ -41,8 +53,11 @@ type Dialled struct {
 }
 
 const (
-	// mostStrays bounds those that are known only by their datagrams.
+	word           = 8
+	longestContact = 4 * word
+	// mostStrays bounds those that are known only by their datagrams, for each of mostUsers.
 	mostStrays = 1024
+	mostUsers  = 16
 	// strayOutlives is how many flushes an ended stray or a withdrawn claim is kept into. The first may have been
 	// read before that end, and the second may take several summaries.
 	strayOutlives = 3
@@ -50,60 +65,146 @@ const (
 	entryLag = 100 * time.Millisecond
 )
 
-// openContacts returns nil if no socket can be had. Strays are then found only while they live.
-func openContacts() *os.File {
+// openContacts does nothing if no socket can be had. Strays are then found only while they live.
+func (d *Dir) openContacts() {
+	c := &d.claims
+	c.notePrefix = fmt.Sprintf("%s%016x.", abi.ContactNote, ownNetwork())
+	d.readContactNotes() // with no bit yet, this passes over those that were left for earlier agents
 	fd, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return nil
+		return
 	}
 	RefuseFiles(fd)
 	if unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PASSCRED, 1) == nil {
 		for n := range abi.ContactSockets {
 			if unix.Bind(fd, &unix.SockaddrUnix{Name: fmt.Sprint(abi.ContactSocket, n)}) == nil {
-				return os.NewFile(uintptr(fd), "contacts")
+				c.contacts, c.contactBit = os.NewFile(uintptr(fd), "contacts"), 1<<(n%64)
+				return
 			}
 		}
 	}
 	_ = unix.Close(fd) // nothing was written
-	return nil
 }
 
-// readContacts takes the datagrams that are waiting. There is room for no descriptor beside the sender's ids.
-func (c *claims) readContacts() {
+// readContacts takes the datagrams that are waiting, and then the notes of those that found no room.
+func (d *Dir) readContacts() {
+	c := &d.claims
 	if c.contacts == nil {
 		return
 	}
 	if waiting, _ := unix.Poll([]unix.PollFd{{Fd: int32(c.contacts.Fd()), Events: unix.POLLIN}}, 0); waiting != 0 { // or it was interrupted
-		WithoutLingering(c.takeContacts)
+		WithoutLingering(d.takeContacts)
+	}
+	if c.notesDue {
+		c.notesDue = !d.readContactNotes()
 	}
 }
 
-func (c *claims) takeContacts() {
-	const word = 8
-	message, control := make([]byte, 4*word), make([]byte, unix.CmsgSpace(unix.SizeofUcred))
+// takeContacts has room for no descriptor beside the sender's ids.
+func (d *Dir) takeContacts() {
+	c := &d.claims
+	message, control := make([]byte, longestContact), make([]byte, unix.CmsgSpace(unix.SizeofUcred))
 	for range mostStrays {
 		n, m, _, _, err := unix.Recvmsg(int(c.contacts.Fd()), message, control, unix.MSG_DONTWAIT)
 		if err != nil {
 			return
 		}
-		c.contacted = true
+		c.contacted, c.notesDue = true, true
 		parts, _ := unix.ParseSocketControlMessage(control[:m]) // a failure leaves none
-		if len(parts) == 0 || n < 3*word || n%word != 0 {
+		if len(parts) == 0 {
 			continue
 		}
-		sender, err := unix.ParseUnixCredentials(&parts[0])
-		tag := abi.ClaimTag(binary.LittleEndian.Uint64(message))
-		if err != nil || !c.trusts(sender.Uid) || c.strays[tag] == nil && len(c.strays) >= mostStrays {
-			continue
-		}
-		s := c.stray(tag)
-		s.pid, s.user = int64(sender.Pid), int64(sender.Uid)
-		for b := range slices.Chunk(message[2*word:n], word) {
-			if key := abi.ClaimKey(binary.LittleEndian.Uint64(b)); s.keys[key] != nil || len(s.keys) < 2*abi.MostContacts {
-				s.keys[key] = &contact{dialled: int64(binary.LittleEndian.Uint64(message[word:]))}
-			}
+		if sender, err := unix.ParseUnixCredentials(&parts[0]); err == nil {
+			d.addContact(message[:n], int64(sender.Pid), sender.Uid)
 		}
 	}
+}
+
+// readContactNotes takes the notes that are new and meant for this agent, and reports whether it could read them all.
+func (d *Dir) readContactNotes() bool {
+	c := &d.claims
+	entries, err := os.ReadDir(abi.NotesFolder)
+	if err != nil {
+		return false
+	}
+	read, all := map[noteID]bool{}, true
+	for _, e := range entries {
+		if !strings.HasPrefix(e.Name(), c.notePrefix) || e.Type() != fs.ModeSymlink {
+			continue
+		}
+		stat, note, err := readContactNote(filepath.Join(abi.NotesFolder, e.Name()))
+		if err != nil {
+			all = all && errors.Is(err, fs.ErrNotExist)
+			continue
+		}
+		id := noteID{stat.Ino, stat.Ctim.Nano()}
+		read[id] = true
+		if !c.notesRead[id] && len(note) > 2*word && binary.LittleEndian.Uint64(note[word:])&c.contactBit != 0 {
+			c.contacted = true
+			d.addContact(note[2*word:], int64(binary.LittleEndian.Uint32(note)), stat.Uid)
+		}
+	}
+	if !all {
+		maps.Copy(read, c.notesRead)
+	}
+	c.notesRead = read
+	return all
+}
+
+// readContactNote never follows the link, and takes the owner and the target from the same one.
+func readContactNote(path string) (stat unix.Stat_t, note []byte, err error) {
+	fd, err := unix.Open(path, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return stat, nil, err
+	}
+	defer unix.Close(fd)
+	text := make([]byte, hex.EncodedLen(2*word+longestContact))
+	n, err := unix.Readlinkat(fd, "", text)
+	if err != nil {
+		return stat, nil, err
+	}
+	note, _ = hex.DecodeString(string(text[:n])) // a malformed one is cut short
+	err = unix.Fstat(fd, &stat)
+	return stat, note, err
+}
+
+// addContact takes a stray's datagram. If other users' may have taken its room, there is a sighting instead.
+func (d *Dir) addContact(message []byte, pid int64, user uint32) {
+	c := &d.claims
+	if len(message) < 3*word || len(message)%word != 0 || !c.trusts(user) {
+		return
+	}
+	tag := abi.ClaimTag(binary.LittleEndian.Uint64(message))
+	if c.strays[tag] == nil && len(c.strays) >= mostUsers*mostStrays {
+		d.sight(pid, int64(user))
+		return
+	}
+	if c.strays[tag] == nil && len(c.strays) >= mostStrays && c.straysOf(user) >= mostStrays {
+		return
+	}
+	s := c.stray(tag)
+	s.disputed = s.disputed || len(s.keys) > 0 && s.user != int64(user)
+	s.pid, s.user, s.flushes = pid, int64(user), 0
+	dialled := int64(binary.LittleEndian.Uint64(message[word:]))
+	for b := range slices.Chunk(message[2*word:], word) {
+		switch key := abi.ClaimKey(binary.LittleEndian.Uint64(b)); {
+		case s.keys[key] != nil:
+			s.keys[key] = &contact{dialled: max(dialled, s.keys[key].dialled)} // notes are read in any order
+		case len(s.keys) < 2*abi.MostContacts:
+			s.keys[key] = &contact{dialled: dialled}
+		case s.disputed:
+			s.met = true
+		}
+	}
+}
+
+func (c *claims) straysOf(user uint32) (n int) {
+	for _, s := range c.strays {
+		if s.user == int64(user) {
+			n++
+		}
+	}
+	return n
 }
 
 func (c *claims) stray(tag int64) *stray {
@@ -116,7 +217,7 @@ func (c *claims) stray(tag int64) *stray {
 // anyStrays brings the strays up to date, and reports whether the agent's network namespace has or lately had one. It seldom does.
 func (d *Dir) anyStrays() (bool, error) {
 	c, key := &d.claims, abi.StrayKey(d.host.Network)
-	c.readContacts()
+	d.readContacts()
 	live, err := c.tags(nil, key, 0, abi.ClaimTags)
 	if err != nil {
 		return false, err

@@ -28,7 +28,7 @@ func TestKnownIssueAFloodHidesAServiceWithNoAgent(t *testing.T) {
 			err = send([]byte{0})
 		}
 		key := abi.ContactKey(d.host.Network, abi.Serves, "unix-"+path)
-		_ = send(must.Get(binary.Append(nil, binary.LittleEndian, []uint64{1, 0, uint64(key)}))) // as by a service that then ends
+		_ = send(must.Get(binary.Append(nil, binary.LittleEndian, []uint64{1, 0, uint64(key)}))) // as by a service that cannot reach /dev/shm, and then ends
 		if !must.Get(d.CheckDialled(nil, []string{path})) {
 			t.Errorf("the service was missed; flood is %v", flood)
 		}

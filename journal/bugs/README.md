@@ -9,7 +9,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [K18: a first listen waits 1.5 s](K18-wait-before-a-first-listen.md)
 - [N: assembly that uses an approximate instruction diverges on another processor](N-approximate-instructions-diverge.md)
 - [N: an agent that lies can make earlier time partial](N-false-claim-to-have-run-early.md)
-- [N: a local user's flood can hide a brief service that has no agent](N-flood-hides-a-service-with-no-agent.md)
 - [N: with no tags, a run-up can hold an effect before its cause](N-order-through-events-before-the-run-up.md)
 
 ## Partly fixed
@@ -27,6 +26,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-fault-misses-a-sender-with-no-tags: a fault that names a recorded sender spares its connections that have no tags](N-fault-misses-a-sender-with-no-tags.md)
 - [N-faults-miss-an-own-epoll: faults and links spare a service that has its own epoll loop](N-faults-miss-an-own-epoll.md)
 - [N: with a faulty clock, an effect is stored before its cause and not marked](N-faulty-clock-is-not-marked.md)
+- [N: a local user's flood can hide a brief service that has no agent](N-flood-hides-a-service-with-no-agent.md)
 - [N: a root service waits 80 ms for each helper that was built for recording](N-helper-of-root-exits-slowly.md)
 - [N: `export --mask` misses a value that is apart from its name](N-mask-misses-a-value-apart-from-its-name.md)
 - [N: one host can fill its cluster's recorders](N-one-host-fills-the-recorders.md)

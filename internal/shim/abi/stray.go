@@ -14,6 +14,12 @@ package abi
 // A claim ends with its process, which may be before any agent has looked. So the stray also sends it to each
 // agent's ContactSocket, as little-endian words: the tag, the Unix time of a dial in seconds or else 0, and the keys.
 //
+// Any local user can keep that queue full. A stray that is refused leaves a note in NotesFolder and sends once more, so
+// the agent is sure to receive some datagram after the note is there. A note is a symbolic link, which has an owner,
+// appears whole and needs no free page. Its name is ContactNote and the network, as 16 hex digits. Then comes the
+// stray's own choice. Its target is the hex of more such words: the pid, a bit for each socket that refused (its
+// number modulo 64), and the datagram.
+//
 // An agent whose processes are at the other end counts the stray as one of its host's unrecorded processes.
 
 // The roles of a stray at an address.
@@ -28,6 +34,9 @@ const (
 	ContactSocket  = "@reprise-contacts-"
 	ContactSockets = 256
 )
+
+// ContactNote begins the name of a note that stands for a datagram.
+const ContactNote = "reprise-contact-"
 
 // MostContacts bounds a stray's claims, since every lock slows each search of them on the machine.
 const MostContacts = 256

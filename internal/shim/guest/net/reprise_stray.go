@@ -27,6 +27,7 @@ var repriseContacts struct {
 	holders map[uintptr][]*repriseContact // by the address of an open netFD, which must stay free to be finalized
 	second  int64                         // in which the agents were last told of a claim
 	told    int                           // how often in that second
+	spilled int                           // how many of its notes have no slot
 }
 
 // repriseMostTold bounds the cost to a service that binds a socket for each request. Its claims are still locked.
@@ -271,15 +272,62 @@ func repriseLock(kind int16, start, length int64) {
 	_ = syscall.FcntlFlock(uintptr(repriseContacts.fd), openSetLock, &syscall.Flock_t{Type: kind, Start: start, Len: length})
 }
 
-// repriseTellAgents never waits. An agent whose queue is full still finds the claim while the process lives.
+// repriseTellAgents never waits.
 func repriseTellAgents(message []byte) {
 	fd, err := syscall.Socket(syscall.AF_UNIX, syscall.SOCK_DGRAM|syscall.SOCK_NONBLOCK|syscall.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return
 	}
 	_ = syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_SNDBUF, 1<<20) // each unread datagram counts against it
+	send := func(n uint16) error {
+		return syscall.Sendto(fd, message, syscall.MSG_NOSIGNAL, &syscall.SockaddrUnix{Name: shim.ContactSocket + repriseDecimal(n)})
+	}
+	var full []uint16
+	var bits uint64
 	for n := range uint16(shim.ContactSockets) {
-		_ = syscall.Sendto(fd, message, syscall.MSG_NOSIGNAL, &syscall.SockaddrUnix{Name: shim.ContactSocket + repriseDecimal(n)})
+		if err := send(n); err == syscall.EAGAIN {
+			full, bits = append(full, n), bits|1<<(n%64)
+		}
+	}
+	if len(full) > 0 {
+		head := byteorder.LEAppendUint64(byteorder.LEAppendUint64(nil, uint64(syscall.Getpid())), bits)
+		repriseLeaveNote(repriseHex(append(head, message...)...))
+	}
+	for _, n := range full {
+		_ = send(n) // if the queue is still full, its other datagrams make the agent look
 	}
 	_ = syscall.Close(fd)
+}
+
+// repriseLeaveNote makes a shim.ContactNote. No one deletes those, so a user's strays share a fixed number of
+// slots. It takes a free one, or the oldest of a few, which is all but sure to have been read.
+func repriseLeaveNote(text string) {
+	const slots, probes = 256, 8
+	c, user := &repriseContacts, syscall.Geteuid()
+	prefix := shim.NotesFolder + "/" + shim.ContactNote + repriseHexWord(c.network) + "." + repriseHexWord(uint64(user))[8:] + "."
+	oldest, date := "", int64(1<<63-1)
+	for range probes {
+		path := prefix + repriseDecimal(uint16(randIntn(slots)))
+		if err := syscall.Symlink(text, path); err != syscall.EEXIST {
+			return
+		}
+		var stat syscall.Stat_t
+		if err := syscall.Lstat(path, &stat); err != nil || int(stat.Uid) != user {
+			oldest = "" // the slots that are left may be too few to share
+			break
+		}
+		if stat.Ctim.Nano() < date {
+			oldest, date = path, stat.Ctim.Nano()
+		}
+	}
+	if oldest != "" {
+		_ = syscall.Unlink(oldest) // a failure shows below
+		if err := syscall.Symlink(text, oldest); err == nil {
+			return
+		}
+	}
+	if c.spilled < shim.MostContacts { // another user has taken slots, but cannot guess this name
+		c.spilled++
+		_ = syscall.Symlink(text, prefix+repriseHexWord(uint64(randInt())))
+	}
 }
