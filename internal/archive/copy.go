@@ -153,24 +153,49 @@ func planStep(live seal.Manifest, from map[string]int64) step {
 // list returns a step's summaries, notes what they name, and reports whether that is surely all.
 func (c *Copier) list(ctx context.Context, s *step) (items []client.Item, sure bool, err error) {
 	sure = true
-	for _, times := range s.times {
+	// An agent that is killed before its bookmark moves leaves a promise behind. Its successor dates a backlog
+	// by the promise before that one, which may be behind the mark, and then makes a promise that begins there.
+	repeated := map[int64][]string{} // the hosts with such a promise, by its Since
+	take := func(times seal.Stretch, wanted func(*format.Summary) bool) error {
 		listing, err := c.cluster.List(ctx, client.TopicSummaries, times.From, times.To)
 		if err != nil {
-			return nil, false, err
+			return err
 		}
 		sure = sure && listing.Complete
 		for _, e := range listing.Entries {
 			summary, err := format.ParseSummary(e.Summary)
 			if err != nil {
-				return nil, false, fmt.Errorf("item %x: %w", e.ID, err)
+				return fmt.Errorf("item %x: %w", e.ID, err)
 			}
-			if host := summary.Host; seal.Vouches(s.to[host], summary) && !seal.Vouches(s.from[host], summary) {
+			if wanted(summary) {
 				items = append(items, client.Item{ID: e.ID, Topic: client.TopicSummaries, Time: e.Time, Summary: e.Summary})
-				s.promised[host] = max(s.promised[host], summary.Time)
 				for _, name := range summary.Chunks() {
 					s.chunks[name] = true
 				}
 			}
+		}
+		return nil
+	}
+	isNew := func(summary *format.Summary) bool {
+		host := summary.Host
+		if !seal.Vouches(s.to[host], summary) || seal.Vouches(s.from[host], summary) {
+			return false
+		}
+		s.promised[host] = max(s.promised[host], summary.Time)
+		if summary.Since < s.from[host] {
+			repeated[summary.Since] = append(repeated[summary.Since], host)
+		}
+		return true
+	}
+	for _, times := range s.times {
+		if err := take(times, isNew); err != nil {
+			return nil, false, err
+		}
+	}
+	for at, hosts := range repeated {
+		isBacklog := func(summary *format.Summary) bool { return summary.Since == at && slices.Contains(hosts, summary.Host) }
+		if err := take(seal.Stretch{From: at, To: at}, isBacklog); err != nil {
+			return nil, false, err
 		}
 	}
 	return items, sure, nil

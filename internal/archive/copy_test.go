@@ -128,3 +128,14 @@ func TestABacklogOfAnEndedMembershipHoldsTheMarkBack(t *testing.T) {
 		})
 	}
 }
+
+// An agent is killed after it has shipped a promise, and before its bookmark has moved. Its successor
+// dates a backlog by the promise before that one, which the copy has passed.
+func TestABacklogThatIsDatedBeforeTheMarkIsCopied(t *testing.T) {
+	h := newHistory(t)
+	h.promise("a", minute, minute)
+	h.copyUntil(func(m Mark) bool { return m.Sure["a"] == began+2*minute })
+	h.live.Stored["a"] = began + minute
+	h.promise("a", 0, 0, 2*minute)
+	h.copyUntil(func(m Mark) bool { return m.Sure["a"] == began+3*minute })
+}
