@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"reprise.dev/reprise/internal/recorder/api"
+	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/retention"
 	"reprise.dev/reprise/internal/seal"
 )
@@ -53,13 +54,25 @@ func (r *recorder) pinMargin() int64 {
 	return (r.Config.RunUp() + 2*r.Config.CheckpointEvery).Microseconds()
 }
 
-// keptMargin is pinMargin for all that is kept, some of which may have been recorded with longer epochs.
-func (r *recorder) keptMargin(kept retention.Kept) int64 {
-	runUp := r.lastManifest().LongestRunUp(firstKept(kept.Horizon, kept.Pins))
+// marginFrom is pinMargin for the time from an instant on, some of which may have been recorded with longer epochs.
+func (r *recorder) marginFrom(published seal.Manifest, from int64) int64 {
+	runUp := published.LongestRunUp(from)
 	if runUp <= r.Config.RunUp().Microseconds() {
 		return r.pinMargin()
 	}
 	return runUp + runUp/4 // a longer run-up than the least is eight epochs
+}
+
+// lastRound merges the last manifest of each recorder. One of 0.4 leaves the run-ups out of its own.
+func (r *recorder) lastRound() (seal.Manifest, error) {
+	var round seal.Manifest
+	last, err := r.disk.List(&api.ListRequest{Topic: client.TopicManifests, To: forever, Last: int32(len(r.cluster.Recorders))})
+	for _, l := range last.GetLabels() {
+		if m, err := seal.ParseManifest(l.Summary); err == nil {
+			round = round.Merge(m)
+		}
+	}
+	return round, err
 }
 
 // putPin stores a client's pin, unless it would keep too much. A pin that this disk holds can always be
