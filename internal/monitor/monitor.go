@@ -10,11 +10,15 @@ import (
 
 	"reprise.dev/reprise/internal/catalog"
 	"reprise.dev/reprise/internal/metrics"
+	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/seal"
 )
 
 // recent is how far back spans are counted: the length of a usual window.
 const recent = 20 * time.Minute
+
+// copyLag is how far a recorder may be behind its peers, and count as a copy. A sound one is at most two long polls behind.
+const copyLag = 30 * time.Second
 
 // A look is one round of answers.
 type look struct {
@@ -92,14 +96,26 @@ func (l *look) figures(sheet *metrics.Sheet) {
 	}
 }
 
-func clusterFigures(sheet *metrics.Sheet, now int64, c catalog.ClusterStatus) {
-	cluster, copies := c.Manifest.Cluster, 0.0
-	for _, r := range c.Recorders {
-		if r.GetCurrent() {
-			copies++
+// copies counts the recorders that have everything. One that is current has lost nothing, but it may have
+// fallen behind since, as it does when its disk is full.
+func copies(now int64, recorders []client.Health) (n int) {
+	for _, r := range recorders {
+		alone, followed := true, int64(0)
+		for _, peer := range recorders {
+			if peer.Recorder != r.Recorder && peer.HealthResponse != nil {
+				alone, followed = false, max(followed, r.GetFollowed()[peer.Recorder])
+			}
+		}
+		if r.GetCurrent() && (alone || now-followed <= copyLag.Microseconds()) {
+			n++
 		}
 	}
-	sheet.Gauge("copies", "Recorders that answer, and lack nothing.", copies, "cluster", cluster)
+	return n
+}
+
+func clusterFigures(sheet *metrics.Sheet, now int64, c catalog.ClusterStatus) {
+	cluster := c.Manifest.Cluster
+	sheet.Gauge("copies", "Recorders that answer, and lack nothing.", float64(copies(now, c.Recorders)), "cluster", cluster)
 	sheet.Gauge("copies_wanted", "Recorders in the config.", float64(len(c.Recorders)), "cluster", cluster)
 	if c.Copied != nil {
 		sheet.Gauge("archive_lag_seconds", "How far the archive is behind the present.", seconds(now-c.Copied.Through), "cluster", cluster)
