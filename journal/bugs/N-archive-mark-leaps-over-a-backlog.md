@@ -7,4 +7,4 @@ State: fixed
 **Fix.** The mark passes no host's copy while the recorders hold more of that host, whatever its membership.
 **Test.** `TestABacklogOfAnEndedMembershipHoldsTheMarkBack` in `internal/archive`, which fails without the fix.
 **Cost.** Recorders keep a backlog until it is copied, as was promised. A mark never moves back, so one that 0.4 set too far stands until the copy has passed it.
-**Checked.** The script that first showed it on real processes now passes.
+**Checked.** The script that first showed it on real processes now passes. A review read it for marks that stall or leap, with hosts that are new, forgotten or long away, and found none.

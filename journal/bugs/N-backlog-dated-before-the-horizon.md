@@ -7,4 +7,4 @@ State: fixed
 **Fix.** Events, or an image's fate, that are missing beside a summary which began before the horizon now ask for earlier evidence. This is in the reader, so it mends time that is already stored.
 **Test.** `TestABacklogMayBeDatedBeforeAPromiseThatPrecededIt` and `TestNoVerdictDependsOnTheHorizonWhenFlushesAreRepeated` in `internal/seal`. Both fail without the fix.
 **Cost.** Such a verdict reads three times as far back, once (reasoned). So does one whose horizon falls within the last summary of a host that was lost.
-**Checked.** The script that first showed it on real processes now passes. Of 1,500 seeds of the second test, two still give verdicts that differ by horizon (1084 and 1102). In both, a backlog follows a loss, the verdict from the start calls more time broken than it need, and the milder one is true.
+**Checked.** The script that first showed it on real processes now passes. Of 1,500 seeds of the second test, two still give verdicts that differ by horizon (1084 and 1102). In both, a backlog follows a loss, the verdict from the start calls more time broken than it need, and the milder one is true. A review ran that fault with an archive, [which skipped the backlog](N-archive-skips-a-backlog.md).

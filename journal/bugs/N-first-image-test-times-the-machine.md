@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The test reads the process's own children, and which system call each is in. Its checks are unchanged.
 **Test.** The same, which passed 20 runs of 20 beside the same load.
 **Cost.** None.
+**Checked.** A review found the test as strict as before. With the replacement of a killed writer taken out, it failed in 2 runs of 2; as it is, it passed 10 of 10 on a busy machine.

@@ -9,4 +9,4 @@ State: partly fixed
 The quota has two gaps that a host cannot bring about. Items that came before the flag was set are not counted. Nor are those that are indexed again from the packs: about one pack of 64 MB after a crash, and all after damage to the index.
 **Test.** `TestAHostOverItsQuotaIsRefusedAndNoOtherIs`, `TestAQuotaOutlastsARestart`, `TestWhatARecorderCopiesCountsAgainstTheQuota`, `TestAQuotaReturnsAsItemsExpire` and `TestAQuotaIsRefusedWhereASilentHostWouldBeRemoved` in `internal/recorder`; for the default, `TestKnownIssueOneHostCanFillTheRecorders`
 **Cost.** With a quota, reasoned: about 60 bytes of index for each item, which are read at each start, and nothing is sealed while an honest host is over it. In 0.4 the quota was what a host could send in `keep_for`. It is now what it can have stored, pinned data included, so raise one that was tight. Protocol: one more field in the answer to `Get`, which 0.4 ignores.
-**Checked.** In a fleet of two hosts, the time after one reached the quota of 0.4 was open and then partial, `pull` refused it, and `status` gave the error. `TestAQuotaReturnsAsItemsExpire` lacked one check of the test that it replaced, that a quota which has returned can be used up again; it now has that. In a fleet, nine calls were made with each role's certificate and with none, and each that the role may not make was refused.
+**Checked.** In a fleet of two hosts, the time after one reached the quota of 0.4 was open and then partial, `pull` refused it, and `status` gave the error. `TestAQuotaReturnsAsItemsExpire` lacked one check of the test that it replaced, that a quota which has returned can be used up again; it now has that. In a fleet, nine calls were made with each role's certificate and with none, and each that the role may not make was refused. With a quota of 20 MiB and a host that never stopped, three recorders held 20 MiB each, and the same after clean restarts. They held 27 after each was emptied in turn, since a disk takes more while it is refilled, and its peers copy that. Each round of kills added about 25, by the gap above.

@@ -7,4 +7,4 @@ State: fixed
 **Fix.** They also do so if the archive has more of a host than the recorders do, or if time is not sealed and the archive vouches for a gap in a host's promises.
 **Test.** `TestTheArchiveFillsWhatRestoredRecordersLack` in `internal/catalog`, which fails without the fix.
 **Cost.** A verdict on time with such a gap also lists the archive (reasoned). Pins are not archived, so those made after the backup must be made again.
-**Checked.** The script that first showed it on real processes now passes.
+**Checked.** The script that first showed it on real processes now passes. A review read it, ran that script again, and found nothing.

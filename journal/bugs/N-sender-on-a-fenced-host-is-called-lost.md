@@ -7,3 +7,4 @@ State: fixed
 **Fix.** Such time is open until that host is removed, or comes back without its log. The change only turns broken into open, so it seals nothing.
 **Test.** `TestASenderThatMayBeOnAFencedHostIsAwaited` in `internal/seal`, which fails without the fix.
 **Cost.** While a host is fenced, `pull` waits for such time before it refuses, even if the sender is really lost (reasoned).
+**Checked.** In a review, the script that first showed it on real processes passed: time was open or partial, and then all sealed.

@@ -142,6 +142,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a call that was never recorded is not taken for a possible cause](N-a-call-that-is-never-recorded.md)
 - [N: a host that poses as its own clone breaks all earlier time](N-a-false-clone-breaks-all-time.md)
 - [N: a roster's horizon that only another cluster knows makes a false seal](N-a-foreign-horizon-drops-hosts.md)
+- [N: `reprise_copies` counts a recorder that has stopped copying](N-a-full-recorder-counts-as-a-copy.md)
 - [N: a host that returns from a farewell is fenced as it joins](N-a-host-is-fenced-as-it-returns.md)
 - [N: a long seed of the simulation does not repeat exactly](N-a-long-seed-does-not-repeat.md)
 - [N: a recorder whose config has lost its archive takes archived windows away](N-a-lost-archive-setting-drops-hosts.md)
@@ -162,8 +163,10 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: the Kubernetes agent cannot start, and misses tainted nodes](N-agent-manifest-cannot-start.md)
 - [N: a service can use up the inotify watches of the agent's user](N-allocator-uses-up-watches.md)
 - [N: a port that a service with no agent once used makes a hole in another fleet](N-an-old-claim-makes-a-false-hole.md)
+- [N: a pin from a time of long epochs stops `keep_size`](N-an-old-pin-stops-keep-size.md)
 - [N: an old start notice voids stored seals](N-an-old-start-notice.md)
 - [N: the archive's mark leaps over a backlog, and retention deletes time that was never copied](N-archive-mark-leaps-over-a-backlog.md)
+- [N: the archive skips a backlog that is dated before its mark](N-archive-skips-a-backlog.md)
 - [N: sealed time turns open for ever after an agent is killed between its spool and its bookmark](N-backlog-dated-before-the-horizon.md)
 - [N-batch-moves-one-datagram: sendmmsg and recvmmsg move only their first datagram](N-batch-moves-one-datagram.md)
 - [N-blocked-goroutines: 300,000 blocked goroutines cost 21.7 ms a round trip](N-blocked-goroutines.md)
