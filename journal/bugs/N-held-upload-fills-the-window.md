@@ -4,7 +4,7 @@ State: fixed
 
 **How it showed.** Found by a tester of clients. With a POST of 3 MB made 1 s late by `rerun --delay`, one of 100 bytes that was sent 200 ms later took 803 ms, and the rerun listed nothing.
 **Cause.** The server has accepted a held request, and its unread body uses up the connection's flow-control window.
-**Fix.** A rerun lists an assumption if, during a hold, that window is full, the connection has another request, and some body has yet to come. The other uploads still wait, under a live fault too, and the documents now say so.
-The credit is not given back: each held request could then buffer 1 MB in a live service, which is 250 MB for one connection.
+**Fix.** When that window is full and the connection has another request, the server gives the client credit for the held bodies. It takes that back as handlers read, once nothing is held.
+It gives at most 16 MB, or one connection could buffer 250 MB in a live service. Beyond that, other uploads wait, and a rerun lists an assumption.
 **Test.** `fillsWindow` in `TestRPCHooks`
-**Cost.** A test and an atomic swap for each frame that a recorded HTTP/2 server reads (not measured).
+**Cost.** Up to 16 MB for each connection with held uploads, and a test for each frame that a recorded HTTP/2 server reads (not measured).

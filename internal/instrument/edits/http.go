@@ -138,15 +138,23 @@ func http2(release, server, client, prefix, noBody, call string) []Edit {
 				prefix+"streamError(rw.rws.stream.id, "+prefix+"ErrCodeRefusedStream)}) }; ",
 			"deliver the request, or refuse one that was held until after GOAWAY"),
 		before(server, "sc.hpackEncoder = hpack.NewEncoder(",
-			"sc.reprise.ServeHTTP2("+idleTimeout+", sc.onIdleTimer, func() bool { return "+prefix+"h1ServerKeepAlivesDisabled(sc.hs) }); ",
+			"sc.reprise.ServeHTTP2("+idleTimeout+", sc.onIdleTimer, func() { sc.sendServeMsg((*"+prefix+"serverConn).repriseMakeRoom) }, "+
+				"func() bool { return "+prefix+"h1ServerKeepAlivesDisabled(sc.hs) }); ",
 			"let the connection time out while a request is held"),
 		before(server, "sc.idleTimer.Reset(", "sc.reprise.BeginIdle(); ",
 			"know when the connection would time out"),
 		{File: server, Old: "if sc.idleTimer != nil {\n\t\tsc.idleTimer.Stop()", New: "if sc.idleTimer != nil {\n\t\tsc.reprise.EndIdle(sc.idleTimer.Stop())",
 			Why: "know whether the connection has other requests"},
-		after(server, "err = sc.processFrame(f)",
-			"; starved := false; if sc.inflow.avail == 0 && len(sc.streams) > 1 { for _, st := range sc.streams { starved = starved || st.state == "+prefix+"stateOpen } }; sc.reprise.Starved(starved)",
-			"know when a held request's body keeps others waiting"),
+		before(server, "func (sc *"+prefix+"serverConn) processFrameFromReader(",
+			"func (sc *"+prefix+"serverConn) repriseMakeRoom() { if sc.reprise == nil || sc.inflow.avail > 0 || len(sc.streams) < 2 { return }; "+
+				"held, awaited := 0, false; for _, st := range sc.streams { awaited = awaited || st.state == "+prefix+"stateOpen; "+
+				"if st.body != nil && st.reprise.Holding() { held += st.body.Len() } }; "+
+				"if awaited && held > 0 { sc.sendWindowUpdate(nil, sc.reprise.Lend(held)) } }; ",
+			"let other uploads pass the bodies of held requests"),
+		after(server, "err = sc.processFrame(f)", "; sc.repriseMakeRoom()",
+			"see whether the window has filled"),
+		{File: server, Old: "sc.sendWindowUpdate(nil, n) // conn-level", New: "sc.sendWindowUpdate(nil, sc.reprise.Repay(n)) // conn-level",
+			Why: "take back the credit for bodies that were held"},
 		after(server, "sc.needToSendGoAway = true\n\tsc.goAwayCode = code", "; sc.reprise.GoAway()",
 			"close to the requests that are held"),
 		after(server, "rws.sentHeader = true", "; rws.repriseSent = rws.reprise.SendReply(rws.status, rws.snapHeader, rws.handlerDone)",

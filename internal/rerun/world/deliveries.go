@@ -135,7 +135,7 @@ var guesses = map[abi.Guess]string{
 	abi.LateCancel:   "a caller gave up while its request was held, and its cancellation was taken to be as late as the request; one that came right behind it would have cut the handler short",
 	abi.OutlastsStop: "a server that was draining waited over 5 s for a held request, where it would have closed the connection to new calls",
 	abi.OutlastsIdle: "a request was held for longer than its server waits for one, and its connection was taken to stay open",
-	abi.FillsWindow:  "an HTTP/2 connection's flow-control window was full while a request was held, so other uploads on that connection may have waited for it too",
+	abi.FillsWindow:  "held requests had over 16 MB of bodies and filled their HTTP/2 connection's flow-control window, so other uploads on that connection may have waited for them",
 }
 
 // pushBack makes an outside client's next large write wait while a delay holds an item of its stream. Flow control

@@ -122,7 +122,9 @@ type serving struct {
 	idleTimeout time.Duration
 	onIdle      func()
 	idleBy      atomic.Pointer[time.Time] // when the connection would time out but for its latest request; nil if it has others
-	starved     atomic.Bool               // the connection has several requests, and no room for a body that has yet to come
+	makeRoom    func()                    // has the connection's goroutine see whether to call Lend
+	lent        int                       // flow-control credit, in bytes; only that goroutine uses it
+	lentAll     bool
 }
 
 // Closed reports whether this end has closed the socket.
@@ -150,10 +152,10 @@ func GuessOpenAfter(timeout time.Duration) (stop func() bool) {
 }
 
 // ServeHTTP2 begins an HTTP/2 server's connection. The server calls onIdle when that has timed out.
-func (s *Socket) ServeHTTP2(idleTimeout time.Duration, onIdle func(), stopping func() bool) {
+func (s *Socket) ServeHTTP2(idleTimeout time.Duration, onIdle, makeRoom func(), stopping func() bool) {
 	if s != nil {
 		v := &s.serving
-		v.idleTimeout, v.onIdle, v.stopping = idleTimeout, onIdle, stopping
+		v.idleTimeout, v.onIdle, v.makeRoom, v.stopping = idleTimeout, onIdle, makeRoom, stopping
 		v.open, v.goAway = context.WithCancel(context.Background())
 	}
 }
@@ -180,21 +182,37 @@ func (s *Socket) EndIdle(wasIdle bool) {
 	}
 }
 
-// Starved says, after each frame, whether an HTTP/2 server's connection has no room for a body that has yet to come, and has
-// several requests. A held request's body takes up that room. To give it back would let each held request buffer as much again.
-func (s *Socket) Starved(starved bool) {
-	if s != nil && !s.serving.starved.Swap(starved) && starved && s.serving.unseen.Load() > 0 {
+// maxLent bounds what held requests can add to the memory of one HTTP/2 connection.
+const maxLent = 16 << 20
+
+// Lend is called when an HTTP/2 connection's flow-control window is full, and another request may be waiting for it. The bodies of
+// held requests take up so many bytes there. It returns how much credit to give the client for them.
+func (s *Socket) Lend(held int) int {
+	v := &s.serving
+	n := max(0, min(held, maxLent)-v.lent)
+	if v.lent += n; n == 0 && held > maxLent && !v.lentAll {
+		v.lentAll = true
 		guess(abi.FillsWindow)
 	}
+	return n
+}
+
+// Repay returns how much credit to give for n bytes that a handler has read. Once nothing is held, the window shrinks to its own size.
+func (s *Socket) Repay(n int) int {
+	if s == nil || s.serving.lent == 0 || s.serving.unseen.Load() > 0 {
+		return n
+	}
+	due := min(n, s.serving.lent)
+	s.serving.lent -= due
+	s.serving.lentAll = false
+	return n - due
 }
 
 type http2Host Socket
 
 func (h *http2Host) Forget(bool) (context.Context, func(time.Duration) bool) {
 	v := &h.serving
-	if v.starved.Load() {
-		guess(abi.FillsWindow)
-	}
+	v.makeRoom()
 	stopGuess, stopIdle := GuessOpenAfter(v.idleTimeout), func() bool { return false }
 	if by := v.idleBy.Load(); by != nil {
 		stopIdle = time.AfterFunc(time.Until(*by), func() {

@@ -7,6 +7,7 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -220,7 +221,7 @@ func closesHTTP(kind string, idle time.Duration) (wasHeld bool) {
 	return true
 }
 
-// fillsWindow checks that the hooks say when a held upload keeps another waiting, and only then.
+// fillsWindow checks that an upload passes one that is held, and that the hooks say when so many are held that it could not.
 func fillsWindow() {
 	var protocols http.Protocols
 	protocols.SetUnencryptedHTTP2(true)
@@ -234,23 +235,23 @@ func fillsWindow() {
 			must(client.Post("http://"+listener.Addr().String()+path, "", strings.NewReader(strings.Repeat("x", size))))
 		})
 	}
-	for _, size := range []int{1 << 18, 3 << 20} {
-		large := post("/gated", size)
+	await("the connection is made", post("/first", 1))
+	for range 2 {
+		large := post("/gated", 3<<20)
 		await("the upload is held", gate.holding)
-		other := post("/other", 1<<19)
-		if size < 1<<20 {
-			if await("the other upload passes", other); gate.starved() {
-				log.Panic("a window with room in it is said to be full")
-			}
-		} else {
-			await("the full window is noted", func() bool {
-				if other() { // it came before the window had filled
-					other = post("/other", 1<<19)
-				}
-				return gate.starved()
-			})
+		if await("the other upload passes", post("/other", 8<<20)); gate.starved() {
+			log.Panic("an upload that passed is said to have waited")
 		}
 		gate.letGo()
-		await("both uploads end", func() bool { return large() && other() })
+		await("the held upload ends", large)
 	}
+	var held []func() bool
+	for range 20 {
+		held = append(held, post("/gated", 2<<20))
+	}
+	await("the window is said to be full", gate.starved)
+	await("the held uploads end", func() bool {
+		gate.letGo()
+		return !slices.ContainsFunc(held, func(over func() bool) bool { return !over() })
+	})
 }
