@@ -7,4 +7,4 @@ State: fixed
 **Fix.** A manifest records each bound that the recorders have had, and the last cut at which they had it. Readers and retention use the greatest that can apply.
 **Test.** `TestTimeIsJudgedByTheRunUpThatItWasRecordedWith` in `internal/catalog`, and `TestAPinKeepsTheRunUpThatItsTimeWasRecordedWith` in `internal/recorder`. Both fail without the fix.
 **Cost.** Manifests have a new field, which 0.4 ignores. Retention keeps the longer margin until the time of the longer epochs has expired, and around a pin of that time for as long as it stands (reasoned). Recorders of 0.4 record no bound, so upgrade them before lowering the setting, and not at the same restart.
-**Checked.** A review found that [an old pin then stopped `keep_size`](N-an-old-pin-stops-keep-size.md).
+**Checked.** The script that first showed it on real processes now passes, and its data outlasted the later change too. A review found that [an old pin then stopped `keep_size`](N-an-old-pin-stops-keep-size.md).
