@@ -17,7 +17,7 @@ const (
 	// cutOffAfter is how long no report must have been taken before running notices are sent.
 	cutOffAfter = 2 * reportEvery
 	// runningEvery spaces the notices, each of which goes to at most runningRelays machines. It is well
-	// within client.DeadAfter, so that an operator cannot remove the host between two.
+	// within client.NoticeLife, so that an operator cannot remove the host between two.
 	runningEvery  = 2 * time.Second
 	runningRelays = 8
 )

@@ -66,9 +66,11 @@ func (p *publisher) silentFor(d time.Duration, key string, promise, now int64) b
 	return now-promise > d.Microseconds() && min(time.Since(p.heard[key]), time.Since(p.steady)) > min(d, p.settings.FenceAfter)
 }
 
-// expired reports whether a host or an incarnation has been silent for remove_after.
-func (p *publisher) expired(key string, promise, now int64) bool {
-	return p.settings.RemoveAfter > 0 && p.silentFor(p.settings.RemoveAfter, key, promise, now)
+// expired reports whether a host or an incarnation has been silent for remove_after. That may be shorter than
+// the time between two notices that it runs.
+func (p *publisher) expired(key string, promise, notice, now int64) bool {
+	return p.settings.RemoveAfter > 0 && p.silentFor(p.settings.RemoveAfter, key, max(promise, notice), now) &&
+		now-notice >= client.NoticeLife(p.settings.CheckpointEvery).Microseconds()
 }
 
 // unreported reports whether some recorder has answered, and none has had a report from a host's agent for
@@ -99,7 +101,7 @@ func (p *publisher) removeHosts(ctx context.Context, now int64) error {
 		case p.leaving(m.Host) && p.silentFor(leaveAfter, m.Host, last, now):
 			p.log.Info("a host has left", "host", m.Host)
 			decided = decided.Remove(m.Host, last, true)
-		case m.Until != 0 && p.expired(m.Host, max(last, before.LastRunning(m.Host)), now) && !before.IsDeclared(m.Host) && p.unreported(health(), m.Host, now):
+		case m.Until != 0 && p.expired(m.Host, last, before.LastRunning(m.Host), now) && !before.IsDeclared(m.Host) && p.unreported(health(), m.Host, now):
 			p.log.Warn("removing a silent host", "host", m.Host, "last_heard", time.UnixMicro(last).UTC())
 			decided = decided.Remove(m.Host, now, false)
 		case m.Until == 0:
@@ -127,7 +129,7 @@ func (p *publisher) endTwin(r roster.Roster, host string, now int64) roster.Rost
 		switch last := max(in.Since, p.manifest.Chains[key]); {
 		case !declared && p.farewells[key] >= max(last, in.Back, in.Running) && p.silentFor(leaveAfter, key, last, now):
 			in.Until = last
-		case !declared && in.Fenced != 0 && p.expired(key, max(last, in.Running), now):
+		case !declared && in.Fenced != 0 && p.expired(key, last, in.Running, now):
 			in.Until = now
 		case in.Fenced == 0 && p.overdue(last, now, p.heard[key]):
 			in.Fenced = last
@@ -231,10 +233,11 @@ func awaitManifest(ctx context.Context, cluster *client.Cluster, r roster.Roster
 // RemoveHost drops a dead host from its roster, and returns once a manifest says so. With release, traffic
 // from its addresses no longer counts as the host's.
 func (c *Catalog) RemoveHost(ctx context.Context, name string, release bool) error {
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, time.Minute+client.NoticeLife(c.settings.CheckpointEvery))
 	defer cancel()
 	// A host that has only just died is refused until it has been silent for long enough.
-	patience := time.Now().Add(client.DeadAfter + 2*time.Second)
+	patience := began.Add(client.DeadAfter + 2*time.Second)
 	// Its last stamps may have led the clock, and no time that holds one may be sealed without it.
 	pastItsStamps := time.Now().Add(fleettime.MaxAhead)
 	for asked := map[string]bool{}; ; client.Sleep(ctx, poll) {
@@ -263,7 +266,7 @@ func (c *Catalog) RemoveHost(ctx context.Context, name string, release bool) err
 				remove = cluster.Release
 			}
 			changed, err := remove(ctx, name)
-			if err != nil && (!errors.Is(err, client.ErrRefused) || time.Now().After(patience)) {
+			if err != nil && (!errors.Is(err, client.ErrRefused) || time.Now().After(patience) && !c.awaitsNotice(ctx, cluster, name, began)) {
 				return err
 			}
 			if latest, known := changed.Latest(name); known && latest.Until == 0 { // only silent machines of its name were removed
@@ -288,4 +291,17 @@ func withArchived(live, archived seal.Manifest) seal.Manifest {
 		}
 	}
 	return merged
+}
+
+// awaitsNotice reports whether it is too soon to tell if a host's services have ended: their last notice is from
+// before a command began, and the next may yet come.
+func (c *Catalog) awaitsNotice(ctx context.Context, cluster *client.Cluster, host string, began time.Time) bool {
+	r, err := cluster.AwaitRoster(ctx)
+	if err != nil {
+		return false
+	}
+	waited := time.Since(began)
+	now, err := cluster.Now(ctx)
+	age := now - r.LastRunning(host)
+	return err == nil && waited.Microseconds() < age && age < (client.NoticeLife(c.settings.CheckpointEvery)+client.DeadAfter).Microseconds()
 }

@@ -18,6 +18,7 @@ type bookmark struct {
 	LostCode format.Code
 	Orphan   string           // if not empty, why nothing can be promised; see disown
 	Sighting hostdir.Sighting // the latest that Orphan allows for
+	Strays   []int64          `json:",omitempty"` // see hostdir.Dir.MetStrays
 
 	// LostThrough is the latest stamp that an event lost with the last host folder may have had.
 	LostThrough int64
@@ -54,6 +55,8 @@ type mark struct {
 
 	// Remotes has the addresses of its untagged sockets, for a collector that has not seen them opened.
 	Remotes []netip.Prefix `json:",omitempty"`
+	// Bound likewise has the own addresses of its sockets that have no remote end, by descriptor.
+	Bound map[int32]netip.AddrPort `json:",omitempty"` // never changed in place
 
 	TagBytes, TaggedWrites uint64 // the ring's counts, as far as they were reported
 }
@@ -130,6 +133,8 @@ func (c *Collector) resume() error {
 	case c.saved.aheadOf(last):
 		c.saved.Lost = lostSpool
 	}
+	c.recallSockets()
+	c.dir.RecallStrays(c.saved.Strays)
 	if err := c.dir.CheckClaims(hostdir.ThisHost); err != nil {
 		return err
 	}

@@ -22,13 +22,13 @@ type endSet struct {
 }
 
 // hashAddress is never 0 for a valid address. A loopback address means something else on each host.
-func (f *flush) hashAddress(a netip.AddrPort) uint64 {
+func (c *Collector) hashAddress(a netip.AddrPort) uint64 {
 	if !a.IsValid() {
 		return 0
 	}
 	b, _ := a.AppendBinary(nil) // it cannot fail
 	if a.Addr().IsLoopback() {
-		b = append(b, f.config.Host...)
+		b = append(b, c.config.Host...)
 	}
 	sum := sha256.Sum256(b)
 	return binary.LittleEndian.Uint64(sum[:]) | 1

@@ -265,7 +265,7 @@ func (f *flush) commit(ctx context.Context, s *format.Summary) error {
 	}
 	f.commitTraffic()
 	b := bookmark{
-		Promised: s.Time, Flushed: true, Orphan: orphan, Sighting: f.sighting, LostThrough: f.saved.LostThrough,
+		Promised: s.Time, Flushed: true, Orphan: orphan, Sighting: f.sighting, Strays: f.dir.MetStrays(), LostThrough: f.saved.LostThrough,
 		Clock: f.now, SetBack: f.setBack, Doubted: f.doubted, Unfollowed: f.unfollowed, Marks: maps.Clone(f.marks),
 	}
 	if err := f.save(b); err != nil {

@@ -21,6 +21,7 @@ import (
 const (
 	mostPeers   = 1024 // in a summary; beyond this, addresses are merged into ranges
 	mostRemotes = 64   // in a mark, likewise
+	mostBound   = 256  // in a mark
 	mostSockets = 1 << 20
 	mostUsed    = 1 << 16 // connections that one summary compares with the claims of strays
 )
@@ -54,6 +55,7 @@ type traffic struct {
 	ends      map[peerKey]*endSet
 	paths     map[string]bool         // the named Unix sockets with which bytes were exchanged without tags
 	datagrams map[netip.AddrPort]bool // the peers that have answered on a socket which may not be a stream
+	written   map[netip.AddrPort]bool // the listeners that were written to without tags, on a stream that had connected
 	used      map[hostdir.Connection]bool
 	untagged  map[untaggedKey]bool
 }
@@ -143,6 +145,7 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 			f.noteUntagged(id, r.FD, s)
 			if s.stream {
 				f.noteConnection(id, s, s.otherEnd())
+				f.noteWritten(s.remote)
 			}
 		}
 		f.notePath(s, r)
@@ -207,6 +210,16 @@ func (f *flush) noteConnection(id format.ProcessID, s socket, other netip.AddrPo
 	f.traffic.used[hostdir.Connection{
 		Local: s.local, Remote: other, Network: f.views[id].Network, Opened: s.opened, Dialled: s.remote.Port() != 0, Stream: s.stream,
 	}] = true
+}
+
+// noteWritten is told of an untagged write to a stream's remote end, which may have accepted in an earlier summary.
+func (f *flush) noteWritten(remote netip.AddrPort) {
+	if f.traffic.written == nil {
+		f.traffic.written = map[netip.AddrPort]bool{}
+	}
+	if remote.Port() != 0 {
+		f.traffic.written[remote] = true
+	}
 }
 
 // notePath is told of each untagged read and write.
@@ -354,11 +367,33 @@ func (f *flush) commitTraffic() {
 				remotes[peerKey{prefix: prefix}] = format.Peer{}
 			}
 		}
-		m.Remotes = nil
+		m.Remotes, m.Bound = nil, all.bound()
 		for _, key := range sortedKeys(shorten(remotes, mostRemotes)) {
 			m.Remotes = append(m.Remotes, key.prefix)
 		}
 		f.marks[id] = m
 	}
 	f.traffic = traffic{}
+}
+
+// bound returns a mark's Bound.
+func (all *sockets) bound() map[int32]netip.AddrPort {
+	bound := map[int32]netip.AddrPort{}
+	for fd, s := range all.byFD {
+		if s.local.IsValid() && !s.remote.IsValid() && !s.dialling && len(bound) < mostBound {
+			bound[fd] = s.local
+		}
+	}
+	return bound
+}
+
+// recallSockets starts from each mark's Bound, so that a stray's datagrams are noticed before the next checkpoint.
+func (c *Collector) recallSockets() {
+	for id, m := range c.saved.Marks {
+		all := &sockets{byFD: map[int32]socket{}}
+		for fd, local := range m.Bound {
+			all.byFD[fd] = socket{local: local, ownHash: c.hashAddress(local)}
+		}
+		c.remote[id] = all
+	}
 }

@@ -214,6 +214,30 @@ func (c *claims) stray(tag int64) *stray {
 	return c.strays[tag]
 }
 
+// MetStrays returns the tags of the living strays that have had traffic with this host. Nothing else may show
+// that traffic to the next agent, which gives them to RecallStrays.
+func (d *Dir) MetStrays() (tags []int64) {
+	c := &d.claims
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for tag, s := range c.strays {
+		if s.met && !s.ended {
+			tags = append(tags, tag)
+		}
+	}
+	return tags
+}
+
+// RecallStrays takes what MetStrays returned before a restart.
+func (d *Dir) RecallStrays(tags []int64) {
+	c := &d.claims
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, tag := range tags {
+		c.stray(tag).met = true
+	}
+}
+
 // anyStrays brings the strays up to date, and reports whether the agent's network namespace has or lately had one. It seldom does.
 func (d *Dir) anyStrays() (bool, error) {
 	c, key := &d.claims, abi.StrayKey(d.host.Network)

@@ -75,7 +75,7 @@ func (r *recorder) Roster(ctx context.Context, request *api.RosterRequest) (*api
 				Forgotten: request.Forgotten, ForgottenSince: request.ForgottenSince,
 			}, now)
 		case *api.RosterRequest_Remove:
-			ro, refusal = remove(ro, change.Remove, now, running, request.Release)
+			ro, refusal = r.remove(ro, change.Remove, now, running, request.Release)
 			return ro
 		case *api.RosterRequest_Declare:
 			return ro.Declare(change.Declare, addresses, now)
@@ -175,8 +175,8 @@ func checkDeclaration(request *api.RosterRequest) (addresses []netip.Prefix, err
 
 // remove carries out an operator's removal. While an agent runs under the host's name, only the silent
 // machines of that name can be removed.
-func remove(ro roster.Roster, host string, now int64, running, release bool) (roster.Roster, error) {
-	if now-ro.LastRunning(host) < client.DeadAfter.Microseconds() {
+func (r *recorder) remove(ro roster.Roster, host string, now int64, running, release bool) (roster.Roster, error) {
+	if now-ro.LastRunning(host) < client.NoticeLife(r.Config.CheckpointEvery).Microseconds() {
 		return ro, connect.Errorf(connect.CodeInvalidArgument, "services still run on a machine named %s, whose agent is down or cannot reach the recorders; start or reconnect that agent, or stop them", host)
 	}
 	changed := ro.Dismiss(host, now)

@@ -20,6 +20,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [K9: a read-only shared mapping goes stale](K9-mapped-file.md)
 - [L19: open files lengthen a checkpoint's stop](L19-open-files.md)
 - [N: an unrecorded machine at a departed host's address stops sealing](N-a-departed-hosts-address.md)
+- [N: a service with no agent is missed after an agent restarts, or if it only listens](N-a-service-with-no-agent-is-forgotten.md)
 - [N-allocator-serves-any-request: a service can have the agent allocate any file, and keep it from stopping](N-allocator-serves-any-request.md)
 - [N: any local user can keep a host's time from being sealed](N-any-user-can-prevent-seals.md)
 - [N-assembly-loop-holds-the-thread: a loop in assembly holds up every other goroutine](N-assembly-loop-holds-the-thread.md)
@@ -283,6 +284,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-read-passes-a-short-write: a read takes more bytes than its write had](N-read-passes-a-short-write.md)
 - [N-record-gives-up-on-its-own-work: `reprise record` discards a recording that takes it over a minute to finish](N-record-gives-up-on-its-own-work.md)
 - [N: a recorder hangs after a failed sync, and neither serves nor exits](N-recorder-hangs-after-a-failed-sync.md)
+- [N: a host whose service runs is removed between two of its notices](N-removal-between-two-notices.md)
 - [N: `hosts remove` can be dated before a dead host's last stamps](N-removal-precedes-a-hosts-last-stamps.md)
 - [N: a replay ignores a memory limit of cgroup v1](N-replay-ignores-cgroup-v1.md)
 - [N-reply-to-a-duplicate-has-no-tag: the reply to a duplicated datagram had no tag](N-reply-to-a-duplicate-has-no-tag.md)

@@ -9,6 +9,7 @@ import (
 
 	"reprise.dev/reprise/internal/recorder/api"
 	"reprise.dev/reprise/internal/roster"
+	"reprise.dev/reprise/internal/shim/abi"
 )
 
 // Roster closes the cluster's roster through a time, and returns it once it is stored on a
@@ -38,6 +39,11 @@ func (c *Cluster) Apply(ctx context.Context, a roster.Applicant) (roster.Roster,
 
 // DeadAfter is how long a host's agent must have been silent before the host can be removed.
 const DeadAfter = 5 * time.Second
+
+// NoticeLife is how long a notice that a host's services run stands for them, since the next may take that long.
+func NoticeLife(epoch time.Duration) time.Duration {
+	return min(epoch, abi.StandingNoticeEvery*time.Microsecond) + epoch + DeadAfter
+}
 
 // Remove decides that time from now on is sealed without a host. It is refused while its agent runs.
 func (c *Cluster) Remove(ctx context.Context, host string) (roster.Roster, error) {

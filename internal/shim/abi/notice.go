@@ -41,6 +41,10 @@ func (a *SocketAddress) IsLoopback() bool {
 // recorder: as it starts, and now and then.
 const StandingNoticeFile = "standing-notice"
 
+// StandingNoticeEvery is how long after one notice the next is due, in µs, unless an epoch is shorter. An idle process
+// sends it only when it next wakes, which it does in each epoch.
+const StandingNoticeEvery = 30_000_000
+
 // A StandingNotice is a message with room for a date; see package tag.
 type StandingNotice struct {
 	Incarnation uint64

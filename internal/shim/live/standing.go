@@ -23,7 +23,7 @@ type standingCalls struct {
 
 // In µs.
 const (
-	standingEvery   = 30_000_000 // or each epoch, if that is shorter
+	standingEvery   = abi.StandingNoticeEvery
 	standingConnect = 500_000
 	standingAtStart = 250_000 // a starting process does wait, since it may end soon
 )
