@@ -8,3 +8,4 @@ State: fixed
 **Test.** `TestAServiceWhoseStartNoticeWasLostIsAwaited` in `internal/roster`
 **Cost.** Reasoned. If a start notice is lost, all the time since the farewell is partial until the host's agent is back. Until the first standing notice counts, up to an epoch and 30 s later, time is still sealed without the service. That notice is 8 bytes longer.
 **Checked.** In a fleet, the host was absent after the fix, and the same span held the service once its agent was back.
+A second review found [a removal between two notices](N-removal-between-two-notices.md).

@@ -17,3 +17,4 @@ Two system calls every 50 ms while the process is active, and one POSIX timer (r
 A review of the first fix found three faults, which no release had. SHA-1, SHA-512, CRC-32, AES-GCM and XOR of 1 GB made holes. Long system calls in plain Go left a trap set for the next stub, which made a hole, or killed a service that had blocked SIGTRAP.
 And a service that reset SIGFPE under its own filter was killed for `timer_delete`. `signal.Notify`, `Ignore` and `Reset`, a division by zero, a CPU profile, children and `exec` were unaffected.
 Go's own `TestLabelSystemstack` then crashed in the handler, whose stack checks used the interrupted goroutine's bounds after a call into assembly. The handler now has the fake goroutine in TLS too. The probe `assembly-after-calls` grows its stack to show that.
+Another review ran a service that takes every signal with `signal.Notify`, with long loops in Go and in assembly, SHA-512 of 200 MB and children: alone, as it outgrew its core, and after it had given the cores back. All 70 answers were right, it saw no stray signal, and the time before and after was sealed and replayed.

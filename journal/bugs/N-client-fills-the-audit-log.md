@@ -9,3 +9,4 @@ An injector's entries have no such bound: each stands for faults that it could s
 **Test.** `TestAClientCannotFillTheAuditLog` in `internal/recorder`
 **Cost.** Beyond that rate, the log does not say which windows were pulled; that was only ever the client's word. One client can still add about 10,000 entries a day through each recorder, and 500 at each restart of one (reasoned).
 **Checked.** The same client made 7,800 calls, which left 503 entries.
+By reading only: a pull beyond the bound is still served and logged, and the bound is for each client, so one cannot use up the purposes of another.

@@ -8,3 +8,4 @@ State: fixed
 **Test.** `TestAListenerForOutsidePeersDoesNotStopAFault` and `TestARefusedFaultHasNoEffect` in `test/fleet`; `TestOnlyAFaultThatSparesARecordedSenderIsRefused` in `internal/inject`
 **Cost.** With `faults: true`, a host that has untagged TCP traffic posts its receipt every 20 s and when its list changes, with about 120 bytes for each of up to 128 entries. Recorders hold it, and hosts do not. Its collector looks at each open socket once for each summary. Reasoned.
 **Checked.** On a real fleet, the three cases above fired again, with a warning. A metrics port, outside clients, an outside database and a proxy gave neither a warning nor a refusal.
+By reading, `TestAFaultThatWouldSpareAListenerWithNoTagsIsRefused` refuses what it did, and now also wants each harmless fault to succeed with no warning.

@@ -8,3 +8,4 @@ State: fixed
 **Test.** `TestAValueBeforeItsNameIsHiddenInOtherShapes`, `TestABracketThatClosesNothingDoesNotEndABareValue` and `TestCompressedBytesAreHiddenBehindAPrefixOrEscapes` in `internal/export/mask`
 **Cost.** More is hidden. Random base64 is taken for compressed bytes about once in 500 MB (reasoned).
 **Checked.** None of the 22 is in the export now.
+A second review tried 20 more shapes. Three got out, and are now hidden: a tab before `=`, `NewVal:x`, and `<value>x</value>`. Two with `msg=` or `level=` at the start of a later line still do, since that [begins a record](N-mask-misses-a-value-apart-from-its-name.md).

@@ -8,3 +8,4 @@ State: fixed
 **Test.** `TestASharerDoesNotTakeTheHelloOfAnEarlierConnection` and `TestASharerDoesNotTakeTheTagOfAnotherSharersDatagram` in `internal/shim/live`
 **Cost.** One `getsockname` for each datagram to a shared port. Such a datagram has no tag if its source address is translated, and names no write if its reader is 250 ms late to look at an empty socket, or its sender's clock is that far behind. Reasoned.
 **Checked.** In both cases above, each of the unrecorded client's messages is now from `outside`, and each of the recorded one's has its sender.
+A second review sent 40 datagrams a second to one and to two sockets with `SO_REUSEPORT`. Left alone, each had its sender. After a pause of 1 s, 35 were from `outside` and marked as of uncertain order, with one socket too; under a delay of 600 ms about 40 were, nearly all of them equal heartbeats. Every window passed `check` and replayed. 0.4.0 had nearly all as from `outside` even when left alone.

@@ -8,3 +8,4 @@ State: fixed
 **Test.** `TestAStalledDiskDoesNotKeepFaultsInForce` in `internal/recorder`
 **Cost.** The entry may then be stored after the faults have ended, and `fault clear` still exits 1 after its time limit if no recorder answers.
 **Checked.** With that file system frozen again, the service answered its calls after `fault clear`.
+With the file system of all three recorders frozen for 15 s, `fault clear` ended the fault, though it exited 1 with no confirmation. A fault that was applied then failed, and did not begin after the thaw. The audit log had all three entries, and the clearing outlasted a restart of every node.

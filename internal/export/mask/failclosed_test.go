@@ -94,6 +94,7 @@ func TestAValueBeforeItsNameIsHiddenInOtherShapes(t *testing.T) {
 	for _, write := range []string{
 		"- value: SECRET\n  name: password", "- value: |\n    a\n    SECRET\n  name: password", logged + "set {\n \"Value\": \"SECRET\",\n \"Name\": \"password\"\n}",
 		"value = SECRET, key = password", "{'value': 'SECRET', 'key': 'password'}", "new_val=SECRET key=password", "{NewValue:SECRET Field:password}",
+		"value\t= SECRET key = password", "{NewVal:SECRET Key:password}", "<e><value>SECRET</value><name>password</name></e>",
 	} {
 		if got := outputOf(logged + "first\n" + write); strings.Contains(got, "SECRET") || !strings.Contains(got, "first") {
 			t.Errorf("%q became %q", write, got)

@@ -37,7 +37,7 @@ func Withheld(text string) string {
 }
 
 // earlierValue matches a key whose value may be that of a name which comes later, as in value=x key=password.
-var earlierValue = regexp.MustCompile(`(?i)(?:(?:\b|_)(?:vals?|args|params)|values?)\\?["']? *[=:]`)
+var earlierValue = regexp.MustCompile(`(?i)(?:(?:\b|_)(?:vals?|args|params)|values?|(?-i:[a-z]Vals?))\\?["']?[ \t]*[=:]|<values?>`)
 
 // Text hides all that follows the first masked name, or a key such as value before it.
 func (m Mask) Text(text string) string {
