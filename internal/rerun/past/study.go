@@ -109,6 +109,7 @@ func (st *student) noteTiming(r *abi.Record) {
 		st.Tempo.step(since, r, st.until)
 		st.noteSlice(r.Time-since, r)
 	}
+	st.Tempo.burst.Pass(r)
 	if r.Op == abi.OpWait {
 		st.wait = Stall{since, r.Time}
 		if r.Kind == abi.Poll && r.Offset != 0 && r.Time >= st.from && since <= st.until {

@@ -17,6 +17,9 @@ type Tempo struct {
 	stalls   []Stall  // in order
 	timeouts []Stall  // from the deadline of each wait that reached it, to the wait's end; in order
 
+	hitches []hitch // in order
+	burst   Burst   // the last
+
 	slow      []slowSlice // in order
 	sinceSlow int64       // the time since the last of those, less the stalls
 }
@@ -42,6 +45,7 @@ const (
 
 	beat        = 100_000 // how long one pace holds
 	longestStep = 500     // the rest of a longer one is a stall
+	sameTime    = 500     // a rerun's wait that is this near to a recorded one is taken for it
 )
 
 // Computing is how long a process is taken to compute for so many preemption checks.
@@ -68,6 +72,14 @@ func (t *Tempo) NextStall(at int64) (Stall, bool) {
 		return Stall{}, false
 	}
 	return t.stalls[i], true
+}
+
+// Stalled is how much of the time between two others the process stood still for.
+func (t *Tempo) Stalled(from, to int64) (total int64) {
+	for s, ok := t.NextStall(from); ok && s.From < to && from < to; s, ok = t.NextStall(from) {
+		total, from = total+min(s.To, to)-max(s.From, from), s.To
+	}
+	return total
 }
 
 // SlowSlice is how long a slice of few preemption checks lasted at about a time. It reports false if there was none then.
@@ -121,6 +133,7 @@ func (t *Tempo) step(since int64, r *abi.Record, until int64) {
 	} else {
 		t.sinceSlow += min(r.Time-since, longestStep)
 	}
+	t.noteHitch(r, took.time)
 	if took.time > 2*longestStep {
 		t.stalls = append(t.stalls, Stall{r.Time - took.time + longestStep, r.Time})
 		took.time = longestStep
@@ -151,12 +164,11 @@ func (t *Tempo) timedOut(wait Stall, deadline int64) {
 // Timeout is when a wait with a deadline ends, if no input comes. If a recorded wait had about that deadline, it ends when
 // that did. A loop that sleeps would otherwise gain the kernel's lateness at every turn, and soon be milliseconds ahead.
 func (t *Tempo) Timeout(deadline int64) int64 {
-	const about = 500
 	if len(t.timeouts) == 0 {
 		return deadline
 	}
 	recorded := Nearest(t.timeouts, deadline, func(s Stall) int64 { return s.From })
-	if deadline < recorded.From-about {
+	if deadline < recorded.From-sameTime {
 		return deadline
 	}
 	return max(deadline, recorded.To)

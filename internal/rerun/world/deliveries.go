@@ -171,16 +171,29 @@ func (s *socket) recordedArrival(sent int64) int64 {
 		return 0
 	}
 	trip, ok := s.peer.recorded.Trips.Nearest(sent)
-	if !ok || max(trip.Sent-sent, sent-trip.Sent) > modelError {
+	if !ok || s.owner.moved(trip.Sent, sent) {
 		return 0
 	}
 	return trip.Sent + trip.Latency
 }
 
+// moved reports whether a message is further from its recorded time than the model's own error. If only a stall lies between
+// the two, that is listed: an error of a few µs may have put it on the other side, and so behind or ahead of other messages.
+func (p *process) moved(recorded, now int64) bool {
+	from, to := min(recorded, now), max(recorded, now)
+	if to-from <= modelError {
+		return false
+	}
+	if to-from-p.Tempo.Stalled(from, to) <= modelError {
+		p.assume("its host", "a message was sent or read on the other side of a stall than in the recording, which a rerun can do whatever the change")
+	}
+	return true
+}
+
 // doubtOrder lists two messages that a process reads the other way round than it did, though neither has moved by more than
 // the model's own error. Whatever they share, such as a counter, a queue or a lock, then goes to the other one first.
 func (p *process) doubtOrder(s *socket, f *frame, now int64) {
-	if f.end || f.read > 0 || f.recordedAt == 0 || max(f.recordedAt-now, now-f.recordedAt) > modelError {
+	if f.end || f.read > 0 || f.recordedAt == 0 || p.moved(f.recordedAt, now) {
 		return
 	}
 	if last := p.lastInput; last.from != s && f.recordedAt < last.recordedAt {

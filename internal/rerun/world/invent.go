@@ -83,6 +83,9 @@ func (p *process) readClocks() error {
 	for now := p.last.Time + p.pace; now < limit && len(clocks) < cap(clocks); now += p.pace {
 		r := p.blank(now)
 		r.Kind, r.Op, r.Seq = abi.Clock, abi.OpClock, p.seq+uint64(len(clocks))
+		if p.Tempo.HeldUntil(p.burst, r.Seq) > now {
+			break
+		}
 		clocks = append(clocks, r)
 	}
 	n, err := p.actor.Offer(clocks, past.SliceChecks)
@@ -104,7 +107,8 @@ func (p *process) invent(now int64) error {
 	if err != nil {
 		return err
 	}
-	if stall, ok := p.Tempo.NextStall(now - 1); ok && stall.To == now && now-max(stall.From, p.last.Time) >= longWait {
+	stall, ok := p.Tempo.NextStall(now - 1)
+	if ok && stall.To == now && now-max(stall.From, p.last.Time) >= longWait || !waits(q) && p.Tempo.Stalled(p.last.Time, now) >= longWait {
 		p.assume("its host", "it stood still for 0.1 s or more just when it had in the recording, whatever the cause was")
 	}
 	if p.SilentFrom != 0 && p.SilentToTheEnd() && now > p.SilentFrom+longWait {

@@ -47,6 +47,8 @@ type process struct {
 	collecting []int64 // jobs that are done, and whose goroutines have yet to run
 	toldAt     int64   // its monotonic clock at the last answer
 
+	burst past.Burst // its latest, recorded or not
+
 	stalledToTheEnd bool // that has been listed
 
 	descriptors map[int32]descriptor
@@ -108,13 +110,7 @@ func (p *process) plan() error {
 		if until := p.pausedUntil(); until > p.last.Time {
 			due, asked = max(until, p.last.Time+p.pace), false
 		}
-		if stall, ok := p.Tempo.NextStall(due); ok && stall.From < due {
-			if stall.To > p.world.until && p.world.until-due >= longWait && !p.stalledToTheEnd {
-				p.stalledToTheEnd = true
-				p.assume("its host", "it stood still to the end of the rerun, as it did in the recording, whatever the cause was")
-			}
-			due = stall.To
-		}
+		due = p.afterStalls(q, due)
 	default:
 		next, err := p.actor.Peek(0)
 		if err != nil {
@@ -134,6 +130,22 @@ func (p *process) plan() error {
 	}
 	p.due, p.asked = due, asked
 	return nil
+}
+
+// afterStalls is when q is answered, if it would be at a time but for the recorded stalls.
+func (p *process) afterStalls(q *Question, due int64) int64 {
+	resumes := due
+	if !waits(q) {
+		resumes = max(due, p.Tempo.HeldUntil(p.burst, p.seq))
+	}
+	if stall, ok := p.Tempo.NextStall(resumes); ok && stall.From < resumes {
+		resumes = stall.To
+	}
+	if resumes > p.world.until && p.world.until-due >= longWait && !p.stalledToTheEnd {
+		p.stalledToTheEnd = true
+		p.assume("its host", "it stood still to the end of the rerun, as it did in the recording, whatever the cause was")
+	}
+	return resumes
 }
 
 // notify tells the process of input that arrives at a time. Recorded input is what its log expects.
@@ -239,6 +251,7 @@ func (p *process) pass(r *abi.Record) {
 	if p.left {
 		p.pace = p.Tempo.Pace(r.Time)
 	}
+	p.burst.Pass(r)
 	if polls(r.Op) || p.sliceBegan == 0 {
 		p.sliceBegan = r.Time
 	}
