@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The first four follow Linux. Back-pressure is still not modelled, but is listed as assumed where a pipe or a connection holds more unread bytes than Linux does by default; so is a shutdown for reading of an open connection.
 **Test.** `TestADatagramIsNotDeliveredIfItIsTooLongOrFromAStranger`, `TestASocketPairEndsAsInLinux` and `TestAConnectionThatHoldsMoreThanLinuxWouldIsAssumed` in `internal/rerun/world`
 **Cost.** A connection is looked at after every 16 writes, and a service may have asked for a smaller buffer, so a write that would have waited can still go unlisted. Reasoned.
+**Checked.** A tester of the fix shut down one end of a new pair, and sent a datagram of 70 kB, after a delay. The first gave Linux's answers, and the second failed as it should.

@@ -2,13 +2,14 @@ package world
 
 import (
 	"encoding/binary"
+	"path"
 
 	"golang.org/x/sys/unix"
 )
 
 // attributes are what the model knows of a file's mode and times.
 type attributes struct {
-	madeWith  uint32  // the permissions that the call which made it asked for, or 0
+	madeWith  uint32  // its type, and the permissions that the call which made it asked for; or 0
 	permitted *uint32 // those that it was given later
 	modified  int64   // µs by the wall clock, or 0
 	notAsLive bool    // that was after the process left its log
@@ -18,6 +19,13 @@ type attributes struct {
 func (p *process) modify(f *file) {
 	p.change(f)
 	f.modified, f.notAsLive = p.last.Mono+p.last.Wall, p.left
+}
+
+// modifyFolderOf notes that a name has come or gone.
+func (p *process) modifyFolderOf(name string) {
+	if f := p.disk.files[path.Dir(name)]; f != nil && !f.gone {
+		f.modified, f.notAsLive = p.last.Mono+p.last.Wall, p.left
+	}
 }
 
 // noteMode applies a call of fchmodat that has succeeded.

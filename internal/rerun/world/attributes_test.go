@@ -27,3 +27,19 @@ func TestANewFileHasItsModeAndTheTimeOfItsLastWrite(t *testing.T) {
 	p.model(now, question(unix.SYS_FCHMODAT, unix.AT_FDCWD, "new", 0, 0o640))
 	check(0o640, 1005)
 }
+
+func TestAFolderHasTheTimeOfTheLastChangeToItsNames(t *testing.T) {
+	_, p, now := afterLiveChanges(t, false, func(fileLog) {})
+	for i, q := range []*Question{
+		question(unix.SYS_MKDIRAT, unix.AT_FDCWD, "/spool", 0, 0o700),
+		question(unix.SYS_OPENAT, unix.AT_FDCWD, "/spool/job", 0, unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC, 0o600),
+		question(unix.SYS_UNLINKAT, unix.AT_FDCWD, "/spool/job"),
+	} {
+		p.last.Mono, p.last.Wall = int64(i)*1e6, 1000e6
+		p.model(now, q)
+		stat, _, _ := abi.NextPiece(p.model(now, question(unix.SYS_NEWFSTATAT, unix.AT_FDCWD, "/spool")).Data)
+		if at := binary.LittleEndian.Uint64(stat[modifiedAt:]); at != uint64(1000+i) {
+			t.Errorf("after %s its time is %d, want %d", callName(q.Op), at, 1000+i)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package world
 
 import (
+	"net/netip"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -21,13 +22,17 @@ func (s *socket) bind(q *Question, r *abi.Record) {
 // another network namespace, and one that is not recorded may have the address too; so the rest follows the recording.
 func (s *socket) bindResult(q *Question, now int64) int64 {
 	p, address, inUse := s.owner, q.Input(0), failure(unix.EADDRINUSE)
-	recorded, _ := p.answerOnAny(q, 1, now, func(o *past.Opening) bool { return o.Type != abi.File })
+	recorded, asked := p.answerOnAny(q, 1, now, func(o *past.Opening) bool { return o.Type != abi.File })
 	if at, internet := past.AddrPort(address); internet && at.Port() == 0 {
 		return recorded.Result // as when package net looks for IPv6
 	}
 	name, rivals := socketName(address), s.rivals(address)
 	f, holder := p.disk.files[name], slices.IndexFunc(rivals, func(c *socket) bool { return c.descriptors > 0 })
 	switch {
+	case holder >= 0 && s.family == unix.AF_INET && rivals[holder].family == unix.AF_INET6 && rivals[holder].v6Only == nil && rivals[holder].owner == p:
+		if p.assume(past.Address(address), "it is not known whether an older socket of IPv6 has it too, so it was in use unless the recording says otherwise"); !asked {
+			return inUse
+		}
 	case f != nil && f.gone && recorded.Result == inUse:
 		return 0
 	case f != nil && !f.gone && !f.inherited && (f.known() || p.disk.boundAt[name] != 0),
@@ -52,12 +57,17 @@ func (s *socket) rivals(address []byte) (all []*socket) {
 	for _, c := range s.owner.world.network.bound[want.Port()] {
 		has, _ := past.AddrPort(c.local)
 		overlaps := past.Address(c.local) == past.Address(address) || internet && (want.Addr().IsUnspecified() || has.Addr().IsUnspecified())
-		alike := c.family == s.family && (c.kind == abi.Datagrams) == (s.kind == abi.Datagrams)
+		alike := (c.family == s.family || c.takesIPv4(has) && s.takesIPv4(want)) && (c.kind == abi.Datagrams) == (s.kind == abi.Datagrams)
 		if c != s && overlaps && alike && c.owner.Process.Host == s.owner.Process.Host {
 			all = append(all, c)
 		}
 	}
 	return all
+}
+
+// takesIPv4 reports whether s, bound to an address, is reached by IPv4.
+func (s *socket) takesIPv4(at netip.AddrPort) bool {
+	return at.Addr().Is4() || at.Addr().IsUnspecified() && (s.v6Only == nil || !*s.v6Only)
 }
 
 func (s *socket) openLiveAt(time int64) bool { return s.recorded != nil && s.recorded.OpenAt(time) }

@@ -1,10 +1,12 @@
 package world
 
 import (
+	"net/netip"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
+	"reprise.dev/reprise/internal/rerun/past"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window/windowtest"
 )
@@ -76,5 +78,21 @@ func TestAnAcceptOnASocketThatDoesNotListenFails(t *testing.T) {
 	fd := p.newSocket(now, unix.AF_INET, unix.SOCK_STREAM)
 	if got := p.model(now, question(unix.SYS_ACCEPT4, fd, "")).Result; got != failure(unix.EINVAL) {
 		t.Errorf("it gives %d", got)
+	}
+}
+
+// Package net makes a socket of IPv6 for ":80", and turns IPV6_V6ONLY off.
+func TestASocketOnEveryAddressOfIPv6HasThoseOfIPv4(t *testing.T) {
+	every := string(past.Sockaddr(unix.AF_INET6, netip.MustParseAddrPort("[::]:80")))
+	for only, want := range map[int]int64{0: failure(unix.EADDRINUSE), 1: 0} {
+		b := windowtest.New(t)
+		log := holding(b, "a", abi.Listening, address("127.0.0.1:80"), nil, 4)
+		_, ps := studied(t, b, log.Add(abi.Record{Kind: abi.Clock, Op: abi.OpClock}))
+		p := ps[0]
+		fd := p.newSocket(b.Now, unix.AF_INET6, unix.SOCK_STREAM)
+		p.model(b.Now, question(unix.SYS_SETSOCKOPT, fd, string(int32Bytes(only)), unix.SOL_IPV6, unix.IPV6_V6ONLY))
+		if got := p.model(b.Now, question(unix.SYS_BIND, fd, every)).Result; got != want {
+			t.Errorf("with IPV6_V6ONLY %d, bind gives %d", only, got)
+		}
 	}
 }

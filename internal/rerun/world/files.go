@@ -178,7 +178,10 @@ func (p *process) openFile(q *Question, recorded *past.Opening) *handle {
 			p.noteNewName(q, f.name)
 		}
 		if flags&unix.O_CREAT != 0 && (f.gone || !f.touched) {
-			f.madeWith = uint32(q.Args[3])
+			f.madeWith = unix.S_IFREG | uint32(q.Args[3])
+			if folder := p.disk.files[path.Dir(f.name)]; f.gone || flags&unix.O_EXCL != 0 || folder != nil && folder.madeWith != 0 {
+				p.modifyFolderOf(f.name)
+			}
 		}
 		f.gone = false
 		f.truncate(0)
@@ -219,9 +222,11 @@ func (p *process) changePath(q *Question, succeeds bool) bool {
 	if q.Op != unix.SYS_UNLINKAT {
 		p.noteNewName(q, f.name)
 	}
+	p.modifyFolderOf(left.name)
+	p.modifyFolderOf(f.name) // which a rename has changed
 	p.change(f)
 	if p.change(left); left.folder {
-		left.madeWith = uint32(q.Args[2])
+		left.madeWith = unix.S_IFDIR | uint32(q.Args[2])
 		p.modify(left)
 	}
 	return true

@@ -32,6 +32,7 @@ type socket struct {
 	unknown bool              // a datagram socket is connected to an address that the recording does not know
 	options map[option][]byte // those that were set after the process left its log
 	reuses  bool              // an option lets it share its address
+	v6Only  *bool             // IPV6_V6ONLY, if it was set since the checkpoint
 	pairEnd
 
 	connectAt         int64 // when its handshake ends, while that is still to be told
