@@ -46,3 +46,19 @@ At a load of 600 to 1,200, with [mapped files](bugs/N-rerun-ends-at-a-database-f
 At a load of 600 to 1,200, a delay of 1 µs left the election's incident in place in 100 of 100 reruns, the leases' in 100, and **the queue's in only 83**. Larkspur answered no request at that load.
 Four of the queue's 22 incidents went. For three, the rerun listed messages that were read the other way round; for one, in four reruns, it listed nothing.
 The window was not kept, so the cause is not known. On a second recording, both 0.4.0 and this code kept the incident in 10 reruns of 10.
+
+## On a starved core
+
+At a load of 140 to 250, the queue and Larkspur each kept their incidents in 100 of 100 reruns. So the queue was recorded with its three processes on one core, beside busy loops.
+That found the cause of an incident that goes with nothing listed: [a short stall that the rerun misses](bugs/N-rerun-misses-a-short-stall.md). Each row is one recording, with the same 40 delays before and after the fix.
+
+| Busy loops | The queue's nice value | Kept, before | Gone with nothing listed | Kept, after | Gone with nothing listed |
+|---|---|---|---|---|---|
+| 8 | 5 | 38 | 2 | 40 | 0 |
+| 3 | 14 | 31 | 6 | 37 | 0 |
+| 4 | 12 | 40 | 0 | 40 | 0 |
+| 12 | 6 | 40 | 0 | 40 | 0 |
+| None | 0 | 40 | 0 | 40 | 0 |
+
+The first two chose the design, so they flatter it. The second still misses the aim of 99 in 100; its three losses listed messages that were read the other way round.
+Larkspur kept 24 of 27, both before and after. Those tries included one incident at the start of the window, which the measure leaves out. It went all three times: it was a race won by 0.4 ms, and the label named an overload.

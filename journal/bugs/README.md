@@ -37,6 +37,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a whole pull holds 60 bytes for each message](N-pairing-holds-every-message.md)
 - [N: recorded peers are listed as outside peers](N-recorded-peers-listed-as-outside.md)
 - [N: a rerun ends where a restarted process opens a file that was written in place](N-rerun-ends-at-a-database-file.md)
+- [N: on a starved host, a rerun can miss a short stall, and an incident goes with nothing listed](N-rerun-misses-a-short-stall.md)
 - [N: a rerun is very slow, or fails, once the change reaches a process that loops in assembly](N-rerun-spins-in-assembly.md)
 - [N: a cluster's roster only grows](N-roster-only-grows.md)
 - [N-slow-output-file: a slow file behind stdout or stderr stops every goroutine](N-slow-output-file.md)
