@@ -17,7 +17,7 @@ import (
 // crossings are the events of one process by which causes may leave the record or return to it.
 type crossings struct {
 	first Clock  // that of the log's first checkpoint
-	clock uint64 // as SharedClocks numbers it
+	clock uint64 // its boot id, or 0 if the log gives none
 	// pausesGain says that the shim is from before 0.4, so a pause can make a stamp gain on its reading.
 	pausesGain bool
 	// leaves has the event before each way out too, because a way out may read the clock only after its call.
@@ -94,7 +94,7 @@ func (c *crossings) take(r *abi.Record, log *Log) {
 }
 
 func (p *process) sharesKernel(q *process) bool {
-	return p.crossings.clock != 0 && p.crossings.clock == q.crossings.clock
+	return p.clock != 0 && p.clock == q.clock
 }
 
 // clockNodes returns a sharedClock for each clock that several processes read: a node whose events are copies
@@ -102,7 +102,7 @@ func (p *process) sharesKernel(q *process) bool {
 func clockNodes(all []*process) []*node {
 	byClock := map[uint64][]*process{}
 	for _, p := range all {
-		byClock[p.crossings.clock] = append(byClock[p.crossings.clock], p)
+		byClock[p.clock] = append(byClock[p.clock], p)
 	}
 	var nodes []*node
 	for _, clock := range slices.Sorted(maps.Keys(byClock)) {

@@ -94,7 +94,7 @@ func Find(logs []Log, start, cut int64) []Findings {
 		clocks[i] = p.crossings.first
 	}
 	for i, clock := range SharedClocks(clocks) {
-		all[i].crossings.clock = clock
+		all[i].clock = clock
 	}
 	connections := connect(all)
 	for _, c := range connections {

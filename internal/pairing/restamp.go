@@ -25,6 +25,7 @@ type edgeKind uint8
 
 const (
 	possible edgeKind = iota // from all that is stamped before an event whose causes are in no log
+	bounded                  // from the last of a process's events that, by its stamp, may have sent a delivery
 	probable                 // as from a hang-up to the end of its stream
 	clocked                  // a return from the outside, after a sharedClock's earlier events
 	linked                   // an untagged read, after its write
@@ -40,6 +41,10 @@ type node struct {
 	returns packedReads // and those from a sharedClock
 	raises  []raise
 	readers []*node // of a sharedClock
+	sources []*node // of the node that unloggedCauses returns
+
+	clock uint64           // of a process, as SharedClocks numbers it
+	monos map[uint64]int64 // the monotonic time of each event that has a possible or a bounded edge
 
 	done    int     // how many edges have been applied
 	waiters waiters // whose next edges come from events here that may still rise
@@ -55,7 +60,7 @@ type raise struct {
 func restamp(all []*process, clocks []*node, start int64) {
 	nodes, byID := clocks, map[uint64]*node{}
 	for _, p := range all {
-		nodes, byID[p.Process] = append(nodes, &p.node), &p.node
+		nodes, byID[p.Process], p.monos = append(nodes, &p.node), &p.node, map[uint64]int64{}
 	}
 	sweep(nodes)
 	if !slices.ContainsFunc(all, func(p *process) bool { return len(p.raises) > 0 }) {
@@ -121,6 +126,7 @@ func unloggedCauses(all []*process, start int64) *node {
 			}
 			if before > 0 {
 				added[i] = append(added[i], edge{stamp: stampOf(r), from: n, sent: uint64(before - 1), kind: possible})
+				all[i].monos[r.Seq] = r.Mono
 			}
 		}
 	})
@@ -128,6 +134,7 @@ func unloggedCauses(all []*process, start int64) *node {
 		until = max(until, int64(e.sent))
 	}
 	for i, p := range all {
+		p.edges, n.sources = append(p.edges, added[i]...), append(n.sources, &p.node)
 		for _, e := range p.edges {
 			if e.time <= until { // a copy's number is its recorded stamp
 				n.edges = append(n.edges, edge{stamp: stamp{seq: uint64(e.time)}, from: &p.node, sent: e.seq, kind: gathered})
@@ -137,7 +144,6 @@ func unloggedCauses(all []*process, start int64) *node {
 			e := p.returns.next()
 			n.edges = append(n.edges, edge{stamp: stamp{seq: uint64(e.time)}, from: &p.node, sent: e.seq, kind: gathered})
 		}
-		p.edges = append(p.edges, added[i]...)
 	}
 	return n
 }
@@ -169,7 +175,8 @@ func (p *process) addTaggedEdges(byID map[uint64]*node, logged int64) (orphans [
 				}
 			}
 		case r.Kind == abi.Deliver && !heard[r.Conn] && byID[r.Peer] != nil:
-			orphans = append(orphans, edge{stamp: stampOf(r), from: byID[r.Peer], kind: probable})
+			orphans = append(orphans, edge{stamp: stampOf(r), from: byID[r.Peer], kind: bounded})
+			p.monos[r.Seq] = r.Mono
 		}
 		next = r.Seq + 1
 	}
@@ -201,7 +208,7 @@ func sweep(nodes []*node) {
 		if stuck < 0 {
 			return
 		}
-		ready = append(ready, breakCycle(nodes[stuck]))
+		ready = append(ready, breakCycle(nodes[stuck], nodes))
 	}
 }
 
@@ -299,8 +306,9 @@ func (n *node) apply(e *edge) {
 	}
 }
 
-// breakCycle drops the least sure edge of the cycle that a node is waiting for, and returns that edge's node.
-func breakCycle(n *node) *node {
+// breakCycle drops the least sure edge of the cycle that a node is waiting for, or narrows one that rests on
+// stamps. It returns the node that need wait no longer.
+func breakCycle(n *node, nodes []*node) *node {
 	for seen := map[*node]bool{}; !seen[n]; n = n.next().from {
 		seen[n] = true
 	}
@@ -312,6 +320,9 @@ func breakCycle(n *node) *node {
 		}
 	}
 	e := weakest.next()
+	if e.kind <= bounded {
+		return earliestGuess(weakest, nodes).narrow()
+	}
 	if e.match != nil {
 		e.match.refuted = true
 	}
@@ -324,4 +335,36 @@ func breakCycle(n *node) *node {
 	heap.Remove(&e.from.waiters, slices.Index(e.from.waiters, weakest))
 	e.from, e.sentAt = nil, 0
 	return weakest
+}
+
+// earliestGuess chooses which of the possible and bounded edges to narrow, when that of n is in a cycle.
+// Such an edge waits for all that has an earlier stamp, and some of that may in truth have come later.
+// The causes of the event that truly came first wait for none of the others. Only a shared clock says
+// which that is; between machines the stamps must do.
+func earliestGuess(n *node, nodes []*node) *node {
+	if e := n.next(); e.kind == possible {
+		n = e.from.waiters[0]
+	}
+	for _, m := range nodes {
+		if e := m.next(); e != nil && e.kind <= bounded && m.clock != 0 && m.clock == n.clock && m.monos[e.seq] < n.monos[n.next().seq] {
+			n = m
+		}
+	}
+	return n
+}
+
+// narrow makes n's next edge, a possible or a bounded one, follow only those of its causes that are settled. It returns n.
+func (n *node) narrow() *node {
+	e := n.next()
+	heap.Remove(&e.from.waiters, slices.Index(e.from.waiters, n))
+	if e.kind == bounded {
+		e.sentAt = e.from.floor(e.from.next().seq - 1).Time
+	}
+	for _, m := range e.from.sources {
+		if i := sort.Search(len(m.raises), func(i int) bool { return m.raises[i].recorded > int64(e.sent) }); i > 0 && m != n {
+			e.sentAt = max(e.sentAt, m.raises[i-1].Time)
+		}
+	}
+	e.from = nil
+	return n
 }

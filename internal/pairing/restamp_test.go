@@ -95,3 +95,78 @@ func TestAWriterThatIsHeldUpDoesNotLookPaused(t *testing.T) {
 		t.Errorf("the read is at %d, and its effect is raised to %d", lifted, got)
 	}
 }
+
+// relayed is a read of what process 3 wrote before its log begins.
+func relayed(time, mono int64) *abi.Record {
+	return &abi.Record{Kind: abi.Read, Flags: abi.Tagged, Conn: 8, Peer: 3, Sent: 40, Time: time, Mono: mono}
+}
+
+func toRelay(time, mono int64) *abi.Record {
+	return &abi.Record{Kind: abi.Write, Flags: abi.Tagged, Conn: 7, Peer: 3, Time: time, Mono: mono}
+}
+
+// exact finds the order of logs whose stamps follow their readings, in the run-up of a window.
+func exact(logs ...Log) []Findings {
+	for _, l := range logs {
+		slices.Collect(l.Records)[0].Offset = abi.StampsFollowReadings
+	}
+	return Find(logs, 10*second, 20*second)
+}
+
+// A raise passes through the late log of 3 to 4. That prints, and 5 hears of it with an earlier stamp than the read's.
+func TestARaisePassesThroughALateLogThoughAnEffectHasAnEarlierStamp(t *testing.T) {
+	const at = 2 * second
+	found := exact(
+		logOf(1, 1, second, printed(at+50_000, at)),
+		logOf(2, 1, second, signalled(at+100, at+100), toRelay(at+200, at+200)),
+		logOf(3, 50, at+9000),
+		logOf(4, 1, second, relayed(at+5000, at+500), printed(at+5001, at+600)),
+		logOf(5, 1, second, signalled(at+700, at+700)))
+	if cause, read, later := raisedTo(found[1], 3), raisedTo(found[3], 2), raisedTo(found[4], 2); cause <= at+50_000 || read <= cause || later <= read {
+		t.Errorf("the write is at %d, the read that follows from it at %d, and that one's effect at %d", cause, read, later)
+	}
+}
+
+// The raise passes through the late log to 4, through the outside to 5, and through that log again to 6.
+// The stamps alone cannot tell that from 6 having led to 4.
+func TestARaisePassesThroughALateLogTwice(t *testing.T) {
+	const at = 2 * second
+	found := exact(
+		logOf(1, 1, second, printed(at+50_000, at)),
+		logOf(2, 1, second, signalled(at+100, at+100), toRelay(at+200, at+200)),
+		logOf(3, 50, at+9000),
+		logOf(4, 1, second, relayed(at+5000, at+500), printed(at+5001, at+600)),
+		logOf(5, 1, second, signalled(at+700, at+700), toRelay(at+800, at+800)),
+		logOf(6, 1, second, relayed(at+900, at+900)))
+	for writer, reader := range map[int]int{1: 3, 4: 5} {
+		if cause, read := raisedTo(found[writer], 3), raisedTo(found[reader], 2); cause <= at+50_000 || read <= cause {
+			t.Errorf("the write of %d is at %d, and the read that follows from it at %d", writer+1, cause, read)
+		}
+	}
+}
+
+// The checkpoint of 4 rises. It then writes to the late log, which passes that on to 5. The two must not rise to one stamp.
+func TestARaisedCheckpointPassesThroughALateLog(t *testing.T) {
+	const at = 2 * second
+	found := exact(
+		logOf(1, 1, second, printed(at+50_000, at)),
+		logOf(2, 1, second, signalled(at+100, at+100), toRelay(at+200, at+200)),
+		logOf(3, 50, at+9000),
+		logOf(4, 30, at+500, toRelay(at+600, at+600)),
+		logOf(5, 1, second, relayed(at+700, at+700)))
+	if cause, read := raisedTo(found[3], 31), raisedTo(found[4], 2); cause <= at+50_000 || read <= cause {
+		t.Errorf("the write is at %d, and the read that follows from it at %d", cause, read)
+	}
+}
+
+// Process 3 delivers what it read before its log begins. The sender hears of that, with an earlier stamp than the delivery's.
+func TestADeliveryRisesWithItsSendThoughAnEffectHasAnEarlierStamp(t *testing.T) {
+	const at = 2 * second
+	found := exact(
+		logOf(1, 1, second, printed(at+50_000, at)),
+		logOf(2, 1, second, signalled(at+100, at+100), toRelay(at+200, at+200), signalled(at+700, at+700)),
+		logOf(3, 50, at+50, &abi.Record{Kind: abi.Deliver, Conn: 7, Peer: 2, Time: at + 5000, Mono: at + 500}, printed(at+5001, at+600)))
+	if send, delivery := raisedTo(found[1], 3), raisedTo(found[2], 51); send <= at+50_000 || delivery <= send {
+		t.Errorf("the send is at %d, and its delivery at %d", send, delivery)
+	}
+}
