@@ -186,3 +186,31 @@ func TestADatagramFromEveryAddressIsLinkedByItsHosts(t *testing.T) {
 	w.wantLink(write, read)
 	w.wantStrangers(other, strangers)
 }
+
+// The reader rises past the cut, before the bystander takes the checkpoint at which its log in the next window begins.
+// Only that window cannot tell that the two are unrelated.
+func TestAnEventDoesNotRiseIntoAWindowForWantOfEarlierLogs(t *testing.T) {
+	f := newSkewed(t)
+	writer, reader, bystander := f.start("writer", 10_000), f.start("reader", 0), f.start("bystander", 0)
+	c, s := writer.dial(clientAddress, serverAddress), reader.accept(serverAddress, clientAddress)
+	f.now += second
+	cut := f.now + 5000
+	c.write("ping")
+	s.read("ping")
+	earlierEvent := bystander.print()
+	bystander.CheckpointWith(2, abi.Record{Time: f.now + 1, Mono: f.now + 1})
+	printed := bystander.print()
+	r := f.recording()
+
+	first := r.pull(window.Plan(r.summaries, window.Span{From: f.from, To: cut}), window.Share{})
+	span := window.Span{From: cut + 1, To: cut + second}
+	earlier := window.Plan(r.summaries, span)
+	span.Holds = func(id format.ProcessID, checkpoint uint64) bool {
+		return id != bystander.ID || checkpoint > earlierEvent.Seq
+	}
+	next := window.Plan(r.summaries, span)
+	next.LookBack(earlier)
+	if a, b := lists(first, printed), lists(r.pull(next, window.Share{}), printed); a == b {
+		t.Errorf("the first window lists it: %v, and the next: %v", a, b)
+	}
+}

@@ -14,7 +14,7 @@ import (
 const endReach = 2 * pairing.MaxSkew
 
 // LookBack gives m a second plan of the same span, which also holds the segments of the pairing.MaxSkew before it.
-// That plan replaces m's if some event of that time rises into the window. Otherwise the window is unchanged.
+// That plan replaces m's if it has other events rise into the window. Otherwise the window is unchanged.
 func (m *Manifest) LookBack(earlier *Manifest) { m.earlier = earlier }
 
 func (m *Manifest) isNearStart(s *Segment) bool { return s.From <= m.From+endReach }
@@ -39,10 +39,10 @@ func (m *Manifest) eachOrdered(f func(*format.Hash, use)) {
 	}
 }
 
-// lacksRisenEvents reports whether the earlier plan has other events rise into the window than were found without it.
-func (m *Manifest) lacksRisenEvents(found map[format.ProcessID]pairing.Findings, chunk func(format.Hash) ([]byte, error)) bool {
+// disagreesAtStart reports whether the earlier plan has other events rise into the window than were found without it.
+func (m *Manifest) disagreesAtStart(found map[format.ProcessID]pairing.Findings, chunk func(format.Hash) ([]byte, error)) bool {
 	for id, f := range m.earlier.find(chunk, m.isNearStart) {
-		if f.Enters != 0 && f.Enters != found[id].Enters {
+		if f.Enters != found[id].Enters {
 			return true
 		}
 	}

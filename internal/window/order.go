@@ -40,7 +40,7 @@ func (m *Manifest) order(chunk func(format.Hash) ([]byte, error)) {
 		return
 	}
 	found := m.find(chunk, m.isOrdered)
-	if m.earlier != nil && m.lacksRisenEvents(found, chunk) {
+	if m.earlier != nil && m.disagreesAtStart(found, chunk) {
 		m.Processes, m.Holes, m.TagBytes, m.TaggedWrites = m.earlier.Processes, m.earlier.Holes, m.earlier.TagBytes, m.earlier.TaggedWrites
 		found = m.find(chunk, m.isOrdered)
 	}
