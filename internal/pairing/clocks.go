@@ -66,7 +66,27 @@ func (c *crossings) read(r *abi.Record) reading {
 	return now
 }
 
-func (c *crossings) take(r *abi.Record, log *Log) {
+// beginnings says where the logs begin. What a process did before then is as unknown as the outside.
+type beginnings struct {
+	first map[uint64]stamp // by process
+	start int64            // the window's
+}
+
+// cross reports whether a cause may leave the logs, or return to them, by an event of a process's run-up.
+func (b *beginnings) cross(process uint64, r *abi.Record) (leaves, returns bool) {
+	switch {
+	case r.Time >= b.start:
+	case r.Kind == abi.Checkpoint:
+		returns = r.Seq > 1 && r.Seq == b.first[process].seq // one at 1 follows only the start
+	case r.Flags&abi.Tagged != 0:
+		peer, logged := b.first[r.Peer]
+		leaves = r.Kind == abi.Write && (!logged || r.Time < peer.time)
+		returns = r.Kind == abi.Read && (!logged || r.Sent < peer.seq)
+	}
+	return leaves, returns
+}
+
+func (c *crossings) take(r *abi.Record, log *Log, begun *beginnings) {
 	if r.Kind == abi.Checkpoint && c.first == (Clock{}) {
 		c.first, c.clock, c.pausesGain = ClockOf(log.Host, log.Clone, r), r.Stream, r.Offset != abi.StampsFollowReadings
 	}
@@ -76,6 +96,8 @@ func (c *crossings) take(r *abi.Record, log *Log) {
 	if r.Flags&abi.Tagged != 0 && log.Absent != nil && log.Absent(r.Peer) {
 		leaves, returns = leaves || r.Kind == abi.Write, returns || r.Kind == abi.Read
 	}
+	toUnlogged, fromUnlogged := begun.cross(log.Process, r)
+	leaves, returns = leaves || toUnlogged, returns || fromUnlogged
 	if c.clock != 0 && (leaves || r.Kind == abi.Exit) {
 		if n := len(c.leaves); c.last.mono < now.mono && (n == 0 || c.leaves[n-1] != c.last) || !format.IsAnswer(r) {
 			c.leaves = append(c.leaves, c.last)

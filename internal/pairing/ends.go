@@ -76,8 +76,8 @@ func newTracker(read, wrote transfer) *tracker {
 	return &tracker{open: map[int32]*end{}, byConn: map[uint64]*end{}, resumed: true, read: read, wrote: wrote}
 }
 
-// survey reads the log for the first time.
-func (p *process) survey() {
+// survey reads the whole log for the first time.
+func (p *process) survey(begun *beginnings) {
 	p.process = p.Process
 	t := newTracker(func(e *end, r *abi.Record, offset uint64) {
 		if r.Flags&abi.Tagged != 0 {
@@ -99,9 +99,8 @@ func (p *process) survey() {
 		}
 	})
 	for r := range p.Records {
-		p.begins = cmp.Or(p.begins, stampOf(r))
 		t.take(r)
-		p.crossings.take(r, &p.Log)
+		p.crossings.take(r, &p.Log, begun)
 		p.remotes.take(r, t)
 		p.spliced = p.spliced || r.Op == sysSplice
 	}

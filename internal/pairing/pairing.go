@@ -39,7 +39,7 @@ type Log struct {
 	// Absent, if set, reports whether a peer may be on a host that the window lacks. Causes pass through
 	// such a peer as they do through an outside one.
 	Absent func(peer uint64) bool
-	// Records yields them in order, and is called up to six times. It may skip events up to a checkpoint.
+	// Records yields them in order, and is called up to seven times. It may skip events up to a checkpoint.
 	Records iter.Seq[*abi.Record]
 }
 
@@ -87,8 +87,16 @@ func Find(logs []Log, start, cut int64) []Findings {
 	all := make([]*process, len(logs))
 	parallel.For(len(logs), func(i int) {
 		all[i] = &process{Log: logs[i], remotes: Remotes{}}
-		all[i].survey()
+		for r := range logs[i].Records {
+			all[i].begins = stampOf(r)
+			break
+		}
 	})
+	begun := &beginnings{map[uint64]stamp{}, start}
+	for _, p := range all {
+		begun.first[p.Process] = p.begins
+	}
+	parallel.For(len(all), func(i int) { all[i].survey(begun) })
 	clocks := make([]Clock, len(all))
 	for i, p := range all {
 		clocks[i] = p.crossings.first
@@ -101,7 +109,7 @@ func Find(logs []Log, start, cut int64) []Findings {
 		c.addEdges(cut)
 	}
 	linkDatagrams(all)
-	restamp(all, clockNodes(all), start)
+	restamp(all, clockNodes(all), begun)
 	noteEnds(all, connections)
 
 	found := make(map[*process]*Findings, len(all))

@@ -57,7 +57,7 @@ type raise struct {
 }
 
 // restamp works out every process's raises.
-func restamp(all []*process, clocks []*node, start int64) {
+func restamp(all []*process, clocks []*node, begun *beginnings) {
 	nodes, byID := clocks, map[uint64]*node{}
 	for _, p := range all {
 		nodes, byID[p.Process], p.monos = append(nodes, &p.node), &p.node, map[uint64]int64{}
@@ -67,7 +67,7 @@ func restamp(all []*process, clocks []*node, start int64) {
 		return
 	}
 	// A write that has risen may now be after its tagged reads.
-	orphans, logged := make([][]edge, len(all)), start
+	orphans, logged := make([][]edge, len(all)), begun.start
 	for _, p := range all {
 		if p.begins.seq > 0 {
 			logged = max(logged, p.begins.time)
@@ -85,7 +85,7 @@ func restamp(all []*process, clocks []*node, start int64) {
 	for i, p := range all {
 		p.edges = append(p.edges, orphans[i]...)
 	}
-	sweep(append(nodes, unloggedCauses(all, start)))
+	sweep(append(nodes, unloggedCauses(all, begun)))
 }
 
 // boundSends gives a sent to each edge from a send of n's that is not known by number. The send has an earlier
@@ -105,22 +105,18 @@ func (n *node) boundSends(deliveries []*edge) {
 // unloggedCauses orders the events of a run-up whose causes lie before the logs: the checkpoint at which a log
 // begins, and a read of a write from before its writer's log. Any event with an earlier stamp may have led to
 // these, so they must rise with each. It returns a node that has a copy of every event which may rise.
-func unloggedCauses(all []*process, start int64) *node {
+func unloggedCauses(all []*process, begun *beginnings) *node {
 	n, until := new(node), int64(0)
-	begins := map[uint64]stamp{}
-	for _, p := range all {
-		begins[p.Process] = p.begins
-	}
 	added := make([][]edge, len(all))
 	parallel.For(len(all), func(i int) {
 		for r := range all[i].Records {
 			before := int64(0)
-			if b, logged := begins[r.Peer]; r.Kind == abi.Checkpoint && r.Seq == all[i].begins.seq {
-				before = min(r.Time, start)
+			if b, logged := begun.first[r.Peer]; r.Kind == abi.Checkpoint && r.Seq == all[i].begins.seq {
+				before = min(r.Time, begun.start)
 			} else if r.Kind != abi.Read || r.Flags&abi.Tagged == 0 {
 				continue
 			} else if !logged {
-				before = min(r.Time, start-MaxSkew)
+				before = min(r.Time, begun.start-MaxSkew)
 			} else if r.Sent < b.seq {
 				before = min(r.Time, b.time)
 			}

@@ -170,3 +170,21 @@ func TestADeliveryRisesWithItsSendThoughAnEffectHasAnEarlierStamp(t *testing.T) 
 		t.Errorf("the send is at %d, and its delivery at %d", send, delivery)
 	}
 }
+
+// Process 1's stamps lead by 50 ms, and nothing in the logs needs a raise. Before its log begins, 3 is between 1 and the outside.
+func TestACausePassesThroughTheOutsideAndALateLog(t *testing.T) {
+	const at, cause = 2 * second, 2*second + 50_000
+	for name, events := range map[string][2]*abi.Record{
+		"the outside first":  {printed(cause, at), relayed(at+500, at+500)},
+		"the late log first": {toRelay(cause, at), signalled(at+500, at+500)},
+	} {
+		found := exact(logOf(1, 1, second, events[0]), logOf(2, 1, second, events[1]), logOf(3, 50, cause+100))
+		if effect := raisedTo(found[1], 2); effect <= cause {
+			t.Errorf("%s: the cause is at %d, and its effect at %d", name, cause, effect)
+		}
+	}
+	found := exact(logOf(1, 1, second, printed(cause, at)), logOf(3, 50, at+500))
+	if checkpoint := raisedTo(found[1], 50); checkpoint <= cause {
+		t.Errorf("the cause is at %d, and the checkpoint that may follow from it at %d", cause, checkpoint)
+	}
+}
