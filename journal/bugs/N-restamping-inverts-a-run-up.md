@@ -7,4 +7,4 @@ State: fixed
 **Fix.** The checkpoint at which a log begins, and a read of a write from before its writer's log, now rise with every event that has an earlier stamp.
 **Test.** `TestARaisePassesThroughAProcessWhoseLogBeginsLater` in `internal/pairing`. Both windows were pulled again, and those events were in order.
 **Cost.** If any stamp rises, `pull` decodes each log once more. Some events of a run-up rise further than they need. Reasoned.
-**Checked.** By reading only: a cycle through the new edges drops one of them first, and none raises an event by over 5 s. Nothing was found.
+**Checked.** By reading only: a cycle through the new edges drops one of them first, and none raises an event by over 5 s. A later storm showed that [dropping one is wrong](N-raise-dropped-in-a-run-up.md).

@@ -278,6 +278,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: `races` does not say that it leaves out two requests on one connection](N-races-is-silent-about-one-connection.md)
 - [N: `races` calls a pair a race where the first may have caused the second](N-races-says-more-than-it-knows.md)
 - [N: `races` calls every race unsure, though one clock rules out a cause](N-races-unsure-on-one-machine.md)
+- [N: with tags, on one machine, a run-up holds an effect before its cause](N-raise-dropped-in-a-run-up.md)
 - [N-range-misses-a-later-part: `find --from` misses text whose body began before the range](N-range-misses-a-later-part.md)
 - [N-raw-read-fails-with-input-waiting: a direct read gets EAGAIN from a socket that has input](N-raw-read-fails-with-input-waiting.md)
 - [N: a read from a hole that ended before the horizon took back a seal](N-read-from-a-hole-before-the-horizon.md)
