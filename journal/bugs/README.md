@@ -198,6 +198,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: another user can lock a node's data folder, and read audit entries there](N-data-folder-open-to-other-users.md)
 - [N-data-from-before-an-upgrade: pull writes a window of 0.1's data that no version can read](N-data-from-before-an-upgrade.md)
 - [N-database-on-tmpfs-is-unrecorded: bbolt on tmpfs is one long hole in a container](N-database-on-tmpfs-is-unrecorded.md)
+- [N: the test of a rerun's database ended its window too soon](N-database-rerun-test-ends-too-soon.md)
 - [N-deadlock-in-pull: a deadlock inside iter.Pull hangs, where stock Go dies](N-deadlock-in-pull.md)
 - [N: the hole of a process that dies in it ends before its lost stamps](N-death-in-a-hole-ends-it-early.md)
 - [N: behind a firewall, `diff` calls every request of a rerun new](N-diff-behind-a-firewall.md)

@@ -41,6 +41,7 @@ func TestRerunGivesTheNextLifeTheDatabaseAsTheLastOneLeftIt(t *testing.T) {
 	t.Parallel()
 	path := borrowed.shimmed.path(t)
 	r := record(t, pace{length: time.Hour, epoch: time.Hour})
+	began := time.Now()
 	client := r.serve(path, "ledger")
 	for _, name := range strings.Fields("a b c d e f") {
 		client.ask(name)
@@ -48,7 +49,10 @@ func TestRerunGivesTheNextLifeTheDatabaseAsTheLastOneLeftIt(t *testing.T) {
 	must(t, r.processes["ledger"].Process.Kill())
 	r.wait(-9)
 	must(t, os.Remove(r.in("ledger.out")))
-	must(t, r.serve(path, "ledger").conn.Close())
+	client = r.serve(path, "ledger")
+	// A rerun ends with the window, and gives each sync a time from the recording, which may be that of a slower one.
+	time.Sleep(time.Second + 2*time.Since(began))
+	must(t, client.conn.Close())
 	r.wait(0)
 	w := r.finish()
 
