@@ -293,6 +293,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-reply-to-a-duplicate-has-no-tag: the reply to a duplicated datagram had no tag](N-reply-to-a-duplicate-has-no-tag.md)
 - [N: a rerun lists names as assumed that no change can have touched](N-rerun-assumes-unrelated-names.md)
 - [N: in a rerun, every bind succeeds](N-rerun-binds-a-taken-address.md)
+- [N-rerun-cuts-a-call-short: a rerun hangs a stream after a short call, and assumes nothing](N-rerun-cuts-a-call-short.md)
 - [N: in a rerun, a new file is from 1970 and has the mode 0644](N-rerun-dates-new-files-1970.md)
 - [N: a request that the change did not touch gets other random numbers, and nothing says so](N-rerun-deals-other-numbers.md)
 - [N-rerun-delays-a-close: a rerun of the stand-in delays a close that the link did not](N-rerun-delays-a-close.md)

@@ -55,7 +55,8 @@ func endOfTags(at int64) *frame {
 // receive queues a frame. On a stream it cannot arrive before those ahead of it.
 func (s *socket) receive(f *frame) {
 	const every = 16 // frames, since counting is slow
-	if s.kind == abi.Stream && f.process != 0 && !f.recorded && len(s.inbox)%every == every-1 && s.unread() > s.room() {
+	counts := len(s.inbox)%every == every-1 || len(f.bytes) > usualFrame
+	if s.kind == abi.Stream && f.process != 0 && !f.recorded && counts && s.unread() > s.room() {
 		s.owner.assume("a connection", tookEveryWrite)
 	}
 	if s.closed {
@@ -135,7 +136,7 @@ func (s *socket) peekFurther(b []byte, n int, now int64) []byte {
 			b = append(b, s.take(f, n-len(b), true)...)
 		}
 	}
-	if len(b) < n {
+	if len(b) < n && s.told { // otherwise a Wakeup is still owed, and a read may wait for it
 		s.shown, s.told = last, false
 	}
 	return b

@@ -46,7 +46,7 @@ type socket struct {
 	told    bool   // the process has been woken for the inbox or backlog, and has not emptied it
 	shown   *frame // the last that had come at a short peek, so that only a later one is news
 	paused  bool   // the next frame waits its turn
-	stuck   bool   // a write may be waiting for room that it lacked in the recording
+	stuck   bool   // a write may be waiting for room, which it lacked in the recording or seemed to lack since
 	wrote   uint64
 	heard   uint64
 	part    int   // how much of write heard has been read
@@ -260,6 +260,9 @@ func (s *socket) read(q *Question, r *abi.Record) []byte {
 	if q.Op == unix.SYS_READ && s.kind == abi.Stream && s.firstInput() > r.Time {
 		r.Flags, s.told = r.Flags|abi.Dry, false
 	}
+	if s.kind == abi.Stream && !peeks(q) && r.Result < q.Result { // the caller may take it to be empty, and wait
+		s.told = false
+	}
 	return payload
 }
 
@@ -286,8 +289,19 @@ func (s *socket) senderPieces(q *Question, f *frame, truncated bool) []byte {
 	return nil
 }
 
+// usualFrame is the most that a write takes, if the live driver might have made it shorter.
+const usualFrame = 64 << 10
+
+// mostWritten is how many bytes one call puts on a stream. Package net goes on with the rest of
+// a write or a writev, but not of a sendmsg. On a Unix socket, callers count on whole writes.
+func (s *socket) mostWritten(op abi.Op) int {
+	if s.family != unix.AF_UNIX && (op == unix.SYS_WRITE || op == unix.SYS_WRITEV) {
+		return usualFrame
+	}
+	return s.room()
+}
+
 func (s *socket) write(q *Question, r *abi.Record) {
-	const maxFrame = 64 << 10
 	b := q.Input(0)
 	if s.kind == abi.Datagrams {
 		if r.Result = failure(s.sendError(q, r.Time)); r.Result < 0 {
@@ -302,7 +316,8 @@ func (s *socket) write(q *Question, r *abi.Record) {
 		r.Result = int64(len(b))
 		return
 	case s.kind == abi.Stream && !s.packets:
-		b = b[:min(len(b), maxFrame)]
+		s.stuck = s.stuck || len(b) > usualFrame // it may be cut, here or by the shim, and its caller may then wait for room
+		b = b[:min(len(b), s.mostWritten(q.Op))]
 	}
 	r.Kind, r.Result = abi.Write, int64(len(b))
 	s.provokeReset(r.Time)

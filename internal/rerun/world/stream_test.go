@@ -112,6 +112,69 @@ func TestAPeekInARerunSeesEachWriteAsItComes(t *testing.T) {
 	}
 }
 
+// A read that follows one marked Dry waits for a Wakeup, whatever a peek has seen between them.
+func TestAPeekInARerunDoesNotTakeThePlaceOfAWakeup(t *testing.T) {
+	s := newOldStream(t, 4)
+	s.read(&s.early, 0, "abc")
+	_, ps := studied(t, s.Builder, s.change)
+	in := ps[1].descriptors[4].(*socket)
+	now := in.firstInput()
+	q := question(unix.SYS_RECVFROM, 4, "")
+	q.Args[3], q.Result = unix.MSG_PEEK, 8
+	if got := string(in.read(q, &abi.Record{Time: now})); got != "abc" {
+		t.Fatalf("the peek saw %q", got)
+	}
+	if in.nextWakeup() != now || in.wake(now)&abi.Readable == 0 {
+		t.Errorf("the reader is woken at %d, not at %d", in.nextWakeup(), now)
+	}
+}
+
+func TestAShortReadInARerunIsFollowedByAWakeup(t *testing.T) {
+	s := newOldStream(t, 4)
+	s.read(&s.early, 0, "abc")
+	_, ps := studied(t, s.Builder, s.change)
+	in := ps[1].descriptors[4].(*socket)
+	now := in.firstInput()
+	in.receive(&frame{at: now, bytes: []byte("de"), process: uint64(s.writer.ID), seq: s.early.Seq + 9})
+	q := question(unix.SYS_READ, 4, "")
+	q.Result = 8
+	for _, want := range []string{"abc", "de"} {
+		if in.nextWakeup() != now || in.wake(now)&abi.Readable == 0 {
+			t.Fatalf("the reader is not woken for %q", want)
+		}
+		if got := string(in.read(q, &abi.Record{Time: now})); got != want {
+			t.Errorf("it read %q, want %q", got, want)
+		}
+	}
+}
+
+func TestAWriteInARerunIsWholeOrFollowedByAWakeup(t *testing.T) {
+	for name, c := range map[string]struct {
+		family     uint16
+		op         abi.Op
+		size, want int
+	}{
+		"a TCP write":          {unix.AF_INET, unix.SYS_WRITE, 100_000, 64 << 10},
+		"a TCP sendmsg":        {unix.AF_INET, unix.SYS_SENDMSG, 100_000, 100_000},
+		"a Unix write":         {unix.AF_UNIX, unix.SYS_WRITE, 100_000, 100_000},
+		"more than Unix holds": {unix.AF_UNIX, unix.SYS_SENDMSG, 300_000, 208 << 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newOldStream(t, 4)
+			_, ps := studied(t, s.Builder, s.change)
+			out := ps[0].descriptors[4].(*socket)
+			q, r := question(c.op, 4, ""), abi.Record{Time: s.change.Time}
+			q.Inputs, out.family, out.stuck = [][]byte{make([]byte, c.size)}, c.family, false
+			if out.write(q, &r); r.Result != int64(c.want) {
+				t.Errorf("it wrote %d bytes, want %d", r.Result, c.want)
+			}
+			if c.want < c.size && (out.nextWakeup() > r.Time || out.wake(r.Time)&abi.Writable == 0) {
+				t.Error("the writer is not woken for the rest")
+			}
+		})
+	}
+}
+
 func TestARerunCarriesTheWritesOfACopiedDescriptor(t *testing.T) {
 	for name, inherited := range map[string][]int32{"before the checkpoint": {4, 6}, "after it": {4}} {
 		t.Run(name, func(t *testing.T) {
