@@ -30,31 +30,8 @@ func TestRPCHooks(t *testing.T) {
 	} {
 		t.Run(c.toolchain+"-"+c.grpc, func(t *testing.T) {
 			t.Parallel()
-			dir, env := t.TempDir(), "GOTOOLCHAIN="+c.toolchain
-			if err := os.CopyFS(dir, os.DirFS("testdata/programs")); err != nil {
-				t.Fatal(err)
-			}
-			run(t, dir, "go", "get", "google.golang.org/grpc@"+c.grpc, "./rpcs")
-			goroot := strings.TrimSpace(run(t, dir, "env", env, "go", "env", "GOROOT"))
-			hold, _ := filepath.Abs("testdata/hold.go")
-			overlay := fmt.Sprintf(`{"Replace": {%q: %q}}`, filepath.Join(goroot, "src", addedPrefix, "rpc/hold.go"), hold)
-			if err := writeFile(filepath.Join(dir, "hold.json"), []byte(overlay)); err != nil {
-				t.Fatal(err)
-			}
-			if out, err := goWithShim(t, dir, []string{env}, "build", "-overlay=hold.json", "-o=program", "./rpcs"); err != nil {
-				t.Fatalf("%v\n%s", err, out)
-			}
-
-			t.Run("a server does not act on a held request", func(t *testing.T) {
-				var out bytes.Buffer
-				cmd := exec.CommandContext(t.Context(), filepath.Join(dir, "program"), "unseen")
-				cmd.Stdout, cmd.Stderr = &out, &out
-				o := record.Options{Window: filepath.Join(dir, "unseen"), CheckpointEvery: time.Hour}
-				if result, err := record.Run(cmd, o); err != nil || result.ExitCode != 0 {
-					t.Fatalf("exit code %d, %v\n%s", result.ExitCode, err, &out)
-				}
-				replayMessages(t, o.Window)
-			})
+			dir := buildRPCs(t, c.toolchain, c.grpc)
+			t.Run("a server does not act on a held request", func(t *testing.T) { playScenes(t, dir, "unseen") })
 
 			var got bytes.Buffer
 			cmd := exec.CommandContext(t.Context(), filepath.Join(dir, "program"))
@@ -78,6 +55,37 @@ func TestRPCHooks(t *testing.T) {
 			}
 		})
 	}
+}
+
+// buildRPCs builds testdata/programs/rpcs with testdata/hold.go, and returns the folder that it is in.
+func buildRPCs(t *testing.T, toolchain, grpc string) string {
+	dir, env := t.TempDir(), "GOTOOLCHAIN="+toolchain
+	if err := os.CopyFS(dir, os.DirFS("testdata/programs")); err != nil {
+		t.Fatal(err)
+	}
+	run(t, dir, "go", "get", "google.golang.org/grpc@"+grpc, "./rpcs")
+	goroot := strings.TrimSpace(run(t, dir, "env", env, "go", "env", "GOROOT"))
+	hold, _ := filepath.Abs("testdata/hold.go")
+	overlay := fmt.Sprintf(`{"Replace": {%q: %q}}`, filepath.Join(goroot, "src", addedPrefix, "rpc/hold.go"), hold)
+	if err := writeFile(filepath.Join(dir, "hold.json"), []byte(overlay)); err != nil {
+		t.Fatal(err)
+	}
+	if out, err := goWithShim(t, dir, []string{env}, "build", "-overlay=hold.json", "-o=program", "./rpcs"); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return dir
+}
+
+// playScenes records and replays some of the scenes in unseen.go.
+func playScenes(t *testing.T, dir, scenes string) {
+	var out bytes.Buffer
+	cmd := exec.CommandContext(t.Context(), filepath.Join(dir, "program"), scenes)
+	cmd.Stdout, cmd.Stderr = &out, &out
+	o := record.Options{Window: filepath.Join(dir, scenes), CheckpointEvery: time.Hour}
+	if result, err := record.Run(cmd, o); err != nil || result.ExitCode != 0 {
+		t.Fatalf("exit code %d, %v\n%s", result.ExitCode, err, &out)
+	}
+	replayMessages(t, o.Window)
 }
 
 // A message is a Send or a Deliver, or a Write on a connection that carries no RPCs.

@@ -8,10 +8,16 @@ State: fixed
 
 **Fix.** On HTTP/1 the connection gets back its state and its idle deadline for the hold. On HTTP/2 the idle timeout runs on, and GOAWAY refuses the held streams. A request is never delivered once its server has closed the connection, on gRPC too. Where the truth depends on what else was late, a rerun lists its guess ([faults.md](../../docs/faults.md#a-late-request)).
 
+A review of that fix found two more. A request that `drop` had lost still held `Shutdown` and `GracefulStop` open; it now gives the connection back as a held one does, and a draining gRPC server refuses it.
+A gRPC request whose client had hung up during the hold was handled after `Stop`, which no longer knew of the connection; `Stop` now ends such calls too.
+
 **Tried.** Delivering before the connection is marked active would spare a `ConnState` hook two calls. But with no fault at all, a request could then be listed as delivered and be dropped by a `Shutdown`.
 
 **Test.** `TestRPCHooks` in `internal/instrument`, with `unseen.go`.
 
-**Cost.** One more reading of the clock whenever an HTTP/2 connection with an idle timeout becomes idle. A live delay can now lose a request, where a real one would. Reasoned.
+**Cost.** One more reading of the clock whenever an HTTP/2 connection with an idle timeout becomes idle. A live delay can now lose a request, where a real one would. A drop now gives a `ConnState` hook the same two calls. Three more edits must fit grpc-go. Reasoned.
 
-**Checked.** The tester's case passes, and so does F13's.
+**Checked.** The tester's case passes, and so does F13's. The review compared live faults with stock builds behind a proxy that drops or delays.
+After a drop, servers of HTTP/1, HTTP/2 and gRPC had not stopped 8 s after SIGTERM, and now stop at once. The stock ones took 0, 1.1 and 6 s, as that proxy lost their pings' answers too.
+A request whose client hung up was handled after `Stop`; now it is lost, as behind the proxy.
+With no fault, Go 1.26.8's own tests of net/http (`-short`) and context gave the same verdicts recorded as stock, and replayed.

@@ -8,8 +8,12 @@ State: fixed
 
 **Fix.** The call's deadline stops while its first request is held, and is moved by as much. A reset, or the client's end of the connection, that comes during a hold is acted on as late as the request is. That is what a slow network does; a cancellation might also come right behind the request, so a rerun lists the choice when a caller did give up. A later item of a stream is lost if the server's deadline passes first.
 
-**Test.** `TestRPCHooks` in `internal/instrument`, with `unseen.go`; `TestWhatTheHooksGuessOfAHeldRequestIsAssumed` in `internal/rerun/world`.
+A review of that fix found that a timeout which a tap had set still ran during the hold, with the same toss of a coin, and that the late cancellation outlasted `fault clear`. The timeouts of all contexts that derive from the call's now stop too, unless it has a stream of requests, and a clear lets the cancellation go.
 
-**Cost.** The log has a new question, `OpGuess`, asked only about a held request. A late handler may now run for as long as its caller allowed, after the fault has ended. Six more edits must fit grpc-go. Reasoned.
+**Test.** `TestRPCHooks` in `internal/instrument`, with `unseen.go`; `TestWhatTheHooksGuessOfAHeldRequestIsAssumed` in `internal/rerun/world`; `TestClearingAFaultLetsALateCancellationGo` in `internal/shim/rpc`.
 
-**Checked.** The tester's case passes. A timeout that a tap or a stream interceptor sets still runs during the hold, as [faults.md](../../docs/faults.md#a-late-request) says.
+**Cost.** The log has a new question, `OpGuess`, asked only about a held request. A late handler may now run for as long as its caller allowed, after the fault has expired. Six more edits must fit grpc-go. Reasoned.
+
+**Checked.** The tester's case passes. The review compared a delay of 4 s, live and in reruns, with stock builds behind a slow proxy. A caller that cancelled after 1.5 s left the handler 1.5 s in all three, and a tap's timeout of 1 s left it 1 s.
+After `fault clear` the handler now has 0.2 s. What still differs has [its own page](N-held-call-starts-early.md).
+With no fault, grpc-go v1.85's end-to-end package passed recorded (464 tests, and one skipped), and replayed. Services built with v1.76, v1.81.1, v1.82, v1.83.2 and v1.84.

@@ -28,6 +28,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-faults-miss-an-own-epoll: faults and links spare a service that has its own epoll loop](N-faults-miss-an-own-epoll.md)
 - [N: with a faulty clock, an effect is stored before its cause and not marked](N-faulty-clock-is-not-marked.md)
 - [N: a local user's flood can hide a brief service that has no agent](N-flood-hides-a-service-with-no-agent.md)
+- [N: a delay holds a request, and not all that comes with it](N-held-call-starts-early.md)
 - [N: a root service waits 80 ms for each helper that was built for recording](N-helper-of-root-exits-slowly.md)
 - [N: `export --mask` misses a value that is apart from its name](N-mask-misses-a-value-apart-from-its-name.md)
 - [N: one host can fill its cluster's recorders](N-one-host-fills-the-recorders.md)

@@ -31,7 +31,7 @@ var GRPC = []Edit{
 	before(grpcClient, "t.closeStream(s, io.EOF, rstStream, http2.ErrCodeNo, status, mdata, true)", "s.repriseStatus = status; ",
 		"know a status that came from the server"),
 
-	field(grpcServer, "http2Server", "reprise *repriseSocket; repriseHungUp atomic.Bool"),
+	field(grpcServer, "http2Server", "reprise *repriseSocket; repriseHungUp atomic.Bool; repriseStop *RepriseLatch"),
 	after(grpcServer, "rawConn := conn", "; reprise := repriseCarry(conn)",
 		"mark the socket before the TLS handshake"),
 	after(grpcServer, "t := &http2Server{", "reprise: reprise.Secured(conn),",
@@ -64,6 +64,11 @@ var GRPC = []Edit{
 		Why: "keep the connection's end behind a held request"},
 	before(grpcServer, "t.drainEvent = grpcsync.NewEvent()", "t.reprise.Drain(); ",
 		"notice a held request that outlasts a graceful stop"),
+	field(grpcCalls, "Server", "repriseStop transport.RepriseLatch"),
+	after(grpcCalls, "s.conns[addr][st] = true", "; transport.RepriseStopsAt(st, &s.repriseStop)",
+		"let Stop reach a connection whose end is late"),
+	after(grpcCalls, "func (s *Server) closeServerTransportsLocked() {", "s.repriseStop.Trip();",
+		"let Stop reach a connection whose end is late"),
 
 	after(grpcUtil, "payload = compData", "; hdr = transport.RepriseHeader(hdr, data)",
 		"keep the plain bytes of a compressed message"),
@@ -72,7 +77,7 @@ var GRPC = []Edit{
 	before(grpcUtil, "if payInfo != nil {\n\t\tpayInfo.compressedLength", "if out, err = repriseDeliver(s, out); err != nil { return nil, err }; ",
 		"deliver a message"),
 
-	field(grpcTransport+"server_stream.go", "ServerStream", "repriseItems bool; repriseCopy mem.BufferSlice; repriseContext context.Context; repriseTimer any"),
+	field(grpcTransport+"server_stream.go", "ServerStream", "repriseItems, repriseReplies bool; repriseCopy mem.BufferSlice; repriseContext context.Context; repriseTimer any"),
 	before(grpcCalls, "ss := &serverStream{", "stream.RepriseStreams(sd.ClientStreams, sd.ServerStreams); ",
 		"know how a request can be duplicated"),
 	before(grpcCalls, "var appErr error", "sd = repriseOpen(stream, sd); ",

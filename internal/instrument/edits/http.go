@@ -133,14 +133,13 @@ func http2(release, server, client, prefix, noBody, call string) []Edit {
 			"rw.rws.reprise = sc.reprise.HTTP2(RepriseServer, rw.rws.stream.id, req.Method, req.URL); "+
 				"rw.rws.stream.reprise = rw.rws.reprise; "+
 				"rw.rws.reprise.ServerTimeouts(rw, sc.hs.ReadTimeout"+call+", sc.hs.WriteTimeout"+call+"); "+
-				"req.Body = rw.rws.reprise.DeliverRequest(req.URL, req.Host, req.Header).TeeBody(req.Body); "+
-				"if rw.rws.reprise.Unseen() { sc.writeFrameFromHandler("+prefix+"FrameWriteRequest{write: "+
-				prefix+"streamError(rw.rws.stream.id, "+prefix+"ErrCodeRefusedStream)}) }; ",
-			"deliver the request, or refuse one that was held until after GOAWAY"),
+				"req.Body = rw.rws.reprise.DeliverRequest(req.URL, req.Host, req.Header).TeeBody(req.Body); ",
+			"deliver the request"),
 		before(server, "sc.hpackEncoder = hpack.NewEncoder(",
 			"sc.reprise.ServeHTTP2("+idleTimeout+", sc.onIdleTimer, func() { sc.sendServeMsg((*"+prefix+"serverConn).repriseMakeRoom) }, "+
-				"func() bool { return "+prefix+"h1ServerKeepAlivesDisabled(sc.hs) }); ",
-			"let the connection time out while a request is held"),
+				"func() bool { return "+prefix+"h1ServerKeepAlivesDisabled(sc.hs) }, "+
+				"func(id uint32) { sc.writeFrameFromHandler("+prefix+"FrameWriteRequest{write: "+prefix+"streamError(id, "+prefix+"ErrCodeRefusedStream)}) }); ",
+			"let the connection time out while a request is held, and refuse one that comes after GOAWAY"),
 		before(server, "sc.idleTimer.Reset(", "sc.reprise.BeginIdle(); ",
 			"know when the connection would time out"),
 		{File: server, Old: "if sc.idleTimer != nil {\n\t\tsc.idleTimer.Stop()", New: "if sc.idleTimer != nil {\n\t\tsc.reprise.EndIdle(sc.idleTimer.Stop())",

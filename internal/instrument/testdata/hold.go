@@ -1,7 +1,8 @@
 package rpc
 
 // A test adds this file to package rpc, where it stands in for a fault. A request or reply that
-// says "slow" is held for a moment, and a reply that says "NEVER" for good. One that says "gated" is held until letGo.
+// says "slow" is held for a moment, and a reply that says "NEVER" for good. One that says "gated" is held until letGo,
+// or lost until then if it says "gated/lost".
 
 import (
 	"bytes"
@@ -30,14 +31,21 @@ var gate struct {
 	holding func() bool
 	letGo   func()
 	starved func() bool
+	guessed func(name string) bool // since it was last asked
+}
+
+var guesses [abi.EarlyStart + 1]atomic.Bool
+
+func guessed(name string) bool {
+	return guesses[map[string]abi.Guess{"PromptCancel": abi.PromptCancel, "EarlyStart": abi.EarlyStart}[name]].Swap(false)
 }
 
 func init() {
-	gate.holding, gate.letGo = holding, letGo
-	var starved atomic.Bool
-	gate.starved, guess = starved.Load, func(g abi.Guess) {
-		starved.CompareAndSwap(false, g == abi.FillsWindow)
+	gate.holding, gate.letGo, gate.guessed = holding, letGo, guessed
+	gate.starved = guesses[abi.FillsWindow].Load
+	guess = func(g abi.Guess) {
 		runtimeGuess(g)
+		guesses[g].Store(true)
 	}
 	cleared = func() int64 { return int64(released.Load()) }
 	tell = func(m port.Message, method string, body []byte) port.Message {
@@ -47,6 +55,9 @@ func init() {
 			m.Kind, m.Result = abi.Fault, int64(10*time.Millisecond)
 		case bytes.Contains(body, []byte("gated")):
 			m.Kind, m.Seq, m.Result = abi.Fault, gated.Add(1), int64(time.Hour)
+			if bytes.Contains(body, []byte("gated/lost")) {
+				m.Result = abi.Lost - int64(time.Hour)
+			}
 			return m
 		case bytes.Contains(body, []byte("NEVER")):
 			m.Kind, m.Result = abi.Fault, int64(time.Hour)

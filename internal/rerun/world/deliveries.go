@@ -136,6 +136,8 @@ var guesses = map[abi.Guess]string{
 	abi.OutlastsStop: "a server that was draining waited over 5 s for a held request, where it would have closed the connection to new calls",
 	abi.OutlastsIdle: "a request was held for longer than its server waits for one, and its connection was taken to stay open",
 	abi.FillsWindow:  "held requests had over 16 MB of bodies and filled their HTTP/2 connection's flow-control window, so other uploads on that connection may have waited for them",
+	abi.PromptCancel: "an HTTP request was held, and its caller's cancellation was not; one that was as late would have left the handler more time",
+	abi.EarlyStart:   "a gRPC server's tap, stats handler, stream interceptor or streaming handler began before the call's first request was held, so what it timed or limited may have counted the delay",
 }
 
 // pushBack makes an outside client's next large write wait while a delay holds an item of its stream. Flow control

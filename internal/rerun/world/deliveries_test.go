@@ -32,7 +32,9 @@ func TestAnOutsideClientWaitsWhileAnItemOfItsStreamIsHeld(t *testing.T) {
 }
 
 func TestWhatTheHooksGuessOfAHeldRequestIsAssumed(t *testing.T) {
-	for guess, words := range map[abi.Guess]string{abi.LateCancel: "gave up", abi.OutlastsStop: "draining", abi.OutlastsIdle: "stay open"} {
+	for guess, words := range map[abi.Guess]string{
+		abi.LateCancel: "gave up", abi.OutlastsStop: "draining", abi.OutlastsIdle: "stay open", abi.PromptCancel: "more time", abi.EarlyStart: "began before",
+	} {
 		w, ps := changed(lifeOf("a", "h"))
 		ps[0].leave(0, "")
 		q := &Question{Record: abi.Record{Op: abi.OpGuess}}

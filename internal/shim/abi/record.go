@@ -171,6 +171,8 @@ const (
 	OutlastsStop                  // a gRPC server would have stopped waiting for new calls
 	OutlastsIdle                  // an HTTP server might have closed the connection
 	FillsWindow                   // an HTTP/2 connection had no room for another request's body during the hold
+	PromptCancel                  // an HTTP caller gave up, and the handler of its held request heard at once
+	EarlyStart                    // a gRPC server ran some of its own code for a call before the hold
 )
 
 // SharedDraw is the argument of OpWait and OpPreempt that is 1 if, since the last of them, a goroutine has drawn

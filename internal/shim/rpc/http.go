@@ -46,7 +46,7 @@ func (s *Socket) HTTP2(side Side, id uint32, method string, u *url.URL) *Stream 
 	}
 	stream := s.http(side, id, method, u)
 	if side == Server {
-		stream.host = (*http2Host)(s)
+		stream.host = (*http2Host)(stream)
 	}
 	return stream
 }

@@ -38,3 +38,17 @@ func TestDelaysOfQueuedItemsDoNotAddUp(t *testing.T) {
 		take(true, 2*by+20*time.Millisecond)
 	})
 }
+
+func TestClearingAFaultLetsALateCancellationGo(t *testing.T) {
+	defer func() { cleared = runtimeCleared }()
+	cleared = func() int64 { return 8 }
+	synctest.Test(t, func(t *testing.T) {
+		s, began, came := new(Stream), time.Now(), make(chan time.Time)
+		s.behind.begin()
+		s.Behind(func() { came <- time.Now() })
+		s.endBehind(7, time.Hour)
+		if late := (<-came).Sub(began); late > recheck {
+			t.Errorf("it came %v after its fault was cleared", late)
+		}
+	})
+}

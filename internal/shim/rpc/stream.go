@@ -38,6 +38,7 @@ type Stream struct {
 	once, repeat bool   // a request cannot be handed over twice; a fault wants the last one to be
 	refusal      error  // why an HTTP request was not delivered
 	opened       bool   // Open has been asked
+	held         bool   // a delay has held a request
 	repeated     firing // the fault that set repeat
 
 	replyBy  atomic.Pointer[time.Time]
@@ -129,6 +130,9 @@ func (s *Stream) Deliver(ctx context.Context, body []byte) (Message, error) {
 	}
 	s.delivered++
 	m, err := s.deliver(ctx, s.delivered-1, body)
+	if _, lost := err.(loss); lost && s.side == Server && !s.opened { // the call was lost whole, so a draining server does not wait for it
+		return m, s.sufferWhile(ctx, s.socket.serving.goAway.Context(), err)
+	}
 	return m, s.Suffer(ctx, err)
 }
 

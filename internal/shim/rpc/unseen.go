@@ -29,7 +29,7 @@ func (s *Stream) HostedBy(h Host) {
 	}
 }
 
-// Unseen reports whether the server closed to an HTTP request while it was held.
+// Unseen reports whether the server closed to an HTTP request while it was held, or to any that was lost.
 func (s *Stream) Unseen() bool { return errors.Is(s.Refusal(), ErrUnseen) }
 
 // holdRequest is hold for a server. What is left of the fault's delay is d.
@@ -44,18 +44,53 @@ func (s *Stream) holdRequest(f firing, d time.Duration) error {
 		s.socket.serving.unseen.Add(1)
 		defer s.socket.serving.unseen.Add(-1)
 	}
+	s.held = true
 	s.behind.begin()
 	began := time.Now()
 	open, recall := s.host.Forget(first)
 	err := s.wait(open, f.event, d)
 	held := time.Since(began)
 	arrives := recall(held)
-	s.behind.end(time.Duration(f.verdict) - max(d, 0) + held)
+	s.endBehind(f.event, time.Duration(f.verdict)-max(d, 0)+held)
 	if err != nil || !arrives {
 		return ErrUnseen
 	}
 	return nil
 }
+
+// Lose is Suffer for an HTTP server, which may close to a lost request as it may to a held one. It first calls
+// discard, which reads the body.
+func (s *Stream) Lose(ctx context.Context, discard func()) {
+	began := time.Now()
+	open, recall := s.host.Forget(true)
+	discard()
+	_ = s.sufferWhile(ctx, open, s.refusal) // the request is aborted, however this ends
+	recall(time.Since(began))
+}
+
+// sufferWhile is Suffer, but gives ErrUnseen as soon as open ends.
+func (s *Stream) sufferWhile(ctx, open context.Context, err error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(open, cancel)()
+	if err = s.Suffer(ctx, err); open.Err() != nil {
+		s.refusal = ErrUnseen
+		return ErrUnseen
+	}
+	return err
+}
+
+// WasHeld reports whether a delay has held a request of the stream.
+func (s *Stream) WasHeld() bool { return s != nil && s.held }
+
+// GuessPromptCancel owns up, unless stop is called first, to ending the context of a held HTTP request without delay.
+// HTTP/1 does not hear a client hang up until the body has been read, so it cannot tell when that was.
+func GuessPromptCancel(ctx context.Context) (stop func() bool) {
+	return context.AfterFunc(ctx, func() { guess(abi.PromptCancel) })
+}
+
+// GuessEarlyStart owns up to having run some of a gRPC server's code for a call whose first request is now held.
+func (*Stream) GuessEarlyStart() { guess(abi.EarlyStart) }
 
 // behind is the ways in which a caller has ended a call while its request is held.
 type behind struct {
@@ -99,25 +134,49 @@ func (b *behind) begin() {
 	b.holding = true
 }
 
-func (b *behind) end(late time.Duration) {
+// endBehind acts on each cancellation so late after it came, or when the fault that fired in an event is cleared.
+func (s *Stream) endBehind(event uint64, late time.Duration) {
+	b := &s.behind
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.ends) > 0 {
+	if ends := b.ends; len(ends) > 0 {
 		guess(abi.LateCancel)
-	}
-	for _, e := range b.ends {
-		time.AfterFunc(time.Until(e.came.Add(late)), e.do)
+		go func() {
+			for _, e := range ends {
+				_ = s.wait(context.Background(), event, time.Until(e.came.Add(late))) // only a client's wait can fail so
+				e.do()
+			}
+		}()
 	}
 	b.holding, b.ends = false, nil
+}
+
+// A Latch is a context that needs no making, and ends when it is tripped.
+type Latch struct {
+	once   sync.Once
+	ctx    context.Context
+	cancel func()
+}
+
+// Context returns the context.
+func (l *Latch) Context() context.Context {
+	l.once.Do(func() { l.ctx, l.cancel = context.WithCancel(context.Background()) })
+	return l.ctx
+}
+
+// Trip ends the context.
+func (l *Latch) Trip() {
+	l.Context()
+	l.cancel()
 }
 
 // serving is what the holds on a server's connection need to know of it.
 type serving struct {
 	unseen atomic.Int32 // how many calls have their first request held
+	goAway Latch        // the server has sent GOAWAY
 
 	// The rest is for net/http's HTTP/2.
-	open        context.Context // until the server has sent GOAWAY
-	goAway      func()
+	refuse      func(id uint32)
 	stopping    func() bool
 	idleTimeout time.Duration
 	onIdle      func()
@@ -134,7 +193,7 @@ func (s *Socket) Closed() bool { return s != nil && s.raw.Control(func(uintptr) 
 // and so waits for one that is late, as it does for one that is held; but not for ever.
 func (s *Socket) Drain() {
 	const patience = 5 * time.Second // in outgoingGoAwayHandler
-	if s != nil && s.serving.unseen.Load() > 0 {
+	if s.GoAway(); s != nil && s.serving.unseen.Load() > 0 {
 		time.AfterFunc(patience, func() {
 			if s.serving.unseen.Load() > 0 {
 				guess(abi.OutlastsStop)
@@ -152,18 +211,17 @@ func GuessOpenAfter(timeout time.Duration) (stop func() bool) {
 }
 
 // ServeHTTP2 begins an HTTP/2 server's connection. The server calls onIdle when that has timed out.
-func (s *Socket) ServeHTTP2(idleTimeout time.Duration, onIdle, makeRoom func(), stopping func() bool) {
+func (s *Socket) ServeHTTP2(idleTimeout time.Duration, onIdle, makeRoom func(), stopping func() bool, refuse func(id uint32)) {
 	if s != nil {
 		v := &s.serving
-		v.idleTimeout, v.onIdle, v.makeRoom, v.stopping = idleTimeout, onIdle, makeRoom, stopping
-		v.open, v.goAway = context.WithCancel(context.Background())
+		v.idleTimeout, v.onIdle, v.makeRoom, v.stopping, v.refuse = idleTimeout, onIdle, makeRoom, stopping, refuse
 	}
 }
 
 // GoAway says that an HTTP/2 server takes no more requests on the connection.
 func (s *Socket) GoAway() {
 	if s != nil {
-		s.serving.goAway()
+		s.serving.goAway.Trip()
 	}
 }
 
@@ -208,10 +266,10 @@ func (s *Socket) Repay(n int) int {
 	return n - due
 }
 
-type http2Host Socket
+type http2Host Stream
 
 func (h *http2Host) Forget(bool) (context.Context, func(time.Duration) bool) {
-	v := &h.serving
+	v := &h.socket.serving
 	v.makeRoom()
 	stopGuess, stopIdle := GuessOpenAfter(v.idleTimeout), func() bool { return false }
 	if by := v.idleBy.Load(); by != nil {
@@ -222,9 +280,14 @@ func (h *http2Host) Forget(bool) (context.Context, func(time.Duration) bool) {
 			}
 		}).Stop
 	}
-	return v.open, func(time.Duration) bool {
+	open := v.goAway.Context()
+	return open, func(time.Duration) bool {
 		stopIdle()
 		stopGuess()
-		return !v.stopping() || !(*Socket)(h).Closed() // it also closes once its client has
+		if open.Err() != nil {
+			v.refuse(h.id &^ httpStream)
+			return false
+		}
+		return !v.stopping() || !h.socket.Closed() // it also closes once its client has
 	}
 }

@@ -25,19 +25,38 @@ var gate struct {
 	holding func() bool
 	letGo   func()
 	starved func() bool
+	guessed func(name string) bool
 }
 
 // unseen checks that a server goes on as if a held request had not come, and panics if one does not.
 func unseen() {
 	for _, method := range []string{"Unary", "Down"} {
+		staged("a tap's timeout counts from the request: "+method, func(d time.Duration) bool { return outlivesTap(method, d) })
 		staged("a call outlives its caller's deadline: "+method, func(d time.Duration) bool { return outlivesCaller(method, d, false) })
 	}
 	staged("a call outlives its caller's connection", func(d time.Duration) bool { return outlivesCaller("Unary", d, true) })
-	stopsGRPC()
+	stopsGRPC(false)
+	stopsGRPC(true)
+	drainsGRPC()
+	if !gate.guessed("EarlyStart") {
+		log.Panic("a tap ran before a hold, and that was not owned up to")
+	}
 	fillsWindow()
 	for _, kind := range []string{"h1", "h2c"} {
-		staged("Shutdown: "+kind, func(time.Duration) bool { return closesHTTP(kind, 0) })
-		staged("IdleTimeout: "+kind, func(d time.Duration) bool { return closesHTTP(kind, d) })
+		for _, path := range []string{"/gated", "/gated/lost"} {
+			staged("Shutdown: "+kind+path, func(time.Duration) bool { return closesHTTP(kind, path, 0) })
+			staged("IdleTimeout: "+kind+path, func(d time.Duration) bool { return closesHTTP(kind, path, d) })
+		}
+		cancelsHTTP(kind)
+	}
+}
+
+// early panics if a server's tap has run for a call whose request is still held.
+func early() {
+	s := newGRPCScene()
+	s.invoke(context.Background(), "Unary")
+	if await("the request is held", gate.holding); s.call.Load() != nil {
+		log.Panic("a tap ran before its request came")
 	}
 }
 
@@ -84,12 +103,17 @@ type gRPCScene struct {
 	call    atomic.Value // the context of the latest call, but for Ping
 	handled atomic.Bool
 	over    atomic.Bool
+	closed  atomic.Bool
+	limit   atomic.Int64 // the timeout that the tap sets, if any
 }
 
 func newGRPCScene() *gRPCScene {
 	s := new(gRPCScene)
 	s.server = grpc.NewServer(grpc.WaitForHandlers(true), grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
 		if info.FullMethodName != "/s/Ping" {
+			if limit := s.limit.Load(); limit > 0 {
+				ctx, _ = context.WithTimeout(ctx, time.Duration(limit)) // it ends with the call
+			}
 			s.call.Store(ctx)
 		}
 		return ctx, nil
@@ -117,7 +141,7 @@ func newGRPCScene() *gRPCScene {
 		}},
 	}, nil)
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	go s.server.Serve(listener)
+	go s.server.Serve(noting{listener, &s.closed})
 	s.conn = must(grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials())))
 	s.ping()
 	return s
@@ -163,21 +187,89 @@ func outlivesCaller(method string, timeout time.Duration, hangUp bool) bool {
 	return s.handled.Load()
 }
 
-func stopsGRPC() {
+// outlivesTap reports whether a request is handled, in a live context that then ends, though it was held for longer than its tap allows.
+func outlivesTap(method string, timeout time.Duration) bool {
+	s := newGRPCScene()
+	defer s.conn.Close()
+	defer finish(s.server.Stop)
+	s.limit.Store(int64(timeout))
+	over := s.invoke(context.Background(), method)
+	await("the request is held", func() bool { return gate.holding() || over() })
+	time.Sleep(timeout)
+	gate.letGo()
+	await("the call ends", over)
+	return s.handled.Load()
+}
+
+func stopsGRPC(hangUp bool) {
 	s := newGRPCScene()
 	defer s.conn.Close()
 	s.invoke(context.Background(), "Unary")
-	await("the request is held", gate.holding)
+	if await("the request is held", gate.holding); hangUp {
+		check(s.conn.Close())
+		await("the server closes the connection", s.closed.Load)
+	}
 	if await("Stop returns", begin(s.server.Stop)); s.handled.Load() {
 		log.Panic("a stopped server handled a request")
 	}
 }
 
-// closesHTTP holds a request on a connection that has been used, until the server's idle timeout, or with none, its Shutdown.
-func closesHTTP(kind string, idle time.Duration) (wasHeld bool) {
-	var protocols http.Protocols
+func drainsGRPC() {
+	s := newGRPCScene()
+	defer s.conn.Close()
+	failed := begin(func() { _ = s.conn.Invoke(context.Background(), "/s/Unary", &text{Value: "gated/lost"}, new(text)) })
+	await("the request is lost", gate.holding)
+	await("GracefulStop returns", begin(s.server.GracefulStop))
+	await("the call fails", failed)
+}
+
+// A noting listener's connections say when they are closed.
+type noting struct {
+	net.Listener
+	closed *atomic.Bool
+}
+
+type notingConn struct {
+	net.Conn
+	closed *atomic.Bool
+}
+
+func (l noting) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	return &notingConn{c, l.closed}, err
+}
+
+func (c *notingConn) Close() error {
+	defer c.closed.Store(true)
+	return c.Conn.Close()
+}
+
+func protocolsOf(kind string) (protocols http.Protocols) {
 	protocols.SetHTTP1(kind == "h1")
 	protocols.SetUnencryptedHTTP2(kind == "h2c")
+	return protocols
+}
+
+// cancelsHTTP has a caller give up while its request is held.
+func cancelsHTTP(kind string) {
+	protocols := protocolsOf(kind)
+	server := &http.Server{Protocols: &protocols, Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })}
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	go server.Serve(listener)
+	defer server.Close()
+	ctx, cancel := context.WithCancel(context.Background())
+	request := must(http.NewRequestWithContext(ctx, "GET", "http://"+listener.Addr().String()+"/gated", nil))
+	go (&http.Transport{Protocols: &protocols}).RoundTrip(request)
+	await("the request is held", gate.holding)
+	gate.guessed("PromptCancel")
+	cancel()
+	gate.letGo()
+	await("the cancellation is owned up to", func() bool { return gate.guessed("PromptCancel") })
+}
+
+// closesHTTP holds or loses a request on a connection that has been used, until the server's idle timeout, or with none, its Shutdown.
+func closesHTTP(kind, gated string, idle time.Duration) (wasHeld bool) {
+	protocols := protocolsOf(kind)
 	var handled, dials atomic.Int32
 	var rested, closed atomic.Bool
 	server := &http.Server{
@@ -206,7 +298,7 @@ func closesHTTP(kind string, idle time.Duration) (wasHeld bool) {
 	}
 	await("the connection is idle", rested.Load)
 	var served bool
-	over := begin(func() { served = post("/gated") })
+	over := begin(func() { served = post(gated) })
 	if await("the request is held", func() bool { return gate.holding() || over() }); !gate.holding() {
 		return false
 	}

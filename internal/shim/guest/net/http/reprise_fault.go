@@ -19,12 +19,16 @@ func repriseHandler(s *rpc.Stream, h Handler) Handler {
 		return HandlerFunc(func(ResponseWriter, *Request) { panic(ErrAbortHandler) })
 	case refusal != nil:
 		return HandlerFunc(func(_ ResponseWriter, r *Request) {
-			io.Copy(io.Discard, r.Body) // until then, HTTP/1 does not notice a client that gives up
-			s.Suffer(r.Context(), refusal)
+			s.Lose(r.Context(), func() { io.Copy(io.Discard, r.Body) }) // until then, HTTP/1 does not notice a client that gives up
 			panic(ErrAbortHandler)
 		})
 	case s.Repeat():
 		return HandlerFunc(func(w ResponseWriter, r *Request) { repriseServeTwice(s, h, w, r) })
+	case s.WasHeld():
+		return HandlerFunc(func(w ResponseWriter, r *Request) {
+			defer rpc.GuessPromptCancel(r.Context())()
+			h.ServeHTTP(w, r)
+		})
 	}
 	return h
 }

@@ -17,6 +17,7 @@ type (
 	RepriseSocket  = rpc.Socket
 	RepriseStream  = rpc.Stream
 	RepriseMessage = rpc.Message
+	RepriseLatch   = rpc.Latch
 )
 
 // The sides of an RPC.
