@@ -23,8 +23,6 @@ func TestASuccessorThatComesAndGoesWhileTheAgentIsDownIsAHole(t *testing.T) {
 	for _, c := range []struct{ agentDown, ancestorEnds bool }{{true, true}, {true, false}, {false, true}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			path := filepath.Join(t.TempDir(), "host")
-			// The writer of the ancestor's first image outlives it, and may name that image as the folder is removed.
-			t.Cleanup(func() { pollUntil(t, "the host folder is removed", func() bool { return os.RemoveAll(path) == nil }) })
 			d := openHost(t, path)
 			ancestor := command(t, plain.shimmed.path(t), "tcp", "server")
 			ancestor.Dir, ancestor.Env = t.TempDir(), []string{abi.EnvHost + "=" + path}

@@ -141,10 +141,22 @@ func sighted(t *testing.T, d *hostdir.Dir) bool {
 	return d.Sighting() != before
 }
 
+func pollUntil(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for start := time.Now(); !done(); time.Sleep(time.Millisecond) {
+		if time.Since(start) > patience {
+			t.Fatal("gave up waiting until " + what)
+		}
+	}
+}
+
 // openHost opens a folder as its agent would. A new folder may have the inode number of one that another
 // test has just deleted, so it waits until the claims on that one have ended.
 func openHost(t *testing.T, path string) *hostdir.Dir {
 	_, missing := os.Lstat(path)
+	if missing != nil { // an image's writer outlives a process that is killed, and may name the image as the folder is removed
+		t.Cleanup(func() { pollUntil(t, "the host folder is removed", func() bool { return os.RemoveAll(path) == nil }) })
+	}
 	d, err := hostdir.Open(path, hostdir.Config{Name: path, Successors: true})
 	must(t, err)
 	t.Cleanup(func() { must(t, d.Close()) })

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -67,15 +66,6 @@ func TestARecordedProcessLeavesANoteForAnUnrecordedCaller(t *testing.T) {
 				t.Error("the next agent did not learn of the client")
 			}
 		})
-	}
-}
-
-func pollUntil(t *testing.T, what string, done func() bool) {
-	t.Helper()
-	for start := time.Now(); !done(); time.Sleep(time.Millisecond) {
-		if time.Since(start) > patience {
-			t.Fatal("gave up waiting until " + what)
-		}
 	}
 }
 
