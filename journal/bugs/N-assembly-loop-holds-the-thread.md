@@ -18,3 +18,4 @@ A review of the first fix found three faults, which no release had. SHA-1, SHA-5
 And a service that reset SIGFPE under its own filter was killed for `timer_delete`. `signal.Notify`, `Ignore` and `Reset`, a division by zero, a CPU profile, children and `exec` were unaffected.
 Go's own `TestLabelSystemstack` then crashed in the handler, whose stack checks used the interrupted goroutine's bounds after a call into assembly. The handler now has the fake goroutine in TLS too. The probe `assembly-after-calls` grows its stack to show that.
 Another review ran a service that takes every signal with `signal.Notify`, with long loops in Go and in assembly, SHA-512 of 200 MB and children: alone, as it outgrew its core, and after it had given the cores back. All 70 answers were right, it saw no stray signal, and the time before and after was sealed and replayed.
+A review of that change found no fault. In 33 of Go's tests of `runtime/pprof` and `os/signal` nothing crashed, and every window replayed exactly. Nine that profile loops inside `runtime/pprof`, which has no preemption checks, failed; `TestLabelSystemstack` did so by never ending.
