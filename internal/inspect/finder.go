@@ -22,6 +22,7 @@ func (in *Inspector) newFinder(q Search, segments map[*window.Segment]bool, seam
 	}
 	for s := range segments {
 		search := &segmentSearch{asked: map[call]bool{}, bodies: map[uint64]*utterance{}, tails: tails{}, strayTails: map[strayChannel]tail{}, websockets: map[channel]*websocket{}}
+		search.lastWebSocket, search.upgraded = map[channel]*websocket{}, map[uint64]bool{}
 		search.assembler = newAssembler(s, q.Unsearched, func(u *utterance) error { return f.hear(search, u) })
 		search.heard.Store(s.From - 1)
 		f.searches[s] = search
@@ -50,6 +51,9 @@ func (f *finder) finish(err error) ([]*utterance, error) {
 		err = cmp.Or(err, search.finish())
 		for c, w := range search.websockets {
 			f.q.Unsearched.noteWebSocket(s, c, w)
+		}
+		for conn := range search.upgraded {
+			f.q.Unsearched.noteUpgrade(s, conn)
 		}
 		f.seams.add(s, search.tails, search.openings)
 	}
@@ -92,8 +96,10 @@ type segmentSearch struct {
 	tails    tails
 	openings []opening
 
-	strayTails map[strayChannel]tail
-	websockets map[channel]*websocket
+	strayTails    map[strayChannel]tail
+	websockets    map[channel]*websocket
+	lastWebSocket map[channel]*websocket // by descriptor and direction, so that a closed one's memory is freed
+	upgraded      map[uint64]bool        // the connections that have had a WebSocket handshake
 }
 
 // A call names an RPC within one process.

@@ -18,6 +18,7 @@ type Unsearched struct {
 
 	mu         sync.Mutex
 	websockets map[processChannel]websocketVerdict
+	upgraded   map[processChannel]bool // by connection alone
 }
 
 type processChannel struct {
@@ -114,11 +115,25 @@ func (u *Unsearched) noteWebSocket(s *window.Segment, c channel, w *websocket) {
 	u.websockets[key] = websocketVerdict{old.recognized || w.recognized, old.missed || w.missed || w.cutShort()}
 }
 
+// noteUpgrade is told of a handshake, after which both directions are WebSocket however few frames they have.
+func (u *Unsearched) noteUpgrade(s *window.Segment, conn uint64) {
+	if u == nil {
+		return
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.upgraded == nil {
+		u.upgraded = map[processChannel]bool{}
+	}
+	u.upgraded[processChannel{s.Process.ID, channel{id: conn}}] = true
+}
+
 func (u *Unsearched) partlyReadWebSockets() (n int64) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	for _, v := range u.websockets {
-		if v.recognized && v.missed {
+	for key, v := range u.websockets {
+		upgraded := key.kind != 0 && u.upgraded[processChannel{key.process, channel{id: key.id}}]
+		if (v.recognized || upgraded) && v.missed {
 			n++
 		}
 	}

@@ -4,7 +4,8 @@ import (
 	"bytes"
 	"compress/flate"
 	"encoding/binary"
-	"slices"
+	"io"
+	"sync"
 )
 
 // A websocket reads one direction of a connection as WebSocket frames (RFC 6455 and 7692), whose masks, compression and
@@ -19,6 +20,7 @@ type websocket struct {
 	inMessage, compressed, masked bool
 	deflated                      []byte // the current message
 	history                       []byte // what a compressed message may refer back to
+	spent                         int    // bytes inflated, less maxRatio for each that was compressed
 
 	tail tail
 
@@ -37,6 +39,9 @@ const (
 func (s *segmentSearch) unframe(u *utterance, text []byte) *utterance {
 	c, ok := u.channel()
 	said := u.said
+	if !u.part && len(text) > 0 && u.record.Conn != 0 && upgrades(said) {
+		s.upgraded[u.record.Conn] = true
+	}
 	switch {
 	case !ok || len(text) == 0 || u.head == 0 && u.record.Conn == 0:
 		return nil
@@ -49,6 +54,12 @@ func (s *segmentSearch) unframe(u *utterance, text []byte) *utterance {
 	if w == nil {
 		w = new(websocket)
 		s.websockets[c] = w
+		if descriptor := (channel{kind: c.kind, fd: c.fd}); u.head == 0 {
+			if closed := s.lastWebSocket[descriptor]; closed != nil {
+				closed.history = nil
+			}
+			s.lastWebSocket[descriptor] = w
+		}
 	}
 	plain, before := w.read(said), w.tail.bytes
 	w.tail = w.tail.then(plain, text)
@@ -58,8 +69,19 @@ func (s *segmentSearch) unframe(u *utterance, text []byte) *utterance {
 		return nil
 	}
 	found := u.clone()
-	found.said, found.before = plain, before
+	const context = 8 << 10 // a result is kept until the search ends, and may have been inflated
+	at := max(0, bytes.Index(plain, text))
+	found.said, found.before = bytes.Clone(plain[max(0, at-context):min(len(plain), at+len(text)+context)]), before
 	return found
+}
+
+// upgrades reports whether b begins with the head of a WebSocket handshake.
+func upgrades(b []byte) bool {
+	const longestHead = 16 << 10
+	if !bytes.HasPrefix(b, []byte("GET ")) && !bytes.HasPrefix(b, []byte("HTTP/1.1 101")) {
+		return false
+	}
+	return bytes.Contains(bytes.ToLower(b[:min(len(b), longestHead)]), []byte("\nupgrade: websocket"))
 }
 
 // read returns the plain data in the next read or write. A compressed message comes with its last byte.
@@ -159,16 +181,43 @@ func (w *websocket) endFrame(plain []byte) []byte {
 		return plain
 	}
 	if w.compressed {
-		const ending, windowSize = "\x00\x00\xff\xff\x01\x00\x00\xff\xff", 32 << 10
-		message, ok := inflate(flate.NewReaderDict(bytes.NewReader(append(w.deflated, ending...)), w.history), len(w.deflated))
-		w.history = append(w.history, message...)
-		w.history = slices.Clone(w.history[max(0, len(w.history)-windowSize):])
-		if plain = append(plain, message...); !ok || len(w.deflated) == maxBody {
-			w.history, w.missed = nil, true
-		}
+		plain = w.inflate(plain)
 	}
 	w.inMessage, w.compressed, w.deflated = false, false, nil
 	return append(plain, '\n')
+}
+
+// An inflater decompresses one message at a time. Making one costs more than most messages do.
+type inflater interface {
+	io.Reader
+	flate.Resetter
+}
+
+var inflaters = sync.Pool{New: func() any { return flate.NewReader(nil) }}
+
+// inflate appends the current message. Anyone may have sent it, so the bounds are on the whole stream and the whole read.
+func (w *websocket) inflate(plain []byte) []byte {
+	const ending, windowSize = "\x00\x00\xff\xff\x01\x00\x00\xff\xff", 32 << 10
+	w.spent -= maxRatio * len(w.deflated)
+	most := min(freeBytes-w.spent, 4*maxBody-len(plain))
+	z, ok := inflaters.Get().(inflater)
+	if !ok || most <= 0 {
+		w.history, w.missed = nil, true
+		return plain
+	}
+	defer inflaters.Put(z)
+	_ = z.Reset(bytes.NewReader(append(w.deflated, ending...)), w.history) // it never fails
+	all := bytes.NewBuffer(plain)
+	n, err := all.ReadFrom(io.LimitReader(z, int64(most)))
+	w.spent += int(n)
+	plain = all.Bytes()
+	if w.history = append(w.history, plain[len(plain)-min(int(n), windowSize):]...); len(w.history) > 2*windowSize {
+		w.history = bytes.Clone(w.history[len(w.history)-windowSize:])
+	}
+	if err != nil || int(n) == most || len(w.deflated) == maxBody {
+		w.history, w.missed = nil, true
+	}
+	return plain
 }
 
 // cutShort reports whether the bytes so far end within a message.

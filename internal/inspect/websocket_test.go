@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/flate"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"strings"
 	"syscall"
@@ -58,6 +59,7 @@ func TestTextOnAPlainConnectionIsFoundOrNamed(t *testing.T) {
 		"compressed":          {reads: []string{frame(0xc1, true, zipped[0]), frame(0xc1, true, zipped[1])}, found: []int{0, 1}},
 		"an earlier context":  {reads: []string{frame(0xc1, false, zipped[1])}, named: "WebSocket"},
 		"across a checkpoint": {reads: []string{masked, masked[:20], checkpoint, masked[20:]}, found: []int{0}, named: "WebSocket"},
+		"the only message":    {reads: []string{"GET / HTTP/1.1\r\nUpgrade: WebSocket\r\n\r\n", masked[:20], checkpoint, masked[20:]}, named: "WebSocket"},
 		"another protocol":    {reads: []string{"\x82\x83 " + text, "*1\r\n$4\r\nPING\r\n", "\x00\x00\x01\x01abcdefg"}, found: []int{0}},
 		"HTTP/2":              {reads: []string{"\x00\x00\x02\x01\x04\x00\x00\x00\x01\x82\x84"}, named: "HTTP/2"},
 		"gzip":                {reads: []string{"HTTP/1.1 200 OK\r\n\r\n" + string(compress(abi.Gzip, long+long))}, named: "gzip"},
@@ -75,6 +77,36 @@ func TestTextOnAPlainConnectionIsFoundOrNamed(t *testing.T) {
 		got := s.search(t, s.b.Window(), q)
 		if named := strings.Join(q.Unsearched.List(), "\n"); !slices.Equal(got, want) || !strings.Contains(named, c.named) || c.named == "" && named != "" {
 			t.Errorf("%s: found %v, want %v; not searched: %q", name, got, want, named)
+		}
+	}
+}
+
+func TestCompressedFramesExpandWithinBounds(t *testing.T) {
+	bomb := frame(0xc1, false, deflated(strings.Repeat("a", 1e6))[0])
+	for _, perRead := range []int{1, 100} {
+		var w websocket
+		total := 0
+		for range 100 / perRead {
+			n := len(w.read([]byte(strings.Repeat(bomb, perRead))))
+			if total += n; n > 5*maxBody {
+				t.Errorf("one read became %d bytes", n)
+			}
+		}
+		if total > freeBytes+maxRatio*100*len(bomb) || !w.missed {
+			t.Errorf("%d bytes became %d; missed: %v", 100*len(bomb), total, w.missed)
+		}
+	}
+}
+
+func TestALongCompressedStreamIsReadWhole(t *testing.T) {
+	var messages []string
+	for i := range 500 {
+		messages = append(messages, strings.Repeat(fmt.Sprint("item ", i*i%97, " "), i%150))
+	}
+	var w websocket
+	for i, payload := range deflated(messages...) {
+		if got := w.read([]byte(frame(0xc1, true, payload))); string(got) != messages[i]+"\n" || w.missed {
+			t.Fatalf("message %d is %q; missed: %v", i, got, w.missed)
 		}
 	}
 }
