@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"net"
@@ -58,6 +59,8 @@ const (
 	// mostStrays bounds those that are known only by their datagrams, for each of mostUsers.
 	mostStrays = 1024
 	mostUsers  = 16
+	// These bound a look for notes, since any user can fill abi.NotesFolder.
+	mostEntries, mostNotes = 1 << 16, 8 * abi.ContactSlots
 	// strayOutlives is how many flushes an ended stray or a withdrawn claim is kept into. The first may have been
 	// read before that end, and the second may take several summaries.
 	strayOutlives = 3
@@ -123,32 +126,63 @@ func (d *Dir) takeContacts() {
 // readContactNotes takes the notes that are new and meant for this agent, and reports whether it could read them all.
 func (d *Dir) readContactNotes() bool {
 	c := &d.claims
-	entries, err := os.ReadDir(abi.NotesFolder)
+	names, crowded, err := c.listContactNotes(abi.NotesFolder)
 	if err != nil {
 		return false
 	}
+	if crowded && c.users == nil && c.contactBit != 0 { // a note may be anyone's, under any name
+		d.sight(0, unknownUser)
+	}
 	read, all := map[noteID]bool{}, true
-	for _, e := range entries {
-		if !strings.HasPrefix(e.Name(), c.notePrefix) || e.Type() != fs.ModeSymlink {
-			continue
-		}
-		stat, note, err := readContactNote(filepath.Join(abi.NotesFolder, e.Name()))
+	for _, name := range names {
+		stat, note, err := readContactNote(filepath.Join(abi.NotesFolder, name))
 		if err != nil {
 			all = all && errors.Is(err, fs.ErrNotExist)
 			continue
 		}
 		id := noteID{stat.Ino, stat.Ctim.Nano()}
+		if !c.trusts(stat.Uid) || read[id] {
+			continue
+		}
 		read[id] = true
 		if !c.notesRead[id] && len(note) > 2*word && binary.LittleEndian.Uint64(note[word:])&c.contactBit != 0 {
 			c.contacted = true
 			d.addContact(note[2*word:], int64(binary.LittleEndian.Uint32(note)), stat.Uid)
 		}
 	}
-	if !all {
+	if !all || crowded && c.users != nil {
 		maps.Copy(read, c.notesRead)
 	}
 	c.notesRead = read
 	return all
+}
+
+// listContactNotes names the notes in a folder. If that is too crowded, it names the slots of the users who may run services instead.
+func (c *claims) listContactNotes(folder string) (names []string, crowded bool, err error) {
+	f, err := os.Open(folder)
+	if err != nil {
+		return nil, false, err
+	}
+	defer f.Close()
+	entries, err := f.ReadDir(mostEntries)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, false, err
+	}
+	for _, e := range entries {
+		if strings.HasPrefix(e.Name(), c.notePrefix) && e.Type() == fs.ModeSymlink {
+			names = append(names, e.Name())
+		}
+	}
+	if len(entries) < mostEntries && len(names) <= mostNotes {
+		return names, false, nil
+	}
+	names = nil
+	for _, user := range c.users {
+		for slot := range abi.ContactSlots {
+			names = append(names, fmt.Sprintf("%s%08x.%d", c.notePrefix, user, slot))
+		}
+	}
+	return names, true, nil
 }
 
 // readContactNote never follows the link, and takes the owner and the target from the same one.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -117,5 +118,19 @@ func TestAnotherUsersClaimsLeaveRoomForAStrays(t *testing.T) {
 			t.Errorf("%s: the stray was missed", name)
 		}
 		must.Do(t, d.Close())
+	}
+}
+
+func TestALookForNotesIsBounded(t *testing.T) {
+	folder, c := t.TempDir(), claims{notePrefix: "note.", users: []uint32{0x1f}}
+	for i := range mostNotes {
+		must.Do(t, os.Symlink("00", filepath.Join(folder, fmt.Sprint("note.", i))))
+	}
+	if names, crowded, err := c.listContactNotes(folder); len(names) != mostNotes || crowded || err != nil {
+		t.Errorf("%d notes, crowded is %v: %v", len(names), crowded, err)
+	}
+	must.Do(t, os.Symlink("00", filepath.Join(folder, "note.last")))
+	if names, crowded, err := c.listContactNotes(folder); len(names) != abi.ContactSlots || !slices.Contains(names, "note.0000001f.255") || !crowded || err != nil {
+		t.Errorf("with one more: %d notes, crowded is %v: %v", len(names), crowded, err)
 	}
 }

@@ -8,3 +8,4 @@ State: fixed
 **Test.** `TestARecorderThatHasFallenBehindIsNoCopy` in `internal/monitor`.
 **Cost.** None.
 **Checked.** The script that first showed it on real processes now passes.
+A review read the fix, and ran nothing. By reading, two recorders that are both full may be level with each other, and so both count.

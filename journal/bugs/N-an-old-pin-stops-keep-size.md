@@ -8,3 +8,4 @@ State: fixed
 **Test.** `TestAPinsLongRunUpDoesNotStopKeepSize` and `TestAPinKeepsItsRunUpBesideARecorderThatRecordsNone` in `internal/recorder`. Both fail without the fix. `TestAPinKeepsTheRunUpThatItsTimeWasRecordedWith` expected an expired day that is near no pin to stay, and now expects it to go.
 **Cost.** None.
 **Checked.** The script that first showed it on real processes now passes.
+A review read the fix and found no fault, but ran nothing.

@@ -8,3 +8,4 @@ State: fixed
 **Test.** `TestABacklogThatIsDatedBeforeTheMarkIsCopied` in `internal/archive`, which fails without the fix.
 **Cost.** One more listing for each such promise (reasoned). What 0.4 skipped is still left to the scrub.
 **Checked.** The script that first showed it on real processes now passes.
+A review read the fix and found no fault, but ran nothing.

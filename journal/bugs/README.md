@@ -24,12 +24,14 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-allocator-serves-any-request: a service can have the agent allocate any file, and keep it from stopping](N-allocator-serves-any-request.md)
 - [N: any local user can keep a host's time from being sealed](N-any-user-can-prevent-seals.md)
 - [N-assembly-loop-holds-the-thread: a loop in assembly holds up every other goroutine](N-assembly-loop-holds-the-thread.md)
+- [N: a local user who fills `/dev/shm` with names slows an agent](N-crowded-shm-slows-an-agent.md)
 - [N-fault-misses-a-sender-with-no-tags: a fault that names a recorded sender spares its connections that have no tags](N-fault-misses-a-sender-with-no-tags.md)
 - [N-faults-miss-an-own-epoll: faults and links spare a service that has its own epoll loop](N-faults-miss-an-own-epoll.md)
 - [N: with a faulty clock, an effect is stored before its cause and not marked](N-faulty-clock-is-not-marked.md)
 - [N: a local user's flood can hide a brief service that has no agent](N-flood-hides-a-service-with-no-agent.md)
 - [N: a delay holds a request, and not all that comes with it](N-held-call-starts-early.md)
 - [N: a root service waits 80 ms for each helper that was built for recording](N-helper-of-root-exits-slowly.md)
+- [N: a search silently misses a lone WebSocket message that lies across a checkpoint](N-lone-websocket-message-is-missed.md)
 - [N: `export --mask` misses a value that is apart from its name](N-mask-misses-a-value-apart-from-its-name.md)
 - [N: one host can fill its cluster's recorders](N-one-host-fills-the-recorders.md)
 - [N: a partial window can hold an effect before its cause](N-order-through-an-absent-host.md)
@@ -384,6 +386,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [Seed 400811: a pull refused time that had been shown as sealed](N-unknown-sender-takes-back-a-seal.md)
 - [N: the hole of an unreadable ring ends before the stamps that were in it](N-unreadable-rings-hole-ends-early.md)
 - [N: `TestWithNoAgentProgramsWork/wal` fails when its folder is on tmpfs](N-wal-test-fails-on-tmpfs.md)
+- [N: an outside client's WebSocket frames swell a search](N-websocket-frames-swell-a-search.md)
 - [N: after the whole fleet was down for hours, `windows` takes minutes](N-windows-hangs-after-a-long-outage.md)
 - [P1: sealed time is shown as open while the first cluster is away](P1-sealed-time-shown-as-open.md)
 - [P2: steps that an outside client ordered are listed in the wrong order, as fact](P2-order-through-a-client.md)

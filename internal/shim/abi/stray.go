@@ -38,6 +38,9 @@ const (
 // ContactNote begins the name of a note that stands for a datagram.
 const ContactNote = "reprise-contact-"
 
+// ContactSlots is how many notes a user's strays share. Their names end in the user, as 8 hex digits, a dot and the slot in decimal.
+const ContactSlots = 256
+
 // MostContacts bounds a stray's claims, since every lock slows each search of them on the machine.
 const MostContacts = 256
 

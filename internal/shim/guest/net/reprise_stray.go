@@ -302,7 +302,7 @@ func repriseTellAgents(message []byte) {
 // repriseLeaveNote makes a shim.ContactNote. No one deletes those, so a user's strays share a fixed number of
 // slots. It takes a free one, or the oldest of a few, which is all but sure to have been read.
 func repriseLeaveNote(text string) {
-	const slots, probes = 256, 8
+	const slots, probes = shim.ContactSlots, 8
 	c, user := &repriseContacts, syscall.Geteuid()
 	prefix := shim.NotesFolder + "/" + shim.ContactNote + repriseHexWord(c.network) + "." + repriseHexWord(uint64(user))[8:] + "."
 	oldest, date := "", int64(1<<63-1)

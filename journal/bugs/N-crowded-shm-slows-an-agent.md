@@ -1,0 +1,11 @@
+# N: a local user who fills `/dev/shm` with names slows an agent
+
+State: partly fixed
+
+**How it showed.** Found by a review of [the notes for refused datagrams](N-flood-hides-a-service-with-no-agent.md). Another user made 500,000 links with the names of notes, and sent 20 datagrams a second. The agent had `--service-users`, and still took a core and sealed nothing for as long as that went on (25 s). No release had those notes.
+**Cause.** After any datagram the agent listed the whole folder and opened every note, while its flushes waited.
+**Fix.** That look stops at 65,536 entries or 2,048 notes. With `--service-users` it then reads just the usual names of those users' notes. Without, it makes a hole, as [any user can](N-any-user-can-prevent-seals.md).
+**Tried.** The agent also lists the whole folder for the notes of unrecorded processes, as it starts and whenever its last check began over 0.5 s before. A listing that takes so long causes the next. With those 500,000 links, after a pause of 1 s, it took a core and time was sealed 2 to 3 s late; more names should delay it in proportion. A bound there would let the same user hide a process, and was not built. Left to try: to follow the folder with inotify.
+**Test.** `TestALookForNotesIsBounded` in `internal/hostdir`; for what is left, `TestKnownIssueAnAgentListsEveryNameInDevShm` there
+**Cost.** While the folder is so crowded, and without `--service-users`, each datagram from a service with no agent makes a hole. With that flag, a note that has no usual name is then missed.
+**Checked.** Under the same links and datagrams, time is now sealed within 2 s, and the agent takes 0.6 of a core. No one else has reviewed the fix.
