@@ -15,9 +15,11 @@ State: partly fixed
 **Tried.** Stopping those timeouts is as far as the early start could be undone. The rest was only thought through.
 A tap runs in the connection's reader, before the message has been read, so holding it would hold every call on the connection. Holding the others means reading the first message ahead of grpc-go, and a stream of requests may never send one.
 HTTP/1 does not hear of a hang-up until the body has been read, so it cannot tell how late to make it. The fault's end would need a new field in the log.
+Treating its expiry as a `fault clear` would not do, since that lets go of what every other fault holds as well.
 
-**Test.** `TestKnownIssueATapRunsBeforeItsHeldRequest` in `internal/instrument`. `TestRPCHooks` there shows that both are owned up to.
+**Test.** `TestKnownIssueATapRunsBeforeItsHeldRequest` in `internal/instrument`. `TestRPCHooks` there shows that both are owned up to. `TestKnownIssueALateCancellationOutlastsItsFault` in `internal/shim/rpc` shows the third.
 
 **Cost.** A rerun that delays a stream's first request, or a call to a server with a tap or a stats handler, such as OpenTelemetry's, lists one more assumption. Reasoned.
 
 **Checked.** Reruns with a delay of 4 s listed the cancellation on HTTP/1 and HTTP/2, and the tap. A unary call to a server with no tap listed neither.
+Under a live delay of 4 s that lasted for 4 s, a caller cancelled after 1.5 s, and the handler heard of it 1.5 s after the fault had expired.

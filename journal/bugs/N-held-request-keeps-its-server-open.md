@@ -21,3 +21,6 @@ A gRPC request whose client had hung up during the hold was handled after `Stop`
 After a drop, servers of HTTP/1, HTTP/2 and gRPC had not stopped 8 s after SIGTERM, and now stop at once. The stock ones took 0, 1.1 and 6 s, as that proxy lost their pings' answers too.
 A request whose client hung up was handled after `Stop`; now it is lost, as behind the proxy.
 With no fault, Go 1.26.8's own tests of net/http (`-short`) and context gave the same verdicts recorded as stock, and replayed.
+A second review found [that a lost upload outlasts its fault](N-lost-upload-outlasts-its-drop.md). It loaded servers of HTTP/1, HTTP/2 and gRPC that stopped and started every 0.7 s, by `Shutdown`, `Close`, `Stop` and `GracefulStop`, while callers timed out and hung up.
+Drops, delays, resets and duplicates were all in force, in four runs of about 5,000 calls: two with Go 1.26 and grpc-go v1.85, and two with Go 1.27.3 and v1.81.1. A fifth had no fault.
+Nothing panicked or hung, no goroutine was left, and a `ConnState` hook saw every connection close, by steps that net/http allows. Each window passed `check` and replayed, and so did a rerun of each of the four. TLS was not tried.

@@ -246,6 +246,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a link in a window's cache has a file written outside it](N-link-in-a-windows-cache.md)
 - [N-long-packet-is-split: a packet of over 1 MiB on a Unix socket is split or truncated](N-long-packet-is-split.md)
 - [N-lost-tag-test-let-it-be-repeated: `TestAReadWhoseTagIsLostSaysSo` failed by chance](N-lost-tag-test-let-it-be-repeated.md)
+- [N: a lost HTTP request whose body is still coming outlasts its `drop`](N-lost-upload-outlasts-its-drop.md)
 - [N-main-goroutine-leaves-first-thread: a locked main goroutine's changes are not the first thread's](N-main-goroutine-leaves-first-thread.md)
 - [N-mapped-copy-follows-wrongly: three calls leave a copied or shared mapping wrong](N-mapped-copy-follows-wrongly.md)
 - [N-mapped-copy-is-not-a-file: the copy of a mapped file differs from a mapping](N-mapped-copy-is-not-a-file.md)

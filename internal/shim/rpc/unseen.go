@@ -58,14 +58,17 @@ func (s *Stream) holdRequest(f firing, d time.Duration) error {
 	return nil
 }
 
-// Lose is Suffer for an HTTP server, which may close to a lost request as it may to a held one. It first calls
-// discard, which reads the body.
+// Lose is Suffer for an HTTP server, which may close to a lost request as it may to a held one. Meanwhile it calls
+// discard, which reads the body. That may never end, so it is cut short.
 func (s *Stream) Lose(ctx context.Context, discard func()) {
 	began := time.Now()
 	open, recall := s.host.Forget(true)
-	discard()
+	var reading sync.WaitGroup
+	reading.Go(discard)
 	_ = s.sufferWhile(ctx, open, s.refusal) // the request is aborted, however this ends
 	recall(time.Since(began))
+	_ = s.timeouts.deadlines.SetReadDeadline(time.Unix(1, 0)) // it fails only if the connection is closed
+	reading.Wait()
 }
 
 // sufferWhile is Suffer, but gives ErrUnseen as soon as open ends.

@@ -48,6 +48,7 @@ func unseen() {
 			staged("IdleTimeout: "+kind+path, func(d time.Duration) bool { return closesHTTP(kind, path, d) })
 		}
 		cancelsHTTP(kind)
+		losesUpload(kind)
 	}
 }
 
@@ -265,6 +266,28 @@ func cancelsHTTP(kind string) {
 	cancel()
 	gate.letGo()
 	await("the cancellation is owned up to", func() bool { return gate.guessed("PromptCancel") })
+}
+
+// A trickle is a body that never ends.
+type trickle struct{}
+
+func (trickle) Read(p []byte) (int, error) {
+	time.Sleep(5 * time.Millisecond)
+	return copy(p, "x"), nil
+}
+
+// losesUpload ends the fault that has lost a request whose body is still coming.
+func losesUpload(kind string) {
+	protocols := protocolsOf(kind)
+	server := &http.Server{Protocols: &protocols, Handler: http.NotFoundHandler()}
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	go server.Serve(listener)
+	defer server.Close()
+	request := must(http.NewRequest("POST", "http://"+listener.Addr().String()+"/gated/lost", trickle{}))
+	failed := begin(func() { _, _ = (&http.Transport{Protocols: &protocols}).RoundTrip(request) })
+	await("a lost upload waits for its fault's end: "+kind, gate.holding)
+	gate.letGo()
+	await("the upload fails: "+kind, failed)
 }
 
 // closesHTTP holds or loses a request on a connection that has been used, until the server's idle timeout, or with none, its Shutdown.
