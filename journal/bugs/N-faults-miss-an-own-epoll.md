@@ -10,4 +10,4 @@ and one whose error or close the loop has been told of, since it may then drop w
 **Test.** `TestFaultsAndLinksReachAServiceWithItsOwnEpoll` in `test/fleet`; `TestKnownIssueAFaultMissesAnExclusiveEpollEntry` shows what is left.
 **Cost.** While a fault is in force, or in a stand-in with links, each read of such a socket takes up to three more `poll` calls, and each hold two of `epoll_ctl`. Reasoned.
 **Checked.** A review read the code for closed and reused descriptors and sets, and found nothing. It ran no loop but the test's.
-The test now applies a fault until both hosts have confirmed it, so it no longer insists that they do so within 5 s. Its checks of each effect are as they were, and the test in `test/fleet/victim_test.go` still wants a confirmation at the first try.
+For a while the test applied a fault again if a host had not confirmed it. That was undone: both must confirm at the first try, and did so in 20 runs of 20 on a busy machine.

@@ -32,11 +32,12 @@ processes:
 		return last
 	}
 	apply := func(fault string) {
-		// A busy host may be too slow to confirm a fault, so it is applied until both have.
-		f.eventually("both hosts confirm "+fault, func() bool {
-			f.ok("fault", "clear")
-			return len(f.inject("{"+fault+`, from: "*-client", for: 1h}`).Unreached) == 0
-		})
+		f.ok("fault", "clear")
+		for _, applied := range list[injected](f, f.ok("fault", "apply", f.faultFile("{"+fault+`, from: "*-client", for: 1h}`))) {
+			if len(applied.Unreached) > 0 {
+				t.Fatalf("not confirmed: %+v", applied)
+			}
+		}
 	}
 
 	if got := next("took", 3); len(got.atLeast("took", 80*time.Millisecond)) != 2 {
