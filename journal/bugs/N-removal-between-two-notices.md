@@ -8,3 +8,4 @@ State: fixed
 **Test.** `TestAHostIsNotRemovedBetweenTwoNotices` in `internal/recorder`, and `TestAHostDoesNotExpireBetweenTwoNotices` in `internal/catalog`
 **Cost.** With the default epoch, a host can be removed only 95 s after its last notice, where that was 5 s. A host that died with its agent has sent none, and waits no longer than before. So a removal is still accepted before the first notice, or after one that was lost; the next undoes it, as A1 says.
 **Checked.** In a fleet, the command was refused after 25 s while the service ran, and succeeded after 90 s once it had been killed.
+A review removed a host that died with its agent in 6 s, and one that died just after a notice in 94 s; time was then sealed. The command prints nothing while it waits. It also waits for a host whose agent is back since its last notice, so that refusal took 99 s.

@@ -95,6 +95,9 @@ func TestAValueBeforeItsNameIsHiddenInOtherShapes(t *testing.T) {
 		"- value: SECRET\n  name: password", "- value: |\n    a\n    SECRET\n  name: password", logged + "set {\n \"Value\": \"SECRET\",\n \"Name\": \"password\"\n}",
 		"value = SECRET, key = password", "{'value': 'SECRET', 'key': 'password'}", "new_val=SECRET key=password", "{NewValue:SECRET Field:password}",
 		"value\t= SECRET key = password", "{NewVal:SECRET Key:password}", "<e><value>SECRET</value><name>password</name></e>",
+		`<e><value type="string">SECRET</value><name>password</name></e>`, "<e><ns:value>SECRET</ns:value><ns:name>password</ns:name></e>",
+		"<e><val>SECRET</val><key>password</key></e>", "<e><NewValue>SECRET</NewValue><Field>password</Field></e>",
+		"{DBVal:SECRET Key:password}", "{QueryArgs:[SECRET] Key:password}", "{sqlParams:[SECRET] Key:password}",
 	} {
 		if got := outputOf(logged + "first\n" + write); strings.Contains(got, "SECRET") || !strings.Contains(got, "first") {
 			t.Errorf("%q became %q", write, got)

@@ -37,7 +37,10 @@ func Withheld(text string) string {
 }
 
 // earlierValue matches a key whose value may be that of a name which comes later, as in value=x key=password.
-var earlierValue = regexp.MustCompile(`(?i)(?:(?:\b|_)(?:vals?|args|params)|values?|(?-i:[a-z]Vals?))\\?["']?[ \t]*[=:]|<values?>`)
+// The key may be the last word of a longer one, or an XML tag, which may have attributes.
+var earlierValue = regexp.MustCompile(`(?i)` + valueWord + `\\?["']?[ \t]*[=:]|<[\w.:-]*?` + valueWord + `[\s>]`)
+
+const valueWord = `(?:(?:\b|_)(?:vals?|args|params)|values?|(?-i:Vals?|Args|Params))`
 
 // Text hides all that follows the first masked name, or a key such as value before it.
 func (m Mask) Text(text string) string {
