@@ -34,6 +34,7 @@ func TestAFolderHasTheTimeOfTheLastChangeToItsNames(t *testing.T) {
 		question(unix.SYS_MKDIRAT, unix.AT_FDCWD, "/spool", 0, 0o700),
 		question(unix.SYS_OPENAT, unix.AT_FDCWD, "/spool/job", 0, unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC, 0o600),
 		question(unix.SYS_UNLINKAT, unix.AT_FDCWD, "/spool/job"),
+		question(unix.SYS_BIND, p.newSocket(now, unix.AF_UNIX, unix.SOCK_STREAM), "\x01\x00/spool/door\x00"),
 	} {
 		p.last.Mono, p.last.Wall = int64(i)*1e6, 1000e6
 		p.model(now, q)

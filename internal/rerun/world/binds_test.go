@@ -96,3 +96,37 @@ func TestASocketOnEveryAddressOfIPv6HasThoseOfIPv4(t *testing.T) {
 		}
 	}
 }
+
+func TestADialReachesOnlyAListenerThatHasItsFamily(t *testing.T) {
+	for _, c := range []struct {
+		listener, dialled string
+		only              int
+		reaches           bool
+	}{
+		{"[::]:80", "127.0.0.1:80", 0, true},
+		{"[::]:80", "127.0.0.1:80", 1, false},
+		{"[::]:80", "[::1]:80", 1, true},
+		{"0.0.0.0:80", "127.0.0.1:80", 0, true},
+		{"0.0.0.0:80", "[::1]:80", 0, false},
+	} {
+		_, p, now := afterLiveChanges(t, false, func(fileLog) {})
+		open := func(text string) (fd int64, address string) {
+			at, family := netip.MustParseAddrPort(text), uint16(unix.AF_INET6)
+			if at.Addr().Is4() {
+				family = unix.AF_INET
+			}
+			return p.newSocket(now, int64(family), unix.SOCK_STREAM), string(past.Sockaddr(family, at))
+		}
+		fd, at := open(c.listener)
+		if c.only != 0 {
+			p.model(now, question(unix.SYS_SETSOCKOPT, fd, string(int32Bytes(c.only)), unix.SOL_IPV6, unix.IPV6_V6ONLY))
+		}
+		p.model(now, question(unix.SYS_BIND, fd, at))
+		p.model(now, question(unix.SYS_LISTEN, fd, ""))
+		client, to := open(c.dialled)
+		p.model(now, question(unix.SYS_CONNECT, client, to))
+		if got := len(p.descriptors[int32(fd)].(*socket).backlog) > 0; got != c.reaches {
+			t.Errorf("%+v: it is reached: %v", c, got)
+		}
+	}
+}

@@ -90,6 +90,7 @@ func (p *process) noteBind(address []byte) {
 	if name == "" {
 		return
 	}
+	p.modifyFolderOf(name)
 	if delete(p.disk.files, name); !p.left {
 		p.fileAt(name)
 		p.disk.boundAt[name] = p.seq

@@ -234,6 +234,8 @@ func (s *socket) fit(candidate *socket, address []byte) int {
 	switch {
 	case past.Address(candidate.local) == past.Address(address):
 		fit = 2
+	case to.Addr().Is4() && !candidate.takesIPv4(at), to.Addr().Is6() && at.Addr().Is4():
+		return 0
 	case internet && at.Addr().IsUnspecified() && (to.Addr().IsLoopback() || s.owner.world.network.hosts[to.Addr()] == host):
 		fit = 1
 	default:
