@@ -7,3 +7,4 @@ State: fixed
 **Fix.** The next life stays up for a second, and for twice as long as both lives took until then. The test's checks are unchanged.
 **Test.** The same.
 **Cost.** None.
+**Checked.** By a reader who did not write the change. The requests, the kill, the delay and the expected line are as before. The wait comes after the next life has printed that line, and the held request is still an hour late, so the test is as strict.

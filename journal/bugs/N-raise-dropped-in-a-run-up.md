@@ -18,4 +18,4 @@ On one machine, a log's first checkpoint and a run-up's messages to and from a p
 
 **Cost.** Pairing the tester's two windows takes about 50 ms each, as before, and gives 1 % and 6 % more raises. A window that had no raises may now have some, and `pull` then decodes its logs twice more. A window's run-up can be an epoch longer, if a checkpoint would otherwise rise past its start.
 
-**Checked.** Pairing was run again on the stored window's recorded stamps. The read now gets the stamp that it has in a window which holds the third process's events. In 3,000 random histories of five processes on one machine, with tags and logs that begin at different times, 427 had an inversion before, and none has now. [Between machines](N-order-through-events-before-the-run-up.md) the bug is open.
+**Checked.** Pairing was run again on the stored window's recorded stamps. The read now gets the stamp that it has in a window which holds the third process's events. In 3,000 random histories of five processes on one machine, with tags and logs that begin at different times, 427 had an inversion before, and none has now. [Between machines](N-order-through-events-before-the-run-up.md) the bug is open. A tester of the fix passed one counter among nine real processes on skewed hosts of one machine, with tags and through a client, and pulled touching windows that were cut within 1 ms of checkpoints. Before the fix, 4 of 40 windows had an inversion. With it, none of those had one, nor any of 50 more whose services and agents were paused. No line was lost or doubled between windows, and all passed `check`. Of those, 23 were replayed whole and in two pulled parts, with the same digests. `TestKnownFaultFirewall` passed, with seed 1.

@@ -8,3 +8,4 @@ State: partly fixed
 **Tried.** Beginning each stall with its step kept more incidents in one recording and fewer in two, since it also held up steps that had come before the stall. Matching a timer to a later deadline, by as much as the stalls before it, added nothing to the fix; with a wider reach it put the producer a job behind. What is left is work that has other steps than it had live, or that begins at another time: it can still miss a stall, and if no message is near, that is not listed. A race that was won by microseconds can still go the other way.
 **Test.** `TestAStallHoldsUpTheSameStepAsLive`, `TestComputingHoldsUpNoStep`, `TestAMessageOnTheOtherSideOfAStallIsAssumed` and, for what is left, `TestKnownIssueABurstOfOtherStepsMissesItsStall` in `internal/rerun/world`
 **Cost.** One more search for each event after the change; not measured. About half of the reruns of a starved recording now list something.
+**Checked.** A tester read the fix, and ran the tests of reruns and four of their cases. Nothing came of this fix. No recording was made on a starved host.

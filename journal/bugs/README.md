@@ -230,6 +230,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: a service that restarts through a child leaves the record silently](N-graceful-restart.md)
 - [N: SIGHUP leaves an unfinished rerun's folder](N-hang-up-leaves-a-reruns-folder.md)
 - [N: a fault that spares nothing is refused, and a refused crash still kills](N-harmless-fault-is-refused.md)
+- [N: a request that a rerun delays gets another order of its maps](N-held-request-gets-another-map-order.md)
 - [N: `Shutdown` and `IdleTimeout` wait for a request that has not come](N-held-request-keeps-its-server-open.md)
 - [N: a delayed HTTP/2 upload silently delays the other uploads on its connection](N-held-upload-fills-the-window.md)
 - [N: a stranger's start notice takes seconds of a recorder's time](N-huge-key-in-a-start-notice.md)
@@ -301,6 +302,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: in a rerun, a new file is from 1970 and has the mode 0644](N-rerun-dates-new-files-1970.md)
 - [N: a request that the change did not touch gets other random numbers, and nothing says so](N-rerun-deals-other-numbers.md)
 - [N-rerun-delays-a-close: a rerun of the stand-in delays a close that the link did not](N-rerun-delays-a-close.md)
+- [N: in a rerun, a dial reaches a listener that has only the other family of addresses](N-rerun-dials-across-families.md)
 - [N: a rerun serves a pooled, untagged client's requests twice, or never](N-rerun-doubles-pooled-untagged-requests.md)
 - [N: a rerun ends at a restart, for want of a file whose bytes it knows](N-rerun-ends-at-a-file-it-had-read.md)
 - [N: in a rerun, a read of a pipe that was blocked at the change fails](N-rerun-fails-a-blocked-read.md)

@@ -17,6 +17,9 @@ func neverCleared() int64 { return 0 }
 //go:linkname noGuess runtime.repriseGuess
 func noGuess(abi.Guess) {}
 
+//go:linkname plainGo runtime.repriseGoAside
+func plainGo(f func()) { go f() }
+
 func TestDelaysOfQueuedItemsDoNotAddUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const by = 100 * time.Millisecond

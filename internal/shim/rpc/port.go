@@ -30,6 +30,9 @@ func excusePings(fd uintptr) bool
 //go:linkname runtimeGuess runtime.repriseGuess
 func runtimeGuess(abi.Guess)
 
+//go:linkname goAside runtime.repriseGoAside
+func goAside(f func())
+
 // These are variables so that a test can play a fault.
 var (
 	tell    = runtimeTell

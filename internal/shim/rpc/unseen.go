@@ -88,8 +88,25 @@ func (s *Stream) WasHeld() bool { return s != nil && s.held }
 
 // GuessPromptCancel owns up, unless stop is called first, to ending the context of a held HTTP request without delay.
 // HTTP/1 does not hear a client hang up until the body has been read, so it cannot tell when that was.
-func GuessPromptCancel(ctx context.Context) (stop func() bool) {
-	return context.AfterFunc(ctx, func() { guess(abi.PromptCancel) })
+// It does without context.AfterFunc, which makes a map, and so would change the order of the handler's own.
+func GuessPromptCancel(ctx context.Context) (stop func()) {
+	stopped := make(chan struct{})
+	look := sync.OnceFunc(func() {
+		if ctx.Err() != nil {
+			guess(abi.PromptCancel)
+		}
+	})
+	goAside(func() {
+		select {
+		case <-ctx.Done():
+			look()
+		case <-stopped:
+		}
+	})
+	return func() {
+		look()
+		close(stopped)
+	}
 }
 
 // GuessEarlyStart owns up to having run some of a gRPC server's code for a call whose first request is now held.

@@ -51,3 +51,14 @@ func repriseExcusePings(fd uintptr) bool { return repriseNote(shim.OpPings, fd) 
 
 //go:linkname repriseGuess
 func repriseGuess(g shim.Guess) { repriseNote(shim.OpGuess, uintptr(g)) }
+
+// repriseGoAside starts a goroutine, and leaves the caller's random numbers, and those of its other children, as they would be without it.
+//
+//go:linkname repriseGoAside
+func repriseGoAside(f func()) {
+	s := &getg().repriseStream
+	own := *s
+	s.id = ^s.id
+	go f()
+	*s = own
+}
