@@ -2,7 +2,7 @@
 
 State: fixed
 
-**How it showed.** With one recorder of three killed, `hosts add` and `hosts remove` sometimes failed with "no quorum of recorders". For the same reason, `fault apply` and `fault clear` could say that a cluster had not confirmed, without waiting for its hosts.
+**How it showed.** Found by the outside check of the promises. With one recorder of three killed, `hosts add` and `hosts remove` sometimes failed with "no quorum of recorders". For the same reason, `fault apply` and `fault clear` could say that a cluster had not confirmed, without waiting for its hosts.
 
 **Cause.** If that recorder was etcd's leader, the other two fail every call for the roster until they have elected another, which takes 1.5 to 3 s. Agents and recorders try again by themselves. These commands asked each recorder once.
 

@@ -2,7 +2,7 @@
 
 State: fixed
 
-**How it showed.** With escape sequences in a manifest's `derived` or `absent`, every command printed them. `replay` printed those in a process's name, which a service chooses.
+**How it showed.** Found by a review of security. With escape sequences in a manifest's `derived` or `absent`, every command printed them. `replay` printed those in a process's name, which a service chooses.
 **Cause.** [An earlier fix](N-escapes-in-status.md) covered what hosts report and the causes of holes, and not the rest of a manifest.
 **Fix.** Control characters in a manifest's names and labels are blanked as it is read. `state` blanks those in what Delve reads from the binary.
 **Test.** `TestAWindowsLabelsAreShownWithNoEscape` in `internal/cli`

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-**How it showed.** A gnet server answered across a stand-in's link in the time of one way. No delay, partition or reset fired on what it received, and nothing said so.
+**How it showed.** Found in trials on unfamiliar services. A gnet server answered across a stand-in's link in the time of one way. No delay, partition or reset fired on what it received, and nothing said so.
 **Cause.** Input was held only on sockets of Go's poller, which the driver can wake when the hold ends.
 **Fix.** The driver notes each socket's entry in the service's own epoll set. During a hold it takes input out of that entry, and then puts it back, which reports it afresh to an edge-triggered loop too.
 **Tried.** Still spared are a socket that blocks, an entry with `EPOLLEXCLUSIVE` (the kernel refuses to change it) or `EPOLLONESHOT` (changing it would arm it while the service has it disarmed), a socket in two sets,

@@ -2,7 +2,7 @@
 
 State: fixed
 
-**How it showed.** In 0.4.0, 1 of 60 kills of a process that logged to a contended file ended in a hole, which broke promise P13. 0.3.0 made none.
+**How it showed.** Found by a review of the fixes to slow output. In 0.4.0, 1 of 60 kills of a process that logged to a contended file ended in a hole, which broke promise P13. 0.3.0 made none.
 **Cause.** Since [N-slow-output-file](N-slow-output-file.md), a write that blocks is recorded when it ends. If the file might hold it after a kill, no record could account for it.
 **Fix.** The ring has the write's size and checksum too, and the positions in the log between which it has no record (`abi.SlowWrite`). The agent adds an Output before the Exit, which carries its bytes and answers no question.
 If the whole write is in the file, that is ordinary output to every command. If the agent cannot tell, it is `unconfirmed`, as in [any last write](../last-write.md), and its first 96 bytes are quoted. If the file has none of it, nothing is added.

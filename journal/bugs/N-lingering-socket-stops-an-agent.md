@@ -2,7 +2,7 @@
 
 State: fixed
 
-**How it showed.** Another user sent a datagram to the agent's contact socket, with a TCP socket attached that had unsent bytes and `SO_LINGER`. The agent hung for as long as that user chose, and nothing was sealed. `--service-users` did not prevent it. The socket for relayed start notices took such datagrams too.
+**How it showed.** Found by a review of security. Another user sent a datagram to the agent's contact socket, with a TCP socket attached that had unsent bytes and `SO_LINGER`. The agent hung for as long as that user chose, and nothing was sealed. `--service-users` did not prevent it. The socket for relayed start notices took such datagrams too.
 **Cause.** Both sockets are abstract, so they have no permissions. The kernel closes a descriptor that a receiver has no room for in the receiver's thread, and the last close of such a socket waits.
 **Fix.** Both sockets refuse descriptors, with `SO_PASSRIGHTS`. Before Linux 6.16 there is no such option, so the agent also signals the thread each millisecond while it receives, which ends the wait.
 **Test.** `TestAStrangersLingeringSocketHoldsUpNoCheck` in `internal/hostdir`, which turns the option off

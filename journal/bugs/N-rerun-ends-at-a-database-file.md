@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-**How it showed.** Of 100 reruns of three Raft replicas that keep their logs in bbolt, all ended at the first restart. The label says so, and none showed a false state.
+**How it showed.** Found by a developer of reruns. Of 100 reruns of three Raft replicas that keep their logs in bbolt, all ended at the first restart. The label says so, and none showed a false state.
 **Cause.** The next life needs the file as it was at the change, with the rerun's writes. The recording has it only as the next life read it live, when the live run had overwritten other pages.
 **Fix.** The runtime holds a copy of a file that is mapped to be read, as bbolt's is. It now lists those copies, and a rerun takes each into the scratch layer as the process leaves its log. A `stat` by the next life is answered from that too.
 **Tried.** For a file that is read with `pread`, as SQLite's is, an overwritten page that the last life never read is in no log and no image, so no rerun can know it. Laying the rerun's writes over the recorded bytes gives a corrupt database, and the recorded bytes alone give a node that knows what its peers never sent; so the rerun still ends there.

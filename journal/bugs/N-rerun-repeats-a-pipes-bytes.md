@@ -2,7 +2,7 @@
 
 State: fixed
 
-**How it showed.** A server that passed each request through a socket pair got the bytes of an earlier request. The rerun said that the pipe gave what it gave in the recording, at the same times. Standard input and a child's output were repeated alike.
+**How it showed.** Found by a developer of reruns. A server that passed each request through a socket pair got the bytes of an earlier request. The rerun said that the pipe gave what it gave in the recording, at the same times. Standard input and a child's output were repeated alike.
 **Cause.** The model holds all that a pipe or device gave since the checkpoint. It does not see the reads that are made in step, and so kept their bytes.
 **Fix.** They are dropped when the process leaves its log.
 **Test.** `TestAPipeDoesNotRepeatWhatWasReadBeforeTheChange` in `internal/rerun/world`

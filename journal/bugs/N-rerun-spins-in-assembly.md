@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-**How it showed.** A goroutine searched 32 MB again and again. A rerun that delayed a request to its process failed with "the process spun", and wrote no window.
+**How it showed.** Found by a developer of reruns. A goroutine searched 32 MB again and again. A rerun that delayed a request to its process failed with "the process spun", and wrote no window.
 **Cause.** A process that has left its log is preempted after 2,048 checks, which are taken to last 300 µs. Assembly has no checks, so here one took 0.6 ms. Work in assembly that does end takes no simulated time, apart from the recorded stalls.
 **Fix.** The runtime counts each goroutine's slices of few ticks. One that has had three since it last blocked is preempted in a rerun after as many checks as in its last, and that slice lasts as long as the recorded one of that time. That is listed as assumed. The search then made 393 rounds, and 407 live.
 **Tried.** A goroutine that enters assembly only after the change has had no such slice. A review's search that began at a delayed request made 20,000 rounds where it had made 1,300, took 127 s, and listed nothing. It is now listed, if the recording has 16 slow slices in a row from then on; it is still too fast, and slow to rerun. Giving the recorded slices to whichever goroutine runs was rejected, since it would make ordinary requests a thousand times slower. The time of a call into assembly can only be measured, and a rerun must give the same bytes on any machine.

@@ -2,7 +2,7 @@
 
 State: fixed
 
-**How it showed.** The command must be refused while the host's agent reaches a recorder. It was accepted if the agent's reports had reached only some of the recorders, as just after one had restarted.
+**How it showed.** Found by the outside check of the promises. The command must be refused while the host's agent reaches a recorder. It was accepted if the agent's reports had reached only some of the recorders, as just after one had restarted.
 
 **Cause.** Each recorder judged by the reports in its own memory, and the command asks one after another until one accepts.
 
