@@ -7,3 +7,4 @@ State: fixed
 **Fix.** A goroutine watches the context. It is started without a change to the handler's stream.
 **Test.** The same, unchanged.
 **Cost.** One goroutine while the handler of a held HTTP request runs. Reasoned.
+**Checked.** A tester reran three windows in which held requests were cancelled, over TLS. Each listed the prompt cancellation as assumed, and replayed. The order of maps was not compared again.

@@ -9,3 +9,4 @@ State: partly fixed
 **Test.** `TestTextOnAPlainConnectionIsFoundOrNamed` in `internal/inspect`, which fails without the fix; for what is left, `TestKnownIssueALoneWebSocketMessageAcrossACheckpointIsMissed` there
 **Cost.** After a handshake, a stream is named even if what was cut short was plain, and so was searched.
 **Checked.** In the window that first showed it, the stream is now named.
+A tester's server wrote bytes that were no frames after each of four handshakes, and four streams were named.

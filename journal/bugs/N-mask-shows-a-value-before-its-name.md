@@ -10,3 +10,4 @@ State: fixed
 **Checked.** None of the 22 is in the export now.
 A second review tried 20 more shapes. Three got out, and are now hidden: a tab before `=`, `NewVal:x`, and `<value>x</value>`. Two with `msg=` or `level=` at the start of a later line still do, since that [begins a record](N-mask-misses-a-value-apart-from-its-name.md).
 A third review printed 20 shapes from a recorded program. Seven got out, and are now hidden: a tag with an attribute, a prefix or another spelling (`<value type="string">`, `<ns:value>`, `<val>`, `<NewValue>`), and `DBVal:x`, `QueryArgs:[x]` and `sqlParams:[x]`. The search for such a key takes 1.2 to 2.5 times as long (measured on three texts of 1 MB).
+A tester read that change, which only widens the match, and ran the third review's script on a fresh build. None of the 20 got out. No new shape was tried.

@@ -11,3 +11,4 @@ A peek cancels nothing unless the process has been woken already.
 **Test.** `TestAWriteInARerunIsWholeOrFollowedByAWakeup`, `TestAShortReadInARerunIsFollowedByAWakeup` and `TestAPeekInARerunDoesNotTakeThePlaceOfAWakeup` in `internal/rerun/world`.
 **Cost.** A rerun has a few more Wakeups. Recording is unchanged.
 **Checked.** One window in which both reruns had hung, over TCP and a Unix socket. Both now run to its end, through 25 pairings of ways to write and to read.
+A tester echoed 300 kB, sent by `writev`, over new TCP connections of both families and a Unix socket. In reruns with delays of 1 ms and 300 ms, about 170 exchanges after the change all ended with the right bytes. Both reruns replayed.

@@ -7,4 +7,5 @@ State: fixed
 **Fix.** A stream may expand to 1 MiB and 256 times its size in each epoch, as an HTTP body may, and one read to 16 MiB. Beyond that it is named as not searched. Decompressors are reused, a result keeps 8 KiB on either side of its text, and a connection's history is freed when its descriptor is used again.
 **Test.** `TestCompressedFramesExpandWithinBounds` in `internal/inspect`, which fails without the fix, and `TestALongCompressedStreamIsReadWhole`
 **Cost.** An honest stream that is compressed over 256 times is read only in part, and named.
-**Checked.** The same two windows now take 0.5 s and 135 MB, and 0.6 s and 69 MB. No one else has reviewed the fix.
+**Checked.** The same two windows now take 0.5 s and 135 MB, and 0.6 s and 69 MB.
+A tester sent four streams of 1,500 masked messages: compressed with and without a shared history, compressed in one write, and not compressed. All 16 texts that were sought were found, among them one at the end of a compressed message of 60 kB.

@@ -7,6 +7,7 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -288,6 +289,23 @@ func losesUpload(kind string) {
 	await("a lost upload waits for its fault's end: "+kind, gate.holding)
 	gate.letGo()
 	await("the upload fails: "+kind, failed)
+}
+
+// continues panics if a server asks for the body of a request that it has lost.
+func continues() {
+	server := &http.Server{Handler: http.NotFoundHandler()}
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	go server.Serve(listener)
+	defer server.Close()
+	ctx := httptrace.WithClientTrace(context.Background(), &httptrace.ClientTrace{
+		Got100Continue: func() { log.Panic("a lost request was answered with 100 Continue") },
+	})
+	request := must(http.NewRequestWithContext(ctx, "POST", "http://"+listener.Addr().String()+"/gated/lost", strings.NewReader("awaited")))
+	request.Header.Set("Expect", "100-continue")
+	failed := begin(func() { _, _ = (&http.Transport{ExpectContinueTimeout: time.Hour}).RoundTrip(request) })
+	await("the request is lost", gate.holding)
+	gate.letGo()
+	await("the request fails", failed)
 }
 
 // closesHTTP holds or loses a request on a connection that has been used, until the server's idle timeout, or with none, its Shutdown.

@@ -1,0 +1,31 @@
+//go:build knownissues
+
+package world
+
+import (
+	"net/netip"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/rerun/past"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window/windowtest"
+)
+
+// N-rerun-dials-across-families. A checkpoint describes a listener with IPV6_V6ONLY just so.
+func TestKnownIssueADialOfIPv4ReachesAnOldListenerOfIPv6(t *testing.T) {
+	b := windowtest.New(t)
+	log := b.Start("a", 1)
+	b.Now += 1e6
+	entry, every := make([]byte, abi.MaxDescriptor), past.Sockaddr(unix.AF_INET6, netip.MustParseAddrPort("[::]:80"))
+	n := abi.PutDescriptor(entry, &abi.Descriptor{FD: 4, Type: abi.Listening, Family: unix.AF_INET6}, every, nil)
+	log.CheckpointWith(2, abi.Record{Data: entry[:n]})
+	w, ps := studied(t, b, log.Add(abi.Record{Kind: abi.Clock, Op: abi.OpClock}))
+	p := ps[0]
+	client := p.newSocket(b.Now, unix.AF_INET, unix.SOCK_STREAM)
+	p.model(b.Now, question(unix.SYS_CONNECT, client, string(address("127.0.0.1:80"))))
+	if len(p.descriptors[4].(*socket).backlog) > 0 && !w.assumes("") {
+		t.Error("the dial reached a listener that may have only IPv6, and nothing was listed")
+	}
+}
