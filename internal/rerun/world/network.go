@@ -81,6 +81,9 @@ func (n *network) add(p *process, o *past.Opening) {
 	if len(o.Local) > 0 {
 		s.family = uint16(o.Local[0])
 	}
+	if o.Traits&abi.IsIPv6Only != 0 {
+		s.v6Only = new(true)
+	}
 	if n.sockets[o] = s; o.Opened == 0 && o.Type != abi.Device {
 		p.bind(o.FD, s)
 		for _, fd := range o.Copies {

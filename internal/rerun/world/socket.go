@@ -32,7 +32,7 @@ type socket struct {
 	unknown bool              // a datagram socket is connected to an address that the recording does not know
 	options map[option][]byte // those that were set after the process left its log
 	reuses  bool              // an option lets it share its address
-	v6Only  *bool             // IPV6_V6ONLY, if it was set since the checkpoint
+	v6Only  *bool             // IPV6_V6ONLY, if it was on at the checkpoint or has been set since
 	pairEnd
 
 	connectAt         int64 // when its handshake ends, while that is still to be told
@@ -440,6 +440,9 @@ func (s *socket) describe(fd int32) *abi.Descriptor {
 	}
 	if s.packets {
 		d.Traits |= abi.IsPackets
+	}
+	if s.v6Only != nil && *s.v6Only && s.kind != abi.Stream {
+		d.Traits |= abi.IsIPv6Only
 	}
 	if s.dialled {
 		d.Traits |= abi.IsDialled

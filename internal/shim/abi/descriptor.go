@@ -46,7 +46,8 @@ const (
 	IsDialling                  // and the handshake is not over, or has failed
 	IsAppending
 	IsCounted
-	IsPackets // a stream, or its listener, keeps the bounds of each write
+	IsPackets  // a stream, or its listener, keeps the bounds of each write
+	IsIPv6Only // a listener or a datagram socket has IPV6_V6ONLY; never set before 0.5
 )
 
 // MaxDescriptor bounds what PutDescriptor writes.

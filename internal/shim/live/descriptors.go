@@ -78,6 +78,10 @@ func (s *socket) descriptor(fd int32) abi.Descriptor {
 	if s.packets {
 		entry.Traits |= abi.IsPackets
 	}
+	// There may be too many datagram sockets to ask the kernel about each while the process stands still.
+	if s.ipv6Only || s.kind == listener && s.family == kernel.FamilyInet6 && kernel.Option(int64(fd), kernel.SolIPv6, kernel.IPv6Only) > 0 {
+		entry.Traits |= abi.IsIPv6Only
+	}
 	if s.tagged {
 		entry.Traits |= abi.IsTagged
 	}
