@@ -11,3 +11,7 @@ The first row's 16 differences were known beforehand: most are tests that insist
 
 The runtime's tests call its internals, which a service cannot import. The five that diverged were stopped by the sandbox as they made a system call behind the port, and the replay said so with exit 4.
 Most of the 16 that misbehaved inject debugger calls, signal one thread, or spin inside the runtime, where there are no preemption checks. Three read the scheduler's metrics, and find no idle time or no pause. Those were not looked into.
+
+## Run again for 0.5
+
+At 22cdb2a, 3,630 programs were built. Of those, 3,614 behaved as stock, 3,620 replayed exactly, 10 made a hole, and none diverged. The 16 differences are the known ones. The runtime's own tests were not run again.

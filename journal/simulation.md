@@ -103,3 +103,7 @@ Each was put back in turn, and this test failed:
 | A host that was behind promises that time | `TestAHostThatMayBeBehindPromisesNothingAfterAFarTag` |
 | A run-up may be out of order | `TestARunUpFromBeforeTheHorizonMayBeOutOfOrder` |
 | A clock never steps back | `TestAnAgentStepsBackOnlyOnAMajoritysWord` |
+
+## Fresh seeds for 0.5
+
+At 20fc373, with `-first 820000`, all of these passed: 3,000 ordinary seeds (13,435 windows verified), 3,000 in which a host's clock goes wrong (28,249), and 300 of a changing fleet (2,685).
