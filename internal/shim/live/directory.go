@@ -212,7 +212,7 @@ func (d *driver) announce(s *socket) {
 	entry := abi.Listener{Fleet: tag.Fleet(host().Secret), Process: d.log.process, Pid: ring().Pid, Companion: uint64(d.channel.port), Families: hears4}
 	if s.family == kernel.FamilyInet6 {
 		if entry.Families |= hears6; kernel.Option(int64(s.fd), kernel.SolIPv6, kernel.IPv6Only) > 0 {
-			entry.Families, s.ipv6Only = hears6, true
+			entry.Families = hears6
 		}
 	}
 	b := kernel.BytesOf(&entry)

@@ -28,6 +28,7 @@ func (d *driver) listen(x *exchange, s *socket) {
 
 // list enters a socket's address in the directory. A fixed address is one that others may know already.
 func (d *driver) list(s *socket, fixed bool) {
+	s.ipv6Only = s.family == kernel.FamilyInet6 && kernel.Option(int64(s.fd), kernel.SolIPv6, kernel.IPv6Only) > 0
 	a := localAddress(s.fd)
 	if !a.named() || !d.usesDirectory() || !d.openChannel() {
 		return

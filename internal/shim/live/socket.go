@@ -28,7 +28,7 @@ type socket struct {
 	entry     int64 // its file among the listeners, or 0
 	entryName kernel.Text
 	public    bool   // other machines can dial it
-	ipv6Only  bool   // it had IPV6_V6ONLY when it was listed
+	ipv6Only  bool   // it had IPV6_V6ONLY when it was bound
 	flow      int32  // the number of the flow that holds the tags of its input, or 0
 	ownPort   uint16 // a datagram socket's
 
