@@ -40,7 +40,6 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N-overflowed-tags-invert-order: after a pause, reads are stored before their writes](N-overflowed-tags-invert-order.md)
 - [N: a whole pull holds 60 bytes for each message](N-pairing-holds-every-message.md)
 - [N: recorded peers are listed as outside peers](N-recorded-peers-listed-as-outside.md)
-- [N: in a rerun, a dial reaches a listener that has only the other family of addresses](N-rerun-dials-across-families.md)
 - [N: a rerun ends where a restarted process opens a file that was written in place](N-rerun-ends-at-a-database-file.md)
 - [N: on a starved host, a rerun can miss a short stall, and an incident goes with nothing listed](N-rerun-misses-a-short-stall.md)
 - [N: a rerun is very slow, or fails, once the change reaches a process that loops in assembly](N-rerun-spins-in-assembly.md)
@@ -304,6 +303,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: in a rerun, a new file is from 1970 and has the mode 0644](N-rerun-dates-new-files-1970.md)
 - [N: a request that the change did not touch gets other random numbers, and nothing says so](N-rerun-deals-other-numbers.md)
 - [N-rerun-delays-a-close: a rerun of the stand-in delays a close that the link did not](N-rerun-delays-a-close.md)
+- [N: in a rerun, a dial reaches a listener that has only the other family of addresses](N-rerun-dials-across-families.md)
 - [N: a rerun serves a pooled, untagged client's requests twice, or never](N-rerun-doubles-pooled-untagged-requests.md)
 - [N: a rerun ends at a restart, for want of a file whose bytes it knows](N-rerun-ends-at-a-file-it-had-read.md)
 - [N: in a rerun, a read of a pipe that was blocked at the change fails](N-rerun-fails-a-blocked-read.md)
