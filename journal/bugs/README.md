@@ -306,6 +306,7 @@ Each page says how a bug showed, what caused it, how it was fixed or what was tr
 - [N: in a rerun, a dial reaches a listener that has only the other family of addresses](N-rerun-dials-across-families.md)
 - [N: a rerun serves a pooled, untagged client's requests twice, or never](N-rerun-doubles-pooled-untagged-requests.md)
 - [N: a rerun ends at a restart, for want of a file whose bytes it knows](N-rerun-ends-at-a-file-it-had-read.md)
+- [N: a rerun that ends just before a checkpoint fails a read of a file that the recording has](N-rerun-ends-inside-a-read-of-a-file.md)
 - [N: in a rerun, a read of a pipe that was blocked at the change fails](N-rerun-fails-a-blocked-read.md)
 - [N-rerun-fails-a-chmod: in a rerun, `os.Chmod` and `os.Chown` fail on a file that it made](N-rerun-fails-a-chmod.md)
 - [N-rerun-fails-getpid: in a rerun, a process's id is -38](N-rerun-fails-getpid.md)

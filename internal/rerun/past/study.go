@@ -98,6 +98,9 @@ func (l *Life) study(w *window.Window, course *course) error {
 		slices.Sort(d)
 	}
 	l.LastAt = st.last.Time
+	if err := st.readAhead(w); err != nil {
+		return err
+	}
 	return st.noteSilence(w)
 }
 
@@ -468,16 +471,21 @@ func (o *Opening) read(r *abi.Record) {
 		}
 		o.steps = append(o.steps, step{Input: in, taken: o.taken})
 	case r.Result >= 0:
-		at := int64(r.Offset)
-		if r.Op != unix.SYS_PREAD64 && r.Op != unix.SYS_PREADV {
-			at = o.position
-			o.position += r.Result
-		}
+		at := o.advance(r)
 		o.learn(at, in.Payload)
 		if r.Result == 0 && (o.KnownSize < 0 || at < o.KnownSize) {
 			o.KnownSize = at
 		}
 	}
+}
+
+// advance returns where in a file a read began, and moves the position past it.
+func (o *Opening) advance(read *abi.Record) int64 {
+	if read.Op == unix.SYS_PREAD64 || read.Op == unix.SYS_PREADV {
+		return int64(read.Offset)
+	}
+	o.position += read.Result
+	return o.position - read.Result
 }
 
 // learn notes what was read of a file. Once the process has written to it, the earlier reading of
@@ -487,6 +495,11 @@ func (o *Opening) learn(at int64, b []byte) {
 		o.Known.Write(at, b)
 		return
 	}
+	o.fill(at, b)
+}
+
+// fill notes those of some bytes of a file that are not known yet.
+func (o *Opening) fill(at int64, b []byte) {
 	for len(b) > 0 {
 		known, gap := o.Known.Read(at, int64(len(b)))
 		if known == nil {
