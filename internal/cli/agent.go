@@ -16,10 +16,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/agent"
 	"reprise.dev/reprise/internal/config"
-	"reprise.dev/reprise/internal/hostdir"
-	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/host/agent"
+	"reprise.dev/reprise/internal/host/hostdir"
+	"reprise.dev/reprise/internal/store/client"
 )
 
 func agentCommand(a *app) *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/check"
+	"reprise.dev/reprise/internal/query/check"
 	"reprise.dev/reprise/internal/window"
 )
 

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/export"
-	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/query/export"
+	"reprise.dev/reprise/internal/query/inspect"
 )
 
 func exportCommand(a *app) *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/catalog"
+	"reprise.dev/reprise/internal/store/catalog"
 )
 
 func hostsCommand(a *app) *cobra.Command {

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/catalog"
 	"reprise.dev/reprise/internal/config"
-	"reprise.dev/reprise/internal/recorder"
-	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/store/catalog"
+	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/recorder"
 )
 
 // reloadGap is about as long as a recorder takes to start again, so that a cluster keeps its quorum.

@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"reprise.dev/reprise/internal/fault"
-	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/rerun"
-	"reprise.dev/reprise/internal/rerun/world"
+	"reprise.dev/reprise/internal/rerun/simkernel"
 )
 
 func rerunCommand(a *app) *cobra.Command {
@@ -112,7 +112,7 @@ func (a *app) printRerun(r *rerun.Report, from, to string) {
 	fmt.Fprintf(a.stdout, "The first difference is %v, and the change reached %s.\n", r.FirstDifference, showCount(len(r.Departures), "process", "processes"))
 	for _, list := range []struct {
 		title  string
-		doubts []*world.Doubt
+		doubts []*simkernel.Doubt
 	}{{"Assumed", r.Assumed}, {"Unanswered", r.Unanswered}} {
 		if len(list.doubts) == 0 {
 			fmt.Fprintf(a.stdout, "%s: nothing.\n", list.title)
@@ -127,9 +127,9 @@ func (a *app) printRerun(r *rerun.Report, from, to string) {
 }
 
 // doubtLines gives one line to each doubt, however many processes have it. A large fleet has few kinds.
-func doubtLines(doubts []*world.Doubt) (lines []string) {
+func doubtLines(doubts []*simkernel.Doubt) (lines []string) {
 	type kind struct{ peer, why string }
-	alike := map[kind][]*world.Doubt{}
+	alike := map[kind][]*simkernel.Doubt{}
 	for _, d := range doubts {
 		alike[kind{d.Peer, d.Why}] = append(alike[kind{d.Peer, d.Why}], d)
 	}

@@ -12,9 +12,9 @@ import (
 	"time"
 	"unicode"
 
-	"reprise.dev/reprise/internal/catalog"
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/window"
 )
 

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/catalog"
-	"reprise.dev/reprise/internal/recorder/api"
-	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/api"
+	"reprise.dev/reprise/internal/store/catalog"
+	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/window"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/query/inspect"
 )
 
 func whyCommand(a *app) *cobra.Command {

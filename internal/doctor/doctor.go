@@ -17,8 +17,8 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/instrument"
-	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/store/client"
 )
 
 // A Level is how much a finding matters.

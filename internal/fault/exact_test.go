@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"reprise.dev/reprise/internal/shim/abi"
-	"reprise.dev/reprise/internal/shim/judge"
+	"reprise.dev/reprise/internal/shim/faultmatch"
 )
 
 func TestAnEmptyFieldIsRefused(t *testing.T) {
@@ -26,17 +26,17 @@ func TestAnEmptyFieldIsRefused(t *testing.T) {
 
 func TestAResetLeavesDatagramsAlone(t *testing.T) {
 	j := judgeOf("b", rules(t, `{kind: reset, to: b}`))
-	if j.Arrival(0, judge.Datagram, party("a"), nil) != nil || j.Arrival(0, judge.Frame, party("a"), nil) == nil {
+	if j.Arrival(0, faultmatch.Datagram, party("a"), nil) != nil || j.Arrival(0, faultmatch.Frame, party("a"), nil) == nil {
 		t.Error("a reset must fire on streams, and only there")
 	}
 }
 
 func TestADelayEndsWithItsFault(t *testing.T) {
 	plan := rules(t, `{kind: delay, to: b, by: 1h, for: 5s}`, `{kind: delay, to: b, by: 1h}`)
-	if held := judge.Verdict(&plan[0], 0) / 1000; held < 5*second || held >= 6*second {
+	if held := faultmatch.Verdict(&plan[0], 0) / 1000; held < 5*second || held >= 6*second {
 		t.Errorf("a fault of 5 s holds a message for %d µs", held)
 	}
-	if held := judge.Verdict(&plan[1], 0) / 1000; held != 3600*second {
+	if held := faultmatch.Verdict(&plan[1], 0) / 1000; held != 3600*second {
 		t.Errorf("with no for, a delay of an hour holds a message for %d µs", held)
 	}
 }

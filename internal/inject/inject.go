@@ -18,10 +18,10 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/fault"
-	"reprise.dev/reprise/internal/recorder/api"
-	"reprise.dev/reprise/internal/recorder/board"
-	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/store/api"
+	"reprise.dev/reprise/internal/store/board"
+	"reprise.dev/reprise/internal/store/client"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"reprise.dev/reprise/internal/fault"
 	"reprise.dev/reprise/internal/shim/abi"
-	"reprise.dev/reprise/internal/shim/judge"
+	"reprise.dev/reprise/internal/shim/faultmatch"
 )
 
 // checkSpared refuses a fault that names two processes which are known to talk without tags. Both must have reported
@@ -37,7 +37,7 @@ func checkSpared(faults []fault.Fault, receipts map[string][]byte) error {
 			}
 			a, b := partyOf(client), partyOf(server)
 			for _, f := range faults {
-				if rule := f.Rule(0, 0); judge.Spares(&rule, &a, &b) || judge.Spares(&rule, &b, &a) {
+				if rule := f.Rule(0, 0); faultmatch.Spares(&rule, &a, &b) || faultmatch.Spares(&rule, &b, &a) {
 					return fmt.Errorf("no fault was applied, since %q would spare some connections: those from %q to %q at %q get no tags, "+
 						"and each end takes the other for outside; leave out the sender, or add outside to from", f, client.Name, server.Name, client.Listener)
 				}
@@ -47,6 +47,6 @@ func checkSpared(faults []fault.Fault, receipts map[string][]byte) error {
 	return nil
 }
 
-func partyOf(s fault.Stream) judge.Party {
-	return judge.Party{Name: abi.NameOf(s.Name), Service: abi.NameOf(s.Service), Cluster: abi.NameOf(s.Cluster)}
+func partyOf(s fault.Stream) faultmatch.Party {
+	return faultmatch.Party{Name: abi.NameOf(s.Name), Service: abi.NameOf(s.Service), Cluster: abi.NameOf(s.Cluster)}
 }

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"reprise.dev/reprise/internal/export"
-	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/query/export"
+	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/record"
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/window"

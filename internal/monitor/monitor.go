@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"reprise.dev/reprise/internal/catalog"
 	"reprise.dev/reprise/internal/metrics"
-	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/catalog"
+	"reprise.dev/reprise/internal/store/client"
 )
 
 // recent is how far back spans are counted: the length of a usual window.

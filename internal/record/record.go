@@ -18,9 +18,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise.dev/reprise/internal/collect"
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/hostdir"
+	"reprise.dev/reprise/internal/host/collect"
+	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )

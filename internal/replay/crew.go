@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise.dev/reprise/internal/replay/puppet"
+	"reprise.dev/reprise/internal/replay/tracee"
 )
 
 // A crew is one worker for each core, and gives lanes their turns.
@@ -86,7 +86,7 @@ func (w *worker) work() {
 	// The thread is never unlocked, so it ends with the goroutine and takes its settings with it.
 	runtime.LockOSThread()
 	place(0, w.core)
-	puppet.Yield(0)
+	tracee.Yield(0)
 	for !w.crew.closed.Load() {
 		if l := w.find(); l != nil {
 			l.troupe.turn(l, w)

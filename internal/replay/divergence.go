@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/replay/puppet"
+	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -77,7 +77,7 @@ func describeCall(r *abi.Record) string {
 // describeQuestion says what the process asked in place of a recorded event.
 func describeQuestion(q, recorded *abi.Record) string {
 	s := describeCall(q)
-	if _, inputs := puppet.Arguments(q); len(inputs) > 0 {
+	if _, inputs := tracee.Arguments(q); len(inputs) > 0 {
 		s += ": " + excerpt(bytes.Join(inputs, []byte(" ")))
 	}
 	if q.Op == recorded.Op && q.FD == recorded.FD && q.Digest == recorded.Digest && q.Stream == recorded.Stream {
@@ -87,7 +87,7 @@ func describeQuestion(q, recorded *abi.Record) string {
 }
 
 func describeBytes(fd int32, b []byte) string {
-	return fmt.Sprintf("a write of %d bytes to descriptor %d, with checksum %08x: %s", len(b), fd, puppet.Checksum(b), excerpt(b))
+	return fmt.Sprintf("a write of %d bytes to descriptor %d, with checksum %08x: %s", len(b), fd, tracee.Checksum(b), excerpt(b))
 }
 
 func excerpt(b []byte) string {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/replay/puppet"
+	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -32,7 +32,7 @@ type lane struct {
 	troupe    *troupe
 	stop      *Stop // if the goal is one
 	index     int
-	puppet    *puppet.Puppet
+	puppet    *tracee.Puppet
 	successor *lane   // the one for the process's next segment, if that waits for this
 	worker    *worker // the last to run the process, which is still on that core
 
@@ -218,7 +218,7 @@ func (l *lane) queue(s *step, next *abi.Record, w *worker) {
 	l.puppet.Queue(&r)
 }
 
-var errOutOfTurn = &puppet.Failure{What: "the process spoke out of turn"}
+var errOutOfTurn = &tracee.Failure{What: "the process spoke out of turn"}
 
 // receive takes one record from the process. It confirms every event before its own.
 func (l *lane) receive(r *abi.Record) error {
@@ -262,7 +262,7 @@ func (l *lane) land(s *step, shown []byte) error {
 	}
 	if s.Kind == abi.Write || s.Kind == abi.Output {
 		// The process has checked this itself, but the verdict must not rest on its word.
-		sum := puppet.Checksum(shown)
+		sum := tracee.Checksum(shown)
 		if sum != s.Digest || int64(len(shown)) != s.Result {
 			return l.diverged(&s.Record, describeBytes(s.FD, shown))
 		}

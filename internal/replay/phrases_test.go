@@ -6,15 +6,15 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"reprise.dev/reprise/internal/replay/puppet"
 	"reprise.dev/reprise/internal/replay/replaytest"
+	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
 
 func TestOnlyWhatHasComeTwiceIsGuessed(t *testing.T) {
 	p, ping := new(phrases), []byte("ping")
-	sum := puppet.Checksum(ping)
+	sum := tracee.Checksum(ping)
 	if p.learn(ping, sum); p.guess(4, sum) != nil {
 		t.Error("it guesses what has come once")
 	}

@@ -7,7 +7,7 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/replay/inputs"
-	"reprise.dev/reprise/internal/replay/puppet"
+	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -41,8 +41,8 @@ type Moment struct {
 	// matched, but memory can differ from the live process's for a while before that shows.
 	Doubt *Divergence
 
-	Puppet *puppet.Puppet
-	Binary *puppet.Binary
+	Puppet *tracee.Puppet
+	Binary *tracee.Binary
 }
 
 // Seek goes to an event.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"reprise.dev/reprise/internal/replay/puppet"
+	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -21,7 +21,7 @@ type Stop struct {
 	// Asks chooses the events whose questions are wanted, and Keeps the writes whose bytes are.
 	Asks, Keeps func(*abi.Record) bool
 
-	Puppet    *puppet.Puppet // if held; the caller's to close, even after an error
+	Puppet    *tracee.Puppet // if held; the caller's to close, even after an error
 	Questions map[uint64]abi.Record
 	Writes    map[uint64][]byte
 

@@ -17,8 +17,8 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/replay/puppet"
 	"reprise.dev/reprise/internal/replay/replaytest"
+	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 	"reprise.dev/reprise/internal/window/windowtest"
@@ -301,7 +301,7 @@ func TestAProcessThatDiesOrSpinsDivergesAtOneEvent(t *testing.T) {
 }
 
 // patched loads the recording's binary, with a function overwritten.
-func patched(t *testing.T, w *window.Window, function string, code []byte) *puppet.Binary {
+func patched(t *testing.T, w *window.Window, function string, code []byte) *tracee.Binary {
 	executable, err := io.ReadAll(w.Executable(w.Processes[0]))
 	must(t, err)
 	f, err := elf.NewFile(bytes.NewReader(executable))
@@ -313,7 +313,7 @@ func patched(t *testing.T, w *window.Window, function string, code []byte) *pupp
 			copy(executable[s.Value-text.Addr+text.Offset:], code)
 		}
 	}
-	b, err := puppet.Load(bytes.NewReader(executable))
+	b, err := tracee.Load(bytes.NewReader(executable))
 	must(t, err)
 	return b
 }
@@ -337,7 +337,7 @@ func TestAPlayerArrivesAtTheLiveImage(t *testing.T) {
 	must(t, err)
 	var image bytes.Buffer
 	must(t, at.Puppet.WriteImage(&image, at.Record.Seq))
-	twin, question, err := puppet.Start(t.Context(), at.Binary, bytes.NewReader(image.Bytes()))
+	twin, question, err := tracee.Start(t.Context(), at.Binary, bytes.NewReader(image.Bytes()))
 	must(t, err)
 	defer twin.Close()
 	want, err := at.Puppet.Digest()
@@ -352,7 +352,7 @@ func TestAPlayerArrivesAtTheLiveImage(t *testing.T) {
 		"no stack":       func(b []byte) []byte { clear(b[40:72]); return b },
 		"cut short":      func(b []byte) []byte { return b[:len(b)/2] },
 	} {
-		if _, _, err := puppet.Start(t.Context(), at.Binary, bytes.NewReader(damage(bytes.Clone(image.Bytes())))); !errors.Is(err, puppet.ErrUnfit) {
+		if _, _, err := tracee.Start(t.Context(), at.Binary, bytes.NewReader(damage(bytes.Clone(image.Bytes())))); !errors.Is(err, tracee.ErrUnfit) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}

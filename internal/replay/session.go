@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"reprise.dev/reprise/internal/replay/puppet"
 	"reprise.dev/reprise/internal/replay/sandbox"
+	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -44,7 +44,7 @@ func newSession(w *window.Window, o Options) (*session, error) {
 	}
 	s := &session{
 		Stage: stage, options: o, limit: o.Memory, crew: newCrew(), phrases: new(phrases),
-		patience: cmp.Or(o.Patience, puppet.DefaultPatience), examining: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		patience: cmp.Or(o.Patience, tracee.DefaultPatience), examining: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
 	if s.limit == 0 {
 		s.limit = sandbox.FreeMemory()
@@ -65,7 +65,7 @@ func (s *session) Close() {
 type Stage struct {
 	window   *window.Window
 	mu       sync.Mutex
-	binaries map[string]*puppet.Binary
+	binaries map[string]*tracee.Binary
 }
 
 // NewStage refuses a window that this machine's processor cannot replay.
@@ -74,34 +74,34 @@ func NewStage(w *window.Window) (*Stage, error) {
 	for _, p := range w.Processes {
 		features |= p.Features
 	}
-	return &Stage{window: w, binaries: map[string]*puppet.Binary{}}, puppet.CheckFeatures(features)
+	return &Stage{window: w, binaries: map[string]*tracee.Binary{}}, tracee.CheckFeatures(features)
 }
 
 // Restore returns a segment's process as it was at its checkpoint, and its first question.
-func (s *Stage) Restore(ctx context.Context, segment *window.Segment) (*puppet.Puppet, abi.Record, error) {
-	var p *puppet.Puppet
+func (s *Stage) Restore(ctx context.Context, segment *window.Segment) (*tracee.Puppet, abi.Record, error) {
+	var p *tracee.Puppet
 	var question abi.Record
 	b, err := s.Binary(segment.Process)
 	if err == nil {
-		p, question, err = puppet.Start(ctx, b, s.window.Image(segment))
+		p, question, err = tracee.Start(ctx, b, s.window.Image(segment))
 	}
 	if err == nil && !p.Began(uint64(segment.Process.ID), segment.Checkpoint) {
 		p.Close()
-		p, err = nil, fmt.Errorf("%w: it has the image of another", puppet.ErrUnfit)
+		p, err = nil, fmt.Errorf("%w: it has the image of another", tracee.ErrUnfit)
 	}
-	if errors.Is(err, puppet.ErrUnfit) {
+	if errors.Is(err, tracee.ErrUnfit) {
 		err = &window.Damaged{What: segment.Process.Event(segment.Checkpoint).String(), Why: "this checkpoint " + err.Error()}
 	}
 	return p, question, err
 }
 
 // Binary returns a process's executable, which stays the stage's to close.
-func (s *Stage) Binary(p *window.Process) (*puppet.Binary, error) {
+func (s *Stage) Binary(p *window.Process) (*tracee.Binary, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	key := fmt.Sprint(p.Executable)
 	if s.binaries[key] == nil {
-		b, err := puppet.Load(s.window.Executable(p))
+		b, err := tracee.Load(s.window.Executable(p))
 		if err != nil {
 			return nil, err
 		}

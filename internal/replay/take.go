@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/replay/puppet"
+	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -62,7 +62,7 @@ type mark struct {
 
 // A runner is a process, and the line whose question it is asking.
 type runner struct {
-	*puppet.Puppet
+	*tracee.Puppet
 	at int
 }
 
@@ -158,7 +158,7 @@ func (t *take) explore(ctx context.Context, to int) error {
 			err = t.play(ctx, &t.scout, to, size, t.note)
 		}
 		// A process that dies does not say how far it got, so it goes again, one event at a time.
-		if failure, died := errors.AsType[*puppet.Failure](err); died && size == 1 {
+		if failure, died := errors.AsType[*tracee.Failure](err); died && size == 1 {
 			err = newDivergence(t.segment.Process, &t.script[min(t.scout.at+1, t.length()-1)].Record, failure.What)
 		} else if died {
 			t.scout.Close()
@@ -187,7 +187,7 @@ func (t *take) note(shown *abi.Record) error {
 		l.bytes = append(l.bytes, part...)
 	}
 	// The process has checked this itself, but what is shown must not rest on its word.
-	if (l.Kind == abi.Write || l.Kind == abi.Output) && (puppet.Checksum(l.bytes) != l.Digest || int64(len(l.bytes)) != l.Result) {
+	if (l.Kind == abi.Write || l.Kind == abi.Output) && (tracee.Checksum(l.bytes) != l.Digest || int64(len(l.bytes)) != l.Result) {
 		return newDivergence(t.segment.Process, &l.Record, describeBytes(l.FD, l.bytes))
 	}
 	return nil
@@ -304,7 +304,7 @@ func (t *take) restore(ctx context.Context, r *runner, at int) (err error) {
 	}
 	binary, err := t.stage.Binary(t.segment.Process)
 	if err == nil {
-		r.Puppet, _, err = puppet.Start(ctx, binary, bytes.NewReader(m.image))
+		r.Puppet, _, err = tracee.Start(ctx, binary, bytes.NewReader(m.image))
 	}
 	return err
 }

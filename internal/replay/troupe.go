@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 
 	"reprise.dev/reprise/internal/parallel"
-	"reprise.dev/reprise/internal/replay/puppet"
+	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -246,7 +246,7 @@ func (t *troupe) fail(l *lane, err error) {
 	l.close()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if failure, ok := errors.AsType[*puppet.Failure](err); ok {
+	if failure, ok := errors.AsType[*tracee.Failure](err); ok {
 		if !l.lockstep {
 			t.suspect = append(t.suspect, l.segment)
 			return

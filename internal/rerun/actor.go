@@ -9,9 +9,9 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/replay"
-	"reprise.dev/reprise/internal/replay/puppet"
-	"reprise.dev/reprise/internal/rerun/past"
-	"reprise.dev/reprise/internal/rerun/world"
+	"reprise.dev/reprise/internal/replay/tracee"
+	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/rerun/simkernel"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -23,7 +23,7 @@ type actor struct {
 	ctx   context.Context
 	from  *window.Window
 	stage *replay.Stage
-	life  *past.Life
+	life  *baseline.Life
 	log   *log
 
 	runUp  runUp
@@ -33,9 +33,9 @@ type actor struct {
 	next   int
 	left   bool // an event has happened that its log does not hold
 
-	puppet         *puppet.Puppet
+	puppet         *tracee.Puppet
 	worker, placed *worker // who has its turn, and whose core the process is on
-	question       *world.Question
+	question       *simkernel.Question
 	asking         bool       // the question is what the process now asks
 	refused        bool       // an answer did not fit
 	misfit         abi.Record // its Seq, and what the process asked instead
@@ -160,7 +160,7 @@ func (a *actor) Rest() error {
 	return err
 }
 
-func (a *actor) Question() (*world.Question, error) {
+func (a *actor) Question() (*simkernel.Question, error) {
 	if a.next < len(a.ahead) && a.ahead[a.next].Seq < a.life.Resumes {
 		return newQuestion(a.runUp.questions[a.ahead[a.next].Seq]), nil
 	}
@@ -168,9 +168,9 @@ func (a *actor) Question() (*world.Question, error) {
 	return a.question, err
 }
 
-func newQuestion(r abi.Record) *world.Question {
-	q := &world.Question{Record: r}
-	q.Args, q.Inputs = puppet.Arguments(&q.Record)
+func newQuestion(r abi.Record) *simkernel.Question {
+	q := &simkernel.Question{Record: r}
+	q.Args, q.Inputs = tracee.Arguments(&q.Record)
 	return q
 }
 
@@ -231,7 +231,7 @@ func (a *actor) hear(r *abi.Record) error {
 		q := *r
 		q.Data = bytes.Clone(r.Data)
 		a.question, a.asking = newQuestion(q), true
-	case len(a.owed) > 0 && a.owed[0].seq == r.Seq && a.owed[0].size == int64(len(r.Data)) && a.owed[0].digest == puppet.Checksum(r.Data):
+	case len(a.owed) > 0 && a.owed[0].seq == r.Seq && a.owed[0].size == int64(len(r.Data)) && a.owed[0].digest == tracee.Checksum(r.Data):
 		*a.owed[0].to = bytes.Clone(r.Data)
 		a.owed = slices.Delete(a.owed, 0, 1)
 	default:

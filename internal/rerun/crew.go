@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise.dev/reprise/internal/replay/puppet"
+	"reprise.dev/reprise/internal/replay/tracee"
 )
 
 // A crew plays the turns of a wave, with one worker for each core. A worker and the process whose
@@ -69,7 +69,7 @@ func hire(actors []*actor) *crew {
 			// The thread is never unlocked, so it ends with the goroutine and takes its settings with it.
 			runtime.LockOSThread()
 			place(0, w.core)
-			puppet.Yield(0)
+			tracee.Yield(0)
 			for rung := w.bell.rung.Load(); !c.dismissed.Load(); rung = w.bell.await(rung) {
 				c.work(w)
 			}

@@ -4,16 +4,16 @@ import (
 	"context"
 
 	"reprise.dev/reprise/internal/replay"
-	"reprise.dev/reprise/internal/replay/puppet"
-	"reprise.dev/reprise/internal/rerun/past"
+	"reprise.dev/reprise/internal/replay/tracee"
+	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
 
 // findLastPauses replays the lives that end in a silence, to learn what each was asking then. A log holds
 // only the questions that were answered. A life that cannot be asked stays assumed to be idle.
-func findLastPauses(ctx context.Context, w *window.Window, lives []*past.Life, until int64) error {
-	var silent []*past.Life
+func findLastPauses(ctx context.Context, w *window.Window, lives []*baseline.Life, until int64) error {
+	var silent []*baseline.Life
 	var stops []*replay.Stop
 	for _, l := range lives {
 		if !l.MayBePaused(until) {
@@ -43,11 +43,11 @@ func findLastPauses(ctx context.Context, w *window.Window, lives []*past.Life, u
 	return ctx.Err()
 }
 
-func askLast(ctx context.Context, p *puppet.Puppet, l *past.Life) {
+func askLast(ctx context.Context, p *tracee.Puppet, l *baseline.Life) {
 	heard := false
 	p.Queue(&abi.Record{Op: abi.OpAsk})
 	_ = p.Exchange(ctx, func() bool { return heard }, func(q *abi.Record) error { // without an answer, nothing is noted
-		args, _ := puppet.Arguments(q)
+		args, _ := tracee.Arguments(q)
 		l.NoteLastQuestion(q.Op, int64(args[0]))
 		heard = true
 		return nil

@@ -17,15 +17,15 @@ import (
 	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/replay/sandbox"
-	"reprise.dev/reprise/internal/rerun/past"
-	"reprise.dev/reprise/internal/rerun/world"
+	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/rerun/simkernel"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
 
 // A Change is what a rerun does differently.
 type Change struct {
-	Delays []world.Delay
+	Delays []simkernel.Delay
 	Faults []abi.Rule
 	At     int64  // when the first of it takes effect
 	Label  string // in words, for the derived window
@@ -44,9 +44,9 @@ func ParseDelay(text string) (format.EventID, time.Duration, error) {
 
 // AddDelay makes one of a process's deliveries late. Two delays of one delivery add up.
 func (c *Change) AddDelay(p *window.Process, delivery *abi.Record, by time.Duration) {
-	d := world.Delay{Process: p.ID, Record: *delivery, By: by}
+	d := simkernel.Delay{Process: p.ID, Record: *delivery, By: by}
 	d.Data = nil
-	if i := slices.IndexFunc(c.Delays, func(other world.Delay) bool { return other.Process == d.Process && other.Seq == d.Seq }); i >= 0 {
+	if i := slices.IndexFunc(c.Delays, func(other simkernel.Delay) bool { return other.Process == d.Process && other.Seq == d.Seq }); i >= 0 {
 		c.Delays[i].By += by
 	} else {
 		c.Delays = append(c.Delays, d)
@@ -59,7 +59,7 @@ func (c *Change) AddDelay(p *window.Process, delivery *abi.Record, by time.Durat
 
 // isNone reports whether c leaves every process in step, so that the model answers nothing.
 func (c *Change) isNone() bool {
-	return len(c.Faults) == 0 && !slices.ContainsFunc(c.Delays, func(d world.Delay) bool { return d.By > 0 })
+	return len(c.Faults) == 0 && !slices.ContainsFunc(c.Delays, func(d simkernel.Delay) bool { return d.By > 0 })
 }
 
 // Options adjust a rerun.
@@ -70,12 +70,12 @@ type Options struct {
 
 // A Report is what came of a rerun.
 type Report struct {
-	Derived         string          `json:"derived"`
-	From            time.Time       `json:"from"`
-	To              time.Time       `json:"to"`
-	FirstDifference *format.EventID `json:"first_difference"`
-	Overload        *past.Overload  `json:"overload,omitempty"`
-	*world.Outcome
+	Derived         string             `json:"derived"`
+	From            time.Time          `json:"from"`
+	To              time.Time          `json:"to"`
+	FirstDifference *format.EventID    `json:"first_difference"`
+	Overload        *baseline.Overload `json:"overload,omitempty"`
+	*simkernel.Outcome
 }
 
 // lifeMemory is what a process costs a rerun beyond what it costs a replay: its past, and its new log.
@@ -97,9 +97,9 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 	if err != nil {
 		return nil, err
 	}
-	var overload *past.Overload
+	var overload *baseline.Overload
 	if !change.isNone() {
-		overload = past.LongestOverload(lives, change.At, until)
+		overload = baseline.LongestOverload(lives, change.At, until)
 		if err := cmp.Or(findLastPauses(ctx, w, lives, until), learnPaths(ctx, w, lives)); err != nil {
 			return nil, err
 		}
@@ -171,7 +171,7 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 }
 
 // stored is a manifest's list of doubts: those of the window that was rerun, and then the new ones.
-func stored(inherited []window.Doubt, doubts []*world.Doubt) []window.Doubt {
+func stored(inherited []window.Doubt, doubts []*simkernel.Doubt) []window.Doubt {
 	all := slices.Clone(inherited)
 	for _, d := range doubts {
 		all = append(all, d.Doubt)
@@ -180,7 +180,7 @@ func stored(inherited []window.Doubt, doubts []*world.Doubt) []window.Doubt {
 }
 
 // study returns the lives that must run, unless the window or the machine will not do.
-func study(w *window.Window, at, until int64) ([]*past.Life, error) {
+func study(w *window.Window, at, until int64) ([]*baseline.Life, error) {
 	if err := w.Whole(); err != nil {
 		return nil, err
 	}
@@ -189,7 +189,7 @@ func study(w *window.Window, at, until int64) ([]*past.Life, error) {
 			return nil, fmt.Errorf("the change is in the run-up, before a hole: %v; choose a later event", h)
 		}
 	}
-	lives, err := past.Lives(w, at, until)
+	lives, err := baseline.Lives(w, at, until)
 	if err != nil {
 		return nil, err
 	}
@@ -201,13 +201,13 @@ func study(w *window.Window, at, until int64) ([]*past.Life, error) {
 		return nil, err
 	}
 	w.CacheLogs(logMemory)
-	return lives, past.Study(w, lives, at, until)
+	return lives, baseline.Study(w, lives, at, until)
 }
 
 // simulate brings the actors to the change, takes the fork, and follows the change until a time.
-func simulate(ctx context.Context, w *window.Window, actors []*actor, change Change, until int64, f *fork, tell func(done, total int64)) (*world.Outcome, error) {
-	var lives []*past.Life
-	var cast []world.Actor
+func simulate(ctx context.Context, w *window.Window, actors []*actor, change Change, until int64, f *fork, tell func(done, total int64)) (*simkernel.Outcome, error) {
+	var lives []*baseline.Life
+	var cast []simkernel.Actor
 	start := change.At
 	for _, a := range actors {
 		lives, cast, start = append(lives, a.life), append(cast, a), min(start, a.life.Segments[0].From)
@@ -226,7 +226,7 @@ func simulate(ctx context.Context, w *window.Window, actors []*actor, change Cha
 		return nil, err
 	}
 
-	simulation := world.New(lives, cast, change.Delays)
+	simulation := simkernel.New(lives, cast, change.Delays)
 	simulation.Inject(change.Faults, w.Processes)
 	crew := hire(actors)
 	err = simulation.RunUp(ctx, change.At, crew.play)

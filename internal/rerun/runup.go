@@ -5,8 +5,8 @@ import (
 	"maps"
 
 	"reprise.dev/reprise/internal/replay"
-	"reprise.dev/reprise/internal/replay/puppet"
-	"reprise.dev/reprise/internal/rerun/world"
+	"reprise.dev/reprise/internal/replay/tracee"
+	"reprise.dev/reprise/internal/rerun/simkernel"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -31,7 +31,7 @@ func replayRunUp(ctx context.Context, w *window.Window, actors []*actor, progres
 				over := a.life.Ends && s.Next == nil && through == s.Last
 				stops, owners = append(stops, &replay.Stop{
 					Segment: s, Through: through, Hold: !over && (s.Next == nil || a.life.Resumes <= s.Next.Checkpoint),
-					Asks: world.NeedsQuestion, Keeps: a.life.MayBeInFlight,
+					Asks: simkernel.NeedsQuestion, Keeps: a.life.MayBeInFlight,
 				}), append(owners, a)
 			}
 		}
@@ -43,7 +43,7 @@ func replayRunUp(ctx context.Context, w *window.Window, actors []*actor, progres
 	for i, stop := range stops {
 		a := owners[i]
 		if stop.Puppet != nil {
-			a.puppet, stop.Puppet.Patience = stop.Puppet, puppet.DefaultPatience
+			a.puppet, stop.Puppet.Patience = stop.Puppet, tracee.DefaultPatience
 		}
 		maps.Copy(a.runUp.questions, stop.Questions)
 		maps.Copy(a.runUp.writes, stop.Writes)

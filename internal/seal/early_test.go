@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"reprise.dev/reprise/internal/roster"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/roster"
 )
 
 func TestTimeInWhichAHostRanBeforeItJoinedIsPartial(t *testing.T) {

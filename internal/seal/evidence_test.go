@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/roster"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/roster"
 )
 
 // A fleet is hand-written evidence of one cluster, whose hosts joined at time 1.

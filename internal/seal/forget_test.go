@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/roster"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/roster"
 )
 
 // Machines restart, go silent, are removed and come back. Whatever the roster then forgets, later time is judged the same.

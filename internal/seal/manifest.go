@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/roster"
+	"reprise.dev/reprise/internal/store/roster"
 )
 
 // A Manifest is one cluster's account of a cut. Each says all that earlier ones did, so a reader

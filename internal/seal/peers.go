@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/roster"
+	"reprise.dev/reprise/internal/store/roster"
 )
 
 // A machine that has left the roster, was removed or is taken as replaced may run services all the same.

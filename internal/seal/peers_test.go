@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/roster"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/roster"
 )
 
 // join admits an incarnation from an address.

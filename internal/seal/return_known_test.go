@@ -5,8 +5,8 @@ package seal_test
 import (
 	"testing"
 
-	"reprise.dev/reprise/internal/roster"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/roster"
 )
 
 // See journal/bugs/D4-two-hosts-with-one-name.md. The same evidence comes of a restart, which must be sealed.

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/roster"
+	"reprise.dev/reprise/internal/store/roster"
 )
 
 // UnknownHost stands among the absent hosts for that of a sender which no summary names.

@@ -3,8 +3,8 @@ package seal_test
 import (
 	"testing"
 
-	"reprise.dev/reprise/internal/roster"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/roster"
 )
 
 func TestAHostIsAwaitedAgainOnceAServiceStartsThere(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"reprise.dev/reprise/internal/catalog"
-	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/replay"
+	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/window"
 )
 

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"reprise.dev/reprise/internal/diff"
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/query/diff"
+	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/rerun"
 	"reprise.dev/reprise/internal/window"
 )

@@ -10,13 +10,13 @@ import (
 	"sync"
 	"time"
 
-	"reprise.dev/reprise/internal/audit"
-	"reprise.dev/reprise/internal/catalog"
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/fault"
 	"reprise.dev/reprise/internal/inject"
-	"reprise.dev/reprise/internal/roster"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/audit"
+	"reprise.dev/reprise/internal/store/catalog"
+	"reprise.dev/reprise/internal/store/roster"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/rerun"
 	"reprise.dev/reprise/internal/window"
 )

@@ -19,8 +19,8 @@ Each change of that copy's protection had interrupted every core. In a profile, 
 - On all cores, ticks still slow a tight loop by about 15%, and socket calls take turns under one lock. What adds etcd's remaining 12 to 17 ms was not shown. Next: time the waits for that lock, which each of bbolt's page writes takes twice, and keep the real mapping while the process has all cores.
 
 Keeping a worker that wakes others in the front lane was built, and showed no gain for etcd, so it was dropped.
-**Test.** `TestVerdicts`, `TestLateReplies`, `TestRequestsThatPileUpBehindAWorkerGetAllCoresSooner`, `TestRareLateRepliesOnABusyCore` and `TestAQueueThatKeepsGrowingGetsAllCoresSooner` in `internal/shim/strain`; `TestAFixedPoolOutgrowsItsCore`, `TestTwoCallersWhoseHandlersComputeGetTwoCores` and `TestBackgroundWorkThatWaitsForItselfStaysRecorded` in `test/conformance`.
-`TestKnownIssueRareLateRepliesNeverGetMoreCores` in `internal/shim/strain` shows what is left. `TestOnAllCoresSyncsAndOutputAreLeftToTheAsker` is in `internal/shim/live`. `TestOnAllCoresTheRuntimeDropsWhatOnlyAReplayNeeds` in `test/conformance` has the generator, the collector and `/proc/self/mem`.
+**Test.** `TestVerdicts`, `TestLateReplies`, `TestRequestsThatPileUpBehindAWorkerGetAllCoresSooner`, `TestRareLateRepliesOnABusyCore` and `TestAQueueThatKeepsGrowingGetsAllCoresSooner` in `internal/shim/overload`; `TestAFixedPoolOutgrowsItsCore`, `TestTwoCallersWhoseHandlersComputeGetTwoCores` and `TestBackgroundWorkThatWaitsForItselfStaysRecorded` in `test/conformance`.
+`TestKnownIssueRareLateRepliesNeverGetMoreCores` in `internal/shim/overload` shows what is left. `TestOnAllCoresSyncsAndOutputAreLeftToTheAsker` is in `internal/shim/live`. `TestOnAllCoresTheRuntimeDropsWhatOnlyAReplayNeeds` in `test/conformance` has the generator, the collector and `/proc/self/mem`.
 **Cost.** More holes. A service whose computing handlers often overlap is now in a hole for as long as that load lasts, unless `outgrow_after` is `0s`. An overload of 1 s can now make a hole. So can one that fills its core with three callers, or whose traffic has queued for 30 s on a crowded host.
 So can a second in which a process with a full core keeps starting goroutines faster than they end, and long handlers that overlap every few seconds.
 **Checked.** New connections were taken for a queue ([N-connections-taken-for-a-queue](N-connections-taken-for-a-queue.md)), which is now fixed. A starved process cannot meet the rules for goroutines or for rare late replies, which need 85% and 40% of a core.

@@ -11,6 +11,6 @@ Where the agent cannot see a caller's process or cgroup, as in the Kubernetes ex
 **Tried.** Without that flag, such an agent keeps no total, and no default can be right. A small service that asks for 10 GB and a large one whose image is 10 GB send the same request, and the kernel tells the agent only their user and group. To refuse both would make a hole at every checkpoint of the large one. Whatever the caller says of its own limit may be false. Emptying files that have lost their names, or that are old, would not help, since a caller can keep the names and ask again. A service that can change its user, as root in a container can, gets a total for each; only the agent's own limit or the folder's size bounds that. A caller with no limit could allocate as much itself. Nothing is left to try.
 Totals begin afresh when the agent restarts, which a service cannot bring about. An older kernel may say that a file is gone while it is still open under a second name; Linux 7.3 does not.
 A service can also occupy all eight workers. That makes holes in neighbours with limits, but it can break the same windows with a hole of its own. No service waits for a worker, except as it starts.
-**Test.** `TestTheAgentAllocatesNothingOutsideItsFolderOrBeyondItsRoom`, `TestACgroupHasNoMoreAllocatedThanItsAllowance`, `TestAUserWhoseCgroupCannotBeSeenHasTheAllowanceThatWasSet`, `TestACallerThatHasEndedIsGrantedNothing` and `TestACallerCannotKeepTheAgentFromStopping` in `internal/hostdir`. `TestKnownIssueTheAgentAllocatesMoreThanItsCallerCouldNeed` shows what is left.
+**Test.** `TestTheAgentAllocatesNothingOutsideItsFolderOrBeyondItsRoom`, `TestACgroupHasNoMoreAllocatedThanItsAllowance`, `TestAUserWhoseCgroupCannotBeSeenHasTheAllowanceThatWasSet`, `TestACallerThatHasEndedIsGrantedNothing` and `TestACallerCannotKeepTheAgentFromStopping` in `internal/host/hostdir`. `TestKnownIssueTheAgentAllocatesMoreThanItsCallerCouldNeed` shows what is left.
 **Cost.** A service with a limit takes no large checkpoint while the machine has under 1 GB, or a thirty-second of its memory, available. Each request reads a few files in `/proc` and `/sys`, and each file takes an inotify watch. Several processes in one small cgroup have holes sooner while their agent cannot empty their rings. Reasoned.
 **Checked.** Under a real limit (cgroup v1), all of these sealed and replayed exactly: 40 restarts of a 90 MB heap in 128 MB, 100 quick restarts in 64 MB, 24 services in 256 MB, six of 140 MB in 1 GB, and six whose agent was stopped for 4 s. No inotify watch was left. `TestACallerThatHasEndedIsGrantedNothing` fails once the refusal is taken out. The known issue's test still shows what is left: its agent cannot read the caller's cgroup. [Many small files used up the agent's watches](N-allocator-uses-up-watches.md), which is fixed.

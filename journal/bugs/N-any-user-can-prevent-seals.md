@@ -7,6 +7,6 @@ State: partly fixed
 **Fix.** No lock stops the agent now. A process with a claim also stores a label in its soft `RLIMIT_RSS`, which Linux does not enforce and `/proc` shows to anyone, so the hole names its pid and user. With `reprise agent --service-users`, only those users may leave notes, and a lock counts only if one of their processes has a label. The agent refuses that flag unless it can see every process. It then misses a service with no ring that 0.2 built, or that has `LimitRSS` set.
 **Tried.** Take two runs in which a user with no rights on the host folder starts the same binary with the same environment. In one it is the fleet's service, started as the wrong user, and its time must not be sealed ([K3](K3-service-without-rights.md)). In the other a stranger starts it, and time should be sealed. Every system call is the same, so only the operator can say which it is, with `--service-users`. To believe neither is a false seal, which is worse, so both are believed by default. Each default that was considered leaves out the first run: the folder's group, the users who have had rings, and system accounts. Making a hole only if the process talks to a recorded one fails both ways: the stranger can connect to a service too, and a real service may act only through a database. Nothing is left to try.
 A well-timed lock could also end a true hole early; [that is fixed](N-stranger-hides-an-unrecorded-process.md). An agent that has seen a write lock also goes by the labels in `/proc` until it finds none.
-**Test.** `TestOnlyTheListedUsersCanMakeAHole` in `test/conformance`; `TestAWriteLockOnTheClaimsDoesNotStopTheAgent` and `TestAServiceWhoseClaimWasPreventedStaysAHole` in `internal/hostdir`; for the default, `TestKnownIssueAStrangerMakesAHole` in `test/conformance`
+**Test.** `TestOnlyTheListedUsersCanMakeAHole` in `test/conformance`; `TestAWriteLockOnTheClaimsDoesNotStopTheAgent` and `TestAServiceWhoseClaimWasPreventedStaysAHole` in `internal/host/hostdir`; for the default, `TestKnownIssueAStrangerMakesAHole` in `test/conformance`
 **Cost.** Reasoned: the agent reads `/proc` once for each new unrecorded process; with the flag, at each check while there is a claim with no ring. `ulimit -m` shows a very large number in place of "unlimited".
 **Checked.** Both tests of the fix fail on 0.2.0. Three ways for a stranger to hide a service were later found, and [fixed](N-stranger-hides-an-unrecorded-process.md).

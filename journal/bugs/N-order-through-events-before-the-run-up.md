@@ -11,6 +11,6 @@ State: open
 **Tried.** The cause was traced in the stored window, and reduced to the test, which passes if the third process takes its checkpoint first. No fix was built. One that uses only the window was ruled out on that window's events: a checkpoint's byte counts show which writes it follows, but placing every read of earlier bytes after the checkpoint makes a cycle, since such a reader had already answered.
 What to try next: have `pull` read the logs of the epoch before the run-up, where a connection has no tags, and pair with those too. The same gap then moves to the start of that epoch, which is not listed.
 
-**Test.** `TestKnownIssueACauseThatWasRelayedBeforeACheckpointIsUnordered` in `internal/inspect`
+**Test.** `TestKnownIssueACauseThatWasRelayedBeforeACheckpointIsUnordered` in `internal/query/inspect`
 
 **Cost.** None.

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"reprise.dev/reprise/internal/fleettime"
-	"reprise.dev/reprise/internal/hostdir"
+	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 

@@ -21,23 +21,27 @@ const internal = "reprise.dev/reprise/internal/"
 var layers = [][]string{
 	{"connlimit"},
 	{"shim/abi", "yamlfile", "causal", "fleettime", "metrics", "parallel"},
-	{"shim", "format", "fault", "config", "roster"},
+	{"shim", "format", "fault", "config", "store/roster"},
 	{"pairing"},
-	{"instrument", "hostdir", "recorder/api", "window"},
-	{"collect", "recorder/client", "roster/etcd", "seal", "check"},
-	{"recorder/board", "retention", "archive", "audit"},
-	{"record", "recorder", "catalog", "replay"},
-	{"agent", "inject", "monitor", "doctor", "rerun"},
-	{"inspect", "standin"},
-	{"export", "diff"},
+	{"store/api"},
+	{"store/pack"},
+	{"instrument", "host/hostdir", "store/disk", "host/spool", "window"},
+	{"host/collect", "store/client", "store/roster/etcd", "seal", "query/check"},
+	{"store/board", "store/retention", "store/archive", "store/audit"},
+	{"record", "store/recorder", "store/catalog", "replay"},
+	{"host/agent", "inject", "monitor", "doctor", "rerun"},
+	{"query/core", "query/schema"},
+	{"query/debug"},
+	{"query/inspect", "devcluster"},
+	{"query/export", "query/diff"},
 	{"web"},
 	{"cli"},
 }
 
 // A window replays with every node stopped, so the two sides know nothing of each other.
 var (
-	recording = []string{"hostdir", "collect", "record", "agent", "recorder", "catalog", "archive", "inject", "monitor", "doctor", "standin"}
-	replaying = []string{"check", "replay", "rerun", "inspect", "export", "diff"}
+	recording = []string{"host/hostdir", "host/collect", "record", "host/agent", "store/recorder", "store/catalog", "store/archive", "inject", "monitor", "doctor", "devcluster"}
+	replaying = []string{"query/check", "replay", "rerun", "query/inspect", "query/export", "query/diff"}
 )
 
 // Pure packages decide, and leave acting to their callers.

@@ -17,11 +17,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"reprise.dev/reprise/internal/agent"
-	"reprise.dev/reprise/internal/catalog"
 	"reprise.dev/reprise/internal/config"
-	"reprise.dev/reprise/internal/recorder"
-	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/host/agent"
+	"reprise.dev/reprise/internal/store/catalog"
+	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/recorder"
 )
 
 // A node is a machine, and the agent or recorder that is kept running on it.

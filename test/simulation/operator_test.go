@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"reprise.dev/reprise/internal/catalog"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/catalog"
 )
 
 // An operator uses the fleet as the command line would, and holds it to its word.

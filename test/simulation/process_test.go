@@ -12,7 +12,7 @@ import (
 
 	"reprise.dev/reprise/internal/fleettime"
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/hostdir/hostdirtest"
+	"reprise.dev/reprise/internal/host/hostdir/hostdirtest"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/tag"
 )

@@ -10,8 +10,8 @@ import (
 
 	"reprise.dev/reprise/internal/fleettime"
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/hostdir/hostdirtest"
-	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/host/hostdir/hostdirtest"
+	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"

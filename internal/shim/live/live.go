@@ -11,8 +11,8 @@ import (
 
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/overload"
 	"reprise.dev/reprise/internal/shim/port"
-	"reprise.dev/reprise/internal/shim/strain"
 )
 
 // The plan of the address space above the gate's. Only the driver's own state is passed on to
@@ -58,7 +58,7 @@ type driver struct {
 	resends      resends
 	channel      channel
 	faults       faults
-	load         strain.Gauge
+	load         overload.Gauge
 	files        [maxFiles]file
 	descriptions [maxFiles]abi.Descriptor // of those that are not sockets; see sweep
 	prints       slowPrints

@@ -3,8 +3,8 @@ package live
 import (
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/overload"
 	"reprise.dev/reprise/internal/shim/port"
-	"reprise.dev/reprise/internal/shim/strain"
 )
 
 // weigh is told of each poll. It has the process spread over all cores when traffic is queueing
@@ -18,9 +18,9 @@ func (d *driver) weigh(x *exchange) {
 	case waiting == port.Outgrown:
 		waiting = 0
 	case d.outgrown:
-		d.outgrown, *g = false, strain.Gauge{}
+		d.outgrown, *g = false, overload.Gauge{}
 	case patience == 0 || waiting == 0 || !d.begun:
-		*g = strain.Gauge{}
+		*g = overload.Gauge{}
 		return
 	}
 	if x.call.Op == abi.OpWait && waiting == 1 {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/shim/abi"
-	"reprise.dev/reprise/internal/shim/judge"
+	"reprise.dev/reprise/internal/shim/faultmatch"
 )
 
 // An openHost never closes to a request.
@@ -27,7 +27,7 @@ func TestKnownIssueALateCancellationOutlastsItsFault(t *testing.T) {
 		s := &Stream{socket: new(Socket), side: Server, host: openHost{}}
 		began, came := time.Now(), make(chan time.Duration, 1)
 		time.AfterFunc(patience, func() { s.Behind(func() { came <- time.Since(began) }) })
-		if err := s.hold(t.Context(), firing{7, judge.Verdict(&rule, 0)}, false); err != nil {
+		if err := s.hold(t.Context(), firing{7, faultmatch.Verdict(&rule, 0)}, false); err != nil {
 			t.Fatal(err)
 		}
 		if over := <-came - lasts; over > 500*time.Millisecond {
