@@ -3,7 +3,7 @@
 Why Reprise is as it is. Each page takes one decision: the problem, the options with their numbers, the choice, and what failed on the way.
 For what was built, see [the architecture](../ARCHITECTURE.md). A test fails if a page is missing from this list.
 
-Each bug has a page too, in [bugs/](bugs/README.md).
+Each bug has a page too, in [bugs/](bugs/).
 
 ## One process
 

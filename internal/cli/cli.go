@@ -21,7 +21,7 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-const version = "0.5.0"
+const version = "0.6.0-dev"
 
 // The exit codes that scripts rely on.
 const (

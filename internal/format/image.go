@@ -30,7 +30,7 @@ func NewImageReader(r io.Reader) (*ImageReader, error) {
 		return nil, cutShort(err)
 	}
 	if image.Header.Magic == abi.ImageMagic&(1<<56-1)|1<<56 {
-		return nil, fmt.Errorf("image of version 1, not %d: %w", abi.Version, ErrVersion)
+		return nil, fmt.Errorf("image of version 1, not %d: %w", abi.ImageVersion, ErrVersion)
 	}
 	if image.Header.Magic != abi.ImageMagic {
 		return nil, malformed("image: it begins with %#x, not %#x", image.Header.Magic, uint64(abi.ImageMagic))

@@ -110,7 +110,7 @@ func (w *LogWriter) Finish() []byte {
 	}
 	var dir coder
 	dir.directory(&d)
-	chunk := coder{b: []byte{Version, logLetter}}
+	chunk := coder{b: []byte{Version2, logLetter}}
 	for i, part := range [][]byte{dir.b, joined[dataPart], joined[payloadPart]} {
 		if len(part) > 0 && i == 1+payloadPart {
 			part = quickEncoder().EncodeAll(part, nil)

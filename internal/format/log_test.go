@@ -180,7 +180,7 @@ func FuzzLogParts(f *testing.F) {
 		f.Add(uint8(i), part)
 	}
 	f.Fuzz(func(_ *testing.T, which uint8, plain []byte) {
-		changed := coder{b: []byte{Version, logLetter}}
+		changed := coder{b: []byte{Version1, logLetter}}
 		for i, part := range all {
 			if i == int(which)%len(all) {
 				if part = plain; i != 1+numbersPart {

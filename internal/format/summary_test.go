@@ -59,7 +59,7 @@ func FuzzSummary(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, plain []byte) {
 		_, _ = ParseSummary(plain)
-		s, err := ParseSummary(compress([]byte{Version, summaryLetter}, plain))
+		s, err := ParseSummary(compress([]byte{Version2, summaryLetter}, plain))
 		if err != nil {
 			return
 		}

@@ -192,7 +192,7 @@ func (m Manifest) Heard(member roster.Member) int64 { return max(m.Stored[member
 
 // Encode returns the stored form. Equal manifests have equal forms.
 func (m Manifest) Encode() []byte {
-	m.Version = format.Version
+	m.Version = format.Version1
 	b, err := json.Marshal(m)
 	if err != nil {
 		panic(err) // strings and integers always encode
@@ -206,7 +206,7 @@ func ParseManifest(b []byte) (Manifest, error) {
 	if err := json.Unmarshal(b, &m); err != nil {
 		return Manifest{}, fmt.Errorf("%w manifest: %v", format.ErrMalformed, err)
 	}
-	if m.Version != format.Version {
+	if m.Version != format.Version1 {
 		return Manifest{}, fmt.Errorf("manifest of version %d: %w", m.Version, format.ErrVersion)
 	}
 	return m.Merge(Manifest{}), nil

@@ -27,6 +27,9 @@ type Manifest struct {
 	Absent  []string `json:"absent,omitempty"`  // for a partial window: the hosts that it lacks
 	Holes   []Hole   `json:"holes,omitempty"`   // those of the run-up too
 
+	// Missing lists everything in the window's time that is not exact. It is empty in a window that is sealed as a whole.
+	Missing []Gap `json:"missing,omitempty"`
+
 	// Hosts are those whose processes the window holds, if they ran any. Outside lists the other addresses
 	// with which those exchanged bytes between From and To. Windows of 0.2 have neither.
 	Hosts   []string `json:"hosts,omitempty"`
@@ -99,6 +102,10 @@ type Segment struct {
 	Last       uint64 // inclusive
 	From       int64  // the time of First
 	To         int64  // the time of Last
+
+	// Level is LevelExact or LevelMessages. A segment at the messages level has a log, and no image.
+	// Checkpoint is then the number of the Fallback event, and the segment is read and never replayed.
+	Level format.Level
 
 	// Contents are for one who writes a window. Opening one leaves them empty: see Window.Contents.
 	Contents

@@ -43,7 +43,7 @@ type decoder struct {
 }
 
 func newDecoder(chunk []byte, letter byte) *decoder {
-	if len(chunk) < 2 || chunk[0] != format.Version || chunk[1] != letter {
+	if len(chunk) < 2 || chunk[0] != format.Version1 || chunk[1] != letter {
 		return &decoder{failed: true}
 	}
 	return &decoder{b: chunk[2:]}
@@ -91,7 +91,7 @@ func (d *decoder) end() error {
 
 // encodeList returns the list of m's segments.
 func (m *Manifest) encodeList() []byte {
-	e := encoder{format.Version, listLetter}
+	e := encoder{format.Version1, listLetter}
 	for _, p := range m.Processes {
 		e.uints(uint64(len(p.Segments)))
 		for _, s := range p.Segments {
@@ -143,7 +143,7 @@ func encodeTable(s *Segment) []byte {
 		}
 		last = p
 	}
-	e := encoder{format.Version, tableLetter}
+	e := encoder{format.Version1, tableLetter}
 	e.uints(uint64(len(s.Image)))
 	for _, h := range s.Image {
 		e.hash(h)

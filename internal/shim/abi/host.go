@@ -54,12 +54,12 @@ const (
 	EnvFork = "REPRISE_FORK" // if not empty, it forks as though userfaultfd were forbidden
 )
 
-// Magic numbers begin each file: seven letters, then the Version.
+// Magic numbers begin each file: seven letters, then the Version, or for an image the ImageVersion.
 const (
-	HostMagic   = 0x74736f68727072 | Version<<56 // "rprhost"
-	RingMagic   = 0x676e6972727072 | Version<<56 // "rprring"
-	ImageMagic  = 0x67616d69727072 | Version<<56 // "rprimag"
-	MirrorMagic = 0x7272696d727072 | Version<<56 // "rprmirr"
+	HostMagic   = 0x74736f68727072 | Version<<56      // "rprhost"
+	RingMagic   = 0x676e6972727072 | Version<<56      // "rprring"
+	ImageMagic  = 0x67616d69727072 | ImageVersion<<56 // "rprimag"
+	MirrorMagic = 0x7272696d727072 | Version<<56      // "rprmirr"
 
 	UnrecordedMagic = 0x656e6f6e727072 | Version<<56 // "rprnone"
 )

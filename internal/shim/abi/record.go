@@ -7,8 +7,11 @@ package abi
 
 import "unsafe"
 
-// Version names the layouts in this package. Any change to one of them raises it.
+// Version names the layouts of the files in a host folder. A change that an earlier agent or service would misread raises it.
 const Version = 2
+
+// ImageVersion names the layout of a checkpoint's image, which is stored. Release 0.1 wrote version 1.
+const ImageVersion = 2
 
 // A Record is one event of a process: a question that crossed the port, and its answer.
 // Op, FD, Stream and Digest describe the question; the other fields, the answer.
@@ -107,10 +110,14 @@ const (
 	// For OpDeliver, see Refused. For OpWait and OpPreempt it is an empty Poll. For a system call,
 	// Result is the call's. Data describes it, and then on a second line any method.
 	Fault
+	// Fallback begins a stretch that is recorded at the messages level, which lasts until a Checkpoint, a Hole or
+	// the Exit. It answers no question. Data is the cause, in words. Within the stretch every Read, Write, Output,
+	// Send and Deliver is Kept, with its bytes in Data, and nothing is replayed.
+	Fallback
 )
 
 // Flags qualify a record.
-type Flags uint16
+type Flags uint32
 
 // The flags. Those from Show to ShowParts appear only on a tape, never in a log.
 const (
@@ -203,7 +210,7 @@ const (
 
 // In a ring and on a tape, a record is little-endian 64-bit words:
 //
-//	| size:32 kind:8 present:8 flags:16 | op:16 0:16 len(Data):32 | Seq | Time | Mono | Wall |
+//	| size:32 kind:8 present:8 low flags:16 | op:16 high flags:16 len(Data):32 | Seq | Time | Mono | Wall |
 //	| each optional word that is present | Data, padded to a word |
 //
 // The optional words are those of Record.optional, present when not zero. This form is
@@ -241,7 +248,7 @@ func (r *Record) Put(b []byte) int {
 		b[at] = 0
 	}
 	putWord(b, uint64(at)|uint64(r.Kind)<<32|present<<40|uint64(r.Flags)<<48)
-	putWord(b[8:], uint64(r.Op)|uint64(len(r.Data))<<32)
+	putWord(b[8:], uint64(r.Op)|uint64(r.Flags>>16)<<16|uint64(len(r.Data))<<32)
 	putWord(b[16:], r.Seq)
 	putWord(b[24:], uint64(r.Time))
 	putWord(b[32:], uint64(r.Mono))
@@ -278,7 +285,7 @@ func Parse(b []byte) (r Record, size int) {
 		return r, -1
 	}
 	return Record{
-		Kind: Kind(first >> 32), Flags: Flags(first >> 48), Op: Op(second),
+		Kind: Kind(first >> 32), Flags: Flags(first>>48) | Flags(second)&^0xffff, Op: Op(second),
 		Seq: word(b[16:]), Time: int64(word(b[24:])), Mono: int64(word(b[32:])), Wall: int64(word(b[40:])),
 		FD: int32(w[0]), Digest: uint32(w[0] >> 32), Result: int64(w[1]),
 		Peer: w[2], Conn: w[3], Sent: w[4], Offset: w[5], Stream: w[6], Checks: w[7],
