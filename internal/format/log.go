@@ -86,7 +86,7 @@ func (w *LogWriter) Append(process ProcessID, r *abi.Record) {
 		w.index[s], w.shapes = i, append(w.shapes, s)
 	}
 	m.tokens[first] = w.counter.note(context, i)
-	w.size += tokenSize*(len(m.tokens)-first) + len(r.Data)
+	w.size += tokenSize*(len(m.tokens)-first) + len(r.Data) + len(r.Body)
 }
 
 // Size is about how much memory the records take.

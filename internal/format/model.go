@@ -118,7 +118,7 @@ func (m *model) read(s shape, r *abi.Record) bool {
 	m.shape, *r = s, abi.Record{}
 	r.Kind, r.Flags, r.Op = abi.Kind(s), abi.Flags(uint16(s>>8)), abi.Op(s>>24)
 	m.code(r)
-	return m.numbers.sound() && !m.data.failed && !m.payloads.failed && len(r.Data) <= abi.MaxData
+	return m.numbers.sound() && !m.data.failed && !m.payloads.failed && len(r.Data)+len(r.Body) <= abi.MaxData
 }
 
 func (m *model) uint(f field, hint uint32, v uint64) uint64 {
@@ -252,6 +252,9 @@ func (m *model) message(r *abi.Record, rest *leftovers) (step uint32) {
 			s.method = bytes.Clone(r.Data)
 		}
 	}
+	if r.HasBody() {
+		r.Body = m.payloads.bytes(r.Body)
+	}
 	s.step = step
 	r.Stream, r.Data, rest.Stream, rest.Data = s.stream, s.method, 0, nil
 	return step
@@ -361,6 +364,9 @@ const (
 // isPayload reports whether a record's Data is bytes that came from a peer or a file, and not
 // the small change of a system call.
 func isPayload(r *abi.Record) bool {
+	if r.Flags&abi.AtMessages != 0 {
+		return r.Flags&abi.Kept != 0 || r.Kind == abi.Part
+	}
 	switch r.Op {
 	case sysRead, sysMmap, sysPread, sysReadv, sysPreadv, sysPreadv2:
 		return r.Kind == abi.Read || r.Kind == abi.Syscall

@@ -73,7 +73,7 @@ func (f *flush) passOver(m *mark, r *abi.Record) error {
 	v := f.views[m.Process.ID]
 	// Stamps fall to the floor, which may be a little below the last event that was committed.
 	inOrder := m.Time <= r.Time && r.Time <= f.latest
-	if r.Kind != abi.Checkpoint || v.SetBack != f.setBack || r.Seq < v.Rewound || r.Seq == m.Next || !inOrder {
+	if !r.BeginsSegment() || v.SetBack != f.setBack || r.Seq < v.Rewound || r.Seq == m.Next || !inOrder {
 		m.Passed = r.Seq + 1
 		return nil
 	}

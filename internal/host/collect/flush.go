@@ -209,7 +209,7 @@ func (f *flush) settle(id format.ProcessID) error {
 			return err
 		}
 	}
-	m.Stillborn = m.Next == firstCheckpoint+1 && m.Segment == firstCheckpoint
+	m.Stillborn = m.Next == firstCheckpoint+1 && m.Segment == firstCheckpoint && m.Level == format.LevelExact
 	end.Kind, end.Seq, end.Result = abi.Exit, m.Next, -int64(syscall.SIGKILL)
 	if v.Signal != 0 && v.Signal <= lastSignal {
 		end.Result = -int64(v.Signal)

@@ -96,8 +96,8 @@ func (f *flush) setSocket(id format.ProcessID, fd int32, s socket) {
 func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 	id, tagged := m.Process.ID, r.Flags&abi.Tagged != 0
 	switch {
-	case r.Kind == abi.Checkpoint:
-		f.noteDescriptors(id, r.Data)
+	case r.BeginsSegment():
+		f.noteDescriptors(id, r.Descriptors())
 		return
 	case r.Kind != abi.Read && r.Kind != abi.Write && r.Kind != abi.Syscall, r.Kind == abi.Write && tagged:
 		return

@@ -221,14 +221,17 @@ func (r *Ring) Read(from, head uint64, buffer *[ReadBuffer]byte, each func(*abi.
 			if size == 0 && len(b) < whole {
 				break // the buffer ends inside this one
 			}
-			if size <= 0 || len(record.Data) > abi.MaxData {
+			if size <= 0 || len(record.Data)+len(record.Body) > abi.MaxData {
 				return from, fmt.Errorf("its ring holds no record at position %d", from)
 			}
-			if rest := b[size:]; len(record.Data) == 0 {
+			if rest := b[size:]; len(record.Data) == 0 || record.Kind == abi.Write || record.Kind == abi.Output {
 				if len(rest) < abi.MaxOverhead && len(b) < whole && from+uint64(len(b)) != head {
 					break // the buffer may end inside its amendment
 				}
 				if next, n := abi.Parse(rest); n > 0 && next.Seq == record.Seq && next.Op == record.Op && next.Time == record.Time {
+					if next.Flags&abi.Kept != 0 { // the bytes that left are the first of those that were to
+						next.Data = record.Data[:min(uint64(next.Result), uint64(len(record.Data)))]
+					}
 					record, size = next, size+n
 				}
 			}
