@@ -41,7 +41,7 @@ var oneThread = []Edit{
 	after(proc, "func LockOSThread() {", "if repriseOn { repriseLockThread(); return };",
 		"no goroutine may have Go's thread to itself; the driver gives its system calls another"),
 	after(proc, "func UnlockOSThread() {", "if repriseOn { repriseUnlockThread(); return };", "as LockOSThread"),
-	after("runtime/runtime2.go", "\tlockedm         muintptr", "; repriseLocks uint32; repriseCaller guintptr", "as LockOSThread"),
+	goroutineField("repriseLocks uint32; repriseCaller guintptr", "as LockOSThread"),
 	before(proc, "casgstatus(gp, _Grunning, _Gdead)", "repriseGoroutineEnds(gp); ", "that thread ends with its goroutine"),
 	before("runtime/coro.go", "gp.coroarg = c\n\tc.gp.set(gp)", "repriseNewCoroutine(gp); ", "and is shared with its coroutines"),
 	before(proc, "needUnlock = false", "repriseInitialized = true; ", "until then, the main goroutine is sure to be on the first thread"),
@@ -65,9 +65,9 @@ var outgrowing = []Edit{
 }
 
 var scheduler = []Edit{
-	after("runtime/runtime2.go", "\tgcAssistBytes int64", "; repriseGauge repriseGauge",
+	goroutineField("repriseGauge repriseGauge",
 		"goroutines differ in how often they must check for preemption"),
-	after("runtime/runtime2.go", "\tstktopsp  uintptr", "; repriseSuspension uintptr", "one that stays in assembly is suspended by a signal"),
+	goroutineField("repriseSuspension uintptr", "one that stays in assembly is suspended by a signal"),
 	before(mark, "var state stackScanState", "repriseScanSuspended(gp, gcw); ", "and its own stack is then not the one that is unwound"),
 	{File: proc, Why: "a scheduler that is never idle must still hear of input",
 		Old: "\tnow, pollUntil, _ := pp.timers.check(0, nil)", New: "\trepriseSliceOver(); now, pollUntil, _ := pp.timers.check(0, nil)"},
@@ -223,9 +223,9 @@ var syscalls = []Edit{
 		"package os borrows the runtime's fcntl"),
 	{File: "runtime/time_nofake.go", Why: "what print and panic write is output",
 		Old: "\treturn write1(fd, p, n)", New: "\tif repriseOn { return repriseWrite(fd, p, n) }; return write1(fd, p, n)"},
-	after("runtime/runtime2.go", "\tvalgrindStackID uintptr", "; repriseServing int32",
+	goroutineField("repriseServing int32",
 		"a goroutine remembers the connection that it last read or dialled"),
-	after("runtime/runtime2.go", "\tpreemptShrink bool", "; reprisePinned bool", "a job may have addresses on its goroutine's stack"),
+	goroutineField("reprisePinned bool", "a job may have addresses on its goroutine's stack"),
 	after("runtime/stack.go", "func shrinkstack(gp *g) {", "if gp.reprisePinned { return };", "which must then stay where it is"),
 	after(proc, "\tnewg.parentGoid = callergp.goid", "; newg.repriseServing = callergp.repriseServing",
 		"and so do those that it starts"),
