@@ -81,3 +81,18 @@ func TestAQuestionThatTheWindowCannotAnswerIsBadUsage(t *testing.T) {
 		}
 	}
 }
+
+func TestExportRefusesAMaskAndReportsAFieldThatMatchesNothing(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "out")
+	line := []string{"export", replaytest.Relay(t).Dir(), "--format", "otlp", "-o", path}
+	var stderr strings.Builder
+	code := Main(append(line, "--mask", "password"), io.Discard, &stderr)
+	if _, err := os.Stat(path); code != exitUsage || err == nil || !strings.Contains(stderr.String(), "--show FIELD") {
+		t.Errorf("with --mask it exits %d, and says %q", code, &stderr)
+	}
+	stderr.Reset()
+	code = Main(append(line, "--show", "service,servcie"), io.Discard, &stderr)
+	if code != exitDone || strings.Count(stderr.String(), "matched nothing") != 1 || !strings.Contains(stderr.String(), "servcie") {
+		t.Errorf("with a misspelt field it exits %d, and says %q", code, &stderr)
+	}
+}

@@ -1,6 +1,8 @@
 # N: `export --mask` misses a value that is apart from its name
 
-State: partly fixed
+State: fixed
+
+The mask and its tests are gone: [an export now holds only what is asked for](N-export-leaks-by-default.md). What follows describes 0.5.
 
 **How it showed.** A logged query's arguments got out: `{"sql":"UPDATE u SET password=$1","args":["X"]}`, and the same as `name=value` pairs. So did `msg="bad password" got=X`, `{"columns":["password"],"rows":[["X"]]}`, a log record that followed one which ended in `password:`, a JSON array of bytes, and UTF-16.
 **Cause.** Text that mentioned a name hid only its own rest. A new record always ended the hiding, and each number of an array was judged alone.

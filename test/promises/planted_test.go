@@ -49,8 +49,8 @@ var planted = []struct {
 	{"time after a tag from the future believed", "seal/segment.go",
 		"v.checkOrder(s, disorder)", "",
 		"TestHostFarBehind", "INVERSION|FALSE SEAL"},
-	{"a masked number let through", "query/export/mask/mask.go",
-		` && strings.ContainsAny(masked[:1], "{[")`, "",
+	{"a body exported unasked", "query/export/event.go",
+		"if p.raw && l.Body != nil {", "if l.Body != nil {",
 		"TestQuestions", "LEAK"},
 	{"a merge that lacks a part", "replay/verdict.go",
 		"if len(verdicts) == one.Part.Of {", "if true {",
@@ -72,7 +72,6 @@ var planted = []struct {
 // Some bugs do harm only if a second defence is taken away too.
 var secondDefences = map[string]struct{ file, old, new string }{
 	"time after a tag from the future believed": {"host/collect/clock.go", "case f.doubted == 0:", "case true:"},
-	"a masked number let through":               {"query/export/mask/stream.go", "if parsed && !s.InsideValue() {", "if parsed {"},
 }
 
 // TestPlanted shows that the checker can fail. The repository is not touched: go build lays each

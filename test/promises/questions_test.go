@@ -44,7 +44,7 @@ func TestQuestions(t *testing.T) {
 
 // everything is the checks that are too slow to be made of every window.
 func (f *fleet) everything() []func(window, *client, replay) {
-	return []func(window, *client, replay){f.checkParts, f.checkInterruptedPull, f.checkSearches, f.checkState, f.checkMask, f.checkReruns}
+	return []func(window, *client, replay){f.checkParts, f.checkInterruptedPull, f.checkSearches, f.checkState, f.checkExports, f.checkReruns}
 }
 
 // story picks a call that was answered within a window, if there is any.
@@ -137,8 +137,8 @@ func (f *fleet) checkState(w window, _ *client, _ replay) {
 	}
 }
 
-// checkMask exports a request, which must show what the client sent; and then, masked, the whole window.
-func (f *fleet) checkMask(w window, c *client, _ replay) {
+// checkExports exports a request, which must show what the client sent; and then the whole window, with only its ids shown.
+func (f *fleet) checkExports(w window, c *client, _ replay) {
 	made, any := f.story(w, c, "mask")
 	if !any {
 		return
@@ -152,14 +152,14 @@ func (f *fleet) checkMask(w window, c *client, _ replay) {
 		text, _ := os.ReadFile(path) // its absence has just been reported
 		return text
 	}
-	plain, masked := export("--about", made.id), export("--mask", "padding")
-	if !bytes.Contains(plain, []byte(made.padding[:20])) || !bytes.Contains(masked, []byte(made.id)) {
+	plain, idsOnly := export("--about", made.id, "--raw"), export("--show", "id")
+	if !bytes.Contains(plain, []byte(made.padding[:20])) || !bytes.Contains(idsOnly, []byte(made.id)) {
 		f.Errorf("MISSED: an export of %v lacks %s", w, made.id)
 	}
 	f.count("exports", 1)
 	for _, made := range c.between(w.span) {
-		if len(made.padding) >= 20 && bytes.Contains(masked, []byte(made.padding[:20])) {
-			f.Errorf("LEAK: a masked export of %v has the padding of %s", w, made.id)
+		if len(made.padding) >= 20 && bytes.Contains(idsOnly, []byte(made.padding[:20])) {
+			f.Errorf("LEAK: an export of the ids in %v has the padding of %s", w, made.id)
 			return
 		}
 	}

@@ -1,4 +1,7 @@
-// Package export writes what a window's processes said in the formats of other tools.
+// Package export writes a window's events in the formats of other tools.
+//
+// An export leaves the machine, so it holds nothing that a service wrote unless the caller asks for
+// it. Encoders see only an event, and policy.event is the one place that fills one in.
 package export
 
 import (
@@ -11,31 +14,31 @@ import (
 	"slices"
 	"strings"
 
-	"reprise.dev/reprise/internal/query/export/mask"
 	"reprise.dev/reprise/internal/query/inspect"
 )
 
 // Options say what to export.
 type Options struct {
 	inspect.Transcript
-	Format   string
-	About    string   // if set, only what holds this text, or is in the trace with this id
-	Mask     []string // the names of fields to hide
-	NoBodies bool
-	Overrun  Overrun // the error of an earlier attempt, if it was one
+	Format string
+	About  string   // if set, only what holds this text, or is in the trace with this id
+	Show   []string // the fields whose values are copied
+	Raw    bool     // copy everything that the services wrote
 }
 
-// A line is one event on its way out.
-type line struct {
-	*inspect.Line
-	body, metadata string // masked
-	wanted         bool
+// A Report says what was exported.
+type Report struct {
+	Events int `json:"events"`
+	// Requests counts the lines of an OTLP file, each of which is one request to a collector.
+	Requests int `json:"requests,omitempty"`
+	// Unmatched lists the fields of Options.Show for which no exported event had a value.
+	Unmatched []string `json:"unmatched,omitempty"`
 }
 
-// An encoder writes one format. It hears the lines that are not wanted too, which may complete one that is.
+// An encoder writes one format. It is also given the events that are not wanted, which may complete one that is.
 type encoder interface {
-	add(line) error
-	finish() error
+	add(*event) error
+	finish(*Report) error
 }
 
 // A source is what every format says of where its contents came from.
@@ -49,46 +52,42 @@ var formats = map[string]func(io.Writer, source) encoder{"otlp": newOTLP, "parqu
 // Formats lists those that can be written.
 func Formats() []string { return slices.Sorted(maps.Keys(formats)) }
 
-// Write replays a window into w, and returns how many events were wanted. If it fails, what it
-// has written must be thrown away: it may be from a replay that later diverged.
-func Write(ctx context.Context, w io.Writer, in *inspect.Inspector, o Options) (events int, err error) {
+// Write replays a window into w. If it fails, what it has written must be thrown away: it may be
+// from a replay that later diverged.
+func Write(ctx context.Context, w io.Writer, in *inspect.Inspector, o Options) (report Report, err error) {
 	if formats[o.Format] == nil {
-		return 0, fmt.Errorf("%q is not a format: the formats are %s", o.Format, strings.Join(Formats(), ", "))
+		return report, fmt.Errorf("%q is not a format: the formats are %s", o.Format, strings.Join(Formats(), ", "))
 	}
-	out := bufio.NewWriterSize(w, 1<<20)
-	e := formats[o.Format](out, source{window: in.Hash.String(), caveat: caveat(in), about: o.About})
-	hide := newMasker(mask.New(o.Mask), e.add)
-	hide.overrun = o.Overrun
-	o.EarlierOutput = len(o.Mask) > 0
 	holds := func(*inspect.Event) bool { return true }
 	if o.About != "" {
 		if holds, err = about(ctx, in, &o); err != nil {
-			return 0, err
+			return report, err
 		}
 	}
+	out := bufio.NewWriterSize(w, 1<<20)
+	encoder := formats[o.Format](out, source{window: in.Hash.String(), caveat: caveat(in, o.Raw), about: o.About})
+	policy := newPolicy(o.Show, o.Raw)
 	err = in.Transcribe(ctx, o.Transcript, func(l *inspect.Line) error {
-		next := line{Line: l, wanted: holds(&l.Event)}
-		if next.wanted = next.wanted && !l.Earlier; next.wanted {
-			events++
+		e := policy.event(l, holds(&l.Event) && hasPlace(o, l.Kind))
+		if e.wanted {
+			report.Events++
 		}
-		if l.Unconfirmed {
-			l.Detail = "its process was killed or stopped just then, so this may never have been written"
-		}
-		if l.Body != nil && !o.NoBodies {
-			next.body, next.metadata = *l.Body, l.Metadata
-		}
-		return hide.add(next)
+		return encoder.add(e)
 	})
-	if err == nil {
-		err = hide.finish()
+	if err != nil {
+		return report, err
 	}
-	if err == nil {
-		err = e.finish()
+	report.Unmatched = policy.unmatched()
+	if err := encoder.finish(&report); err != nil {
+		return report, err
 	}
-	if err == nil {
-		err = out.Flush()
-	}
-	return events, err
+	return report, out.Flush()
+}
+
+// hasPlace reports whether a format takes events of a kind. In OTLP an event that is no message says
+// nothing, unless there is a trace for it to join.
+func hasPlace(o Options, kind inspect.Kind) bool {
+	return o.Format != "otlp" || o.About != "" || kind == inspect.Send || kind == inspect.Deliver || kind == inspect.More
 }
 
 // about searches as `reprise find --decoded` does, in a replay of its own. It leaves o the second half of the progress.
@@ -102,42 +101,24 @@ func about(ctx context.Context, in *inspect.Inspector, o *Options) (func(*inspec
 	return in.Holding(ctx, q)
 }
 
-func caveat(in *inspect.Inspector) string {
+func caveat(in *inspect.Inspector, raw bool) string {
 	var caveats []string
-	if in.Derived != "" {
+	switch {
+	case in.Derived != "" && raw:
 		caveats = append(caveats, "a rerun, not what happened: "+in.Derived)
+	case in.Derived != "": // the description of the change may quote a request's path
+		caveats = append(caveats, "a rerun, not what happened")
 	}
 	if len(in.Absent) > 0 {
 		caveats = append(caveats, "partial: it lacks "+strings.Join(in.Absent, ", "))
 	}
+	var incomplete []string
+	for _, gap := range in.Missing {
+		incomplete = append(incomplete, cmp.Or(gap.Process, gap.Host))
+	}
+	if len(incomplete) > 0 {
+		slices.Sort(incomplete)
+		caveats = append(caveats, "partial: it has gaps in "+strings.Join(slices.Compact(incomplete), ", "))
+	}
 	return strings.Join(caveats, "; ")
-}
-
-func method(l *inspect.Line) string {
-	if l.Method == nil {
-		return ""
-	}
-	return *l.Method
-}
-
-// order is "uncertain" for an event that may be stamped before one of its causes.
-func order(l *inspect.Line) string {
-	if l.OrderUncertain {
-		return "uncertain"
-	}
-	return ""
-}
-
-// title names an event in a viewer.
-func title(l *inspect.Line) string {
-	return strings.TrimSpace(string(l.Kind) + " " + method(l))
-}
-
-// trace takes apart a W3C traceparent. Both are empty unless it is well formed.
-func trace(l *inspect.Line) (id, parent string) {
-	parts := strings.Split(l.Traceparent, "-")
-	if len(parts) < 4 || len(parts[1]) != 32 || len(parts[2]) != 16 || strings.Trim(parts[1]+parts[2], "0123456789abcdef") != "" {
-		return "", ""
-	}
-	return parts[1], parts[2]
 }

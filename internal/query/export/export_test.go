@@ -84,7 +84,7 @@ func TestJaegerTakesTheSpansAndReturnsTheServicesOwnTrace(t *testing.T) {
 			return text
 		}
 	}
-	ask("POST", ":4318/v1/traces", exported(t, Options{Format: "otlp", Mask: []string{"id"}}))
+	ask("POST", ":4318/v1/traces", exported(t, Options{Format: "otlp", Show: []string{"service", "url.path"}}))
 	text := ask("GET", ":16686/api/traces/"+traceOfB, nil)
 	var answer struct {
 		Data []struct {
@@ -111,14 +111,14 @@ func TestJaegerTakesTheSpansAndReturnsTheServicesOwnTrace(t *testing.T) {
 		t.Errorf("want two calls beneath the service's own span, each with its server within its client; got %s", text)
 	}
 	if !bytes.Contains(text, []byte("grpc-b")) || bytes.Contains(text, []byte("http-b")) {
-		t.Errorf("want the bodies, with the field id masked; got %s", text)
+		t.Errorf("want the field service, and not the field id; got %s", text)
 	}
 }
 
 func TestArrowReadsTheParquet(t *testing.T) {
 	t.Parallel()
 	file := filepath.Join(t.TempDir(), "events.parquet")
-	must(0, os.WriteFile(file, exported(t, Options{Format: "parquet"}), 0o600))
+	must(0, os.WriteFile(file, exported(t, Options{Format: "parquet", Raw: true}), 0o600))
 	reader := tool(t, "arrow", "github.com/apache/arrow-go/v18/parquet/cmd/parquet_reader")
 	type row struct {
 		Process, Kind, Body string
@@ -205,7 +205,7 @@ func TestAPieceOfATraceIDIsNotThatTrace(t *testing.T) {
 	t.Parallel()
 	w := inspect.New(replaytest.Relay(t).Window)
 	// The HTTP requests have it in their headers. Their replies, and the gRPC calls, only belong to such a trace.
-	if events := must(Write(t.Context(), io.Discard, w, Options{Format: "perfetto", About: traceOfB[1:]})); events != 2 {
+	if events := must(Write(t.Context(), io.Discard, w, Options{Format: "perfetto", About: traceOfB[1:]})).Events; events != 2 {
 		t.Errorf("got %d events, want the two ends of one request", events)
 	}
 }

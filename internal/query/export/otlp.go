@@ -2,7 +2,6 @@ package export
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
@@ -26,19 +25,17 @@ const (
 // spansAtOnce is how many of a process's spans share one description of it.
 const spansAtOnce = 64
 
-// A tracer writes one OTLP request, in JSON. An RPC is two spans, its client's and beneath that
+// A tracer turns events into OTLP spans. An RPC is two spans, its client's and beneath that
 // its server's, each from the request to the first reply. Any other message is two instants.
 //
 // A recording does not say which handler made which call, and the tracer does not guess. Spans are
 // joined only by the services' own trace context, or by being about the same text.
 type tracer struct {
 	source
-	out     io.Writer
-	begun   bool
-	spans   map[*window.Process][]span
-	open    map[opening]line // requests whose replies have not come
-	strays  []line           // those that have no other half in their own segment
-	lastErr error
+	requests requestWriter
+	spans    map[*window.Process][]span
+	open     map[opening]*event // requests whose replies have not come
+	strays   []*event           // those that have no other half in their own segment
 
 	senders  map[string]bool // the ids of the spans that a delivery may hang beneath
 	children []child
@@ -68,39 +65,51 @@ type span struct {
 	Start      int64       `json:"startTimeUnixNano,string"`
 	End        int64       `json:"endTimeUnixNano,string"`
 	Attributes []attribute `json:"attributes"`
+	Status     spanStatus  `json:"status,omitzero"`
+}
+
+const statusError = 2
+
+type spanStatus struct {
+	Code    int    `json:"code"`
+	Message string `json:"message"`
 }
 
 type attribute struct {
 	Key   string `json:"key"`
-	Value struct {
-		Text string `json:"stringValue"`
-	} `json:"value"`
+	Value value  `json:"value"`
+}
+
+type value struct {
+	Text   string `json:"stringValue,omitempty"`
+	Number int    `json:"intValue,omitempty,string"`
 }
 
 // attributes takes keys and values in turn, and leaves out those that are empty.
 func attributes(pairs ...string) (all []attribute) {
 	for pair := range slices.Chunk(pairs, 2) {
-		a := attribute{Key: pair[0]}
-		if a.Value.Text = pair[1]; pair[1] != "" {
-			all = append(all, a)
+		if pair[1] != "" {
+			all = append(all, attribute{pair[0], value{Text: pair[1]}})
 		}
 	}
 	return all
 }
 
 func newOTLP(w io.Writer, from source) encoder {
-	t := &tracer{source: from, out: w, spans: map[*window.Process][]span{}, open: map[opening]line{}, senders: map[string]bool{}}
-	t.write([]byte(`{"resourceSpans":[`))
-	return t
+	return &tracer{
+		source: from, requests: requestWriter{source: from, out: w, limit: maxRequest},
+		spans: map[*window.Process][]span{}, open: map[opening]*event{}, senders: map[string]bool{},
+	}
 }
 
-func kindOf(l line) int {
-	switch sent := l.Kind == inspect.Send; {
-	case !sent && l.Kind != inspect.Deliver:
+func kindOf(e *event) int {
+	sent := e.kind == inspect.Send
+	switch {
+	case !sent && e.kind != inspect.Deliver:
 		return internalSpan
-	case l.Call != 0 && !l.Item && sent == l.Reply:
+	case e.call != 0 && !e.item && sent == e.reply:
 		return serverSpan
-	case l.Call != 0 && !l.Item:
+	case e.call != 0 && !e.item:
 		return clientSpan
 	case sent:
 		return producerSpan
@@ -108,43 +117,44 @@ func kindOf(l line) int {
 	return consumerSpan
 }
 
-func (t *tracer) add(l line) error {
-	switch kind := kindOf(l); {
-	case kind == serverSpan, kind == clientSpan:
-		t.pair(l, l.Segment, func(l line) { t.strays = append(t.strays, l) })
-	case kind != internalSpan, l.Kind == inspect.More, t.about != "": // with no trace to join, an output says nothing here
-		t.span(l, line{})
+func (t *tracer) add(e *event) error {
+	kind := kindOf(e)
+	if kind == serverSpan || kind == clientSpan {
+		t.pair(e, e.segment, func(e *event) { t.strays = append(t.strays, e) })
+	} else {
+		t.span(e, nil)
 	}
-	return t.lastErr
+	return t.requests.err
 }
 
 // pair joins a reply to the request before it.
-func (t *tracer) pair(l line, within *window.Segment, stray func(line)) {
-	key := opening{l.Segment.Process, within, l.Call, kindOf(l)}
+func (t *tracer) pair(e *event, within *window.Segment, stray func(*event)) {
+	key := opening{e.segment.Process, within, e.call, kindOf(e)}
 	request, open := t.open[key]
 	switch {
-	case l.Reply && open:
+	case e.reply && open:
 		delete(t.open, key)
-		t.span(request, l)
-	case l.Reply:
-		stray(l)
+		t.span(request, e)
+	case e.reply:
+		stray(e)
 	default:
-		if t.open[key] = l; open { // an outside peer's descriptor has been used again
+		t.open[key] = e
+		if open { // an outside peer's descriptor has been used again
 			stray(request)
 		}
 	}
 }
 
-func (t *tracer) finish() error {
-	alone := func(l line) { t.span(l, line{}) }
+func (t *tracer) finish(report *Report) error {
+	alone := func(e *event) { t.span(e, nil) }
 	strays := slices.AppendSeq(t.strays, maps.Values(t.open))
 	clear(t.open)
-	slices.SortFunc(strays, func(a, b line) int { return causal.Compare(a.Stamp(), b.Stamp()) })
-	for _, l := range strays {
-		t.pair(l, nil, alone)
+	slices.SortFunc(strays, func(a, b *event) int { return causal.Compare(a.stamp(), b.stamp()) })
+	for _, e := range strays {
+		t.pair(e, nil, alone)
 	}
-	for _, l := range t.open {
-		alone(l)
+	for _, e := range t.open {
+		alone(e)
 	}
 	for _, c := range t.children {
 		if t.senders[c.sender] {
@@ -155,50 +165,67 @@ func (t *tracer) finish() error {
 	for p := range t.spans {
 		t.flush(p)
 	}
-	t.write([]byte("\n]}\n"))
-	return t.lastErr
+	err := t.requests.close()
+	report.Requests = t.requests.count
+	return err
 }
 
-// span makes one of an event, and of its reply if it has one.
-func (t *tracer) span(first, reply line) {
-	if !first.wanted && !reply.wanted {
+// span makes one of an event, and of its reply if that is not nil.
+func (t *tracer) span(first, reply *event) {
+	if !first.wanted && (reply == nil || !reply.wanted) {
 		return
 	}
-	s := span{Name: title(first.Line), Kind: kindOf(first), Start: first.Time.UnixNano(), End: first.Time.UnixNano()}
-	s.Attributes = attributes("reprise.event", first.ID.String(), "peer.service", first.Peer, "reprise.detail", first.Detail, "reprise.order", order(first.Line), "reprise.body", first.body, "reprise.metadata", first.metadata)
-	isCall := s.Kind == serverSpan || s.Kind == clientSpan
+	s := span{Name: first.title(), Kind: kindOf(first), Start: first.time.UnixNano(), End: first.time.UnixNano()}
+	s.Attributes = attributes("peer.service", first.peer)
+	s.describe("reprise.", first)
 	switch {
-	case reply.Line != nil:
-		s.Name, s.End = method(first.Line), reply.Time.UnixNano()
-		s.Attributes = append(s.Attributes, attributes("reprise.reply.event", reply.ID.String(), "reprise.reply.body", reply.body, "reprise.reply.metadata", reply.metadata)...)
-	case isCall:
+	case reply != nil:
+		s.Name = first.method
+		s.End = reply.time.UnixNano()
+		s.describe("reprise.reply.", reply)
+	case s.Kind == serverSpan, s.Kind == clientSpan:
 		s.Attributes = append(s.Attributes, attributes("reprise.unpaired", "what was exported holds no request or reply to go with this")...)
 	}
 
-	// Both ends of a message must arrive at the same ids, with no word between them.
-	shared := fmt.Sprint(first.Flow)
-	if first.Flow == 0 {
-		shared = fmt.Sprint(first.ID, first.Kind, first.body)
+	// Both ends of a message derive the same ids from its flow.
+	shared := fmt.Sprint(first.flow)
+	if first.flow == 0 {
+		shared = fmt.Sprint(first.id, first.kind, first.part)
 	}
-	s.TraceID, s.ParentID = trace(first.Line)
-	if s.TraceID == "" {
-		s.TraceID = t.id(32, cmp.Or(t.about, shared))
-	}
-	if s.SpanID = t.id(16, shared, s.Kind); first.Flow != 0 && first.Kind == inspect.Deliver {
+	s.TraceID = cmp.Or(first.trace, t.id(32, cmp.Or(t.about, shared)))
+	s.ParentID = first.parent
+	s.SpanID = t.id(16, shared, s.Kind)
+	if first.flow != 0 && first.kind == inspect.Deliver {
 		sender := map[int]int{serverSpan: clientSpan, clientSpan: serverSpan, consumerSpan: producerSpan}[s.Kind]
 		// One write may arrive in several reads, and each is a span of its own.
-		s.SpanID = t.id(16, shared, s.Kind, first.ID)
-		t.children = append(t.children, child{s, first.Segment.Process, t.id(16, shared, sender)})
+		s.SpanID = t.id(16, shared, s.Kind, first.id)
+		t.children = append(t.children, child{s, first.segment.Process, t.id(16, shared, sender)})
 		return
 	}
-	if first.Flow != 0 {
+	if first.flow != 0 {
 		t.senders[s.SpanID] = true
 	}
-	t.keep(first.Segment.Process, s)
+	t.keep(first.segment.Process, s)
+}
+
+// describe adds one of the span's events to it.
+func (s *span) describe(prefix string, e *event) {
+	s.Attributes = append(s.Attributes, attributes(
+		prefix+"event", e.id.String(), prefix+"detail", e.detail, prefix+"order", e.order(), prefix+"bytes", e.sizeText(),
+		prefix+"fields", e.fields, prefix+"body", e.body, prefix+"metadata", e.metadata, "rpc.response.status_code", e.status.grpc,
+	)...)
+	if e.status.http != 0 {
+		s.Attributes = append(s.Attributes, attribute{"http.response.status_code", value{Number: e.status.http}})
+	}
+	// OpenTelemetry counts a 4xx as the client's error, and not the server's.
+	if e.status.http >= 500 || e.status.http >= 400 && s.Kind == clientSpan || e.status.grpc != "" && e.status.grpc != "OK" {
+		s.Status = spanStatus{Code: statusError, Message: e.status.String()}
+	}
 }
 
 func (t *tracer) keep(p *window.Process, s span) {
-	if t.spans[p] = append(t.spans[p], s); len(t.spans[p]) == spansAtOnce {
+	t.spans[p] = append(t.spans[p], s)
+	if len(t.spans[p]) == spansAtOnce {
 		t.flush(p)
 	}
 }
@@ -208,24 +235,6 @@ func (t *tracer) id(digits int, of ...any) string {
 }
 
 func (t *tracer) flush(p *window.Process) {
-	type object = map[string]any
-	text, err := json.Marshal(object{
-		"resource": object{"attributes": attributes(
-			"service.name", cmp.Or(p.Service, p.Name), "service.instance.id", p.Name, "host.name", p.Host,
-			"reprise.cluster", p.Cluster, "reprise.window", t.window, "reprise.caveat", t.caveat,
-		)},
-		"scopeSpans": []object{{"scope": object{"name": "reprise"}, "spans": t.spans[p]}},
-	})
+	t.requests.add(p, t.spans[p])
 	delete(t.spans, p)
-	if t.lastErr = cmp.Or(t.lastErr, err); t.begun {
-		t.write([]byte(","))
-	}
-	t.begun = true
-	t.write(append([]byte("\n"), text...))
-}
-
-func (t *tracer) write(text []byte) {
-	if t.lastErr == nil {
-		_, t.lastErr = t.out.Write(text)
-	}
 }

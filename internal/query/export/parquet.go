@@ -28,6 +28,9 @@ type row struct {
 	Detail    string `parquet:"detail,optional"`
 	Body      string `parquet:"body,optional"`
 	Metadata  string `parquet:"metadata,optional"`
+	Status    string `parquet:"status,dict,optional"`
+	Bytes     int64  `parquet:"bytes"`
+	Fields    string `parquet:"fields,optional"`
 }
 
 type table struct{ *parquet.GenericWriter[row] }
@@ -39,19 +42,19 @@ func newParquet(w io.Writer, from source) encoder {
 	)}
 }
 
-func (t table) add(l line) error {
-	if !l.wanted {
+func (t table) add(e *event) error {
+	if !e.wanted {
 		return nil
 	}
-	p := l.Segment.Process
-	id, _ := trace(l.Line)
+	p := e.segment.Process
 	_, err := t.Write([]row{{
-		ID: l.ID.String(), Time: l.Time.UnixMicro(), WallTime: l.Wall.UnixMicro(), ProcessID: uint64(p.ID), Number: l.ID.Seq,
+		ID: e.id.String(), Time: e.time.UnixMicro(), WallTime: e.wall.UnixMicro(), ProcessID: uint64(p.ID), Number: e.id.Seq,
 		Cluster: p.Cluster, Host: p.Host, Service: p.Service, Process: p.Name,
-		Kind: string(l.Kind), Peer: l.Peer, Method: method(l.Line), Reply: l.Reply, Uncertain: l.OrderUncertain,
-		Flow: l.Flow, Call: l.Call, TraceID: id, Detail: l.Detail, Body: l.body, Metadata: l.metadata,
+		Kind: string(e.kind), Peer: e.peer, Method: e.method, Reply: e.reply, Uncertain: e.uncertain,
+		Flow: e.flow, Call: e.call, TraceID: e.trace, Detail: e.detail, Body: e.body, Metadata: e.metadata,
+		Status: e.status.String(), Bytes: int64(e.size), Fields: e.fields,
 	}})
 	return err
 }
 
-func (t table) finish() error { return t.Close() }
+func (t table) finish(*Report) error { return t.Close() }

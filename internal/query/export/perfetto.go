@@ -48,11 +48,11 @@ func newPerfetto(w io.Writer, from source) encoder {
 	return &timeline{out: w, caveat: from.caveat, tracks: map[format.ProcessID]uint64{}}
 }
 
-func (t *timeline) add(l line) error {
-	if !l.wanted {
+func (t *timeline) add(e *event) error {
+	if !e.wanted {
 		return nil
 	}
-	p := l.Segment.Process
+	p := e.segment.Process
 	track, known := t.tracks[p.ID]
 	if !known {
 		track = uint64(len(t.tracks) + 1)
@@ -66,16 +66,19 @@ func (t *timeline) add(l line) error {
 			return err
 		}
 	}
-	event := fields{}.number(eventType, typeInstant).number(eventTrack, track).text(eventCategory, string(l.Kind)).text(eventName, title(l.Line))
-	if l.Flow != 0 {
-		event = protowire.AppendFixed64(protowire.AppendTag(event, eventFlow, protowire.Fixed64Type), l.Flow)
+	instant := fields{}.number(eventType, typeInstant).number(eventTrack, track).text(eventCategory, string(e.kind)).text(eventName, e.title())
+	if e.flow != 0 {
+		instant = protowire.AppendFixed64(protowire.AppendTag(instant, eventFlow, protowire.Fixed64Type), e.flow)
 	}
-	for _, a := range [][2]string{{"event", l.ID.String()}, {"peer", l.Peer}, {"detail", l.Detail}, {"order", order(l.Line)}, {"traceparent", l.Traceparent}, {"body", l.body}, {"metadata", l.metadata}} {
+	for _, a := range [][2]string{
+		{"event", e.id.String()}, {"peer", e.peer}, {"detail", e.detail}, {"order", e.order()}, {"trace_id", e.trace},
+		{"status", e.status.String()}, {"bytes", e.sizeText()}, {"fields", e.fields}, {"body", e.body}, {"metadata", e.metadata},
+	} {
 		if a[1] != "" {
-			event = event.message(eventAnnotation, fields{}.text(annotationName, a[0]).text(annotationValue, a[1]))
+			instant = instant.message(eventAnnotation, fields{}.text(annotationName, a[0]).text(annotationValue, a[1]))
 		}
 	}
-	return t.packet(fields{}.number(packetTimestamp, uint64(l.Time.UnixNano())).message(packetEvent, event))
+	return t.packet(fields{}.number(packetTimestamp, uint64(e.time.UnixNano())).message(packetEvent, instant))
 }
 
 func (t *timeline) packet(packet fields) error {
@@ -83,7 +86,7 @@ func (t *timeline) packet(packet fields) error {
 	return err
 }
 
-func (t *timeline) finish() error { return nil }
+func (t *timeline) finish(*Report) error { return nil }
 
 // fields is a protobuf message being written.
 type fields []byte

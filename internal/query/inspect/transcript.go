@@ -27,17 +27,21 @@ type Line struct {
 	Call uint64
 	// Item says that the message is a later one of a stream, and not its call's request or reply.
 	Item bool
-	// Earlier marks output from before the transcript's From.
-	Earlier bool
+	// Size is the length of what the event said, before any decoding of protobuf.
+	Size int
 }
+
+// IsHTTP reports whether the line is an HTTP message, or a later part of one.
+func (l *Line) IsHTTP() bool { return isHTTP(&l.Record) }
+
+// IsStatus reports whether the line is the status that ends a gRPC call. Its body is then "CODE: TEXT".
+func (l *Line) IsStatus() bool { return isGRPC(&l.Record) && uint32(l.Record.Stream) == math.MaxUint32 }
 
 // A Transcript chooses what to transcribe.
 type Transcript struct {
 	Processes []string // as in a Query
 	From, To  int64    // by default, the window's
 	Progress  func(done, total uint64)
-	// EarlierOutput adds what the replayed segments printed before From, for a reader that must know where lines begin.
-	EarlierOutput bool
 	// Unsearched, if set, counts what could not be read.
 	Unsearched *Unsearched
 }
@@ -49,7 +53,7 @@ func (in *Inspector) Transcribe(ctx context.Context, q Transcript, each func(*Li
 	if err != nil {
 		return err
 	}
-	t := &transcriber{in: in, each: each, from: in.From, to: in.To, earlierOutput: q.EarlierOutput, unsearched: q.Unsearched}
+	t := &transcriber{in: in, each: each, from: in.From, to: in.To, unsearched: q.Unsearched}
 	if q.From != 0 {
 		t.from = q.From
 	}
@@ -73,8 +77,6 @@ type transcriber struct {
 	from, to   int64
 	assemblers sync.Map // by segment
 	unsearched *Unsearched
-
-	earlierOutput bool
 
 	mu   sync.Mutex
 	each func(*Line) error
@@ -105,7 +107,7 @@ func (t *transcriber) pass(u *utterance) error {
 			}
 		}
 	}
-	if r.Time > t.to || r.Time < t.from && (!t.earlierOutput || r.Kind != abi.Output) {
+	if r.Time > t.to || r.Time < t.from {
 		return nil
 	}
 	line, err := t.line(u)
@@ -119,7 +121,7 @@ func (t *transcriber) pass(u *utterance) error {
 
 func (t *transcriber) line(u *utterance) (l *Line, err error) {
 	l, r := new(Line), &u.record
-	l.Earlier = r.Time < t.from
+	l.Size = len(u.said)
 	if l.Message, err = t.in.utter(u); u.part {
 		l.Kind = More
 	}
