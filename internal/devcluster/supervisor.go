@@ -60,6 +60,9 @@ func (d Dir) Supervise(ctx context.Context, awaitSeal AwaitSeal, log io.Writer) 
 	if err != nil {
 		return err
 	}
+	if ctx, err = untilOwnerEnds(ctx); err != nil {
+		return err
+	}
 	s := &supervisor{dir: d, plan: p, awaitSeal: awaitSeal}
 	s.byPid, s.changed = map[int]*child{}, true // even a machine with no nodes lists them
 	s.say = func(format string, args ...any) {

@@ -20,6 +20,7 @@ import (
 	"reprise.dev/reprise/internal/window"
 	"reprise.dev/reprise/internal/window/windowtest"
 	"reprise.dev/reprise/test/browser"
+	"reprise.dev/reprise/test/needs"
 )
 
 // The tour of the whole page is in test/fleet. Here are the doors, and the states that a healthy fleet never shows.
@@ -42,6 +43,7 @@ func serve(t *testing.T, dir string) *Server {
 }
 
 func open(t *testing.T) *browser.Page {
+	needs.Programs(t)
 	page := browser.Open(t.Context(), func(err error) { t.Fatal(err) })
 	t.Cleanup(page.Close)
 	return page

@@ -50,6 +50,10 @@ func TestMain(m *testing.M) {
 		os.RemoveAll(bin)
 		log.Fatal(err)
 	}
+	// A fleet stops with this process, even if that is killed.
+	if err := os.Setenv("REPRISE_OWNER", fmt.Sprint(os.Getpid())); err != nil {
+		panic(err)
+	}
 	m.Run()
 }
 
