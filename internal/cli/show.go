@@ -122,6 +122,9 @@ func printMessage(w io.Writer, m inspect.Message, around string) {
 			links = append(links, fmt.Sprint([]string{"sent", "delivered", "replied", "requested", "begun", "body ended"}[i], " at ", id))
 		}
 	}
+	if m.Unlinked {
+		links = append(links, "unlinked: its other end was not found in this window")
+	}
 	if links != nil {
 		fmt.Fprintln(w, "   ", strings.Join(links, ", "))
 	}

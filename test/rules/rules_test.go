@@ -26,6 +26,7 @@ var layers = [][]string{
 	{"store/api"},
 	{"store/pack"},
 	{"instrument", "host/hostdir", "store/disk", "host/spool", "window"},
+	{"links"},
 	{"host/collect", "store/client", "store/roster/etcd", "seal", "query/check"},
 	{"store/board", "store/retention", "store/archive", "store/audit"},
 	{"record", "store/recorder", "store/catalog", "replay"},
@@ -41,7 +42,7 @@ var layers = [][]string{
 // A window replays with every node stopped, so the two sides know nothing of each other.
 var (
 	recording = []string{"host/hostdir", "host/collect", "record", "host/agent", "store/recorder", "store/catalog", "store/archive", "inject", "monitor", "doctor", "devcluster"}
-	replaying = []string{"query/check", "replay", "rerun", "query/inspect", "query/export", "query/diff"}
+	replaying = []string{"links", "query/check", "replay", "rerun", "query/inspect", "query/export", "query/diff"}
 )
 
 // Pure packages decide, and leave acting to their callers.

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/links"
 	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/window"
 )
@@ -137,8 +138,9 @@ func newChecker(w *window.Window) *checker {
 	for _, e := range w.Share(w.Held) {
 		c.held[e.Number] = true
 	}
+	table := links.New(w)
 	for _, p := range w.Processes {
-		sc := &scan{window: w, process: p, ends: newEnds()}
+		sc := &scan{window: w, process: p, links: table}
 		sc.segments = slices.DeleteFunc(slices.Clone(p.Segments), func(s *window.Segment) bool { return !c.held[s.Epoch] })
 		for _, s := range sc.segments {
 			c.from, c.to, c.events = min(c.from, s.From), max(c.to, s.To), c.events+s.Last-s.First+1
@@ -158,7 +160,7 @@ func (c *checker) run(ctx context.Context, slice int64, progress func(done, even
 		if err := parallel.Each(ctx, c.scans, func(sc *scan) error { return sc.advance(through) }); err != nil {
 			return total, err
 		}
-		if err := parallel.Each(ctx, c.scans, func(sc *scan) error { return c.match(sc, through) }); err != nil {
+		if err := parallel.Each(ctx, c.scans, func(sc *scan) error { return c.match(sc) }); err != nil {
 			return total, err
 		}
 		next, total = math.MaxInt64, Counts{}

@@ -1,7 +1,6 @@
 package check
 
 import (
-	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -12,29 +11,14 @@ type matcher struct {
 	reread map[*window.Segment][]write // the writes of the part that each sender's log was last read again for
 }
 
-func (c *checker) match(sc *scan, now int64) error {
+func (c *checker) match(sc *scan) error {
 	m := matcher{checker: c, counts: &sc.counts, reread: map[*window.Segment][]write{}}
 	for i := range sc.reads {
 		if err := m.read(sc.process.Segment(sc.reads[i].seq), &sc.reads[i]); err != nil {
 			return err
 		}
 	}
-	// A delivery with no send so far waits, since one that comes later is what must not be.
-	waiting := sc.deliveries[:0]
-	for _, d := range sc.deliveries {
-		sender := c.byID[d.peer]
-		if sender == nil {
-			continue
-		}
-		if send, found := sender.claim(d.message); found {
-			if err := m.pair(sc.process.Segment(d.seq), d.moment, send, sender.process, true); err != nil {
-				return err
-			}
-		} else if d.time > now-longestWait {
-			waiting = append(waiting, d)
-		}
-	}
-	sc.reads, sc.deliveries = sc.reads[:0], waiting
+	sc.reads = sc.reads[:0]
 	return nil
 }
 
@@ -61,7 +45,9 @@ func (m *matcher) read(s *window.Segment, r *read) error {
 	switch {
 	case err != nil:
 		return err
-	case !found:
+	case r.rpc && (!found || !w.rpc):
+		return wrong(s, r.seq, "it is a delivery of %v, which is not a send", sender.Event(r.sent))
+	case !found || w.rpc != r.rpc:
 		return wrong(s, r.seq, "it is a read of %v, which is not a write", sender.Event(r.sent))
 	case r.offset > w.size || r.size > w.size-r.offset:
 		return wrong(s, r.seq, "it reads %d bytes from offset %d of %v, which wrote only %d", r.size, r.offset, sender.Event(r.sent), w.size)
@@ -85,7 +71,7 @@ func (m *matcher) write(s *window.Segment, seq uint64) (w write, found bool, err
 	var writes []write
 	c := m.window.Read(s, contents.Logs[i:min(i+1, len(contents.Logs))], seq)
 	for c.Next() {
-		if c.Record.Kind == abi.Write {
+		if isWrite(&c.Record) {
 			writes = append(writes, writeOf(&c.Record))
 		}
 	}

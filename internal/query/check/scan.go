@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/links"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -21,7 +22,7 @@ type scan struct {
 	position format.Position
 	parts    []window.Part // the first is being read
 	part     window.Part   // what has been read of it
-	links    []window.Link // of the segment, from the next event on
+	links    *links.Table
 
 	counts Counts
 	ends
@@ -40,7 +41,7 @@ func (sc *scan) due() int64 {
 
 // advance reads a slice: the events up to a time.
 func (sc *scan) advance(through int64) error {
-	sc.turn(through)
+	sc.turn()
 	for len(sc.segments) > 0 && sc.due() <= through {
 		s := sc.segments[0]
 		if sc.cursor == nil {
@@ -66,10 +67,6 @@ func (sc *scan) begin(s *window.Segment) error {
 		return err
 	}
 	sc.cursor, sc.parts, sc.position = sc.window.Records(s).WithAllTags(), contents.Logs, format.Position{Next: s.First}
-	sc.links = nil
-	for i := range contents.Logs {
-		sc.links = slices.AppendSeq(sc.links, contents.Logs[i].Links())
-	}
 	return checkImage(sc.window, s)
 }
 
@@ -89,14 +86,10 @@ func (sc *scan) take(s *window.Segment, r *abi.Record) error {
 		return wrong(s, r.Seq, "it lacks its payload of %d bytes, which no replay can regenerate", r.Result)
 	}
 	sc.counts.Events++
-	sc.add(r)
-	if len(sc.links) > 0 && sc.links[0].Seq == r.Seq {
-		l := sc.links[0]
-		if n := len(sc.reads) - 1; n >= 0 && sc.reads[n].seq == r.Seq && sc.reads[n].kept { // the link overrides its tag
-			sc.reads = sc.reads[:n]
-		}
-		sc.reads = append(sc.reads, read{moment: momentOf(r), peer: format.ProcessID(l.Peer), sent: l.Sent, kept: true, delivery: format.IsDelivery(r)})
-		sc.links = sc.links[1:]
+	if isWrite(r) {
+		sc.now = append(sc.now, writeOf(r))
+	} else if from, linked := sc.links.Sender(s, r); linked {
+		sc.addRead(r, from)
 	}
 	if sc.part.Add(r); r.Seq == sc.parts[0].Last {
 		// Searches go by what the table says, and decode little else.

@@ -14,6 +14,7 @@ import (
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/links"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -101,18 +102,16 @@ func ParseKind(name string) (Kind, error) {
 // An Inspector answers questions about one window. It is safe for concurrent use.
 type Inspector struct {
 	*window.Window
-	audiences func() []audience
+	links     *links.Table
 	clocks    func() []uint64
-	paired    sync.Map // for each segment, a function that reads its links and pairs once
-	ends      sync.Map // for a process and a connection, the other end that had to be looked for
 	schemas   sync.Map // for each binary, a function that scans it once
 	uncertain sync.Map // for each slice of time, a function that finds its uncertainSpans once
 }
 
 // New returns an Inspector.
 func New(w *window.Window) *Inspector {
-	in := &Inspector{Window: w}
-	in.audiences, in.clocks = sync.OnceValue(in.listAudiences), sync.OnceValue(in.readClocks)
+	in := &Inspector{Window: w, links: links.New(w)}
+	in.clocks = sync.OnceValue(in.readClocks)
 	return in
 }
 
@@ -162,7 +161,7 @@ func (in *Inspector) Describe(s *window.Segment, r *abi.Record) Event {
 	case abi.Syscall:
 		e.Detail = fmt.Sprintf("call %d on descriptor %d returned %d", r.Op, r.FD, r.Result)
 	}
-	if (r.Kind == abi.Read || r.Kind == abi.Deliver) && r.Flags&abi.Tagged == 0 && e.Peer != Outside {
+	if (r.Kind == abi.Read || r.Kind == abi.Deliver) && r.Flags&(abi.Tagged|abi.Headed) == 0 && e.Peer != Outside {
 		e.Tag = "lost"
 		if r.Peer == 0 {
 			e.Tag = "none"

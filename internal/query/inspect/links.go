@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -9,6 +10,8 @@ import (
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/links"
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -22,16 +25,17 @@ type Links struct {
 	RequestedAt *format.EventID `json:"requested_at,omitempty"` // of a reply: the first request, in the same process
 	BegunAt     *format.EventID `json:"begun_at,omitempty"`     // of a later part of a body: its message, in the same process
 	EndedAt     *format.EventID `json:"ended_at,omitempty"`     // of a message whose body took some time: the last event before its end
+
+	// LinkedBy is the evidence for SentAt or DeliveredAt.
+	LinkedBy links.Evidence `json:"linked_by,omitempty"`
+	// Unlinked marks a message to or from a recorded process that has neither.
+	Unlinked bool `json:"unlinked,omitempty"`
 }
 
-// reach is how far from a message its links are sought.
-const reach = 2 * time.Minute
-
-// nearby is how far they are sought at first. Nearly all are found there.
+// A call's other messages are sought this near at first, where nearly all are found, and then as far as links.Reach.
 const nearby = 2 * time.Second
 
-// An end names one end of a message. An RPC's is named by its connection and place in a stream.
-// Plain bytes go by the process and number of their write.
+// An end names an RPC message within one process, by its connection and its place in a stream.
 type end struct {
 	conn, stream uint64
 	reply        bool
@@ -39,38 +43,47 @@ type end struct {
 }
 
 func (in *Inspector) endOf(s *window.Segment, r *abi.Record) end {
-	switch {
-	case r.Kind == abi.Write:
-		return end{conn: uint64(s.Process.ID), stream: r.Seq, kind: abi.Write}
-	case r.Kind == abi.Read:
-		write, _ := in.writeOf(s, r)
-		return end{conn: write.Process, stream: write.Seq, kind: abi.Read}
-	case r.Conn == 0: // it has no number that a peer shares
+	if r.Conn == 0 { // it has no number that a peer shares
 		return end{uint64(s.Process.ID) + uint64(r.FD), r.Stream, r.Flags&abi.Reply != 0, r.Kind}
 	}
-	return end{in.connOf(s, r), r.Stream, r.Flags&abi.Reply != 0, r.Kind}
+	return end{in.links.Conn(s, r), r.Stream, r.Flags&abi.Reply != 0, r.Kind}
 }
 
-var opposite = map[abi.Kind]abi.Kind{abi.Send: abi.Deliver, abi.Deliver: abi.Send, abi.Write: abi.Read, abi.Read: abi.Write}
-
-func methodOf(r *abi.Record) string {
-	if r.Kind == abi.Send || r.Kind == abi.Deliver {
-		return string(r.Data)
-	}
-	return ""
-}
+var opposite = map[abi.Kind]abi.Kind{abi.Send: abi.Deliver, abi.Deliver: abi.Send}
 
 // Link returns the links of each event, from the logs of their processes and peers.
 func (in *Inspector) Link(events []Event) ([]Links, error) {
-	links := make([]Links, len(events))
-	if err := in.link(events, links, nearby); err != nil {
+	all := make([]Links, len(events))
+	parallel.For(len(events), func(i int) { all[i] = in.otherEnd(&events[i]) })
+	if err := in.linkCalls(events, all, nearby); err != nil {
 		return nil, err
 	}
-	return links, in.link(events, links, reach)
+	return all, in.linkCalls(events, all, links.Reach*time.Microsecond)
 }
 
-// link seeks the links that are still nil, so far from their events.
-func (in *Inspector) link(events []Event, links []Links, within time.Duration) error {
+// otherEnd links a delivery to its send, and a send to its first delivery.
+func (in *Inspector) otherEnd(e *Event) (l Links) {
+	var other links.Link
+	var at **format.EventID
+	switch r := &e.Record; r.Kind {
+	case abi.Deliver, abi.Read:
+		other, _ = in.links.Sender(e.Segment, r)
+		at = &l.SentAt
+	case abi.Send, abi.Write:
+		other = cmp.Or(in.links.Deliveries(e.Segment, r)...)
+		at = &l.DeliveredAt
+	default:
+		return l
+	}
+	if in.holds(idOf(other)) {
+		*at, l.LinkedBy = new(in.Process(other.Process).Event(other.Seq)), other.Evidence
+	}
+	l.Unlinked = *at == nil && e.Peer != Outside
+	return l
+}
+
+// linkCalls seeks the requests and replies that are still nil, so far from their events.
+func (in *Inspector) linkCalls(events []Event, all []Links, within time.Duration) error {
 	type seeker struct {
 		link   **format.EventID
 		from   causal.Stamp
@@ -85,40 +98,30 @@ func (in *Inspector) link(events []Event, links []Links, within time.Duration) e
 	involved := map[format.ProcessID]*window.Process{}
 	var times []int64
 	for i := range events {
-		e, l, r := &events[i], &links[i], &events[i].Record
-		if opposite[r.Kind] == 0 {
+		e, l, r := &events[i], &all[i], &events[i].Record
+		if opposite[r.Kind] == 0 || r.Conn == 0 && r.FD < 0 { // a closed socket has no name
 			continue
 		}
 		var asked end
-		seek := func(at end, link **format.EventID, ahead bool, among ...format.ProcessID) {
-			for _, id := range among {
-				if p := in.Process(id); p != nil && *link == nil {
-					involved[id], times = p, append(times, r.Time)
-					seekers[at] = append(seekers[at], seeker{link, e.Stamp(), ahead, methodOf(r), asked})
-				}
+		seek := func(at end, link **format.EventID, ahead bool) {
+			if *link == nil {
+				involved[e.Segment.Process.ID], times = e.Segment.Process, append(times, r.Time)
+				seekers[at] = append(seekers[at], seeker{link, e.Stamp(), ahead, string(r.Data), asked})
 			}
 		}
-		own := e.Segment.Process.ID
 		other := in.endOf(e.Segment, r)
-		other.kind = opposite[r.Kind]
-		if r.Kind == abi.Send || r.Kind == abi.Write {
-			seek(other, &l.DeliveredAt, true, in.peers(e.Segment, r)...)
-		} else {
-			seek(other, &l.SentAt, false, in.peers(e.Segment, r)...)
+		other.kind, other.reply, other.stream = opposite[r.Kind], !other.reply, other.stream>>32<<32
+		if !other.reply {
+			seek(other, &l.RequestedAt, false)
+			continue
 		}
-		if (r.Kind == abi.Send || r.Kind == abi.Deliver) && (r.Conn != 0 || r.FD >= 0) { // a closed socket has no name
-			if other.reply, other.stream = !other.reply, other.stream>>32<<32; other.reply {
-				if r.Conn == 0 {
-					asked = end{other.conn, other.stream, false, r.Kind}
-					lastAsked[asked] = causal.Stamp{}
-				}
-				seek(other, &l.RepliedAt, true, own)
-				other.stream |= math.MaxUint32 // the place of a gRPC status, which may be the only reply
-				seek(other, &l.RepliedAt, true, own)
-			} else {
-				seek(other, &l.RequestedAt, false, own)
-			}
+		if r.Conn == 0 {
+			asked = end{other.conn, other.stream, false, r.Kind}
+			lastAsked[asked] = causal.Stamp{}
 		}
+		seek(other, &l.RepliedAt, true)
+		other.stream |= math.MaxUint32 // the place of a gRPC status, which may be the only reply
+		seek(other, &l.RepliedAt, true)
 	}
 
 	scan := Scan{Window: in.Window, Processes: slices.Collect(maps.Values(involved)), Keep: func(s *window.Segment, r *abi.Record) bool {
@@ -141,7 +144,7 @@ func (in *Inspector) link(events []Event, links []Links, within time.Duration) e
 				lastAsked[at] = stamp(s, r)
 			}
 			for _, k := range seekers[at] {
-				if causal.Compare(lastAsked[k.asked], k.from) > 0 || k.method != methodOf(r) {
+				if causal.Compare(lastAsked[k.asked], k.from) > 0 || k.method != string(r.Data) {
 					continue
 				}
 				if ahead := causal.Compare(stamp(s, r), k.from) > 0; ahead == k.ahead && (!ahead || *k.link == nil) {
@@ -163,12 +166,9 @@ func (in *Inspector) Delivery(id format.EventID) (Event, error) {
 	case e.Kind != Send && e.Record.Kind != abi.Write:
 		return e, fmt.Errorf("%v is not a message but an event of kind %s: `reprise find` and `reprise events --kind deliver` list messages", id, e.Kind)
 	}
-	links, err := in.Link([]Event{e})
-	if err != nil {
-		return e, err
-	}
-	if links[0].DeliveredAt == nil {
+	at := in.otherEnd(&e).DeliveredAt
+	if at == nil {
 		return e, fmt.Errorf("%v was sent to %s, and no recorded process took it within the window", id, e.Peer)
 	}
-	return in.Event(*links[0].DeliveredAt)
+	return in.Event(*at)
 }

@@ -8,10 +8,10 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/links"
 	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -105,17 +105,7 @@ func (l *logs) steps(at place) []causal.Step {
 }
 
 // unlinked reports whether a read may have come from a tagged write that it does not name.
-func unlinked(r *abi.Record) bool { return r.Flags&abi.Unlinked != 0 || isBlockingRead(r) }
-
-// isBlockingRead reports whether an event completes a read that a worker thread waited for. The log does not say
-// whether that was of a socket. If so, it took no tag, and its writer may not yet have known that.
-func isBlockingRead(r *abi.Record) bool {
-	switch r.Op {
-	case syscall.SYS_READ, syscall.SYS_READV, syscall.SYS_RECVFROM, syscall.SYS_RECVMSG:
-		return r.Kind == abi.Syscall && r.Flags&abi.Collect != 0 && r.Result > 0
-	}
-	return false
-}
+func unlinked(r *abi.Record) bool { return r.Flags&abi.Unlinked != 0 || links.IsBlockingRead(r) }
 
 func followsAGap(s *window.Segment) bool { return s.First > 0 && s.Process.Segment(s.First-1) == nil }
 

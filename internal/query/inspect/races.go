@@ -199,10 +199,10 @@ func (l *logs) causes(first, second *Message, before []Message) (bool, error) {
 	}
 	// A gRPC call waits for its connection's handshake, which tells the caller nothing. So on that one
 	// connection only whole messages count. On any other, a read may be part of a streamed body.
-	conn := l.in.connOf(second.Segment, &second.Record)
+	conn := l.in.links.Conn(second.Segment, &second.Record)
 	scan := &Scan{Window: l.in.Window, Processes: l.in.Processes, Keep: func(s *window.Segment, r *abi.Record) bool {
-		if l.in.connOf(s, r) == conn {
-			return r.Kind == abi.Send || r.Kind == abi.Deliver
+		if l.in.links.Conn(s, r) == conn {
+			return r.Kind == abi.Deliver
 		}
 		return r.Kind == abi.Read
 	}}

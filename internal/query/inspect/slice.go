@@ -22,19 +22,19 @@ func (in *Inspector) Slice(ctx context.Context, processes []*window.Process, fro
 	scan := Scan{Window: in.Window, Processes: processes, Keep: func(_ *window.Segment, r *abi.Record) bool {
 		return slices.Contains(UsualKinds, KindOf(r))
 	}}
-	slice, sends := []Message{}, map[end]int{}
+	slice, sends := []Message{}, map[causal.ID]int{}
 	for s, r := range scan.Records(from, to) {
 		if len(slice) == most {
 			return nil, ErrCrowded
 		}
-		m, at := Message{Event: in.Describe(s, r)}, in.endOf(s, r)
+		m := Message{Event: in.Describe(s, r)}
 		if err := in.MarkOrder(&m.Event); err != nil {
 			return nil, err
 		}
+		send, _ := in.links.Sender(s, r)
 		if m.Kind == Send {
-			at.kind = opposite[at.kind]
-			sends[at] = len(slice)
-		} else if i, sent := sends[at]; sent {
+			sends[m.Stamp().ID] = len(slice)
+		} else if i, sent := sends[idOf(send)]; sent {
 			m.SentAt, slice[i].DeliveredAt = new(slice[i].ID), cmp.Or(slice[i].DeliveredAt, new(m.ID))
 		}
 		slice = append(slice, m)

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/links"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -59,7 +60,7 @@ func strayBytes(r *abi.Record, said []byte) []byte {
 	switch {
 	case (r.Kind == abi.Read || r.Kind == abi.Write) && r.Flags&abi.Carrier != 0:
 		return said
-	case isBlockingRead(r):
+	case links.IsBlockingRead(r):
 		return r.Data
 	}
 	return nil

@@ -21,7 +21,7 @@ const More Kind = "more"
 // the lines that belong together have equal numbers.
 type Line struct {
 	Message
-	// Flow is shared by a message's send and its delivery. It is 0 if the peer is outside.
+	// Flow is shared by a message's send and its delivery. It is 0 if the peer is outside, and in an unlinked delivery.
 	Flow uint64
 	// Call is shared by all the messages of one RPC. With an outside peer, it may be used again later.
 	Call uint64
@@ -128,12 +128,13 @@ func (t *transcriber) line(u *utterance) (l *Line, err error) {
 	if l.Kind != Send && l.Kind != Deliver {
 		return l, err
 	}
-	e := t.in.endOf(u.segment, r)
-	if l.Peer != Outside {
-		l.Flow = mix(e.conn, e.stream, uint64(r.Flags&abi.Reply))
+	if l.Kind == Send && l.Peer != Outside {
+		l.Flow = mix(uint64(u.segment.Process.ID), r.Seq)
+	} else if send, linked := t.in.links.Sender(u.segment, r); linked {
+		l.Flow = mix(uint64(send.Process), send.Seq)
 	}
 	if r.Kind == abi.Send || r.Kind == abi.Deliver {
-		place := uint32(r.Stream)
+		e, place := t.in.endOf(u.segment, r), uint32(r.Stream)
 		l.Call, l.Item = mix(e.conn, e.stream>>32), place != 0 && place != math.MaxUint32
 	}
 	return l, err

@@ -97,7 +97,7 @@ const widely, narrowly = 500 * time.Millisecond, 20 * time.Second
 // those may be a ping, or hold ten RPCs; so a chain of whole messages is shown if one is near.
 func (in *Inspector) chain(a, b Event, proof []causal.Step) ([]Event, error) {
 	scan := &Scan{Window: in.Window, Processes: []*window.Process{a.Segment.Process}, Keep: func(_ *window.Segment, r *abi.Record) bool {
-		return r.Kind == abi.Send || format.IsDelivery(r)
+		return format.IsDelivery(r)
 	}}
 	for _, hop := range proof {
 		if p := in.Process(format.ProcessID(hop.Process)); !slices.Contains(scan.Processes, p) {
@@ -131,21 +131,9 @@ func (in *Inspector) chain(a, b Event, proof []causal.Step) ([]Event, error) {
 // hearings turns deliveries into steps that hear their sends.
 func (in *Inspector) hearings(records iter.Seq2[*window.Segment, *abi.Record]) iter.Seq[causal.Step] {
 	return func(yield func(causal.Step) bool) {
-		inFlight := map[end]causal.ID{}
 		for s, r := range records {
-			write, known := in.writeOf(s, r)
-			step := causal.Step{Stamp: stamp(s, r), Kind: causal.Hear, From: write}
-			k := end{conn: in.connOf(s, r), stream: r.Stream, reply: r.Flags&abi.Reply != 0}
-			switch r.Kind {
-			case abi.Send:
-				if r.Conn != 0 {
-					inFlight[k] = step.ID
-				}
-				continue
-			case abi.Deliver:
-				step.From, known = inFlight[k]
-				delete(inFlight, k)
-			}
+			send, known := in.links.Sender(s, r)
+			step := causal.Step{Stamp: stamp(s, r), Kind: causal.Hear, From: idOf(send)}
 			if known && !yield(step) {
 				return
 			}

@@ -155,6 +155,10 @@ const (
 // of files. Clocks, Timers, Polls and the calls that fail with EAGAIN are left out, and have no numbers.
 const AtMessages Flags = 1 << 20
 
+// Headed marks a Send or a Deliver whose message had a tag in its header. Sent is the tag's number, and Peer is the
+// process at the far side of any proxy: the sender of a delivery, or for a reply that is sent, the request's sender.
+const Headed Flags = 1 << 16
+
 // Paced, to the process, has a goroutine with slow ticks preempted after as many checks as in its last slice. Such a
 // goroutine spends its time in assembly. Its question OpPreempt has a Sent of 1. Binaries of 0.4 and earlier do neither.
 const Paced = Mismatch
