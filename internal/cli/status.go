@@ -26,11 +26,11 @@ func statusCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			outside, err := c.OutsidePeers(cmd.Context(), status)
+			peers, err := c.RecentPeers(cmd.Context(), status)
 			if err != nil { // the rest is most needed when something is wrong
 				fmt.Fprintln(a.stderr, "reprise: the list of outside peers is incomplete:", err)
 			}
-			report := reportStatus(status, outside)
+			report := reportStatus(status, peers)
 			if a.json {
 				return a.printJSON(report)
 			}
@@ -47,6 +47,7 @@ type statusReport struct {
 	Absent        []string             `json:"absent"`
 	Hosts         []string             `json:"hosts"` // those that a seal now awaits
 	Outside       []string             `json:"outside_peers"`
+	Unknown       []string             `json:"unknown_peers"`
 	Clusters      []clusterReport      `json:"clusters"`
 }
 
@@ -79,10 +80,11 @@ type hostReport struct {
 	Problem        string    `json:"problem,omitempty"`
 }
 
-func reportStatus(s *catalog.Status, outside []string) statusReport {
+func reportStatus(s *catalog.Status, peers []seal.Peer) statusReport {
 	unsealed := catalog.Report(s.Unsealed)
 	r := statusReport{Now: window.Time(s.Now), WaitingFor: unsealed.WaitingFor, Holes: unsealed.Holes, Absent: unsealed.Absent}
-	r.Hosts, r.Outside = []string{}, append([]string{}, outside...)
+	r.Hosts, r.Outside = []string{}, addressesIn(peers, seal.PeerOutside)
+	r.Unknown = addressesIn(peers, seal.PeerUnknown)
 	if s.SealedThrough != 0 {
 		r.SealedThrough = window.Time(s.SealedThrough)
 	}
@@ -164,6 +166,9 @@ func (a *app) printStatus(s *catalog.Status, report statusReport) error {
 	}
 
 	fmt.Fprintf(a.stdout, "Hosts covered: %s. Outside peers in the last %v: %s.\n", showSome(report.Hosts), catalog.Lately, printable(showSome(report.Outside)))
+	if len(report.Unknown) > 0 {
+		fmt.Fprintf(a.stdout, "Unknown peers: %s. Enrol their hosts, or name them with `reprise peers add NAME ADDRESS`.\n", showSome(report.Unknown))
+	}
 
 	table := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nCLUSTER\tRECORDERS\tSTORED\tHOSTS\tSLOWEST HOST\tARCHIVE")

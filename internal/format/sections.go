@@ -10,6 +10,7 @@ import "fmt"
 var sections = []section{
 	{1, (*coder).clocksAndEnds},
 	{2, (*coder).levels},
+	{4, (*coder).membership},
 }
 
 type section struct {

@@ -47,7 +47,12 @@ type Summary struct {
 	Agent, Serial uint64
 
 	Peers []Peer // where the processes' new connections and untagged traffic led
-	Ends  []PeerEnds
+	// Addresses are those of the host's machine and of its recorded processes, which may have network namespaces
+	// of their own. ListsAddresses is false in the summaries of 0.5 and before, whose Peers have no Connections either.
+	Addresses      []string
+	ListsAddresses bool
+	// Unrecorded, if not empty, says that a process which was told to record here ran unrecorded after Since, and why.
+	Unrecorded string
 
 	// ClockError is how far the host's stamps are known to be ahead of its recorders' time, in µs, or behind if it is
 	// negative. It is 0 unless the clock is faulty.

@@ -118,9 +118,10 @@ func (c *coder) tail(s *Summary) {
 func (c *coder) clocksAndEnds(s *Summary) {
 	c.ints(&s.ClockError, &s.Kernel.Before, &s.Kernel.After)
 	c.uints(&s.Kernel.Clock, &s.Kernel.Switches)
-	list(c, &s.Ends, func(p *PeerEnds) {
-		c.uints(&p.Peer)
-		list(c, &p.Ends, func(e *End) { c.uints((*uint64)(e)) })
+	var ends [][]uint64 // 0.5's hashes of connections, by a peer's place. They are read and dropped.
+	list(c, &ends, func(hashes *[]uint64) {
+		c.uint(0)
+		list(c, hashes, func(hash *uint64) { c.uints(hash) })
 	})
 }
 

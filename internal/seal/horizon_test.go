@@ -16,7 +16,7 @@ func TestAHorizonThatOnlyAnotherClusterKnowsDropsNoHost(t *testing.T) {
 	f.say("held", 2, 100)
 	f.say("gone", 2, 100)
 	f.Roster = f.Roster.Remove("held", 100, true).Remove("gone", 100, true).Release("gone", 110).Close(1000)
-	f.say("b", 1, 900).Peers = []format.Peer{{Address: "10.0.0.1", From: 500, To: 600, Answered: true}}
+	f.talk("b", nil, format.Peer{Address: "10.0.0.1"})
 
 	later := f.Manifest
 	if later.Roster = f.Roster.Forget(200); later.Roster.Knows("gone") || !later.Roster.Knows("held") {

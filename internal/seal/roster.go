@@ -230,3 +230,29 @@ func (v *Verdict) blockSplits(m Manifest) {
 		}})
 	}
 }
+
+// offRoster returns the time in which a host was not enrolled: before it joined, and after it left or was removed.
+func (h *host) offRoster() Stretches {
+	off := []Stretch{{From: forever, To: h.members[0].Since}}
+	for i, removal := range h.removals {
+		if removal.After == 0 {
+			continue
+		}
+		back := int64(never)
+		if i+1 < len(h.members) {
+			back = h.members[i+1].Since
+		}
+		off = append(off, Stretch{From: removal.After + 1, To: back})
+	}
+	return Stretches{}.With(off...)
+}
+
+// endOf returns when one of a host's incarnations ended, or never.
+func (h *host) endOf(incarnation uint64) int64 {
+	for _, in := range h.incarnations {
+		if in.ID == incarnation && in.Until != 0 {
+			return in.Until
+		}
+	}
+	return never
+}

@@ -5,7 +5,7 @@
 //
 //   - every cluster has closed its roster through that instant;
 //   - every host on a roster has promised that its summaries hold all its events up to then;
-//   - no process was answered from the address of a machine that is no longer awaited;
+//   - no process had traffic with an unknown peer;
 //   - no process was in a hole, and no log lacks an event;
 //   - every segment with events around then can be replayed, and so can all that it needs;
 //   - none of those ran while a wrong clock could stamp an effect before its cause.
@@ -122,6 +122,7 @@ type Verdict struct {
 	awaited        Stretches // the time that some host or cluster is yet to account for
 	fenced         []Stretch // the time that a fenced host may yet account for
 	unread         obstacle  // of the events reported before the horizon, those that may be stamped latest
+	peers          peerIndex
 }
 
 // Judge weighs the evidence.
@@ -131,7 +132,7 @@ func Judge(e Evidence) *Verdict {
 	v.gatherLogs()
 	v.blockOverhangs(e.Manifests)
 	v.blockUnfollowed()
-	v.blockUnawaitedPeers()
+	v.blockUnknownPeers(e.Manifests)
 	v.spoil()
 	return v
 }

@@ -1,6 +1,11 @@
 # N: an unrecorded machine at a departed host's address stops sealing
 
-State: partly fixed
+State: fixed
+
+**Fix in 0.6.** An address is a host's only while that host is enrolled. Afterwards it is an unknown peer like any other private address, and `peers add` names it, for the past too ([membership.md](../membership.md)). No design can tell a removed host that runs on from another machine at its address, so the refusal until then is intended.
+**Test.** `TestAnAddressIsAHostsOnlyWhileItIsEnrolled` in `internal/seal`, and `TestTrafficFromARemovedHostIsNotSealed` in `test/fleet`.
+
+## Up to 0.5
 
 **How it showed.** A host left cleanly, and an unrecorded client then called a recorded service from its address. Every window was refused until someone ran `hosts remove --release-addresses`. An autoscaled network does this by itself.
 **Cause.** Traffic from the address of a machine that is not awaited makes time partial ([A1](A1-a-host-can-never-leave.md)), and nothing but an operator ended that.

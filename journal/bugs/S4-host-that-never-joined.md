@@ -1,6 +1,12 @@
 # S4: a new host, or a host with no agent, is silently left out
 
-State: partly fixed
+State: fixed
+
+**Fix in 0.6.** Every peer is recorded, outside or unknown, and an unknown peer keeps the time of its traffic from being sealed ([membership.md](../membership.md)). The host needs no key and no path to Reprise: its address is enough.
+A process that has not enrolled, and is silent, at a public address or behind a named one, cannot be known. A seal claims only the processes that it names.
+**Test.** `TestAHostThatNeverJoinedKeepsItsTrafficFromBeingSealed` in `internal/seal`, and `TestAnUnknownPeerKeepsTimeUnsealedUntilItIsNamed` in `test/fleet`.
+
+## Up to 0.5
 
 **How it showed.** Windows were sealed for 58 s without the services of a host that could reach its peers and not its recorders, and stayed sealed after it had joined.
 **Cause.** The roster held only hosts that had joined. To its peers, an unrecorded service is the same as any outside client.

@@ -67,12 +67,12 @@ func TestTrafficFromARemovedHostIsNotSealed(t *testing.T) {
 			states := us.states(s)
 			return len(states) > 0 && !slices.Contains(states, "open") && us.states(span{From: s.To, To: s.To.Add(1)}) != nil
 		})
-		if refusal, a := us.refused(s); len(refusal.Absent) != 1 || string(refusal.Absent[0]) != `"us-2"` {
+		if refusal, a := us.refused(s); len(refusal.Absent) != 1 || string(refusal.Absent[0]) != `"10.99.0.2"` {
 			t.Errorf("over %s: %v", target, a)
 		}
 	}
 
-	us.ok("hosts", "remove", "us-2", "--release-addresses")
+	us.ok("peers", "add", "batch", "10.99.0.2")
 	w := us.pull(calls())
 	type coverage struct {
 		Hosts   []string

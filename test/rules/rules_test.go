@@ -21,8 +21,8 @@ const internal = "reprise.dev/reprise/internal/"
 var layers = [][]string{
 	{"connlimit"},
 	{"shim/abi", "yamlfile", "causal", "fleettime", "metrics", "parallel"},
-	{"shim", "format", "fault", "config", "store/roster"},
-	{"pairing"},
+	{"shim", "format", "fault", "config"},
+	{"pairing", "store/roster"},
 	{"store/api"},
 	{"store/pack"},
 	{"instrument", "host/hostdir", "store/disk", "host/spool", "window"},

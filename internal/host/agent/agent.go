@@ -216,7 +216,7 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 		c, err := collect.New(dir, a.sink, collect.Config{
 			Host: a.Host, Cluster: a.Cluster, Incarnation: a.incarnation,
 			Every: a.Config.CutEvery, Last: a.sink.last(), Joined: joined, Heard: a.clock.Heard,
-			ClockError: a.clock.Ahead, Kernel: a.sampleKernel, Untagged: untagged,
+			ClockError: a.clock.Ahead, Kernel: a.sampleKernel, Untagged: untagged, Addresses: a.ownAddresses,
 		})
 		if err != nil {
 			return err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -42,12 +43,19 @@ func (a *agent) join(ctx context.Context) (roster.Roster, error) {
 	return r, err
 }
 
-// addresses lists the first few of the machine's addresses, unless the fleet has only one machine.
-func (a *agent) addresses() (list []string) {
-	if timeToSpread(a.Config) == 0 || a.Config.Network != nil {
+// ownAddresses lists the machine's addresses.
+func (a *agent) ownAddresses() []netip.Addr {
+	if a.Config.Network != nil { // a simulation has no machine
 		return nil
 	}
-	machine, _ := machineAddresses() // spreadListeners reports a failure, and the next join tries again
+	machine, err := machineAddresses()
+	a.troubles.note("listing the machine's addresses", err)
+	return machine
+}
+
+// addresses lists the first few of them, for the roster.
+func (a *agent) addresses() (list []string) {
+	machine := a.ownAddresses()
 	for _, ip := range machine[:min(len(machine), roster.MostAddresses)] {
 		list = append(list, ip.String())
 	}

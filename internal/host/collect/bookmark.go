@@ -53,10 +53,12 @@ type mark struct {
 	Astray int64        // if not 0, its host's clock was set back, and its records are passed over from this time
 	Passed uint64       // the first event after those that were
 
-	// Remotes has the addresses of its untagged sockets, for a collector that has not seen them opened.
+	// Sockets has its untagged sockets, for a collector that has not seen them opened; see saveSockets.
+	Sockets []byte `json:",omitempty"`
+	// Remotes has the addresses of those that Sockets lacks.
 	Remotes []netip.Prefix `json:",omitempty"`
-	// Bound likewise has the own addresses of its sockets that have no remote end, by descriptor.
-	Bound map[int32]netip.AddrPort `json:",omitempty"` // never changed in place
+	// Addresses are those that its sockets have had, the latest last.
+	Addresses []netip.Addr `json:",omitempty"` // never changed in place
 
 	TagBytes, TaggedWrites uint64 // the ring's counts, as far as they were reported
 }

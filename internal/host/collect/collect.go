@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -54,6 +55,8 @@ type Config struct {
 	Kernel func() format.KernelSample
 	// Untagged, if not nil, is told of the streams without tags that each summary covers, or that are still open.
 	Untagged func(Untagged)
+	// Addresses, if not nil, returns those of the machine.
+	Addresses func() []netip.Addr
 }
 
 const (

@@ -244,7 +244,7 @@ func (f *flush) commit(ctx context.Context, s *format.Summary) error {
 	if err := f.checkDialled(); err != nil {
 		return err
 	}
-	s.Peers, s.Ends = f.listPeers(), f.listEnds()
+	s.Peers, s.Addresses, s.ListsAddresses = f.listPeers(), f.listAddresses(), true
 	if f.config.ClockError != nil {
 		s.ClockError = f.config.ClockError()
 	}

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"maps"
 	"net/netip"
-	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -19,11 +18,14 @@ import (
 // descriptor, so the collector follows each process's sockets through its log.
 
 const (
-	mostPeers   = 1024 // in a summary; beyond this, addresses are merged into ranges
-	mostRemotes = 64   // in a mark, likewise
-	mostBound   = 256  // in a mark
-	mostSockets = 1 << 20
-	mostUsed    = 1 << 16 // connections that one summary compares with the claims of strays
+	mostPeers        = 1024    // public ones in a summary; beyond this, addresses are merged into ranges
+	mostPrivatePeers = 1 << 14 // likewise. A range is an unknown peer unless it is named, so this is above any fleet's size.
+	mostConnections  = 1 << 15 // in a summary
+	mostRemotes      = 64      // in a mark; beyond this, addresses are merged into ranges
+	mostSaved        = 4096    // sockets in a mark
+	mostOwn          = 16      // addresses of one process
+	mostSockets      = 1 << 20
+	mostUsed         = 1 << 16 // connections that one summary compares with the claims of strays
 )
 
 // sockets is what is known of one process's sockets that have a remote end.
@@ -40,8 +42,6 @@ type socket struct {
 	tagged   bool
 	untagged bool // it has had bytes without tags; see noteUntagged
 
-	ownHash, remoteHash uint64 // of its two addresses with their ports, or 0
-
 	// These tell its connection from others; see noteConnection.
 	local      netip.AddrPort
 	clientPort uint16 // the remote port, if this end accepted
@@ -52,7 +52,8 @@ type socket struct {
 type traffic struct {
 	changed   map[format.ProcessID]*sockets // copies, so that a flush that fails changes nothing
 	peers     map[peerKey]format.Peer
-	ends      map[peerKey]*endSet
+	ports     map[peerKey]map[uint16]bool // the client ports of untagged traffic, and whether each was read from
+	portCount int
 	paths     map[string]bool         // the named Unix sockets with which bytes were exchanged without tags
 	datagrams map[netip.AddrPort]bool // the peers that have answered on a socket which may not be a stream
 	written   map[netip.AddrPort]bool // the listeners that were written to without tags, on a stream that had connected
@@ -63,6 +64,7 @@ type traffic struct {
 type peerKey struct {
 	prefix netip.Prefix
 	port   uint16
+	public bool
 }
 
 func (f *flush) socketsOf(id format.ProcessID) sockets {
@@ -109,14 +111,14 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 		f.setSocket(id, r.FD, socket{dialling: r.Conn != 0 || r.Result == -int64(unix.EINPROGRESS)})
 	case unix.SYS_ACCEPT, unix.SYS_ACCEPT4:
 		if remote := firstAddress(r.Data); r.Result >= 0 && remote.IsValid() {
-			hash, port := f.hashAddress(remote), remote.Port()
+			port := remote.Port()
 			remote = netip.AddrPortFrom(remote.Addr(), 0)
-			f.setSocket(id, int32(r.Result), socket{remote: remote, tagged: tagged, remoteHash: hash, stream: true, clientPort: port, opened: r.Mono / abi.TranslatedTick})
+			f.setSocket(id, int32(r.Result), socket{remote: remote, tagged: tagged, stream: true, clientPort: port, opened: r.Mono / abi.TranslatedTick})
 			f.notePeer(keyOf(remote), format.Peer{From: r.Time, To: r.Time, Answered: true})
 		}
 	case unix.SYS_GETPEERNAME: // package net asks this of every connection that it has dialled
 		if remote := firstAddress(r.Data); r.Result >= 0 && remote.IsValid() && !s.remote.IsValid() {
-			f.setSocket(id, r.FD, socket{remote: remote, stream: s.dialling, ownHash: s.ownHash, remoteHash: f.hashAddress(remote), local: s.local, opened: r.Mono / abi.TranslatedTick})
+			f.setSocket(id, r.FD, socket{remote: remote, stream: s.dialling, local: s.local, opened: r.Mono / abi.TranslatedTick})
 			if s.dialling {
 				f.notePeer(keyOf(remote), format.Peer{From: r.Time, To: r.Time, Answered: true})
 			}
@@ -125,8 +127,10 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 		}
 	case unix.SYS_GETSOCKNAME: // and this of every socket
 		if local := firstAddress(r.Data); r.Result >= 0 && local.IsValid() && local != s.local {
-			s.local, s.ownHash = local, f.hashAddress(local)
-			if f.setSocket(id, r.FD, s); s.stream && !s.tagged {
+			s.local = local
+			m.noteAddress(local.Addr())
+			f.setSocket(id, r.FD, s)
+			if s.stream && !s.tagged {
 				f.noteConnection(id, s, s.otherEnd())
 			}
 		}
@@ -141,7 +145,7 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 	case unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_SENDTO, unix.SYS_SENDMSG:
 		if r.Result > 0 && s.remote.IsValid() {
 			f.notePeer(keyOf(s.remote), format.Peer{From: r.Time, To: r.Time, Outside: true})
-			f.noteEnd(keyOf(s.remote), s.end())
+			f.notePort(keyOf(s.remote), s.portOfClient(), false)
 			f.noteUntagged(id, r.FD, s)
 			if s.stream {
 				f.noteConnection(id, s, s.otherEnd())
@@ -166,18 +170,19 @@ func (f *flush) noteRead(m *mark, r *abi.Record, known sockets) {
 		return
 	}
 	s := known.byFD[r.FD]
-	remote, sender := s.remote, s.otherEnd()
+	remote, sender, port := s.remote, s.otherEnd(), s.portOfClient()
 	if !remote.IsValid() && (r.Op == unix.SYS_RECVFROM || r.Op == unix.SYS_RECVMSG) {
 		_, rest, _ := abi.NextPiece(r.Data)
 		sender = firstAddress(rest)
-		remote = netip.AddrPortFrom(sender.Addr(), 0)
+		remote, port = netip.AddrPortFrom(sender.Addr(), 0), sender.Port()
 	}
 	f.noteConnection(m.Process.ID, s, sender)
 	read := format.Peer{From: r.Time, To: r.Time, Answered: true, Outside: true}
 	if remote.IsValid() {
+		read.Outside = r.Peer == 0 // or else only this read's tag is missing
 		f.notePeer(keyOf(remote), read)
-		if r.Peer == 0 { // or else only this read's tag is missing
-			f.noteEnd(keyOf(remote), s.end())
+		if read.Outside {
+			f.notePort(keyOf(remote), port, true)
 			f.noteUntagged(m.Process.ID, r.FD, s)
 		}
 		if remote.Port() != 0 && !s.stream {
@@ -188,8 +193,7 @@ func (f *flush) noteRead(m *mark, r *abi.Record, known sockets) {
 		}
 	} else if r.Kind == abi.Read && !known.whole { // it may be any socket that was open when the last collector stopped
 		for _, prefix := range m.Remotes {
-			f.notePeer(peerKey{prefix: prefix}, read)
-			f.noteEnd(peerKey{prefix: prefix}, 0)
+			f.notePeer(peerKey{prefix: prefix, public: format.IsPublic(prefix.Addr())}, read)
 		}
 	}
 }
@@ -197,6 +201,14 @@ func (f *flush) noteRead(m *mark, r *abi.Record, known sockets) {
 // otherEnd is the remote address with its port, whichever end dialled.
 func (s socket) otherEnd() netip.AddrPort {
 	return netip.AddrPortFrom(s.remote.Addr(), cmp.Or(s.remote.Port(), s.clientPort))
+}
+
+// portOfClient returns the port of the end that dialled, or 0 if that is not known.
+func (s socket) portOfClient() uint16 {
+	if s.remote.Port() != 0 {
+		return s.local.Port()
+	}
+	return s.clientPort
 }
 
 // noteConnection notes untagged traffic by both its ends, which a stray of any network namespace may have claimed.
@@ -250,7 +262,6 @@ func (f *flush) noteDescriptors(id format.ProcessID, data []byte) {
 		}
 		if !open {
 			s.local = parseAddress(own)
-			s.ownHash, s.remoteHash = f.hashAddress(s.local), f.hashAddress(s.remote)
 		}
 		if d.Traits&abi.IsDialled == 0 && d.Type == abi.Stream {
 			s.clientPort = s.remote.Port()
@@ -296,104 +307,4 @@ func parseAddress(b []byte) netip.AddrPort {
 		return netip.AddrPortFrom(netip.AddrFrom16([16]byte(b[8:])).Unmap(), binary.BigEndian.Uint16(b[2:]))
 	}
 	return netip.AddrPort{}
-}
-
-func keyOf(remote netip.AddrPort) peerKey {
-	return peerKey{netip.PrefixFrom(remote.Addr(), remote.Addr().BitLen()), remote.Port()}
-}
-
-func (f *flush) notePeer(key peerKey, p format.Peer) {
-	if f.traffic.peers == nil {
-		f.traffic.peers = map[peerKey]format.Peer{}
-	}
-	mergePeer(f.traffic.peers, key, p)
-}
-
-func mergePeer(peers map[peerKey]format.Peer, key peerKey, p format.Peer) {
-	if old, known := peers[key]; known {
-		p = format.Peer{From: min(p.From, old.From), To: max(p.To, old.To), Answered: p.Answered || old.Answered, Outside: p.Outside || old.Outside}
-	}
-	peers[key] = p
-}
-
-// shorten merges peers into ever wider ranges until few enough are left. Public addresses go first, since
-// the fleet's own machines seldom have one. No address is dropped, so a range can only block too much.
-func shorten(peers map[peerKey]format.Peer, most int) map[peerKey]format.Peer {
-	for _, private := range []bool{false, true} {
-		for kept := 4; kept >= 0 && len(peers) > most; kept-- { // quarters of an address
-			wider := map[peerKey]format.Peer{}
-			for key, p := range peers {
-				if ip := key.prefix.Addr(); private || !ip.IsPrivate() {
-					key = peerKey{prefix: netip.PrefixFrom(ip, min(key.prefix.Bits(), max(kept*ip.BitLen()/4, 4))).Masked()}
-				}
-				mergePeer(wider, key, p)
-			}
-			peers = wider
-		}
-	}
-	return peers
-}
-
-func sortedKeys(peers map[peerKey]format.Peer) []peerKey {
-	return slices.SortedFunc(maps.Keys(peers), func(a, b peerKey) int { return cmp.Or(a.prefix.Compare(b.prefix), cmp.Compare(a.port, b.port)) })
-}
-
-// listPeers returns a summary's Peers.
-func (f *flush) listPeers() (list []format.Peer) {
-	peers := shorten(f.traffic.peers, mostPeers)
-	for _, key := range sortedKeys(peers) {
-		p := peers[key]
-		if p.Address, p.Port = key.prefix.String(), uint64(key.port); key.prefix.IsSingleIP() {
-			p.Address = key.prefix.Addr().String()
-		}
-		list = append(list, p)
-	}
-	return list
-}
-
-// commitTraffic must come after the sink has committed, and before the marks are saved.
-func (f *flush) commitTraffic() {
-	for id, all := range f.traffic.changed {
-		f.remote[id] = all
-		m := f.marks[id]
-		remotes := map[peerKey]format.Peer{}
-		for _, s := range all.byFD {
-			if s.remote.IsValid() && !s.tagged {
-				remotes[peerKey{prefix: keyOf(s.remote).prefix}] = format.Peer{}
-			}
-		}
-		if !all.whole {
-			for _, prefix := range m.Remotes {
-				remotes[peerKey{prefix: prefix}] = format.Peer{}
-			}
-		}
-		m.Remotes, m.Bound = nil, all.bound()
-		for _, key := range sortedKeys(shorten(remotes, mostRemotes)) {
-			m.Remotes = append(m.Remotes, key.prefix)
-		}
-		f.marks[id] = m
-	}
-	f.traffic = traffic{}
-}
-
-// bound returns a mark's Bound.
-func (all *sockets) bound() map[int32]netip.AddrPort {
-	bound := map[int32]netip.AddrPort{}
-	for fd, s := range all.byFD {
-		if s.local.IsValid() && !s.remote.IsValid() && !s.dialling && len(bound) < mostBound {
-			bound[fd] = s.local
-		}
-	}
-	return bound
-}
-
-// recallSockets starts from each mark's Bound, so that a stray's datagrams are noticed before the next checkpoint.
-func (c *Collector) recallSockets() {
-	for id, m := range c.saved.Marks {
-		all := &sockets{byFD: map[int32]socket{}}
-		for fd, local := range m.Bound {
-			all.byFD[fd] = socket{local: local, ownHash: c.hashAddress(local)}
-		}
-		c.remote[id] = all
-	}
 }

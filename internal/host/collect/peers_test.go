@@ -61,7 +61,30 @@ func TestASummaryListsThePeersOfItsProcesses(t *testing.T) {
 
 	h.restart(h.last())
 	p.Add(read)
-	wantPeers(t, h.flush(), "10.0.0.2:0 answered=true outside=true")
+	wantPeers(t, h.flush(), "10.0.0.2:5432 answered=true outside=true")
+}
+
+func TestASummaryListsTheAddressesAndClientPortsOfItsProcesses(t *testing.T) {
+	h := newHost(t)
+	client, server := h.start("client"), h.start("server")
+	client.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_CONNECT, FD: 5, Result: -int64(unix.EINPROGRESS)})
+	client.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_GETPEERNAME, FD: 5, Data: pieces("10.96.0.1:80")})
+	client.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_GETSOCKNAME, FD: 5, Data: pieces("10.0.0.1:40000")})
+	server.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_ACCEPT4, FD: 3, Result: 4, Data: pieces("10.0.0.1:40000")})
+	server.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_GETSOCKNAME, FD: 4, Data: pieces("10.0.0.2:8080")})
+	for range 2 { // a new collector knows as much
+		client.Add(abi.Record{Kind: abi.Write, Op: unix.SYS_WRITE, FD: 5, Result: 1})
+		server.Add(abi.Record{Kind: abi.Read, Op: unix.SYS_READ, FD: 4, Result: 1})
+		s := h.flush()
+		got := fmt.Sprint(s.ListsAddresses, s.Addresses)
+		for _, p := range s.Peers {
+			got += fmt.Sprint(" ", p.Endpoint(), p.Connections)
+		}
+		if want := "true [10.0.0.1 10.0.0.2] 10.0.0.1 [{40000 true}] 10.96.0.1:80 [{40000 false}]"; got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+		h.restart(h.last())
+	}
 }
 
 func TestTooManyPeersAreMergedAndNoneIsDropped(t *testing.T) {

@@ -1010,6 +1010,8 @@ type RosterRequest struct {
 	//	*RosterRequest_Remove
 	//	*RosterRequest_Amend
 	//	*RosterRequest_Declare
+	//	*RosterRequest_NamePeer
+	//	*RosterRequest_WithdrawPeerName
 	Change isRosterRequest_Change `protobuf_oneof:"change"`
 	// These go with join.
 	Incarnation uint64   `protobuf:"fixed64,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -1114,6 +1116,24 @@ func (x *RosterRequest) GetDeclare() string {
 	if x != nil {
 		if x, ok := x.Change.(*RosterRequest_Declare); ok {
 			return x.Declare
+		}
+	}
+	return ""
+}
+
+func (x *RosterRequest) GetNamePeer() *RosterRequest_PeerName {
+	if x != nil {
+		if x, ok := x.Change.(*RosterRequest_NamePeer); ok {
+			return x.NamePeer
+		}
+	}
+	return nil
+}
+
+func (x *RosterRequest) GetWithdrawPeerName() string {
+	if x != nil {
+		if x, ok := x.Change.(*RosterRequest_WithdrawPeerName); ok {
+			return x.WithdrawPeerName
 		}
 	}
 	return ""
@@ -1224,6 +1244,14 @@ type RosterRequest_Declare struct {
 	Declare string `protobuf:"bytes,12,opt,name=declare,proto3,oneof"` // a host's name
 }
 
+type RosterRequest_NamePeer struct {
+	NamePeer *RosterRequest_PeerName `protobuf:"bytes,18,opt,name=name_peer,json=namePeer,proto3,oneof"`
+}
+
+type RosterRequest_WithdrawPeerName struct {
+	WithdrawPeerName string `protobuf:"bytes,19,opt,name=withdraw_peer_name,json=withdrawPeerName,proto3,oneof"`
+}
+
 func (*RosterRequest_Join) isRosterRequest_Change() {}
 
 func (*RosterRequest_CloseThrough) isRosterRequest_Change() {}
@@ -1235,6 +1263,10 @@ func (*RosterRequest_Remove) isRosterRequest_Change() {}
 func (*RosterRequest_Amend) isRosterRequest_Change() {}
 
 func (*RosterRequest_Declare) isRosterRequest_Change() {}
+
+func (*RosterRequest_NamePeer) isRosterRequest_Change() {}
+
+func (*RosterRequest_WithdrawPeerName) isRosterRequest_Change() {}
 
 type RosterResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2148,6 +2180,58 @@ func (x *HealthResponse) GetEtcdNonce() string {
 	return ""
 }
 
+type RosterRequest_PeerName struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"` // IP, IP:PORT or a CIDR range
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RosterRequest_PeerName) Reset() {
+	*x = RosterRequest_PeerName{}
+	mi := &file_recorder_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RosterRequest_PeerName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RosterRequest_PeerName) ProtoMessage() {}
+
+func (x *RosterRequest_PeerName) ProtoReflect() protoreflect.Message {
+	mi := &file_recorder_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RosterRequest_PeerName.ProtoReflect.Descriptor instead.
+func (*RosterRequest_PeerName) Descriptor() ([]byte, []int) {
+	return file_recorder_proto_rawDescGZIP(), []int{15, 0}
+}
+
+func (x *RosterRequest_PeerName) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RosterRequest_PeerName) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 type RosterRequest_Fence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
@@ -2158,7 +2242,7 @@ type RosterRequest_Fence struct {
 
 func (x *RosterRequest_Fence) Reset() {
 	*x = RosterRequest_Fence{}
-	mi := &file_recorder_proto_msgTypes[33]
+	mi := &file_recorder_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2254,7 @@ func (x *RosterRequest_Fence) String() string {
 func (*RosterRequest_Fence) ProtoMessage() {}
 
 func (x *RosterRequest_Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[33]
+	mi := &file_recorder_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2267,7 @@ func (x *RosterRequest_Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterRequest_Fence.ProtoReflect.Descriptor instead.
 func (*RosterRequest_Fence) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{15, 0}
+	return file_recorder_proto_rawDescGZIP(), []int{15, 1}
 }
 
 func (x *RosterRequest_Fence) GetHost() string {
@@ -2269,14 +2353,16 @@ const file_recorder_proto_rawDesc = "" +
 	"\x06labels\x18\x02 \x03(\v2\x1a.reprise.recorder.v1.LabelR\x06labels\x12/\n" +
 	"\x04next\x18\x03 \x01(\v2\x1b.reprise.recorder.v1.CursorR\x04next\x12\x12\n" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12\x12\n" +
-	"\x04lost\x18\x05 \x01(\bR\x04lost\"\xbe\x04\n" +
+	"\x04lost\x18\x05 \x01(\bR\x04lost\"\xf4\x05\n" +
 	"\rRosterRequest\x12\x14\n" +
 	"\x04join\x18\x01 \x01(\tH\x00R\x04join\x12%\n" +
 	"\rclose_through\x18\x02 \x01(\x03H\x00R\fcloseThrough\x12@\n" +
 	"\x05fence\x18\x03 \x01(\v2(.reprise.recorder.v1.RosterRequest.FenceH\x00R\x05fence\x12\x18\n" +
 	"\x06remove\x18\x04 \x01(\tH\x00R\x06remove\x12\x16\n" +
 	"\x05amend\x18\x05 \x01(\fH\x00R\x05amend\x12\x1a\n" +
-	"\adeclare\x18\f \x01(\tH\x00R\adeclare\x12 \n" +
+	"\adeclare\x18\f \x01(\tH\x00R\adeclare\x12J\n" +
+	"\tname_peer\x18\x12 \x01(\v2+.reprise.recorder.v1.RosterRequest.PeerNameH\x00R\bnamePeer\x12.\n" +
+	"\x12withdraw_peer_name\x18\x13 \x01(\tH\x00R\x10withdrawPeerName\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05asked\x18\a \x01(\x03R\x05asked\x12\x14\n" +
 	"\x05peers\x18\b \x03(\tR\x05peers\x12\x14\n" +
@@ -2288,7 +2374,10 @@ const file_recorder_proto_rawDesc = "" +
 	"\taddresses\x18\x0e \x03(\tR\taddresses\x12\x18\n" +
 	"\arelease\x18\x0f \x01(\bR\arelease\x12\x1c\n" +
 	"\tforgotten\x18\x10 \x03(\tR\tforgotten\x12'\n" +
-	"\x0fforgotten_since\x18\x11 \x01(\x03R\x0eforgottenSince\x1a1\n" +
+	"\x0fforgotten_since\x18\x11 \x01(\x03R\x0eforgottenSince\x1a8\n" +
+	"\bPeerName\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x1a1\n" +
 	"\x05Fence\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05afterB\b\n" +
@@ -2388,44 +2477,45 @@ func file_recorder_proto_rawDescGZIP() []byte {
 }
 
 var file_recorder_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_recorder_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_recorder_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_recorder_proto_goTypes = []any{
-	(EtcdState)(0),              // 0: reprise.recorder.v1.EtcdState
-	(*Label)(nil),               // 1: reprise.recorder.v1.Label
-	(*Item)(nil),                // 2: reprise.recorder.v1.Item
-	(*Cursor)(nil),              // 3: reprise.recorder.v1.Cursor
-	(*PutRequest)(nil),          // 4: reprise.recorder.v1.PutRequest
-	(*PutResponse)(nil),         // 5: reprise.recorder.v1.PutResponse
-	(*GetRequest)(nil),          // 6: reprise.recorder.v1.GetRequest
-	(*GetResponse)(nil),         // 7: reprise.recorder.v1.GetResponse
-	(*FetchRequest)(nil),        // 8: reprise.recorder.v1.FetchRequest
-	(*FetchResponse)(nil),       // 9: reprise.recorder.v1.FetchResponse
-	(*HasRequest)(nil),          // 10: reprise.recorder.v1.HasRequest
-	(*HasResponse)(nil),         // 11: reprise.recorder.v1.HasResponse
-	(*ListRequest)(nil),         // 12: reprise.recorder.v1.ListRequest
-	(*ListResponse)(nil),        // 13: reprise.recorder.v1.ListResponse
-	(*FeedRequest)(nil),         // 14: reprise.recorder.v1.FeedRequest
-	(*FeedResponse)(nil),        // 15: reprise.recorder.v1.FeedResponse
-	(*RosterRequest)(nil),       // 16: reprise.recorder.v1.RosterRequest
-	(*RosterResponse)(nil),      // 17: reprise.recorder.v1.RosterResponse
-	(*SealRequest)(nil),         // 18: reprise.recorder.v1.SealRequest
-	(*SealResponse)(nil),        // 19: reprise.recorder.v1.SealResponse
-	(*AdmitRequest)(nil),        // 20: reprise.recorder.v1.AdmitRequest
-	(*AdmitResponse)(nil),       // 21: reprise.recorder.v1.AdmitResponse
-	(*ClockRequest)(nil),        // 22: reprise.recorder.v1.ClockRequest
-	(*ClockResponse)(nil),       // 23: reprise.recorder.v1.ClockResponse
-	(*Notice)(nil),              // 24: reprise.recorder.v1.Notice
-	(*PostRequest)(nil),         // 25: reprise.recorder.v1.PostRequest
-	(*PostResponse)(nil),        // 26: reprise.recorder.v1.PostResponse
-	(*WatchRequest)(nil),        // 27: reprise.recorder.v1.WatchRequest
-	(*WatchResponse)(nil),       // 28: reprise.recorder.v1.WatchResponse
-	(*ReportRequest)(nil),       // 29: reprise.recorder.v1.ReportRequest
-	(*ReportResponse)(nil),      // 30: reprise.recorder.v1.ReportResponse
-	(*AgentHealth)(nil),         // 31: reprise.recorder.v1.AgentHealth
-	(*HealthRequest)(nil),       // 32: reprise.recorder.v1.HealthRequest
-	(*HealthResponse)(nil),      // 33: reprise.recorder.v1.HealthResponse
-	(*RosterRequest_Fence)(nil), // 34: reprise.recorder.v1.RosterRequest.Fence
-	nil,                         // 35: reprise.recorder.v1.HealthResponse.FollowedEntry
+	(EtcdState)(0),                 // 0: reprise.recorder.v1.EtcdState
+	(*Label)(nil),                  // 1: reprise.recorder.v1.Label
+	(*Item)(nil),                   // 2: reprise.recorder.v1.Item
+	(*Cursor)(nil),                 // 3: reprise.recorder.v1.Cursor
+	(*PutRequest)(nil),             // 4: reprise.recorder.v1.PutRequest
+	(*PutResponse)(nil),            // 5: reprise.recorder.v1.PutResponse
+	(*GetRequest)(nil),             // 6: reprise.recorder.v1.GetRequest
+	(*GetResponse)(nil),            // 7: reprise.recorder.v1.GetResponse
+	(*FetchRequest)(nil),           // 8: reprise.recorder.v1.FetchRequest
+	(*FetchResponse)(nil),          // 9: reprise.recorder.v1.FetchResponse
+	(*HasRequest)(nil),             // 10: reprise.recorder.v1.HasRequest
+	(*HasResponse)(nil),            // 11: reprise.recorder.v1.HasResponse
+	(*ListRequest)(nil),            // 12: reprise.recorder.v1.ListRequest
+	(*ListResponse)(nil),           // 13: reprise.recorder.v1.ListResponse
+	(*FeedRequest)(nil),            // 14: reprise.recorder.v1.FeedRequest
+	(*FeedResponse)(nil),           // 15: reprise.recorder.v1.FeedResponse
+	(*RosterRequest)(nil),          // 16: reprise.recorder.v1.RosterRequest
+	(*RosterResponse)(nil),         // 17: reprise.recorder.v1.RosterResponse
+	(*SealRequest)(nil),            // 18: reprise.recorder.v1.SealRequest
+	(*SealResponse)(nil),           // 19: reprise.recorder.v1.SealResponse
+	(*AdmitRequest)(nil),           // 20: reprise.recorder.v1.AdmitRequest
+	(*AdmitResponse)(nil),          // 21: reprise.recorder.v1.AdmitResponse
+	(*ClockRequest)(nil),           // 22: reprise.recorder.v1.ClockRequest
+	(*ClockResponse)(nil),          // 23: reprise.recorder.v1.ClockResponse
+	(*Notice)(nil),                 // 24: reprise.recorder.v1.Notice
+	(*PostRequest)(nil),            // 25: reprise.recorder.v1.PostRequest
+	(*PostResponse)(nil),           // 26: reprise.recorder.v1.PostResponse
+	(*WatchRequest)(nil),           // 27: reprise.recorder.v1.WatchRequest
+	(*WatchResponse)(nil),          // 28: reprise.recorder.v1.WatchResponse
+	(*ReportRequest)(nil),          // 29: reprise.recorder.v1.ReportRequest
+	(*ReportResponse)(nil),         // 30: reprise.recorder.v1.ReportResponse
+	(*AgentHealth)(nil),            // 31: reprise.recorder.v1.AgentHealth
+	(*HealthRequest)(nil),          // 32: reprise.recorder.v1.HealthRequest
+	(*HealthResponse)(nil),         // 33: reprise.recorder.v1.HealthResponse
+	(*RosterRequest_PeerName)(nil), // 34: reprise.recorder.v1.RosterRequest.PeerName
+	(*RosterRequest_Fence)(nil),    // 35: reprise.recorder.v1.RosterRequest.Fence
+	nil,                            // 36: reprise.recorder.v1.HealthResponse.FollowedEntry
 }
 var file_recorder_proto_depIdxs = []int32{
 	1,  // 0: reprise.recorder.v1.Item.label:type_name -> reprise.recorder.v1.Label
@@ -2437,46 +2527,47 @@ var file_recorder_proto_depIdxs = []int32{
 	3,  // 6: reprise.recorder.v1.FeedRequest.after:type_name -> reprise.recorder.v1.Cursor
 	1,  // 7: reprise.recorder.v1.FeedResponse.labels:type_name -> reprise.recorder.v1.Label
 	3,  // 8: reprise.recorder.v1.FeedResponse.next:type_name -> reprise.recorder.v1.Cursor
-	34, // 9: reprise.recorder.v1.RosterRequest.fence:type_name -> reprise.recorder.v1.RosterRequest.Fence
-	24, // 10: reprise.recorder.v1.PostRequest.notices:type_name -> reprise.recorder.v1.Notice
-	24, // 11: reprise.recorder.v1.WatchResponse.notices:type_name -> reprise.recorder.v1.Notice
-	31, // 12: reprise.recorder.v1.ReportRequest.agent:type_name -> reprise.recorder.v1.AgentHealth
-	0,  // 13: reprise.recorder.v1.HealthResponse.etcd:type_name -> reprise.recorder.v1.EtcdState
-	31, // 14: reprise.recorder.v1.HealthResponse.agents:type_name -> reprise.recorder.v1.AgentHealth
-	35, // 15: reprise.recorder.v1.HealthResponse.followed:type_name -> reprise.recorder.v1.HealthResponse.FollowedEntry
-	4,  // 16: reprise.recorder.v1.Recorder.Put:input_type -> reprise.recorder.v1.PutRequest
-	6,  // 17: reprise.recorder.v1.Recorder.Get:input_type -> reprise.recorder.v1.GetRequest
-	8,  // 18: reprise.recorder.v1.Recorder.Fetch:input_type -> reprise.recorder.v1.FetchRequest
-	10, // 19: reprise.recorder.v1.Recorder.Has:input_type -> reprise.recorder.v1.HasRequest
-	12, // 20: reprise.recorder.v1.Recorder.List:input_type -> reprise.recorder.v1.ListRequest
-	14, // 21: reprise.recorder.v1.Recorder.Feed:input_type -> reprise.recorder.v1.FeedRequest
-	16, // 22: reprise.recorder.v1.Recorder.Roster:input_type -> reprise.recorder.v1.RosterRequest
-	18, // 23: reprise.recorder.v1.Recorder.Seal:input_type -> reprise.recorder.v1.SealRequest
-	20, // 24: reprise.recorder.v1.Recorder.Admit:input_type -> reprise.recorder.v1.AdmitRequest
-	22, // 25: reprise.recorder.v1.Recorder.Clock:input_type -> reprise.recorder.v1.ClockRequest
-	25, // 26: reprise.recorder.v1.Recorder.Post:input_type -> reprise.recorder.v1.PostRequest
-	27, // 27: reprise.recorder.v1.Recorder.Watch:input_type -> reprise.recorder.v1.WatchRequest
-	29, // 28: reprise.recorder.v1.Recorder.Report:input_type -> reprise.recorder.v1.ReportRequest
-	32, // 29: reprise.recorder.v1.Recorder.Health:input_type -> reprise.recorder.v1.HealthRequest
-	5,  // 30: reprise.recorder.v1.Recorder.Put:output_type -> reprise.recorder.v1.PutResponse
-	7,  // 31: reprise.recorder.v1.Recorder.Get:output_type -> reprise.recorder.v1.GetResponse
-	9,  // 32: reprise.recorder.v1.Recorder.Fetch:output_type -> reprise.recorder.v1.FetchResponse
-	11, // 33: reprise.recorder.v1.Recorder.Has:output_type -> reprise.recorder.v1.HasResponse
-	13, // 34: reprise.recorder.v1.Recorder.List:output_type -> reprise.recorder.v1.ListResponse
-	15, // 35: reprise.recorder.v1.Recorder.Feed:output_type -> reprise.recorder.v1.FeedResponse
-	17, // 36: reprise.recorder.v1.Recorder.Roster:output_type -> reprise.recorder.v1.RosterResponse
-	19, // 37: reprise.recorder.v1.Recorder.Seal:output_type -> reprise.recorder.v1.SealResponse
-	21, // 38: reprise.recorder.v1.Recorder.Admit:output_type -> reprise.recorder.v1.AdmitResponse
-	23, // 39: reprise.recorder.v1.Recorder.Clock:output_type -> reprise.recorder.v1.ClockResponse
-	26, // 40: reprise.recorder.v1.Recorder.Post:output_type -> reprise.recorder.v1.PostResponse
-	28, // 41: reprise.recorder.v1.Recorder.Watch:output_type -> reprise.recorder.v1.WatchResponse
-	30, // 42: reprise.recorder.v1.Recorder.Report:output_type -> reprise.recorder.v1.ReportResponse
-	33, // 43: reprise.recorder.v1.Recorder.Health:output_type -> reprise.recorder.v1.HealthResponse
-	30, // [30:44] is the sub-list for method output_type
-	16, // [16:30] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	35, // 9: reprise.recorder.v1.RosterRequest.fence:type_name -> reprise.recorder.v1.RosterRequest.Fence
+	34, // 10: reprise.recorder.v1.RosterRequest.name_peer:type_name -> reprise.recorder.v1.RosterRequest.PeerName
+	24, // 11: reprise.recorder.v1.PostRequest.notices:type_name -> reprise.recorder.v1.Notice
+	24, // 12: reprise.recorder.v1.WatchResponse.notices:type_name -> reprise.recorder.v1.Notice
+	31, // 13: reprise.recorder.v1.ReportRequest.agent:type_name -> reprise.recorder.v1.AgentHealth
+	0,  // 14: reprise.recorder.v1.HealthResponse.etcd:type_name -> reprise.recorder.v1.EtcdState
+	31, // 15: reprise.recorder.v1.HealthResponse.agents:type_name -> reprise.recorder.v1.AgentHealth
+	36, // 16: reprise.recorder.v1.HealthResponse.followed:type_name -> reprise.recorder.v1.HealthResponse.FollowedEntry
+	4,  // 17: reprise.recorder.v1.Recorder.Put:input_type -> reprise.recorder.v1.PutRequest
+	6,  // 18: reprise.recorder.v1.Recorder.Get:input_type -> reprise.recorder.v1.GetRequest
+	8,  // 19: reprise.recorder.v1.Recorder.Fetch:input_type -> reprise.recorder.v1.FetchRequest
+	10, // 20: reprise.recorder.v1.Recorder.Has:input_type -> reprise.recorder.v1.HasRequest
+	12, // 21: reprise.recorder.v1.Recorder.List:input_type -> reprise.recorder.v1.ListRequest
+	14, // 22: reprise.recorder.v1.Recorder.Feed:input_type -> reprise.recorder.v1.FeedRequest
+	16, // 23: reprise.recorder.v1.Recorder.Roster:input_type -> reprise.recorder.v1.RosterRequest
+	18, // 24: reprise.recorder.v1.Recorder.Seal:input_type -> reprise.recorder.v1.SealRequest
+	20, // 25: reprise.recorder.v1.Recorder.Admit:input_type -> reprise.recorder.v1.AdmitRequest
+	22, // 26: reprise.recorder.v1.Recorder.Clock:input_type -> reprise.recorder.v1.ClockRequest
+	25, // 27: reprise.recorder.v1.Recorder.Post:input_type -> reprise.recorder.v1.PostRequest
+	27, // 28: reprise.recorder.v1.Recorder.Watch:input_type -> reprise.recorder.v1.WatchRequest
+	29, // 29: reprise.recorder.v1.Recorder.Report:input_type -> reprise.recorder.v1.ReportRequest
+	32, // 30: reprise.recorder.v1.Recorder.Health:input_type -> reprise.recorder.v1.HealthRequest
+	5,  // 31: reprise.recorder.v1.Recorder.Put:output_type -> reprise.recorder.v1.PutResponse
+	7,  // 32: reprise.recorder.v1.Recorder.Get:output_type -> reprise.recorder.v1.GetResponse
+	9,  // 33: reprise.recorder.v1.Recorder.Fetch:output_type -> reprise.recorder.v1.FetchResponse
+	11, // 34: reprise.recorder.v1.Recorder.Has:output_type -> reprise.recorder.v1.HasResponse
+	13, // 35: reprise.recorder.v1.Recorder.List:output_type -> reprise.recorder.v1.ListResponse
+	15, // 36: reprise.recorder.v1.Recorder.Feed:output_type -> reprise.recorder.v1.FeedResponse
+	17, // 37: reprise.recorder.v1.Recorder.Roster:output_type -> reprise.recorder.v1.RosterResponse
+	19, // 38: reprise.recorder.v1.Recorder.Seal:output_type -> reprise.recorder.v1.SealResponse
+	21, // 39: reprise.recorder.v1.Recorder.Admit:output_type -> reprise.recorder.v1.AdmitResponse
+	23, // 40: reprise.recorder.v1.Recorder.Clock:output_type -> reprise.recorder.v1.ClockResponse
+	26, // 41: reprise.recorder.v1.Recorder.Post:output_type -> reprise.recorder.v1.PostResponse
+	28, // 42: reprise.recorder.v1.Recorder.Watch:output_type -> reprise.recorder.v1.WatchResponse
+	30, // 43: reprise.recorder.v1.Recorder.Report:output_type -> reprise.recorder.v1.ReportResponse
+	33, // 44: reprise.recorder.v1.Recorder.Health:output_type -> reprise.recorder.v1.HealthResponse
+	31, // [31:45] is the sub-list for method output_type
+	17, // [17:31] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_recorder_proto_init() }
@@ -2491,6 +2582,8 @@ func file_recorder_proto_init() {
 		(*RosterRequest_Remove)(nil),
 		(*RosterRequest_Amend)(nil),
 		(*RosterRequest_Declare)(nil),
+		(*RosterRequest_NamePeer)(nil),
+		(*RosterRequest_WithdrawPeerName)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2498,7 +2591,7 @@ func file_recorder_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recorder_proto_rawDesc), len(file_recorder_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/window"
 )
@@ -70,7 +71,10 @@ func (r SpanReport) Reasons(most int) []string {
 	add(len(r.Holes), func(i int) string { return r.Holes[i].String() })
 	add(len(r.WaitingFor), func(i int) string { return "waiting for " + r.WaitingFor[i].String() })
 	add(len(r.Absent), func(i int) string {
-		return "host " + r.Absent[i] + " is absent: it was fenced, had not joined, or had traffic while off the roster"
+		if _, err := format.ParseEndpoint(r.Absent[i]); err == nil {
+			return "peer " + r.Absent[i] + " is unknown: enrol its host, or name it with `reprise peers add NAME " + r.Absent[i] + "`"
+		}
+		return "host " + r.Absent[i] + " is absent: it was silent, had not joined, or had traffic while off the roster"
 	})
 	return lines
 }

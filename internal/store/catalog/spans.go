@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/client"
 )
@@ -111,16 +110,6 @@ type Status struct {
 	Clusters []ClusterStatus
 
 	view *view
-}
-
-// Lately is how far back OutsidePeers looks.
-const Lately = 30 * time.Second
-
-// OutsidePeers lists the outside peers that the hosts reported just before a status.
-func (c *Catalog) OutsidePeers(ctx context.Context, s *Status) ([]string, error) {
-	from := s.Now - Lately.Microseconds()
-	summaries, err := c.summaries(ctx, s.view, from, s.Now)
-	return format.UnpairedPeers(summaries, from, s.Now), err
 }
 
 // A ClusterStatus is how one cluster is doing.

@@ -60,6 +60,17 @@ func (c *Cluster) Declare(ctx context.Context, host string, addresses ...string)
 	return c.changeRosterPatiently(ctx, &api.RosterRequest{Change: &api.RosterRequest_Declare{Declare: host}, Addresses: addresses})
 }
 
+// NamePeer states that the peers at an address are outside the record.
+func (c *Cluster) NamePeer(ctx context.Context, name, address string) (roster.Roster, error) {
+	peer := &api.RosterRequest_PeerName{Name: name, Address: address}
+	return c.changeRosterPatiently(ctx, &api.RosterRequest{Change: &api.RosterRequest_NamePeer{NamePeer: peer}})
+}
+
+// WithdrawPeerName ends the statements with a name, from now on.
+func (c *Cluster) WithdrawPeerName(ctx context.Context, name string) (roster.Roster, error) {
+	return c.changeRosterPatiently(ctx, &api.RosterRequest{Change: &api.RosterRequest_WithdrawPeerName{WithdrawPeerName: name}})
+}
+
 // Amend merges a recorder's decisions into the roster.
 func (c *Cluster) Amend(ctx context.Context, decisions roster.Roster) (roster.Roster, error) {
 	return c.changeRoster(ctx, &api.RosterRequest{Change: &api.RosterRequest_Amend{Amend: decisions.Encode()}})

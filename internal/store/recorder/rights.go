@@ -86,13 +86,13 @@ func mayPost(caller config.Caller, key string) bool {
 	return false
 }
 
-// mayChangeRoster lets anyone read it, agents join it, clients declare or remove a host, and only
+// mayChangeRoster lets anyone read it, agents join it, clients declare or remove a host and name peers, and only
 // recorders close it or fence a host.
 func mayChangeRoster(caller config.Caller, request *api.RosterRequest) bool {
 	if caller.Role == config.RoleAgent && request.GetJoin() == caller.Host {
 		return true
 	}
-	if caller.Role == config.RoleClient && (request.GetRemove() != "" || request.GetDeclare() != "") {
+	if caller.Role == config.RoleClient && isOperatorsChange(request) {
 		return true
 	}
 	_, closes := request.Change.(*api.RosterRequest_CloseThrough)

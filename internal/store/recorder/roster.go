@@ -15,6 +15,7 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/fleettime"
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/board"
 	"reprise.dev/reprise/internal/store/client"
@@ -55,8 +56,12 @@ func (r *recorder) Roster(ctx context.Context, request *api.RosterRequest) (*api
 			return nil, unavailable(err)
 		}
 	}
-	var refusal error                                                                       // set by apply
-	if request.GetJoin() != "" || request.GetRemove() != "" || request.GetDeclare() != "" { // these store the present, and this recorder's clock may be wrong
+	peer, err := checkPeerName(request.GetNamePeer())
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
+	}
+	var refusal error                                          // set by apply
+	if request.GetJoin() != "" || isOperatorsChange(request) { // these store the present, and this recorder's clock may be wrong
 		reach, cancel := context.WithTimeout(ctx, rosterTimeout)
 		defer cancel()
 		if now, err = r.cluster.AgreedNow(reach); err != nil {
@@ -79,6 +84,10 @@ func (r *recorder) Roster(ctx context.Context, request *api.RosterRequest) (*api
 			return ro
 		case *api.RosterRequest_Declare:
 			return ro.Declare(change.Declare, addresses, now)
+		case *api.RosterRequest_NamePeer:
+			return ro.NamePeer(change.NamePeer.GetName(), peer, now)
+		case *api.RosterRequest_WithdrawPeerName:
+			return ro.WithdrawPeerName(change.WithdrawPeerName, now)
 		case *api.RosterRequest_Amend:
 			return ro.Amend(amendment)
 		case *api.RosterRequest_Fence_:
@@ -104,6 +113,22 @@ func (r *recorder) Roster(ctx context.Context, request *api.RosterRequest) (*api
 	return &api.RosterResponse{Roster: outcome}, nil
 }
 
+// isOperatorsChange reports whether a request is one of the statements that an operator makes.
+func isOperatorsChange(request *api.RosterRequest) bool {
+	return request.GetRemove() != "" || request.GetDeclare() != "" || request.GetNamePeer() != nil || request.GetWithdrawPeerName() != ""
+}
+
+// checkPeerName returns the address of a peer that is to be named, if there is one.
+func checkPeerName(peer *api.RosterRequest_PeerName) (format.Endpoint, error) {
+	if peer == nil {
+		return format.Endpoint{}, nil
+	}
+	if !roster.IsName(peer.GetName()) {
+		return format.Endpoint{}, fmt.Errorf("%.80q cannot be a peer's name", peer.GetName())
+	}
+	return format.ParseEndpoint(peer.GetAddress())
+}
+
 // agentRuns reports whether any of the cluster's recorders has lately had a report from a host's agent.
 // This one alone may have been paused, or be out of the agent's reach. It forgets its reports when it stops.
 func (r *recorder) agentRuns(ctx context.Context, host string, now int64) (bool, error) {
@@ -127,7 +152,7 @@ func (r *recorder) agentRuns(ctx context.Context, host string, now int64) (bool,
 
 // checkGrowth refuses a change by which one certificate could make the roster too large to store.
 func checkGrowth(request *api.RosterRequest, before, after roster.Roster) error {
-	host := cmp.Or(request.GetDeclare(), request.GetRemove())
+	host := cmp.Or(request.GetDeclare(), request.GetRemove(), request.GetNamePeer().GetName())
 	switch {
 	case request.GetJoin() != "" && after.Overfills(before, request.GetJoin()):
 		return connect.Errorf(connect.CodeInvalidArgument, "host %s has joined too many times; give it a new name and certificate", request.GetJoin())

@@ -13,6 +13,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+
+	"reprise.dev/reprise/internal/format"
 )
 
 // A Roster is a value: its methods return changed copies. Times are the fleet's, in µs.
@@ -24,6 +26,9 @@ type Roster struct {
 	Removals     []Removal     `json:"removals,omitempty"`     // by host, then time
 	Declarations []Declaration `json:"declarations,omitempty"` // by host, then time
 	Addresses    Addresses     `json:"addresses,omitempty"`    // by host, then time
+
+	// PeerNames are the operator's statements of which peers are outside the record, by address and then time.
+	PeerNames format.PeerNames `json:"peer_names,omitempty"`
 
 	// Horizon, if not 0, says that hosts which left before this time may have been dropped; see Forget.
 	Horizon int64 `json:"horizon,omitempty"`
@@ -114,6 +119,7 @@ func (r Roster) Merge(other Roster) Roster {
 		Archived: r.Archived || other.Archived, Tombstones: mergeTombstones(r.Tombstones, other.Tombstones),
 		Incarnations: mergeIncarnations(r.Incarnations, other.Incarnations), Removals: mergeRemovals(r.Removals, other.Removals),
 		Declarations: mergeDeclarations(r.Declarations, other.Declarations), Addresses: mergeAddresses(r.Addresses, other.Addresses),
+		PeerNames: mergePeerNames(r.PeerNames, other.PeerNames),
 	}
 }
 
@@ -142,6 +148,9 @@ func (r Roster) Height() int64 {
 	}
 	for _, a := range r.Addresses {
 		height += 1 + min(a.Until, 1)
+	}
+	for _, n := range r.PeerNames {
+		height += 1 + min(n.Until, 1)
 	}
 	return height
 }

@@ -1,0 +1,25 @@
+# Closed membership, and peers that are recorded, outside or unknown
+
+## The problem
+
+Up to 0.5 a seal claimed that no unnoticed service had run. Eleven detectors tried to prove that, and seven known issues were left.
+The worst ([S4](bugs/S4-host-that-never-joined.md)) needed no fault: a new machine that reached a service and none of Reprise's ports was listed as an outside peer, and time was sealed without it.
+
+## Peers
+
+A summary lists its processes' untagged peers, the client's port of each connection, and the addresses of its machine and of its processes. `seal/peers.go` classifies each peer from those alone.
+
+| Option | Why not, or why |
+|---|---|
+| List unknown peers, and seal all the same | That is 0.5. |
+| Pair every connection, and call the rest unknown | A database on an enrolled host, or one lost summary, would need a name. An enrolled host already accounts for the services on it that cannot record. |
+| Hash both addresses of a connection, as 0.5's `status` did | DNAT changes one of them, so every ClusterIP would be unknown. |
+| Name a connection by its client's host and port | Chosen. It survives DNAT, and SNAT that keeps the port, and takes about three bytes. Pairing is needed only for addresses that no host has. |
+| Take a translated address as recorded once any of its connections pairs | It would hide one unenrolled backend among several. Only connections that were written to and not read from get this rule, since a paused server has not accepted them yet. |
+
+Two pods of one host may use the same client port at once, so one connection can be paired wrongly. An unenrolled backend stays hidden only if that happens to all its connections in a summary.
+
+A restarted agent did not know its processes' open sockets until their next checkpoints, and gave their reads to every address that they had. Each restart would then have made a peer that was named with a port unknown for an epoch. The bookmark now holds up to 4,096 sockets of each process.
+
+Names are in the roster, so they are on a quorum and in every manifest. `peers add` writes to every cluster, and needs one. A withdrawn name keeps its earlier time, which may have been sealed by it.
+Summaries of 0.5 list no addresses, and their peers count as outside, so old time stays as it was.
