@@ -34,6 +34,7 @@ Each bug has a page too, in [bugs/](bugs/).
 - [operations.md](operations.md): who tells the operator, and what a container changes.
 - [rights.md](rights.md): who may write, read and inject; the audit log; signed cuts.
 - [cut.md](cut.md): how a window is known to be whole.
+- [membership.md](membership.md): which hosts and peers a seal accounts for.
 - [wild-clocks.md](wild-clocks.md): a whole host that is far ahead of the fleet's time, or behind it.
 - [deleted-folder.md](deleted-folder.md): a service that outlives its ring, and the seal that left it out.
 - [scale.md](scale.md): what broke at 2,400 processes and at 1,000 hosts, and what did not.

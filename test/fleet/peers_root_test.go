@@ -12,8 +12,8 @@ import (
 	"testing"
 )
 
-// twoMachines starts a fleet on one machine, at 10.99.0.1, and links another to it at 10.99.0.2.
-func twoMachines(t *testing.T) (us, other *fleet) {
+// withSecondMachine starts a fleet on one machine, at 10.99.0.1, and links another to it at 10.99.0.2.
+func withSecondMachine(t *testing.T) (us, other *fleet) {
 	dir := t.ArtifactDir()
 	us, _ = network(t, filepath.Join(dir, "us"))
 	other, pid := network(t, filepath.Join(dir, "other"))
@@ -57,7 +57,7 @@ type listedPeer struct{ Address, Name, State string }
 // S4. Nothing on the other machine ever reaches Reprise.
 func TestAnUnknownPeerKeepsTimeUnsealedUntilItIsNamed(t *testing.T) {
 	t.Parallel()
-	us, other := twoMachines(t)
+	us, other := withSecondMachine(t)
 	s := us.calls(other.runUntil("msg=heard", []string{}, program("peer"), "call", "caller", "http://10.99.0.1:7001"))
 	if refusal, a := us.refused(s); len(refusal.Absent) != 1 || string(refusal.Absent[0]) != `"10.99.0.2"` {
 		t.Error(a)
@@ -75,7 +75,7 @@ func TestAnUnknownPeerKeepsTimeUnsealedUntilItIsNamed(t *testing.T) {
 
 func TestARecordedPeerBehindDNATNeedsNoName(t *testing.T) {
 	t.Parallel()
-	us, other := twoMachines(t)
+	us, other := withSecondMachine(t)
 	other.ip("route add 10.96.0.0/24 via 10.99.0.1")
 	nat := other.command("nft", "-f", "-")
 	nat.Stdin = strings.NewReader("table ip t {\nchain c {\ntype nat hook output priority -100\nip daddr 10.96.0.1 tcp dport 80 dnat to 10.99.0.1:7001\n}\n}\n")
