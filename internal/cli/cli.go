@@ -169,6 +169,7 @@ func (a *app) root() *cobra.Command {
 			root.AddCommand(cmd)
 		}
 	}
+	readAsTyped(root)
 	return root
 }
 

@@ -7,11 +7,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/record"
 )
 
 func recordCommand(a *app) *cobra.Command {
 	var o record.Options
+	ringSize := 256 * config.MiB
 	cmd := &cobra.Command{
 		Use:   "record -o WINDOW [flags] -- COMMAND...",
 		Short: "Record one command on this machine, with no recorders",
@@ -25,6 +27,7 @@ Other processes are recorded in the same window if they are started with REPRISE
 		RunE: func(cmd *cobra.Command, args []string) error {
 			child := exec.Command(args[0], args[1:]...)
 			child.Stdin, child.Stdout, child.Stderr = cmd.InOrStdin(), a.stdout, a.stderr
+			o.RingSize = uint64(ringSize)
 			result, err := record.Run(child, o)
 			if err != nil {
 				return err
@@ -57,7 +60,7 @@ Other processes are recorded in the same window if they are started with REPRISE
 	// 9.4 to 9.9. It is off here, though on in a fleet, because the hole that it makes cannot be replayed. Use it
 	// for a command that serves real traffic. See journal/outgrowing.md.
 	flags.DurationVar(&o.OutgrowAfter, "outgrow-after", 0, "take all cores, and make a hole, once traffic has queued this long; if negative, by turns of this length, as a drill (default: never)")
-	flags.Uint64Var(&o.RingSize, "ring-size", 256<<20, "the `bytes` of events that a process may be ahead of the recording")
+	flags.Var(&ringSize, "ring-size", "the `size` of the events that a process may be ahead of the recording")
 	flags.StringVar(&o.HostDir, "host-dir", "", "the host `folder`, for other processes to join (default: a temporary one)")
 	flags.StringVar(&o.PidFile, "pid-file", "", "write the command's pid to this `file`")
 	_ = cmd.MarkFlagRequired("output") // it fails only for a flag that does not exist

@@ -27,8 +27,8 @@ type Config struct {
 	// Faults lets an injector disturb live services, in ways that replay. It is off because that harms their
 	// traffic on purpose. Turn it on for a fleet that is under test; the stand-in does. There is no gain in speed
 	// or size to measure. See journal/faults.md.
-	Faults bool `yaml:"faults"` // whether live faults may be injected
-	Keys   Keys `yaml:"keys"`   // in the file, relative to the file
+	Faults bool `yaml:"faults"`               // whether live faults may be injected
+	Keys   Keys `yaml:"keys" text:"verbatim"` // in the file, relative to the file
 
 	Revoked Revoked `yaml:"revoked,omitempty"` // certificates that are no longer accepted
 

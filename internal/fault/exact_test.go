@@ -55,3 +55,18 @@ func TestAHostTakesAFileWholeOrSaysThatItHasNoRoom(t *testing.T) {
 		t.Error("an order that was withdrawn stays in force")
 	}
 }
+
+func TestAFileMeansWhatItSays(t *testing.T) {
+	typed := rules(t, `{kind: drop, to: "a , b ", nth: 010, probability: 10%, for: 0.5d}`)[0]
+	if plain := rules(t, `{kind: drop, to: [a, b], nth: 10, probability: 0.1, for: 12h}`)[0]; typed != plain {
+		t.Errorf("got %+v, want %+v", typed, plain)
+	}
+	if twice := rules(t, `{kind: drop, to: a, seed: 0}`, `{kind: drop, to: a, seed: 0}`); twice[0].Seed != twice[1].Seed {
+		t.Error("seed: 0 gives a different seed each time")
+	}
+	for _, fault := range []string{`{kind: partition, to: a, by: 30s}`, `{kind: delay, to: a, by: 200ns}`, `{kind: drop, to: “a”}`} {
+		if _, err := load(t, "faults: ["+fault+"]"); err == nil {
+			t.Errorf("%s is accepted", fault)
+		}
+	}
+}

@@ -15,6 +15,7 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/parallel"
+	"reprise.dev/reprise/internal/quantity"
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/replay/sandbox"
 	"reprise.dev/reprise/internal/rerun/baseline"
@@ -35,7 +36,7 @@ type Change struct {
 func ParseDelay(text string) (format.EventID, time.Duration, error) {
 	event, duration, _ := strings.Cut(text, "=")
 	id, idErr := format.ParseEventID(event)
-	by, err := time.ParseDuration(duration)
+	by, err := quantity.Duration(duration)
 	if idErr != nil || err != nil || by < 0 {
 		return id, 0, fmt.Errorf("%s: want an event's id and a duration, as in booking-us-1.3fa9c2.48211=1s", text)
 	}

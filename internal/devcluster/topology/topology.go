@@ -57,9 +57,9 @@ type Process struct {
 	Name    string            `yaml:"name"`
 	Service string            `yaml:"service"`
 	Host    string            `yaml:"host"`
-	Command []string          `yaml:"command"`
-	Env     map[string]string `yaml:"env"`
-	Workdir string            `yaml:"workdir"`
+	Command []string          `yaml:"command" text:"verbatim"`
+	Env     map[string]string `yaml:"env" text:"verbatim"`
+	Workdir string            `yaml:"workdir" text:"verbatim"`
 	Record  *bool             `yaml:"record"`
 }
 

@@ -59,6 +59,8 @@ func TestMistakesHaveLines(t *testing.T) {
 	for _, c := range []struct{ old, new, want string }{
 		{"workdir", "work_dir", `:12: unknown field "work_dir"`},
 		{"40ms", "forty", `:3: "forty" is not a duration`},
+		{"40ms", "", ":3: delay is empty"},
+		{"-workers, 4", "-sink, null", ":10: YAML takes null for no value"},
 		{"40ms", "-1s", ":3: a delay cannot be negative"},
 		{"recorders: 1", "recorders: 0", ":2: a cluster needs from 1"},
 		{"recorders: 1", "recorders: few", `:2: "few" is not a whole number`},
