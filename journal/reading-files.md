@@ -15,3 +15,6 @@ Package `quantity` reads the numbers. Flags use it too: the command line wraps e
 Where text could mean two things it is refused: `64M` (decimal in Kubernetes, binary in Docker), `1M` as a duration, `1,000`, and an argument `null`, which is a word in YAML
 that a person typed and a missing value in JSON that a script made. `010` is ten, since nobody counts messages in octal.
 A list or a map with no value is empty, because that is what is left when its last item is commented out.
+
+A config, a topology and a fault file were each rewritten in about 30 ways in which editors and people write them. None was misread. Tabs, no-break spaces and Markdown fences were refused with
+the parser's own words, which did not name the cause; the message now does. JSON's surrogate pairs (`"\ud83d\ude00"`) are still refused by the parser.

@@ -57,7 +57,7 @@ func TestAHostTakesAFileWholeOrSaysThatItHasNoRoom(t *testing.T) {
 }
 
 func TestAFileMeansWhatItSays(t *testing.T) {
-	typed := rules(t, `{kind: drop, to: "a , b ", nth: 010, probability: 10%, for: 0.5d}`)[0]
+	typed := rules(t, `{kind: Drop, to: "a , b ", nth: 010, probability: 10%, for: 0.5d}`)[0]
 	if plain := rules(t, `{kind: drop, to: [a, b], nth: 10, probability: 0.1, for: 12h}`)[0]; typed != plain {
 		t.Errorf("got %+v, want %+v", typed, plain)
 	}

@@ -61,6 +61,7 @@ func (g *Globs) UnmarshalYAML(n *yaml.Node) error {
 }
 
 func (f *Fault) check(at yamlfile.Place) {
+	f.Kind = strings.ToLower(f.Kind)
 	kind := f.kind()
 	if kind == 0 {
 		at.At("kind").Errorf("unknown kind of fault %q; choose from %s", f.Kind, strings.Join(kinds[1:], ", "))

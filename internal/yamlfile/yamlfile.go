@@ -39,7 +39,7 @@ func Load(path string, out any) (*File, error) {
 	}
 	f := &File{path: path}
 	if err := f.parse(text); err != nil {
-		return nil, f.syntaxError(err)
+		return nil, f.syntaxError(err, text)
 	}
 	if len(f.root.Content) > 0 {
 		f.At().decode(destination{Value: reflect.ValueOf(out).Elem(), name: "the file"})
@@ -74,7 +74,7 @@ func (f *File) parse(text []byte) error {
 	}
 }
 
-func (f *File) syntaxError(err error) error {
+func (f *File) syntaxError(err error, text []byte) error {
 	var found []*yaml.LoadError
 	if many, ok := errors.AsType[*yaml.LoadErrors](err); ok {
 		found = many.Errors
@@ -85,9 +85,28 @@ func (f *File) syntaxError(err error) error {
 		return fmt.Errorf("%s: %w", f.path, err)
 	}
 	for _, e := range found {
-		f.mistakes = append(f.mistakes, mistake{e.Mark.Line, e.Message})
+		f.mistakes = append(f.mistakes, mistake{e.Mark.Line, e.Message + likelyCause(text, e.Mark.Line)})
 	}
 	return f.Err()
+}
+
+// likelyCause explains a syntax error by what an editor or a web page left on its line, or on the one before.
+func likelyCause(text []byte, number int) string {
+	lines := strings.Split(string(text), "\n")
+	for i := min(number, len(lines)); i >= max(number-1, 1); i-- {
+		line := strings.TrimLeft(lines[i-1], " ")
+		switch {
+		case strings.Contains(line, "\u00a0"):
+			return fmt.Sprintf("; line %d has a no-break space: type a plain one", i)
+		case strings.HasPrefix(line, "\t"):
+			return fmt.Sprintf("; line %d is indented with a tab: use spaces", i)
+		case strings.HasPrefix(line, "```"):
+			return fmt.Sprintf("; line %d is a Markdown fence: remove it", i)
+		case strings.HasPrefix(line, "//"):
+			return fmt.Sprintf("; line %d begins with //: a comment begins with #", i)
+		}
+	}
+	return ""
 }
 
 // A Place is a value in a File. The place of a value that was left out is that of its parent.
