@@ -13,6 +13,9 @@
 // A segment needs the segments whose writes it read without keeping them. If its image is not
 // stored it also needs the segment before it, which a replay then runs on from.
 //
+// Each obstacle names the processes that it costs, so the same evidence gives a verdict on any
+// selection of processes (Verdict.Only), and says what a window of unsealed time lacks (Verdict.Gaps).
+//
 // More evidence can turn any state into Sealed, and never Sealed into another, unless a host
 // contradicts a promise that it has made.
 package seal
@@ -43,7 +46,7 @@ type State uint8
 // The states.
 const (
 	Sealed  State = iota
-	Partial       // complete, but for hosts that were fenced
+	Partial       // complete, but for hosts that were fenced and the memory of processes at the messages level
 	Open          // evidence is still awaited
 	Broken        // something is lost
 )
@@ -70,6 +73,8 @@ type Hole struct {
 	format.Hole
 	// Knock-on holes are events that are stored, but need something that is not.
 	KnockOn bool
+	// Messages says that the events are stored with their payloads, so that only the process's memory is unknown.
+	Messages bool
 }
 
 // A Wait is evidence that has not arrived. It names its source as closely as it can.
@@ -95,15 +100,23 @@ const (
 	forever = -never
 )
 
-// An obstacle keeps the time from through to from being sealed.
+// An obstacle keeps the time from through to from being sealed as a whole. It costs only the
+// processes of its subject.
 type obstacle struct {
 	from, to int64
 	state    State
-	hole     Hole // if Broken
+	hole     Hole // if Broken, or at the messages level
 	wait     Wait // if Open; if Partial, its Host is the absentee
-	earlier  bool // it stands only for want of evidence from before the horizon
-	unknown  bool // it comes of a sender that no summary names
-	unasked  bool // it would be Broken, but that sender may be in a cluster that could not be read
+
+	of     *log // the process that it costs, if its hole or wait names only the cause
+	reach  reach
+	taints bool   // the events of its host that are stored cannot be trusted
+	cause  string // for a Gap, in place of the usual words for its state
+	aged   bool   // it is the limit on a run-up, and so applies to every segment that needs this one
+
+	earlier bool // it stands only for want of evidence from before the horizon
+	unknown bool // it comes of a sender that no summary names
+	unasked bool // it would be Broken, but that sender may be in a cluster that could not be read
 }
 
 // A Verdict is what the evidence shows, for any time from Margin after its horizon on.
@@ -118,7 +131,10 @@ type Verdict struct {
 	hosts          map[string]*host
 	logs           map[format.ProcessID]*log
 	segments       []*segment // by process, then in order
-	obstacles      []obstacle
+	obstacles      []obstacle // those that cost the selected processes
+	others         []obstacle // the rest
+	selection      Selection
+	places         map[place]*residents
 	awaited        Stretches // the time that some host or cluster is yet to account for
 	fenced         []Stretch // the time that a fenced host may yet account for
 	unread         obstacle  // of the events reported before the horizon, those that may be stamped latest
@@ -134,6 +150,7 @@ func Judge(e Evidence) *Verdict {
 	v.blockUnfollowed()
 	v.blockUnknownPeers(e.Manifests)
 	v.spoil()
+	v.gatherPlaces(e.Manifests)
 	return v
 }
 
@@ -153,15 +170,15 @@ func (v *Verdict) Span(from, to int64) Span {
 		if o.from > to || o.to < from {
 			continue
 		}
-		switch s.State = max(s.State, o.state); o.state {
-		case Broken:
+		switch s.State = max(s.State, o.state); {
+		case o.state == Broken || o.hole.Messages:
 			if o.hole.To == never { // its end is not known yet, and never is no time to show
 				o.hole.To = max(to, o.hole.From)
 			}
 			s.Holes = append(s.Holes, o.hole)
-		case Open:
+		case o.state == Open:
 			s.Waits = append(s.Waits, o.wait)
-		case Partial:
+		case o.state == Partial:
 			s.Absent = append(s.Absent, o.wait.Host)
 		}
 	}
@@ -188,6 +205,8 @@ func (s *Span) tidy() {
 
 func (h *Hole) rank() int {
 	switch {
+	case h.Messages:
+		return 3
 	case h.KnockOn:
 		return 2
 	case h.Process.ID == 0:
