@@ -79,7 +79,7 @@ func (t twin) replay(span seal.Span) error {
 			break
 		}
 		id := e.of.ID
-		if !t.stored[id][e.Seq] || e.lost || e.segment != 0 && !closure.Holds(id, e.segment) {
+		if !t.stored[id][e.Seq] || e.lost || e.segment != 0 && e.Time > closure.Through(id, e.segment) {
 			if e.Time >= span.From && !slices.Contains(span.Absent, e.of.Host) {
 				return fmt.Errorf("%v: the window lacks event %d of %s, at %d", span, e.Seq, e.of.Name, e.Time)
 			}
@@ -94,7 +94,7 @@ func (t twin) replay(span seal.Span) error {
 			return fmt.Errorf("%v: event %d of %s, at %d, cannot replay (follows: %v, fed: %v)", span, e.Seq, e.of.Name, e.Time, follows, fed)
 		}
 	}
-	m := window.Plan(t.verdict.Summaries(), window.Span{From: span.From, To: span.To, Sealed: true, Absent: span.Absent, Holds: closure.Holds})
+	m := window.Plan(t.verdict.Summaries(), window.Span{From: span.From, To: span.To, Sealed: true, Absent: span.Absent, Holds: closure.Holds, Through: closure.Through})
 	return errors.Join(m.Whole(), m.Ended())
 }
 

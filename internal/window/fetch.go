@@ -70,21 +70,16 @@ func (w *Writer) fetch(ctx context.Context, m *Manifest, source Source) (int64, 
 		if m.needsOrder() {
 			m.eachOrdered(want)
 		}
-		for _, p := range m.Processes {
-			for _, s := range p.Segments {
-				for i := range s.Logs {
-					if m.unsettled(s, i) {
-						want(&s.Logs[i].Chunk, forLog)
-					}
-				}
-			}
-		}
+		m.eachUnsettled(want)
 	})
+	fetched := func(name format.Hash) ([]byte, error) { h, _ := w.packs.Fetched(name); return w.packs.Get(h) }
+	if err == nil {
+		err = m.trim(fetched)
+	}
 	if err == nil && m.needsOrder() {
 		_ = w.fetchNew(ctx, source, m.eachAhead) // they are not sealed, so the window may not depend on them
 	}
 	if err == nil {
-		fetched := func(name format.Hash) ([]byte, error) { h, _ := w.packs.Fetched(name); return w.packs.Get(h) }
 		m.order(fetched)
 		err = m.cut(fetched)
 	}
@@ -117,6 +112,9 @@ var errOtherVersion = errors.New("another version of Reprise recorded it, and th
 func (w *Writer) checkVersions(m *Manifest) error {
 	return parallel.Each(context.Background(), m.Processes, func(p *Process) error {
 		for _, s := range p.Segments {
+			if !s.IsExact() {
+				continue
+			}
 			_, err := format.NewImageReader(format.JoinImage(s.Image, w.packs.Get))
 			if errors.Is(err, format.ErrVersion) {
 				return fmt.Errorf("the span needs process %s, but %w", p.Name, errOtherVersion)

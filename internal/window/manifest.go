@@ -17,6 +17,9 @@ const Version = 2
 // correctedVersion is that of a window in which some table has raises, links or pairs. Reprise 0.2 cannot read those.
 const correctedVersion = 3
 
+// partialVersion is that of a window with gaps, or with a segment at the messages level. Reprise 0.5 would take one for complete.
+const partialVersion = 4
+
 // A Manifest says what a window holds. Times are hybrid logical times, in µs since 1970.
 type Manifest struct {
 	Version int   `json:"version"`
@@ -29,6 +32,8 @@ type Manifest struct {
 
 	// Missing lists everything in the window's time that is not exact. It is empty in a window that is sealed as a whole.
 	Missing []Gap `json:"missing,omitempty"`
+	// Only has the patterns by which the window's processes were chosen, if they were.
+	Only []string `json:"only,omitempty"`
 
 	// Hosts are those whose processes the window holds, if they ran any. Outside lists the other addresses
 	// with which those exchanged bytes between From and To. Windows of 0.2 have neither.
@@ -92,7 +97,7 @@ type Process struct {
 // and a replay passes over it.
 type Segment struct {
 	Process *Process
-	// Next is the segment that begins where this one ends, if the window holds it. Its first
+	// Next is the segment that begins where this one ends, if the window holds it and both are exact. Its first
 	// record is the Checkpoint, and its image is the state that a replay of this one must reach.
 	Next *Segment
 
@@ -110,7 +115,14 @@ type Segment struct {
 	// Contents are for one who writes a window. Opening one leaves them empty: see Window.Contents.
 	Contents
 	table format.Hash // the chunk that lists them; zero if they are in another share
+
+	// For one who plans a window:
+	limit int64  // if not 0, the events after this time are to be trimmed, since they cannot be replayed
+	cause string // why it is at the messages level
 }
+
+// IsExact reports whether the segment can be replayed.
+func (s *Segment) IsExact() bool { return s.Level == format.LevelExact }
 
 // A Hole is events of one process that happened and cannot be replayed.
 type Hole struct {
@@ -135,7 +147,7 @@ func (m *Manifest) link() {
 	for _, p := range m.Processes {
 		for i, s := range p.Segments {
 			s.Process, s.Next = p, nil
-			if i+1 < len(p.Segments) && p.Segments[i+1].First == s.Last+1 {
+			if i+1 < len(p.Segments) && p.Segments[i+1].First == s.Last+1 && s.IsExact() && p.Segments[i+1].IsExact() {
 				s.Next = p.Segments[i+1]
 			}
 		}

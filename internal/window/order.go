@@ -42,6 +42,7 @@ func (m *Manifest) order(chunk func(format.Hash) ([]byte, error)) {
 	found := m.find(chunk, m.isOrdered)
 	if m.earlier != nil && m.disagreesAtStart(found, chunk) {
 		m.Processes, m.Holes, m.TagBytes, m.TaggedWrites = m.earlier.Processes, m.earlier.Holes, m.earlier.TagBytes, m.earlier.TaggedWrites
+		m.Missing = m.earlier.Missing
 		found = m.find(chunk, m.isOrdered)
 	}
 	m.Ordered, m.earlier = !m.InPart(), nil
@@ -62,10 +63,10 @@ func (m *Manifest) find(chunk func(format.Hash) ([]byte, error), chosen func(*Se
 	chunks := &cache{chunk: chunk, limit: orderCacheBytes}
 	logs := make([]pairing.Log, len(processes))
 	var absent func(uint64) bool
-	if len(m.Absent) > 0 {
+	if m.Partial() {
 		present := map[uint64]bool{}
 		for _, p := range processes {
-			present[uint64(p.ID)] = !slices.Contains(m.Absent, p.Host)
+			present[uint64(p.ID)] = !m.Lacks(p, m.From, m.To)
 		}
 		absent = func(peer uint64) bool { return !present[peer] }
 	}
@@ -99,7 +100,7 @@ func (m *Manifest) find(chunk func(format.Hash) ([]byte, error), chosen func(*Se
 // dropPairedPeers takes out of Outside the addresses whose every connection has its other end in the window.
 // The summaries list them because some of their bytes had no tags.
 func (m *Manifest) dropPairedPeers(findings map[format.ProcessID]pairing.Findings) {
-	if len(m.Absent) > 0 || m.InPart() { // the summaries may list peers of logs that were not read
+	if m.Partial() || m.InPart() { // the summaries may list peers of logs that were not read
 		return
 	}
 	recorded := map[string]bool{}
@@ -164,7 +165,7 @@ type Pair struct {
 }
 
 // Corrected reports whether some table has raises, links or pairs.
-func (m *Manifest) Corrected() bool { return m.Version == correctedVersion }
+func (m *Manifest) Corrected() bool { return m.Version >= correctedVersion }
 
 // A Link says that the last byte of a read, Seq, came from event Sent of process Peer. It overrides any tag.
 type Link = pairing.Link

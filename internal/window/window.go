@@ -106,7 +106,7 @@ func (w *Window) readManifest() error {
 		return damaged(manifestFile, "it does not have the hash in %s", hashFile)
 	}
 	switch err := json.Unmarshal(text, w.Manifest); {
-	case w.Version > 0 && w.Version != Version && w.Version != correctedVersion:
+	case w.Version > 0 && (w.Version < Version || w.Version > partialVersion):
 		return fmt.Errorf("window of version %d, not %d: %w", w.Version, Version, format.ErrVersion)
 	case err != nil:
 		return damaged(manifestFile, "%v", err)

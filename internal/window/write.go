@@ -119,7 +119,10 @@ func (w *Writer) store(m *Manifest) (bytes int64, err error) {
 				s.unlink(logs)
 			}
 			if s.corrected() {
-				m.Version = correctedVersion
+				m.Version = max(m.Version, correctedVersion)
+			}
+			if !s.IsExact() || len(m.Missing) > 0 {
+				m.Version = partialVersion
 			}
 		}
 	}
