@@ -40,6 +40,8 @@ func (a *app) printCheck(r *check.Report) {
 	}
 	if r.Part.Of > 0 {
 		fmt.Fprintf(a.stdout, "Part %v of the window is intact, closed and in causal order. The other epochs are not here.\n", r.Part)
+	} else if len(r.Absent)+len(r.Missing) > 0 {
+		fmt.Fprintln(a.stdout, "The window is partial. What it has is intact and in causal order.")
 	} else {
 		fmt.Fprintln(a.stdout, "The window is intact, closed and in causal order.")
 	}
@@ -49,6 +51,9 @@ func (a *app) printCheck(r *check.Report) {
 	}
 	if len(r.Absent) > 0 {
 		line("partial", "without %s", strings.Join(r.Absent, ", "))
+	}
+	if len(r.Missing) > 0 {
+		line("missing", "%s; the first is %s", showCount(len(r.Missing), "gap", "gaps"), r.Missing[0])
 	}
 	if len(r.Hosts) > 0 { // a window of 0.2 does not say
 		line("hosts", "%s", showSome(r.Hosts))

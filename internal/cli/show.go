@@ -46,9 +46,7 @@ func (a *app) label(m *window.Manifest) {
 		fmt.Fprintf(a.stderr, "It rests on %s and %s, which its manifest.json lists.\n",
 			showCount(len(m.Assumed), "assumption", "assumptions"), showCount(len(m.Unanswered), "unanswered question", "unanswered questions"))
 	}
-	if len(m.Absent) > 0 {
-		fmt.Fprintln(a.stderr, "This window is partial. It lacks whatever ran on", strings.Join(m.Absent, ", "))
-	}
+	printLacks(a.stderr, m)
 	if broken, ok := errors.AsType[*window.Broken](m.Whole()); ok {
 		fmt.Fprintf(a.stderr, "This window is broken. It has %s, of which the first is: %v\n", showCount(len(broken.Holes), "hole", "holes"), printable(broken.Holes[0].String()))
 	}

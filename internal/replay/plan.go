@@ -89,6 +89,8 @@ func (s *scan) read(w *window.Window) error {
 		from := writer(w, r)
 		if from == nil {
 			return missingSend(s.segment, r, "which is not in the window")
+		} else if !from.IsExact() {
+			return missingSend(s.segment, r, "which is at the messages level")
 		}
 		n := needs[from]
 		if n == nil {

@@ -51,6 +51,9 @@ func (p *Player) Seek(ctx context.Context, event format.EventID) (*Moment, error
 	if err != nil {
 		return nil, err
 	}
+	if !segment.IsExact() {
+		return nil, noMemory(p.session.window, segment, event.Seq)
+	}
 	t, err := p.take(ctx, segment, event.Seq)
 	if err != nil {
 		return nil, err

@@ -6,6 +6,8 @@
 // one to a core, gives the processes their turns. Epochs need nothing of each other, so they can
 // run side by side, or on different machines.
 //
+// A segment at the messages level is not run. Its stored bytes are checked, and go to the same observers.
+//
 // Three things are checked. Each process must ask the questions that it asked live. Each write
 // must have the live digest. And at the end of a segment its memory must be, byte for byte,
 // the image of the next live checkpoint.
@@ -21,6 +23,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/replay/inputs"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -115,12 +118,17 @@ func Judge(ctx context.Context, w *window.Window, o Options) (*Verdict, error) {
 			if moot {
 				return nil
 			}
-			err := s.run(ctx, job{goals: goals, end: end, begin: func(l *lane) {
-				l.outcome = &outcome{observer: o.Observe, parts: o.Parts, logging: logs != nil}
+			begin := func(segment *window.Segment) *outcome {
 				mu.Lock()
 				defer mu.Unlock()
-				outcomes[l.segment] = l.outcome
-			}})
+				outcomes[segment] = &outcome{observer: o.Observe, parts: o.Parts, logging: logs != nil}
+				return outcomes[segment]
+			}
+			exact, stored := divideByLevel(goals)
+			err := parallel.Each(ctx, stored, func(g goal) error { return s.readStored(ctx, g.segment, begin(g.segment)) })
+			if err == nil && len(exact) > 0 {
+				err = s.run(ctx, job{goals: exact, end: end, begin: func(l *lane) { l.outcome = begin(l.segment) }})
+			}
 
 			mu.Lock()
 			defer mu.Unlock()

@@ -48,7 +48,9 @@ func (s *session) afford(goals []goal) (need uint64, err error) {
 func Afford(w *window.Window, segments []*window.Segment, extra, free uint64) (need uint64, err error) {
 	largest := map[*window.Process]uint64{} // a process's segments run one after another
 	for _, s := range segments {
-		largest[s.Process] = max(largest[s.Process], footprint(w, s))
+		if s.IsExact() {
+			largest[s.Process] = max(largest[s.Process], footprint(w, s))
+		}
 	}
 	for _, size := range largest {
 		need += size + extra

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -72,7 +73,9 @@ type Stage struct {
 func NewStage(w *window.Window) (*Stage, error) {
 	var features abi.Features
 	for _, p := range w.Processes {
-		features |= p.Features
+		if slices.ContainsFunc(p.Segments, (*window.Segment).IsExact) {
+			features |= p.Features
+		}
 	}
 	return &Stage{window: w, binaries: map[string]*tracee.Binary{}}, tracee.CheckFeatures(features)
 }
@@ -81,6 +84,9 @@ func NewStage(w *window.Window) (*Stage, error) {
 func (s *Stage) Restore(ctx context.Context, segment *window.Segment) (*tracee.Puppet, abi.Record, error) {
 	var p *tracee.Puppet
 	var question abi.Record
+	if !segment.IsExact() {
+		return nil, question, noMemory(s.window, segment, segment.First)
+	}
 	b, err := s.Binary(segment.Process)
 	if err == nil {
 		p, question, err = tracee.Start(ctx, b, s.window.Image(segment))

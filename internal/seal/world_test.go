@@ -57,7 +57,8 @@ type event struct {
 	abi.Record
 	of      *process
 	segment uint64 // 0 if it is in none
-	lost    bool   // it fell in a hole
+	level   format.Level
+	lost    bool // it fell in a hole
 }
 
 // A message is a write on its way.
@@ -137,7 +138,7 @@ func (w *world) add(p *process, r abi.Record) abi.Record {
 			panic(err)
 		}
 	}
-	e := &event{Record: r, of: p, segment: p.position.Segment, lost: p.gap != nil || r.Kind == abi.Hole}
+	e := &event{Record: r, of: p, segment: p.position.Segment, level: p.position.Level, lost: p.gap != nil || r.Kind == abi.Hole}
 	p.events, w.history = append(p.events, e), append(w.history, e)
 	return r
 }
@@ -151,9 +152,18 @@ func (w *world) checkpoint(p *process) {
 
 // written says that the latest image is complete on its host. That is not yet to be stored.
 func (w *world) written(p *process) {
-	if p.gap == nil {
+	if p.gap == nil && p.position.Level == format.LevelExact {
 		p.epoch = p.position.Epoch
 	}
+}
+
+// fallBack begins a segment at the messages level, in which the process is in no epoch.
+func (w *world) fallBack(p *process) {
+	w.endHole(p)
+	data := make([]byte, 32)
+	data = data[:abi.PutPiece(data, []byte("it is busy"))]
+	w.add(p, abi.Record{Kind: abi.Fallback, Result: w.now / epoch, Data: data})
+	p.epoch = -1
 }
 
 // settle gives the oldest pending image its fate: stored, if there is no cause.

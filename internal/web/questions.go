@@ -100,6 +100,7 @@ type outline struct {
 	Derived   string          `json:"derived"`
 	Reruns    []*rerun.Report `json:"reruns"`
 	Absent    []string        `json:"absent"`
+	Missing   []window.Gap    `json:"missing"`
 	Holes     []window.Hole   `json:"holes"`
 	Processes []life          `json:"processes"`
 }
@@ -114,7 +115,7 @@ type life struct {
 
 func (a *asking) outline(context.Context) (outline, error) {
 	w := a.in
-	o := outline{Dir: w.Dir(), From: w.From, To: w.To, Derived: w.Derived, Reruns: w.reports, Absent: w.Absent, Holes: w.Holes}
+	o := outline{Dir: w.Dir(), From: w.From, To: w.To, Derived: w.Derived, Reruns: w.reports, Absent: w.Absent, Missing: w.Missing, Holes: w.Holes}
 	for _, p := range w.Processes {
 		o.Processes = append(o.Processes, life{p.Name, p.Service, p.Cluster, p.Segments[0].From, p.Segments[len(p.Segments)-1].To})
 	}

@@ -154,7 +154,8 @@ func blame(s seal.Span, m seal.Manifest) seal.Span {
 			return len(m.Roster.Members) > 0 && !slices.ContainsFunc(m.Roster.Members, func(m roster.Member) bool { return m.Host == host })
 		}),
 	}
-	for state, applies := range map[seal.State]bool{seal.Broken: len(own.Holes) > 0, seal.Open: len(own.Waits) > 0, seal.Partial: len(own.Absent) > 0} {
+	lost := slices.ContainsFunc(own.Holes, func(h seal.Hole) bool { return !h.Messages })
+	for state, applies := range map[seal.State]bool{seal.Broken: lost, seal.Open: len(own.Waits) > 0, seal.Partial: len(own.Absent)+len(own.Holes) > 0} {
 		if applies {
 			own.State = max(own.State, state)
 		}

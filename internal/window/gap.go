@@ -49,7 +49,9 @@ func (g Gap) String() string {
 }
 
 // Overlaps reports whether the gap has any instant from one time through another.
-func (g Gap) Overlaps(from, to int64) bool { return g.From.UnixMicro() <= to && g.To.UnixMicro() >= from }
+func (g Gap) Overlaps(from, to int64) bool {
+	return g.From.UnixMicro() <= to && g.To.UnixMicro() >= from
+}
 
 // Of reports whether the gap is that of a process, or of the place where it ran.
 func (g Gap) Of(p format.Process) bool {
@@ -121,12 +123,14 @@ func (index gapIndex) of(p format.Process) []Gap {
 	return slices.DeleteFunc(slices.Concat(index[p.ID], index[0]), func(g Gap) bool { return !g.Of(p) })
 }
 
+func (p *planner) isChosen() bool { return p.span.Chosen == nil || p.span.Chosen(p.Name) }
+
 // accountFor reports whether a gap stands for some events that the window lacks. For a process that was not
 // chosen, it makes one.
 func (p *planner) accountFor(h format.Hole) bool {
 	from, to := max(h.From, p.span.From), min(h.To, p.span.To)
 	listed := slices.DeleteFunc(slices.Clone(p.listed), func(g Gap) bool { return g.Level != format.LevelMissing })
-	if p.span.Chosen == nil || p.span.Chosen(p.Name) {
+	if p.isChosen() {
 		// Only the seal knows just when events happened that are not stored.
 		return slices.ContainsFunc(listed, func(g Gap) bool { return g.Overlaps(from, to) })
 	}

@@ -28,12 +28,13 @@ import (
 
 // A Report describes a window that has passed. Its counts include the run-up.
 type Report struct {
-	From    time.Time `json:"from"`
-	To      time.Time `json:"to"`
-	Derived string    `json:"derived,omitempty"`
-	Absent  []string  `json:"absent,omitempty"`
-	Hosts   []string  `json:"hosts,omitempty"`
-	Outside []string  `json:"outside_peers,omitempty"`
+	From    time.Time    `json:"from"`
+	To      time.Time    `json:"to"`
+	Derived string       `json:"derived,omitempty"`
+	Absent  []string     `json:"absent,omitempty"`
+	Missing []window.Gap `json:"missing,omitempty"`
+	Hosts   []string     `json:"hosts,omitempty"`
+	Outside []string     `json:"outside_peers,omitempty"`
 
 	// Part is set if only those epochs are there, and were checked.
 	Part window.Share `json:"part,omitzero"`
@@ -94,7 +95,7 @@ func Window(ctx context.Context, w *window.Window, progress func(done, events ui
 		return nil, err
 	}
 	report := &Report{
-		From: window.Time(w.From), To: window.Time(w.To), Derived: w.Derived, Absent: w.Absent, Hosts: w.Hosts, Outside: w.Outside,
+		From: window.Time(w.From), To: window.Time(w.To), Derived: w.Derived, Absent: w.Absent, Missing: w.Missing, Hosts: w.Hosts, Outside: w.Outside,
 		Processes: len(c.scans), Epochs: len(w.Share(w.Held)), Counts: counts,
 		TagBytes: w.TagBytes, TaggedWrites: w.TaggedWrites, Sizes: sizes,
 	}
@@ -104,14 +105,14 @@ func Window(ctx context.Context, w *window.Window, progress func(done, events ui
 	return report, nil
 }
 
-// joins checks that each process's segments follow one another. Only the run-up may skip some.
+// joins checks that each process's segments follow one another. Only the run-up, or a gap, may skip some.
 func joins(w *window.Window) error {
 	for _, p := range w.Processes {
 		for i, s := range p.Segments[1:] {
 			switch before := p.Segments[i]; {
 			case s.From < before.To:
 				return wrong(s, s.First, "it is stamped %d µs before event %d", before.To-s.From, before.Last)
-			case before.Next == nil && before.To >= w.From && !endsInAnEarlierHole(w, before):
+			case before.Last+1 != s.First && before.To >= w.From && !endsInAnEarlierHole(w, before) && !w.Lacks(p, before.From, s.From):
 				return wrong(s, before.Last+1, "it is missing, with those up to %d, and no hole says why", s.First-1)
 			}
 		}

@@ -67,6 +67,9 @@ func (sc *scan) begin(s *window.Segment) error {
 		return err
 	}
 	sc.cursor, sc.parts, sc.position = sc.window.Records(s).WithAllTags(), contents.Logs, format.Position{Next: s.First}
+	if !s.IsExact() {
+		return nil
+	}
 	return checkImage(sc.window, s)
 }
 
@@ -78,7 +81,7 @@ func (sc *scan) take(s *window.Segment, r *abi.Record) error {
 	switch {
 	case r.Kind == abi.Hole:
 		return wrong(s, r.Seq, "it is a hole inside a segment: %s", r.Data)
-	case r.Seq == s.Checkpoint && r.Kind != abi.Checkpoint:
+	case r.Seq == s.Checkpoint && (!r.BeginsSegment() || s.IsExact() != (r.Kind == abi.Checkpoint)):
 		return wrong(s, r.Seq, "the manifest says that it is a checkpoint, and it is not")
 	case r.Seq == s.First && r.Time != s.From, r.Seq == s.Last && r.Time != s.To:
 		return wrong(s, r.Seq, "it does not have the time that the manifest gives it")

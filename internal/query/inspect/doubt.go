@@ -41,7 +41,7 @@ func (in *Inspector) orderStepOf(s *window.Segment, r *abi.Record) orderStep {
 func (in *Inspector) latestCauses(from, through, uncertainty int64) (map[causal.ID]int64, error) {
 	clocks, traced := in.clocks(), len(in.Processes) <= maxTraced
 	timed := len(clocks) <= maxOnOneClock && !slices.ContainsFunc(clocks, func(c uint64) bool { return c == 0 || c != clocks[0] })
-	if !traced && !timed || len(in.Absent) > 0 || in.Whole() != nil {
+	if !traced && !timed || in.Partial() || in.Whole() != nil {
 		return nil, nil //nolint:nilerr // a share of a window is no failure
 	}
 	index := map[uint64]int{}

@@ -97,7 +97,7 @@ func (l *logs) settledBefore(sent, delivery Event) (bool, error) {
 		return false, err
 	}
 	since := delivery.Record.Time - uncertainty
-	if since < in.From || len(in.Absent) > 0 || in.Whole() != nil { // then the window may lack part of that past
+	if since < in.From || in.Partial() || in.Whole() != nil { // then the window may lack part of that past
 		return false, nil //nolint:nilerr // a share of a window is no failure
 	}
 	var past []causal.Span

@@ -1,7 +1,6 @@
 package inspect
 
 import (
-	"slices"
 	"sort"
 	"sync"
 
@@ -60,7 +59,7 @@ func (in *Inspector) findUncertain(from, through int64) (uncertainSpans, error) 
 		return nil, err
 	}
 	since := from - uncertainty - grain
-	if len(in.Absent) > 0 {
+	if in.Partial() {
 		since = from - pairing.MaxSkew - grain
 	}
 	held, err := in.heldCalls(from, through+uncertainty)
@@ -117,9 +116,9 @@ func (in *Inspector) findUncertain(from, through int64) (uncertainSpans, error) 
 
 // isAbsent reports whether a process may be on a host that a partial window lacks.
 func (in *Inspector) isAbsent(id uint64) bool {
-	if len(in.Absent) == 0 {
+	if !in.Partial() {
 		return false
 	}
 	p := in.Process(format.ProcessID(id))
-	return p == nil || slices.Contains(in.Absent, p.Host)
+	return p == nil || in.Lacks(p, in.From, in.To)
 }

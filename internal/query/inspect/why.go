@@ -33,7 +33,7 @@ type Explanation struct {
 // Why says how a stands to b.
 func (in *Inspector) Why(a, b Event, uncertainty time.Duration) (*Explanation, error) {
 	l := &logs{in: in, whole: in.From}
-	if len(in.Absent) > 0 || in.Whole() != nil { // then no time is known completely
+	if in.Partial() || in.Whole() != nil { // then no time is known completely
 		l.whole = math.MaxInt64
 	}
 	history := causal.History{Logs: l, From: l.whole, Through: in.To, Uncertainty: uncertainty.Microseconds()}

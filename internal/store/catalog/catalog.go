@@ -85,6 +85,12 @@ type view struct {
 	// unlisted has the time that may need a cluster which was taken out of the config, by its name.
 	unlisted map[string]seal.Stretch
 
+	// only has the processes that verdicts are about. Thorough says that a verdict is wanted on each process,
+	// even while the time cannot be sealed as a whole.
+	only     seal.Selection
+	thorough bool
+	matched  bool // some verdict had a selected process
+
 	sealsStored int64
 }
 
@@ -192,6 +198,11 @@ func (c *Catalog) judgeBack(ctx context.Context, v *view, from, to, back int64) 
 		}
 		evidence.Manifests = v.manifests
 		verdict := seal.Judge(evidence)
+		if v.thorough {
+			c.nameProcesses(ctx, v, verdict, from, to)
+			verdict = verdict.Only(v.only)
+			v.matched = v.matched || len(verdict.Selected()) > 0
+		}
 		if verdict.Span(from, to).State != seal.Sealed && v.fillGaps(verdict, evidence.Horizon, to) {
 			continue
 		}
@@ -201,7 +212,7 @@ func (c *Catalog) judgeBack(ctx context.Context, v *view, from, to, back int64) 
 			later = later || stored > to+ahead || !lacking[host] && stored > to+nearAhead.Microseconds()
 			lacking[host] = true
 		}
-		if !earlier && !later || v.unreachable() {
+		if !earlier && !later || v.unreachable() && !v.thorough {
 			return verdict, nil
 		}
 		if earlier {
@@ -210,6 +221,31 @@ func (c *Catalog) judgeBack(ctx context.Context, v *view, from, to, back int64) 
 		if later {
 			ahead *= 3
 		}
+	}
+}
+
+// nameProcesses tells a verdict what ran on the hosts that have been silent for all of its time. If a host's
+// last summary cannot be read, the verdict allows for any process there.
+func (c *Catalog) nameProcesses(ctx context.Context, v *view, verdict *seal.Verdict, from, to int64) {
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	hosts, last := verdict.Unnamed(from, to), make([][]*format.Summary, len(c.fleet.Clusters))
+	c.eachCluster(func(i int, cluster *client.Cluster) {
+		for _, host := range hosts {
+			stored := v.manifests[i].Stored[host]
+			if stored == 0 || v.failures[i] != nil {
+				continue
+			}
+			entries, _ := cluster.Skim(ctx, client.TopicSummaries, stored, stored, 0, func(client.ID) bool { return false })
+			for _, e := range entries {
+				if s, err := format.ParseSummary(e.Summary); err == nil && s.Host == host {
+					last[i] = append(last[i], s)
+				}
+			}
+		}
+	})
+	for _, s := range slices.Concat(last...) {
+		verdict.Name(s)
 	}
 }
 

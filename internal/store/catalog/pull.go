@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"reprise.dev/reprise/internal/seal"
@@ -29,7 +30,11 @@ type Request struct {
 	Wait time.Duration
 	// AcceptAbsent names the fenced hosts that the window may lack.
 	AcceptAbsent []string
-	Dir          string
+	// Only, if not empty, chooses the processes that must be sealed. The window also has what they need of others.
+	Only seal.Selection
+	// Partial accepts a span in any state, once nothing is awaited or the Wait is over.
+	Partial bool
+	Dir     string
 	// Part, if set, chooses the epochs to fetch. The whole span must be sealed all the same.
 	Part window.Share
 
@@ -39,6 +44,7 @@ type Request struct {
 	Fetched func(chunks, of int, bytes int64)
 
 	needsProcess bool          // a span in which nothing ran is then errIdle, and not an empty window
+	outOfTime    bool          // the Wait is over
 	endPatience  time.Duration // replaces the constant, if it is set
 }
 
@@ -91,7 +97,10 @@ func (c *Catalog) plan(ctx context.Context, r Request) (*window.Manifest, *origi
 	if err := cmp.Or(m.Whole(), m.Ended()); err != nil {
 		return nil, nil, err
 	}
-	if len(m.Processes) == 0 && r.needsProcess {
+	if len(r.Only) > 0 && !v.matched {
+		return nil, nil, fmt.Errorf("no process of that time matches %s; `reprise ps` and `reprise events` show their names", strings.Join(r.Only, " or "))
+	}
+	if len(m.Processes) == 0 && m.Complete() && r.needsProcess {
 		return nil, nil, errIdle
 	}
 	m.Held = r.Part
@@ -105,7 +114,8 @@ func (c *Catalog) mayReplace(ctx context.Context, dir string, m *window.Manifest
 	if old == nil || m.Covers(old) {
 		return err
 	}
-	again, _, err := c.plan(ctx, Request{Span: func(int64) (int64, int64) { return old.From, old.To }, AcceptAbsent: old.Absent})
+	span := func(int64) (int64, int64) { return old.From, old.To }
+	again, _, err := c.plan(ctx, Request{Span: span, AcceptAbsent: old.Absent, Only: old.Only, Partial: len(old.Missing) > 0, outOfTime: true})
 	if err == nil && again.Covers(old) {
 		return nil
 	}
@@ -113,7 +123,7 @@ func (c *Catalog) mayReplace(ctx context.Context, dir string, m *window.Manifest
 		dir, window.Time(old.From).Format(TimeLayout), window.Time(old.To).Format(TimeLayout)))
 }
 
-// await returns once the span is sealed, or lacks only the hosts that are accepted as absent.
+// await returns once the request accepts the span.
 func (c *Catalog) await(ctx context.Context, r Request) (*view, *survey, error) {
 	deadline := time.Now().Add(r.Wait)
 	var from, to int64
@@ -127,14 +137,20 @@ func (c *Catalog) await(ctx context.Context, r Request) (*view, *survey, error) 
 			}
 			return nil, nil, err
 		}
+		v.only, v.thorough = r.Only, r.Partial || len(r.Only)+len(r.AcceptAbsent) > 0
 		if to == 0 {
 			from, to = r.Span(v.now)
+			// Every host is awaited for the last few seconds, which is no reason to do without them.
+			if lag := time.Duration(to-v.now) * time.Microsecond; r.Partial && lag < usualLag {
+				deadline = time.Now().Add(max(r.Wait, lag+usualLag))
+			}
 		}
+		r.outOfTime = r.outOfTime || time.Until(deadline).Microseconds() <= max(0, to-v.now)
 		if err := v.checkKept(from, to); err != nil {
 			return nil, nil, err
 		}
 		mayWait := func(s seal.Span) bool {
-			return s.State != seal.Broken && time.Until(deadline).Microseconds() > max(0, to-v.now)
+			return r.Partial || s.State != seal.Broken && time.Until(deadline).Microseconds() > max(0, to-v.now)
 		}
 		// The other pages of a long span are not read again until that one has changed.
 		if awaited != nil {
@@ -177,9 +193,13 @@ func (c *Catalog) await(ctx context.Context, r Request) (*view, *survey, error) 
 	}
 }
 
-// accepts reports whether a span is sealed, or lacks only the hosts that are accepted as absent.
+// accepts reports whether a span is sealed, or lacks only what the request allows it to.
 func (r Request) accepts(s seal.Span) bool {
-	return s.State <= seal.Partial && !slices.ContainsFunc(s.Absent, func(host string) bool { return !slices.Contains(r.AcceptAbsent, host) })
+	if r.Partial {
+		return len(s.Waits) == 0 || r.outOfTime
+	}
+	unaccepted := slices.ContainsFunc(s.Absent, func(host string) bool { return !slices.Contains(r.AcceptAbsent, host) })
+	return s.State <= seal.Partial && len(s.Holes) == 0 && !unaccepted
 }
 
 func (c *Catalog) refuse(ctx context.Context, v *view, span seal.Span) error {

@@ -28,6 +28,15 @@ type HoleReport struct {
 	Host    string `json:"host"`
 	Cluster string `json:"cluster"`
 	KnockOn bool   `json:"knock_on,omitempty"`
+	// Level is what is known of the process meanwhile.
+	Level format.Level `json:"level"`
+}
+
+func reportGaps(gaps []seal.Gap) (reports []window.Gap) {
+	for _, g := range gaps {
+		reports = append(reports, window.NewGap(g.Process, g.From, g.To, g.Level, g.Cause))
+	}
+	return reports
 }
 
 // Report describes a span.
@@ -37,7 +46,11 @@ func Report(s seal.Span) SpanReport {
 		Holes: []HoleReport{}, Absent: append([]string{}, s.Absent...), WaitingFor: append([]seal.Wait{}, s.Waits...),
 	}
 	for _, h := range s.Holes {
-		r.Holes = append(r.Holes, HoleReport{Host: h.Process.Host, Cluster: h.Process.Cluster, KnockOn: h.KnockOn, Hole: window.Hole{
+		level := format.LevelMissing
+		if h.Messages {
+			level = format.LevelMessages
+		}
+		r.Holes = append(r.Holes, HoleReport{Host: h.Process.Host, Cluster: h.Process.Cluster, KnockOn: h.KnockOn, Level: level, Hole: window.Hole{
 			Process: h.Process.Name, ID: h.Process.ID, First: h.First, Last: h.Last,
 			From: window.Time(h.From), To: window.Time(h.To), Cause: h.Cause,
 		}})
@@ -49,6 +62,8 @@ func (h HoleReport) String() string {
 	switch {
 	case h.Process == "":
 		return fmt.Sprintf("host %s lost whatever it recorded from %s to %s: %s", h.Host, h.From.Format(TimeLayout), h.To.Format(TimeLayout), h.Cause)
+	case h.Level == format.LevelMessages:
+		return fmt.Sprintf("%s is recorded at the messages level, so events %d to %d cannot be replayed: %s", h.Process, h.First, h.Last, h.Cause)
 	case h.KnockOn:
 		return fmt.Sprintf("%s cannot replay events %d to %d: %s", h.Process, h.First, h.Last, h.Cause)
 	case h.First == h.Last:

@@ -47,6 +47,9 @@ func Judge(ctx context.Context, fleet *client.Fleet, settings config.Recording, 
 //
 // The evidence is on a quorum already, so a seal that cannot be stored is true all the same.
 func (c *Catalog) storeSeals(ctx context.Context, v *view, spans ...seal.Span) {
+	if len(v.only) > 0 { // those spans are not the whole fleet's
+		return
+	}
 	var found seal.Stretches
 	for _, s := range spans {
 		if s.State == seal.Sealed {

@@ -26,6 +26,17 @@ func (c *Catalog) Spans(ctx context.Context, last time.Duration) ([]seal.Span, e
 	return c.spans(ctx, v, v.now-last.Microseconds(), v.now)
 }
 
+// SpansOf is Spans for some processes alone. Found is false if none of them ran in the time that had to be judged.
+func (c *Catalog) SpansOf(ctx context.Context, last time.Duration, only seal.Selection) (spans []seal.Span, found bool, err error) {
+	v, err := c.look(ctx)
+	if err != nil {
+		return nil, false, err
+	}
+	v.only, v.thorough = only, true
+	spans, err = c.spans(ctx, v, v.now-last.Microseconds(), v.now)
+	return spans, v.matched, err
+}
+
 // spans judges whatever part of a time has not been found sealed before, and stores what it finds.
 // Time that has expired is left out.
 func (c *Catalog) spans(ctx context.Context, v *view, from, to int64) ([]seal.Span, error) {

@@ -25,6 +25,8 @@ type survey struct {
 	earlier seal.Closure // the segments of the sealed time just before the span, whose events may be restamped into it
 	endOpen bool         // the logs of the time just after the span are still awaited
 	lacks   []string
+	gaps    []seal.Gap
+	only    seal.Selection
 	chunks  map[string][]format.Hash // those that each cluster's summaries name
 }
 
@@ -32,6 +34,7 @@ type survey struct {
 // and a window needs the segments that any of its instants need. So the pages' results can be joined.
 func (c *Catalog) survey(ctx context.Context, v *view, r Request, from, to int64) (*survey, error) {
 	s := &survey{Span: seal.Span{From: from}, digest: window.NewDigest(from, to), closure: seal.Closure{}, chunks: map[string][]format.Hash{}}
+	s.only = r.Only
 	var added map[*format.Summary]bool // those of the page before
 	for done := false; !done; from = s.To + 1 {
 		end := from + pullPage.Microseconds() - 1
@@ -50,7 +53,8 @@ func (c *Catalog) survey(ctx context.Context, v *view, r Request, from, to int64
 		if s.wanting != nil {
 			continue
 		}
-		maps.Copy(s.closure, verdict.Closure(from, end))
+		s.closure.Add(verdict.Closure(from, end))
+		s.gaps = seal.JoinGaps(append(s.gaps, verdict.Gaps(from, end)...))
 		if from == s.From {
 			s.earlier = earlierClosure(v, verdict, page)
 		}
@@ -85,7 +89,7 @@ func earlierClosure(v *view, verdict *seal.Verdict, page seal.Span) seal.Closure
 // planEarlier returns the plan for window.Manifest.LookBack, or nil if it would hold nothing more.
 func (s *survey) planEarlier() *window.Manifest {
 	both := maps.Clone(s.closure)
-	maps.Copy(both, s.earlier)
+	both.Add(s.earlier)
 	if len(both) == len(s.closure) {
 		return nil
 	}
@@ -97,5 +101,8 @@ func (s *survey) planEarlier() *window.Manifest {
 }
 
 func (s *survey) plan(c seal.Closure) *window.Manifest {
-	return s.digest.Plan(window.Span{From: s.From, To: s.To, Sealed: true, Absent: s.lacks, Holds: c.Holds})
+	return s.digest.Plan(window.Span{
+		From: s.From, To: s.To, Sealed: true, Absent: s.lacks, Missing: reportGaps(s.gaps),
+		Only: s.only, Chosen: s.only.Has, Holds: c.Holds, Through: c.Through,
+	})
 }

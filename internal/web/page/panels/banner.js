@@ -11,6 +11,13 @@ export function banners(outline, r) {
       !outline.reruns ? h('span.aside', 'What it assumed was printed when it was made.')
         : r.view === 'compare' ? h('span.aside', told)
           : h('a.aside', {href: address({view: 'compare', ...windowOf(r), ...searchOf(r)})}, `${told}: compare the two runs`)),
-    outline.absent && h('.banner.partial', h('b', 'A partial window.'), h('span', `It lacks whatever ran on ${outline.absent.join(', ')}.`)),
+    (outline.absent || outline.missing) && h('.banner.partial', h('b', 'A partial window.'), h('span', `It lacks ${lacks(outline)}.`)),
   ];
+}
+
+// lacks names the first few things that a partial window lacks.
+function lacks({absent, missing}) {
+  const whose = gap => gap.process ? `${gap.level === 'messages' ? 'the memory' : 'events'} of ${gap.process}` : `whatever ran on ${gap.host || gap.cluster}`;
+  const all = [...new Set([...(absent ?? []).map(host => whose({host})), ...(missing ?? []).map(whose)])];
+  return all.slice(0, 6).join(', ') + (all.length > 6 ? `, and ${all.length - 6} more` : '');
 }

@@ -23,7 +23,7 @@ export async function windowView(r, options) {
   const holes = (outline.holes ?? []).map(hole => ({...hole, from: micros(hole.from), to: micros(hole.to)}));
   const viewport = new Viewport(linear(from, outline.to)), diagram = new Diagram(viewport, signal);
   const zoom = zoomer(viewport, signal), clocks = clockSwitch(signal), side = h('aside'), keys = h('.legend'), hint = h('span.soft'), trouble = h('section');
-  const state = holes.some(hole => hole.to >= outline.from) ? 'broken' : outline.absent ? 'partial' : outline.derived ? 'rerun' : 'sealed';
+  const state = holes.some(hole => hole.to >= outline.from) ? 'broken' : outline.absent || outline.missing ? 'partial' : outline.derived ? 'rerun' : 'sealed';
   let events = [], single = false;
 
   function show(changes) {
