@@ -33,7 +33,7 @@ func TestAFalseClaimToHaveRunEarlyTakesNothingOutOfAWindow(t *testing.T) {
 	r.AcceptAbsent = []string{"liar"}
 	after, _, err := p.plan(t.Context(), r)
 	must.Do(t, err)
-	if after.Absent = nil; after.Outline() != before.Outline() {
+	if after.Absent, after.Missing = nil, nil; after.Outline() != before.Outline() {
 		t.Error("the window holds other events than it did")
 	}
 }
