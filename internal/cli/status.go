@@ -60,9 +60,15 @@ type clusterReport struct {
 }
 
 type archiveReport struct {
-	CopiedThrough time.Time `json:"copied_through"` // the year 1 if nothing is known to be copied
-	InUse         bool      `json:"in_use"`         // it is read in place of the recorders
-	Problem       string    `json:"problem,omitempty"`
+	CopiedThrough time.Time    `json:"copied_through"` // the year 1 if nothing is known to be copied
+	InUse         bool         `json:"in_use"`         // it is read in place of the recorders
+	Gaps          []archiveGap `json:"gaps"`           // what the recorders had deleted or lost before it was copied
+	Problem       string       `json:"problem,omitempty"`
+}
+
+type archiveGap struct {
+	From time.Time `json:"from"`
+	To   time.Time `json:"to"`
 }
 
 type recorderReport struct {
@@ -120,7 +126,10 @@ func reportArchive(c *catalog.Copied) *archiveReport {
 	if c == nil {
 		return nil
 	}
-	r := &archiveReport{InUse: c.Needed}
+	r := &archiveReport{InUse: c.Needed, Gaps: []archiveGap{}}
+	for _, gap := range c.Gaps {
+		r.Gaps = append(r.Gaps, archiveGap{window.Time(gap.From), window.Time(gap.To)})
+	}
 	if c.Through != 0 {
 		r.CopiedThrough = window.Time(c.Through)
 	}
@@ -143,6 +152,22 @@ func (r *archiveReport) lag(now int64) string {
 		return "in use; through " + showTime(r.CopiedThrough.UnixMicro())
 	}
 	return fmt.Sprint(showLength(now-r.CopiedThrough.UnixMicro()), " behind")
+}
+
+// showGaps lists the latest gaps, or returns "" if there are none.
+func (r *archiveReport) showGaps() string {
+	const most = 5
+	var shown []string
+	for _, gap := range r.Gaps[max(0, len(r.Gaps)-most):] {
+		shown = append(shown, showTime(gap.From.UnixMicro())+" to "+showTime(gap.To.UnixMicro()))
+	}
+	if len(r.Gaps) > most {
+		shown = append(shown, fmt.Sprintf("and %d earlier gaps (--json lists all)", len(r.Gaps)-most))
+	}
+	if len(shown) == 0 {
+		return ""
+	}
+	return "it lacks " + strings.Join(shown, ", ")
 }
 
 func reportRecorder(h client.Health) recorderReport {
@@ -198,6 +223,7 @@ func (a *app) printStatus(s *catalog.Status, report statusReport) error {
 		fmt.Fprintf(table, "%s\t%d of %d up\t%s\t%d\t%s\t%s\n", c.Name, up, len(c.Recorders), showBytes(stored), len(c.Hosts), slowest, c.Archive.lag(s.Now))
 		if c.Archive != nil {
 			problem("the archive of "+c.Name, c.Archive.Problem)
+			problem("the archive of "+c.Name, c.Archive.showGaps())
 		}
 	}
 	if len(problems) > 0 {

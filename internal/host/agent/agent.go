@@ -44,8 +44,7 @@ type Options struct {
 	Host, Cluster string
 	Dir           string // for the spool
 	HostDir       string
-	ServiceUsers  []uint32    // as in a hostdir.Config
-	UserMemory    config.Size // likewise
+	ServiceUsers  []uint32 // as in a hostdir.Config
 	Log           *slog.Logger
 	Metrics       *metrics.Page
 	// Ready, if not nil, is called once the host's services can be recorded.
@@ -293,9 +292,8 @@ func (a *agent) openHostDir(provisional bool) (*hostdir.Dir, error) {
 		Epoch: a.Config.CheckpointEvery, Stagger: a.Config.Stagger(), MaxAhead: fleettime.MaxAhead,
 		RingSize: uint64(a.Config.RingSize), Spread: timeToSpread(a.Config), OutgrowAfter: a.Config.OutgrowAfter,
 		Monotonic: a.Monotonic, Successors: true, ServiceUsers: a.ServiceUsers, Provisional: provisional,
-		UserMemory: int64(a.UserMemory),
-		Allocates:  a.Monotonic == nil, // a simulation has no services, and cannot wait on a real socket
-		FirstPort:  uint64(a.Config.CompanionPorts.First), LastPort: uint64(a.Config.CompanionPorts.Last),
+		Allocates: a.Monotonic == nil, // a simulation has no services, and cannot wait on a real socket
+		FirstPort: uint64(a.Config.CompanionPorts.First), LastPort: uint64(a.Config.CompanionPorts.Last),
 	})
 }
 

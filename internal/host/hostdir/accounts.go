@@ -18,12 +18,26 @@ import (
 )
 
 // The pages that the agent allocates are not charged to its caller, so the kernel does not hold that caller
-// to its memory limit. The agent therefore keeps a total for each cgroup that has a limit.
+// to its memory limit. The agent therefore keeps a total for each cgroup that has a limit. Where it can see no such
+// cgroup, it keeps one for the caller's user, and holds that to a fair share.
 
-// An account is a cgroup with a memory limit, or a user who has been given one; see Config.UserMemory.
+// An account is a cgroup with a memory limit, or a user.
 type account struct {
-	folder string
-	limit  int64
+	name  string
+	limit int64 // a cgroup's, or 0 for a user
+	free  int64 // for a user, how much the agent could still allocate for anyone
+}
+
+// shareFactor sets a user's share: the agent holds for it at most so many times what is left for the others. So one
+// user gets 80% at most, and whoever holds most is refused first.
+const shareFactor = 4
+
+// allows reports whether an account that holds some bytes may have more.
+func (a account) allows(held, more, ringSize int64) bool {
+	if a.limit == 0 {
+		return (held+more)/shareFactor <= a.free-more
+	}
+	return held+more <= a.allowance(ringSize)
 }
 
 // allowance is the most that the agent holds allocated for a cgroup, in bytes: enough for an image and its
@@ -72,12 +86,12 @@ func accountsOf(root string, socket int) ([]account, error) {
 		} else if fields[0] != "0" {
 			continue
 		}
-		// The top is left out: in a container it is the agent's own cgroup, to which hasRoom sees.
+		// The top is left out: in a container it is the agent's own cgroup, which room checks.
 		for cgroup := path.Clean(fields[2]); cgroup != "/"; cgroup = path.Dir(cgroup) {
 			folder := filepath.Join(root, mount, cgroup)
 			text, _ := os.ReadFile(filepath.Join(folder, file)) // then it has no limit that is known
 			if limit, err := strconv.ParseInt(string(bytes.TrimSpace(text)), 10, 64); err == nil && limit < unlimited {
-				accounts = append(accounts, account{folder, limit})
+				accounts = append(accounts, account{name: folder, limit: max(1, limit)})
 			}
 		}
 	}
@@ -85,12 +99,12 @@ func accountsOf(root string, socket int) ([]account, error) {
 }
 
 // accountOfUser returns the account of the user at the other end of a socket.
-func accountOfUser(socket int, limit int64) ([]account, error) {
+func accountOfUser(socket int, free int64) ([]account, error) {
 	peer, err := unix.GetsockoptUcred(socket, unix.SOL_SOCKET, unix.SO_PEERCRED)
 	if err != nil {
 		return nil, err
 	}
-	return []account{{fmt.Sprint("user ", peer.Uid), limit}}, nil
+	return []account{{name: fmt.Sprint("user ", peer.Uid), free: free}}, nil
 }
 
 // hasEnded reports whether a process is exiting or gone. The kernel shows such a one in no cgroup.
@@ -127,15 +141,12 @@ type charge struct {
 	watch    int      // or -1, if inotify was not to be had
 	bytes    int64    // no less than the agent has allocated and the file still holds
 	pending  int64    // the bytes that are being allocated
-	accounts []string // their folders
+	accounts []string // their names
 }
 
 // charge counts a request against some accounts, unless that would take one over its allowance. If it
 // does count it, done must be called once the file has been allocated.
 func (l *ledger) charge(fd int, size int64, accounts []account) (done func(), ok bool) {
-	if len(accounts) == 0 {
-		return func() {}, true
-	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	var stat unix.Stat_t
@@ -155,8 +166,8 @@ func (l *ledger) charge(fd int, size int64, accounts []account) (done func(), ok
 		l.files[stat.Ino] = c
 	}
 	for _, a := range accounts {
-		if !slices.Contains(c.accounts, a.folder) {
-			c.accounts = append(c.accounts, a.folder)
+		if !slices.Contains(c.accounts, a.name) {
+			c.accounts = append(c.accounts, a.name)
 		}
 	}
 	c.pending += size
@@ -172,13 +183,13 @@ func (l *ledger) charge(fd int, size int64, accounts []account) (done func(), ok
 
 func (l *ledger) fits(size int64, accounts []account) bool {
 	return !slices.ContainsFunc(accounts, func(a account) bool {
-		total := size
+		held := int64(0)
 		for _, c := range l.files {
-			if slices.Contains(c.accounts, a.folder) {
-				total += max(c.bytes+c.pending, leastCharge)
+			if slices.Contains(c.accounts, a.name) {
+				held += max(c.bytes+c.pending, leastCharge)
 			}
 		}
-		return total > a.allowance(l.ringSize)
+		return !a.allows(held, size, l.ringSize)
 	})
 }
 

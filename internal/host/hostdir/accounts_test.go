@@ -108,20 +108,33 @@ func TestACallerThatHasEndedIsGrantedNothing(t *testing.T) {
 	must.Do(t, child.Run())
 	conn := must.Get(listener.AcceptUnix())
 	defer conn.Close()
-	if _, ok := (&allocator{root: "/"}).charge(conn, -1, 1); ok {
+	if _, ok := (&allocator{root: "/", ledger: ledger{events: -1, files: map[uint64]*charge{}}}).charge(conn, int(socket.Fd()), 1, 1<<30); ok {
 		t.Error("its request would be granted")
 	}
 }
 
-func TestAUserWhoseCgroupCannotBeSeenHasTheAllowanceThatWasSet(t *testing.T) {
-	t.Chdir(t.TempDir())
-	p := pod{t: t, Dir: must.Get(Open("host", Config{Name: "a", Allocates: true, RingSize: abi.MinRingSize, UserMemory: podLimit, root: t.TempDir()}))}
-	defer p.Close()
-	if !p.take(p.create("first")) {
-		t.Error("the first file was refused")
+// The machine has 100 MiB available. The agent cannot see its caller's cgroup, and has no setting for that.
+func TestAUserWhoseCgroupCannotBeSeenLeavesRoomForOthers(t *testing.T) {
+	p, available := openPod(t), 100
+	take := func(name string) bool {
+		p.write("proc/meminfo", fmt.Sprintf("MemTotal: %d kB\nMemFree: 0 kB\nMemAvailable: %d kB\n", 128<<10, available<<10))
+		var a abi.Allocation
+		a.Add(0, 5<<20)
+		granted := allocatedAfter(t, int(p.create(name).Fd()), a) > 0
+		if granted {
+			available -= 5
+		}
+		return granted
 	}
-	if p.take(p.create("second")) {
-		t.Error("a second file was granted")
+	p.enter("/../unseen")
+	for take(fmt.Sprint("greedy-", available)) {
+	}
+	if available != 20 {
+		t.Errorf("it left %d MiB", available)
+	}
+	p.enter("/other")
+	if !take("other") {
+		t.Error("another caller was refused")
 	}
 }
 

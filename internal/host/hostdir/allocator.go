@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -29,14 +30,12 @@ const (
 )
 
 // An allocator grants each abi.Allocation for a file in the host folder, unless that would nearly use up
-// the folder, the machine's memory or the agent's own limit, or exceed the allowance of its caller's cgroup.
+// the folder, the machine's memory or the agent's own limit, or exceed its caller's account.
 type allocator struct {
 	listener *net.UnixListener
 	path     string // of the host folder
 	root     string // where /proc and /sys are
 	ledger   ledger
-
-	userMemory int64 // as in a Config
 
 	mu      sync.Mutex
 	pending int64 // the bytes that are being allocated
@@ -61,7 +60,7 @@ func startAllocator(path string, c Config) (*allocator, error) {
 	if err := os.Chmod(file, 0o660); err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
-	a := &allocator{listener: listener, path: path, root: cmp.Or(c.root, "/"), userMemory: c.UserMemory}
+	a := &allocator{listener: listener, path: path, root: cmp.Or(c.root, "/")}
 	a.ledger = ledger{path: path, ringSize: int64(c.RingSize), events: -1, files: map[uint64]*charge{}}
 	for range allocatorWorkers {
 		go a.serve()
@@ -132,10 +131,12 @@ func (a *allocator) grant(conn *net.UnixConn, fd int, request *abi.Allocation) b
 		size += int64(s.End - s.Start)
 	}
 	defer a.addPending(-size)
-	if !hasRoom(fd, a.addPending(size), request.Ring != 0) {
+	pending := a.addPending(size)
+	free, ok := a.room(fd, pending, request.Ring != 0)
+	if !ok {
 		return false
 	}
-	done, ok := a.charge(conn, fd, size)
+	done, ok := a.charge(conn, fd, size, free-(pending-size))
 	if !ok {
 		return false
 	}
@@ -152,16 +153,16 @@ func (a *allocator) grant(conn *net.UnixConn, fd int, request *abi.Allocation) b
 	return err == nil
 }
 
-// charge counts a request against its caller's cgroups, as ledger.charge does.
-func (a *allocator) charge(conn *net.UnixConn, fd int, size int64) (done func(), ok bool) {
+// charge counts a request against its caller's cgroups, or else its user, as ledger.charge does.
+func (a *allocator) charge(conn *net.UnixConn, fd int, size, free int64) (done func(), ok bool) {
 	raw, err := conn.SyscallConn()
 	if err != nil {
 		return nil, false
 	}
 	var accounts []account
 	find := func(socket uintptr) {
-		if accounts, err = accountsOf(a.root, int(socket)); err == nil && len(accounts) == 0 && a.userMemory != 0 {
-			accounts, err = accountOfUser(int(socket), a.userMemory)
+		if accounts, err = accountsOf(a.root, int(socket)); err == nil && len(accounts) == 0 {
+			accounts, err = accountOfUser(int(socket), free)
 		}
 	}
 	if raw.Control(find) != nil || err != nil {
@@ -190,24 +191,27 @@ func (a *allocator) inFolder(fd int) bool {
 	return false
 }
 
-// hasRoom reports whether so many bytes can be allocated on the file system of fd.
-func hasRoom(fd int, size int64, ring bool) bool {
+// room returns the least of what is free on the file system of fd, in the machine's memory and under the agent's limit.
+// It also reports whether so many bytes can be allocated, and leave each its reserve.
+func (a *allocator) room(fd int, size int64, ring bool) (free int64, ok bool) {
 	var fs unix.Statfs_t
 	if unix.Fstatfs(fd, &fs) != nil {
-		return false
+		return 0, false
 	}
 	whole := int64(fs.Blocks) * fs.Bsize // 0 for a tmpfs with no limit
 	reserve := min(whole/16, folderReserve)
 	if ring { // it is allocated ahead of need, which must not use up a small folder
 		reserve = min(whole/2, ringReserve)
 	}
-	if whole != 0 && int64(fs.Bavail)*fs.Bsize < size+reserve {
-		return false
+	budget := kernel.MemoryBudget(math.MaxInt64 / 2)
+	free, ok = budget.Spare, fitsBudget(size, budget)
+	if available := int64(fs.Bavail) * fs.Bsize; whole != 0 {
+		free, ok = min(free, available), ok && available >= size+reserve
 	}
-	if total, available := machineMemory(); total != 0 && available < size+min(total/32, machineReserve) {
-		return false
+	if total, available := machineMemory(a.root); total != 0 {
+		free, ok = min(free, available), ok && available >= size+min(total/32, machineReserve)
 	}
-	return fitsBudget(size, kernel.MemoryBudget(size+agentReserve))
+	return free, ok
 }
 
 func fitsBudget(size int64, b kernel.Budget) bool {
@@ -215,8 +219,8 @@ func fitsBudget(size int64, b kernel.Budget) bool {
 }
 
 // machineMemory is in bytes, or zeros if it cannot be read.
-func machineMemory() (total, available int64) {
-	text, _ := os.ReadFile("/proc/meminfo") // the scan then fails
+func machineMemory(root string) (total, available int64) {
+	text, _ := os.ReadFile(filepath.Join(root, "proc/meminfo")) // the scan then fails
 	var free int64
 	if _, err := fmt.Sscanf(string(text), "MemTotal: %d kB\nMemFree: %d kB\nMemAvailable: %d kB", &total, &free, &available); err != nil {
 		return 0, 0

@@ -65,8 +65,9 @@ func TestTheAgentAllocatesNothingOutsideItsFolderOrBeyondItsRoom(t *testing.T) {
 	// A request that was wrongly granted would fill the machine, so only the rule is tried.
 	var fs unix.Statfs_t
 	must.Do(t, unix.Fstatfs(own, &fs))
-	memory, _ := machineMemory()
-	if memory == 0 || hasRoom(own, memory, false) || fs.Blocks != 0 && hasRoom(own, int64(fs.Blocks)*fs.Bsize, false) {
+	memory, _ := machineMemory("/")
+	hasRoom := func(size int64) bool { _, ok := (&allocator{root: "/"}).room(own, size, false); return ok }
+	if memory == 0 || hasRoom(memory) || fs.Blocks != 0 && hasRoom(int64(fs.Blocks)*fs.Bsize) {
 		t.Errorf("there is said to be room for the whole folder, or for all %d bytes of memory", memory)
 	}
 }

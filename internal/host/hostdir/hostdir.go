@@ -67,9 +67,6 @@ type Config struct {
 	// Allocates has the folder grant each abi.Allocation while it is open.
 	Allocates bool
 
-	// UserMemory, if not 0, is taken for the memory limit of each user's callers whose own limit cannot be seen.
-	UserMemory int64
-
 	// ClockOffset is that of a new folder. By default it gives the wall clock.
 	ClockOffset int64
 

@@ -1,24 +1,23 @@
 // Package archive keeps a copy of what each cluster has recorded in an S3 bucket, from which
 // windows can be pulled when the cluster's recorders are gone.
 //
-//	CLUSTER/chunks/ID              one chunk, still encrypted
-//	CLUSTER/repairs/ID             the same, if that object was found damaged or missing
+//	CLUSTER/packs/HASH             chunks, still encrypted, one after another
+//	CLUSTER/index/MINUTE/HASH      where the chunks are that some summaries of that minute name
 //	CLUSTER/summaries/MINUTE/HASH  some summaries of that minute
 //	CLUSTER/marks/TURN/HASH        a Mark; later turns sort first
+//	CLUSTER/repairs/ID             one chunk, whose first copy was found damaged or missing
+//	CLUSTER/chunks/ID              one chunk, as releases up to 0.5 stored each
 //
-// They are written in that order, so whatever a mark vouches for is there. Objects hold items as
-// recorders do, and a recorder signs each: the bucket can withhold, but cannot read or forge.
+// The first four are written in that order, so whatever a mark vouches for is there. Objects hold
+// items as recorders do, and a recorder signs each: the bucket can withhold, but cannot read or forge.
 // Nothing sound is changed or deleted, so writers that race or die do no harm.
 package archive
 
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -30,32 +29,17 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/client"
 )
 
 const (
-	// racing is how many of the latest marks are read, since writers may not know of each other's.
-	racing = 3
 	// parallel is how many objects are moved at once.
-	parallel = 8
+	parallel = 16
 	// objectTimeout bounds the moving of one object.
 	objectTimeout = time.Minute
 	minute        = int64(time.Minute / time.Microsecond)
 )
-
-// A Mark says how much of a cluster is in the archive.
-type Mark struct {
-	Turn int64  `json:"turn"` // 0 if nothing has been copied
-	By   string `json:"by"`   // the recorder that made it
-	// Manifest is the cluster's, cut back to the summaries that were copied.
-	Manifest seal.Manifest `json:"manifest"`
-	// Sure is Manifest.Stored, as it was when the recorders last knew that they had lost nothing.
-	Sure map[string]int64 `json:"sure"`
-	// Through is the time up to which all is surely copied, but for what a fenced host has yet to ship.
-	Through int64 `json:"through"`
-}
 
 // An Archive is one cluster's part of the bucket. It is safe to use from many goroutines.
 type Archive struct {
@@ -75,91 +59,43 @@ func Open(url string, cluster *client.Cluster) (*Archive, error) {
 // Close ends the use of the archive.
 func (a *Archive) Close() { _ = a.bucket.Close() } // nothing is buffered
 
-// Mark returns how much has been copied. Marks that are damaged are passed over.
-func (a *Archive) Mark(ctx context.Context) (Mark, error) {
-	ctx, cancel := context.WithTimeout(ctx, objectTimeout)
-	defer cancel()
-	all := Mark{Manifest: seal.Manifest{Cluster: a.cluster.Name}.Merge(seal.Manifest{}), Sure: map[string]int64{}}
-	objects, _, err := a.bucket.ListPage(ctx, blob.FirstPageToken, racing, &blob.ListOptions{Prefix: "marks/"})
-	if err != nil {
-		return Mark{}, err
-	}
-	items, err := a.readAll(ctx, objects, client.TopicMarks)
-	if err != nil && !errors.Is(err, errUnsigned) {
-		return Mark{}, err
-	}
-	if len(items) == 0 && len(objects) > 0 {
-		return Mark{}, errors.New("its latest marks are damaged, or are another fleet's; give each fleet a prefix of its own")
-	}
-	for _, it := range items {
-		var m Mark
-		if err := json.Unmarshal(it.Summary, &m); err != nil {
-			return Mark{}, fmt.Errorf("mark %x: %w", it.ID, err)
-		}
-		if m.Manifest.Cluster != a.cluster.Name {
-			continue
-		}
-		if m.Turn > all.Turn {
-			all.Turn, all.By = m.Turn, m.By
-		}
-		all.Manifest, all.Through = all.Manifest.Merge(m.Manifest), max(all.Through, m.Through)
-		for host, t := range m.Sure {
-			all.Sure[host] = max(all.Sure[host], t)
-		}
-	}
-	return all, nil
-}
-
 // Summaries returns those from one time through another that are sound. Some may come twice.
 func (a *Archive) Summaries(ctx context.Context, from, to int64) ([]client.Item, error) {
-	ctx, cancel := context.WithTimeout(ctx, objectTimeout)
-	defer cancel()
-	// Keys are listed ten minutes at a time, which is all but the last digit of their minute.
-	var objects []*blob.ListObject
-	for tens := max(from, 0) / minute / 10; tens <= to/minute/10; tens++ {
-		first, last := summariesOf(from), summariesOf(to+minute)
-		for keys := a.bucket.List(&blob.ListOptions{Prefix: fmt.Sprintf("summaries/%d", tens)}); ; {
-			object, err := keys.Next(ctx)
-			if errors.Is(err, io.EOF) {
-				break
-			} else if err != nil {
-				return nil, err
-			}
-			if object.Key > first && object.Key < last {
-				objects = append(objects, object)
-			}
-		}
-	}
-	items, err := a.readAll(ctx, objects, client.TopicSummaries)
+	items, err := a.readMinutes(ctx, summariesFolder, client.TopicSummaries, from, to)
 	return slices.DeleteFunc(items, func(it client.Item) bool { return it.Time < from || it.Time > to }), err
 }
 
-// Get returns a chunk, verified and decrypted.
-func (a *Archive) Get(ctx context.Context, id client.ID) ([]byte, error) {
-	stored, err := a.chunk(ctx, id)
-	var it client.Item
-	if err == nil {
-		it, err = a.cluster.Unwrap(id, stored)
+// The folders whose objects are filed by minute.
+const (
+	summariesFolder = "summaries"
+	indexFolder     = "index"
+)
+
+// readMinutes returns the sound items of a topic that a folder holds for the minutes from one time through another.
+func (a *Archive) readMinutes(ctx context.Context, folder, topic string, from, to int64) ([]client.Item, error) {
+	// Keys are listed ten minutes at a time, which is all but the last digit of their minute.
+	var objects []*blob.ListObject
+	first, last := minuteOf(folder, from), minuteOf(folder, to+minute)
+	for tens := max(from, 0) / minute / 10; tens <= to/minute/10; tens++ {
+		for token := blob.FirstPageToken; len(token) > 0; {
+			page, next, err := a.listPage(ctx, fmt.Sprintf("%s/%d", folder, tens), token, longPage)
+			if err != nil {
+				return nil, err
+			}
+			token = next
+			objects = append(objects, slices.DeleteFunc(page, func(o *blob.ListObject) bool { return o.Key <= first || o.Key >= last })...)
+		}
 	}
-	if err != nil {
-		return nil, fmt.Errorf("item %x in the archive of cluster %s: %w", id, a.cluster.Name, err)
-	}
-	return it.Body, nil
+	return a.readAll(ctx, objects, topic)
 }
 
-// chunk returns a sound copy of a chunk, still encrypted. If there is none, it says what is wrong with the first.
-func (a *Archive) chunk(ctx context.Context, id client.ID) (_ *api.Item, first error) {
-	for _, key := range []string{chunkKey(id), repairKey(id)} {
-		stored, err := a.read(ctx, key)
-		if err == nil && len(stored) == 1 && client.ID(stored[0].Label.Id) == id {
-			return stored[0], nil
-		}
-		first = cmp.Or(first, err, errDamaged)
-		if !unsound(first) {
-			break
-		}
-	}
-	return nil, first
+// longPage is the most keys that S3 lists at once.
+const longPage = 1000
+
+func (a *Archive) listPage(ctx context.Context, prefix string, token []byte, size int) (_ []*blob.ListObject, next []byte, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, objectTimeout)
+	defer cancel()
+	return a.bucket.ListPage(ctx, token, size, &blob.ListOptions{Prefix: prefix})
 }
 
 var errDamaged = errors.New("it is damaged")
@@ -169,13 +105,10 @@ func unsound(err error) bool {
 	return errors.Is(err, errDamaged) || errors.Is(err, errUnsigned) || gcerrors.Code(err) == gcerrors.NotFound
 }
 
-func chunkKey(id client.ID) string  { return fmt.Sprintf("chunks/%x", id) }
-func repairKey(id client.ID) string { return fmt.Sprintf("repairs/%x", id) }
-func summariesOf(t int64) string    { return fmt.Sprintf("summaries/%d/", t/minute) }
-func marksOf(turn int64) string     { return fmt.Sprintf("marks/%016x/", math.MaxInt64-turn) }
+func minuteOf(folder string, t int64) string { return fmt.Sprintf("%s/%d/", folder, t/minute) }
 
-// read returns the sound items of one object.
-func (a *Archive) read(ctx context.Context, key string) ([]*api.Item, error) {
+// load returns the items of one object, which have yet to be verified.
+func (a *Archive) load(ctx context.Context, key string) ([]*api.Item, error) {
 	ctx, cancel := context.WithTimeout(ctx, objectTimeout)
 	defer cancel()
 	b, err := a.bucket.ReadAll(ctx, key)
@@ -184,7 +117,16 @@ func (a *Archive) read(ctx context.Context, key string) ([]*api.Item, error) {
 	}
 	var object api.PutRequest
 	_ = proto.Unmarshal(b, &object) // each item that it yields is judged by itself
-	items, all := attested(slices.DeleteFunc(object.Items, func(it *api.Item) bool { return a.cluster.Verify(it) != nil }))
+	return object.Items, nil
+}
+
+// read returns the sound items of one object.
+func (a *Archive) read(ctx context.Context, key string) ([]*api.Item, error) {
+	loaded, err := a.load(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	items, all := attested(slices.DeleteFunc(loaded, func(it *api.Item) bool { return a.cluster.Verify(it) != nil }))
 	if !all {
 		return items, fmt.Errorf("an item in %s: %w", key, errUnsigned)
 	}
@@ -219,8 +161,6 @@ func (a *Archive) readAll(ctx context.Context, objects []*blob.ListObject, topic
 }
 
 func (a *Archive) write(ctx context.Context, key string, items ...*api.Item) error {
-	ctx, cancel := context.WithTimeout(ctx, objectTimeout)
-	defer cancel()
 	contents, err := a.attest(items)
 	if err != nil {
 		return err
@@ -229,6 +169,12 @@ func (a *Archive) write(ctx context.Context, key string, items ...*api.Item) err
 	if err != nil {
 		return err
 	}
+	return a.upload(ctx, key, b)
+}
+
+func (a *Archive) upload(ctx context.Context, key string, b []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, objectTimeout)
+	defer cancel()
 	return a.bucket.WriteAll(ctx, key, b, &blob.WriterOptions{ContentType: "application/octet-stream"})
 }
 

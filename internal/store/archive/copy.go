@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -25,8 +24,6 @@ const (
 	stride = 2 * minute
 	// standBy is how many turns a recorder lets pass without a mark, for each recorder before it.
 	standBy = 4
-	// maxKnown bounds the chunks that are remembered to be in the archive.
-	maxKnown = 1 << 18
 )
 
 // A Copier is one recorder's part in keeping its cluster's archive. It only reads from the
@@ -38,11 +35,10 @@ type Copier struct {
 	Log   *slog.Logger
 	// Latest returns all that the cluster has published.
 	Latest func(context.Context, *client.Cluster) (seal.Manifest, error)
-	// Horizon returns the time before which the recorders keep only what is pinned.
-	Horizon func(context.Context, *client.Cluster) (int64, error)
+	// Expired returns the time that the recorders no longer keep.
+	Expired func(context.Context, *client.Cluster) (seal.Stretches, error)
 
-	mu    sync.Mutex
-	known map[client.ID]bool
+	known map[client.ID]location // the chunks that it has packed lately; only Turn uses this
 }
 
 // Run copies until ctx ends. The first recorder always does, and another while the marks have
@@ -80,32 +76,30 @@ func (c *Copier) Turn(ctx context.Context, last Mark) (behind bool, err error) {
 		return false, err
 	}
 	s := planStep(live, last.Sure)
-	items, sure, err := c.list(ctx, &s)
+	summaries, sure, err := c.list(ctx, &s)
 	if err == nil && !sure {
 		// The recorders may lack something. What they have is better copied now than never, and
 		// is gone over again once they are sure.
 		s = planStep(live, last.Manifest.Stored)
-		items, _, err = c.list(ctx, &s)
+		summaries, _, err = c.list(ctx, &s)
 	}
 	if err != nil {
 		return false, err
 	}
-	if err := c.copyChunks(ctx, s.chunks); err != nil {
+	expired, err := c.expiredUncopied(ctx, live, last)
+	if err != nil {
 		return false, err
 	}
-	byMinute := map[string][]client.Item{}
-	for _, it := range items {
-		byMinute[summariesOf(it.Time)] = append(byMinute[summariesOf(it.Time)], it)
-	}
-	for folder, items := range byMinute {
-		if err := c.writeInto(ctx, folder, items...); err != nil {
-			return false, err
-		}
+	lost, err := c.copy(ctx, summaries)
+	if err != nil {
+		return false, err
 	}
 
 	copied := live
 	copied.Stored = s.to
-	next := Mark{Turn: last.Turn + 1, By: c.cluster.Recorders[c.Place].Name, Manifest: last.Manifest.Merge(copied), Sure: last.Sure, Through: last.Through}
+	next := last
+	next.Turn, next.By = last.Turn+1, c.cluster.Recorders[c.Place].Name
+	next.Manifest, next.Gaps = last.Manifest.Merge(copied), last.Gaps.With(lost...).With(expired...)
 	if copied.Stored = s.promised; sure {
 		through := copied.Settled()
 		for host, to := range s.to { // Settled does not wait for the time of a membership that has ended
@@ -129,11 +123,16 @@ type step struct {
 	behind   bool             // to falls short of what is published
 
 	promised map[string]int64 // how far they reach, which is short of to if that falls within a promise
-	chunks   map[client.ID]bool
+}
+
+// A listed summary is one as the recorders hold it, and decoded.
+type listed struct {
+	*format.Summary
+	item client.Item
 }
 
 func planStep(live seal.Manifest, from map[string]int64) step {
-	s := step{from: from, to: maps.Clone(from), promised: maps.Clone(live.Stored), chunks: map[client.ID]bool{}}
+	s := step{from: from, to: maps.Clone(from), promised: maps.Clone(live.Stored)}
 	for _, m := range slices.Backward(live.Roster.Members) { // so that a host's first membership stands
 		if start, end := cmp.Or(from[m.Host], m.Since), live.Stored[m.Host]; end > start {
 			s.to[m.Host] = min(end, start+stride)
@@ -150,8 +149,8 @@ func planStep(live seal.Manifest, from map[string]int64) step {
 	return s
 }
 
-// list returns a step's summaries, notes what they name, and reports whether that is surely all.
-func (c *Copier) list(ctx context.Context, s *step) (items []client.Item, sure bool, err error) {
+// list returns a step's summaries, and reports whether that is surely all.
+func (c *Copier) list(ctx context.Context, s *step) (summaries []listed, sure bool, err error) {
 	sure = true
 	// An agent that is killed before its bookmark moves leaves a promise behind. Its successor dates a backlog
 	// by the promise before that one, which may be behind the mark, and then makes a promise that begins there.
@@ -168,10 +167,7 @@ func (c *Copier) list(ctx context.Context, s *step) (items []client.Item, sure b
 				return fmt.Errorf("item %x: %w", e.ID, err)
 			}
 			if wanted(summary) {
-				items = append(items, client.Item{ID: e.ID, Topic: client.TopicSummaries, Time: e.Time, Summary: e.Summary})
-				for _, name := range summary.Chunks() {
-					s.chunks[name] = true
-				}
+				summaries = append(summaries, listed{summary, client.Item{ID: e.ID, Topic: client.TopicSummaries, Time: e.Time, Summary: e.Summary}})
 			}
 		}
 		return nil
@@ -198,46 +194,46 @@ func (c *Copier) list(ctx context.Context, s *step) (items []client.Item, sure b
 			return nil, false, err
 		}
 	}
-	return items, sure, nil
+	return summaries, sure, nil
 }
 
-func (c *Copier) copyChunks(ctx context.Context, ids map[client.ID]bool) error {
-	if c.known == nil || len(c.known) > maxKnown {
-		c.known = map[client.ID]bool{}
+// copy stores summaries, their chunks and an index of those. It returns the time that needs a chunk which
+// the recorders have lost. Such a chunk will never come, and must not hold up what follows.
+func (c *Copier) copy(ctx context.Context, summaries []listed) (lost seal.Stretches, err error) {
+	var ids []client.ID
+	for _, s := range summaries {
+		ids = append(ids, client.IDs(s.Chunks())...)
 	}
-	maps.DeleteFunc(ids, func(id client.ID, _ bool) bool { return c.known[id] })
-	copying, ctx := errgroup.WithContext(ctx)
-	copying.SetLimit(parallel)
-	for id := range ids {
-		copying.Go(func() error { return c.copyChunk(ctx, id) })
+	if err := c.pack(ctx, ids); err != nil {
+		return nil, err
 	}
-	return copying.Wait()
-}
-
-func (c *Copier) copyChunk(ctx context.Context, id client.ID) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, objectTimeout)
-	defer cancel()
-	there, err := c.bucket.Exists(ctx, chunkKey(id))
-	if err != nil {
-		return err
-	}
-	if !there {
-		stored, err := c.cluster.Stored(ctx, id)
-		if errors.Is(err, client.ErrAbsent) { // it will never come, and must not hold up what follows
-			c.Log.Warn("a chunk expired, or was lost, before it was copied to the archive", "item", fmt.Sprintf("%x", id))
-			return nil
-		} else if err != nil {
-			return err
+	objects, indexes := map[string][]client.Item{}, map[string]map[client.ID]location{}
+	for _, s := range summaries {
+		prefix := minuteOf(summariesFolder, s.Time)
+		objects[prefix] = append(objects[prefix], s.item)
+		prefix = minuteOf(indexFolder, s.Time)
+		if indexes[prefix] == nil {
+			indexes[prefix] = map[client.ID]location{}
 		}
-		if err := c.write(ctx, chunkKey(id), stored); err != nil {
-			return err
+		for _, id := range client.IDs(s.Chunks()) {
+			if at, ok := c.known[id]; ok {
+				indexes[prefix][id] = at
+				continue
+			}
+			from, to := s.Extent()
+			lost = lost.With(seal.Stretch{From: from, To: to})
+			c.Log.Warn("a chunk was lost before it was copied to the archive", "item", fmt.Sprintf("%x", id))
 		}
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.known[id] = true
-	return nil
+	for prefix, index := range indexes {
+		if len(index) > 0 {
+			objects[prefix] = encodeIndex(index)
+		}
+	}
+	writing, ctx := errgroup.WithContext(ctx)
+	writing.SetLimit(parallel)
+	for prefix, items := range objects {
+		writing.Go(func() error { return c.writeInto(ctx, prefix, items...) })
+	}
+	return lost, writing.Wait()
 }

@@ -24,6 +24,7 @@ type history struct {
 	*testing.T
 	fleet     *recordertest.Fleet
 	live      seal.Manifest
+	expired   seal.Stretches
 	summaries []*format.Summary
 	copier    *Copier
 	reader    *Archive
@@ -37,7 +38,8 @@ func newHistory(t *testing.T) *history {
 	h.live = seal.Manifest{Cluster: "us", Stored: map[string]int64{}, Roster: roster.Roster{}.Join("a", began-1).Join("b", began-1).Close(began + 60*minute)}
 	h.copier = &Copier{
 		Archive: must.Get(Open("mem://", h.fleet.Dial(config.RoleRecorder).Cluster("us"))), Log: slog.New(slog.DiscardHandler),
-		Latest: func(context.Context, *client.Cluster) (seal.Manifest, error) { return h.live, nil },
+		Latest:  func(context.Context, *client.Cluster) (seal.Manifest, error) { return h.live, nil },
+		Expired: func(context.Context, *client.Cluster) (seal.Stretches, error) { return h.expired, nil },
 	}
 	h.reader = &Archive{h.fleet.Dial(config.RoleClient).Cluster("us"), h.copier.bucket}
 	return h
@@ -71,9 +73,12 @@ func (h *history) copyUntil(done func(Mark) bool) Mark {
 			for _, it := range must.Get(h.reader.Summaries(ctx, s.Time, s.Time)) {
 				found = found || bytes.Equal(it.Summary, s.Encode())
 			}
-			if log, err := h.reader.Get(ctx, s.Log); !found || string(log) != fmt.Sprint("log ", i) {
+			if log, err := h.reader.Chunks(s.Time, s.Time).Get(ctx, s.Log); !found || string(log) != fmt.Sprint("log ", i) {
 				h.Fatalf("the mark %+v speaks for %+v, which is not all there: %v", mark, s, err)
 			}
+		}
+		if len(mark.Gaps) > 0 {
+			h.Fatalf("the mark has the gaps %v", mark.Gaps)
 		}
 		if done(mark) {
 			return mark

@@ -5,8 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
+
+	"golang.org/x/sync/errgroup"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/seal"
@@ -48,12 +49,12 @@ func (c *Copier) keepScrubbing(ctx context.Context, name string) {
 
 // firstKept returns the time from which the recorders hold all that was recorded.
 func (c *Copier) firstKept(ctx context.Context, mark Mark) (int64, error) {
-	first := int64(math.MaxInt64)
-	for _, m := range mark.Manifest.Roster.Members {
-		first = min(first, m.Since)
+	expired, err := c.Expired(ctx, c.cluster)
+	first := firstJoined(mark.Manifest)
+	if n := len(expired); n > 0 {
+		first = max(first, expired[n-1].To+1)
 	}
-	horizon, err := c.Horizon(ctx, c.cluster)
-	return max(first, horizon), err
+	return first, err
 }
 
 // Scrub reads back what a mark vouches for, from one time through another. Whatever is damaged or missing
@@ -72,22 +73,24 @@ func (c *Copier) Scrub(ctx context.Context, mark Mark, from, to int64) error {
 		sound[it.ID] = true
 	}
 	lacking := map[string][]client.Item{}
-	var errs []error
+	var ids []client.ID
 	for _, e := range listing.Entries {
 		summary, err := format.ParseSummary(e.Summary)
 		if err != nil || !seal.Vouches(mark.Manifest.Stored[summary.Host], summary) {
 			continue
 		}
 		if !sound[e.ID] {
-			prefix := summariesOf(e.Time) + "repair-"
+			prefix := minuteOf(summariesFolder, e.Time) + "repair-"
 			lacking[prefix] = append(lacking[prefix], client.Item{ID: e.ID, Topic: client.TopicSummaries, Time: e.Time, Summary: e.Summary})
 		}
 		for _, id := range client.IDs(summary.Chunks()) {
-			if !sound[id] && ctx.Err() == nil {
-				sound[id], errs = true, append(errs, c.scrubChunk(ctx, id))
+			if !sound[id] {
+				sound[id] = true
+				ids = append(ids, id)
 			}
 		}
 	}
+	errs := []error{c.scrubChunks(ctx, c.Chunks(from, to), ids)}
 	for prefix, items := range lacking {
 		c.Log.Warn("summaries in the archive are damaged or missing, and are copied again", "summaries", len(items))
 		errs = append(errs, c.writeInto(ctx, prefix, items...))
@@ -95,8 +98,41 @@ func (c *Copier) Scrub(ctx context.Context, mark Mark, from, to int64) error {
 	return cmp.Or(errs...)
 }
 
-func (c *Copier) scrubChunk(ctx context.Context, id client.ID) error {
-	if _, err := c.chunk(ctx, id); !unsound(err) {
+// scrubChunks reads each pack once, and looks singly for the chunks that it did not find sound there.
+func (c *Copier) scrubChunks(ctx context.Context, chunks *Chunks, ids []client.ID) error {
+	index, err := chunks.locations(ctx)
+	if err != nil {
+		return err
+	}
+	byPack := map[format.Hash][]location{}
+	var scrubbing errgroup.Group
+	scrubbing.SetLimit(parallel)
+	for _, id := range ids {
+		if places := index[id]; len(places) > 0 {
+			byPack[places[0].Pack] = append(byPack[places[0].Pack], places[0])
+		} else {
+			scrubbing.Go(func() error { return c.scrubChunk(ctx, chunks, id) })
+		}
+	}
+	for _, places := range byPack {
+		scrubbing.Go(func() error {
+			stored, err := c.readPacked(ctx, places...)
+			if err != nil {
+				return err
+			}
+			for i, at := range places {
+				if stored[i] == nil {
+					err = cmp.Or(err, c.scrubChunk(ctx, chunks, at.Chunk))
+				}
+			}
+			return err
+		})
+	}
+	return scrubbing.Wait()
+}
+
+func (c *Copier) scrubChunk(ctx context.Context, chunks *Chunks, id client.ID) error {
+	if _, err := chunks.stored(ctx, id); !unsound(err) {
 		return err
 	}
 	stored, err := c.cluster.Stored(ctx, id)

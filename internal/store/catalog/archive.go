@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -22,6 +21,8 @@ const (
 	cutsPerCopy = 5
 	// archivePatience is how long a reader waits for an archive that it seems not to need.
 	archivePatience = time.Second
+	// neededPatience is how long it waits for one that may hold the only copy of what it was asked for.
+	neededPatience = 20 * time.Second
 )
 
 // Copy does a recorder's part in copying its cluster to the archive, if there is one, until ctx ends.
@@ -35,29 +36,22 @@ func Copy(ctx context.Context, cluster *client.Cluster, place int, settings conf
 		return
 	}
 	defer a.Close()
-	horizon := func(ctx context.Context, cluster *client.Cluster) (int64, error) {
+	expiredIn := func(ctx context.Context, cluster *client.Cluster) (seal.Stretches, error) {
 		kept, err := retention.Read(ctx, cluster)
-		return kept.Horizon, err
+		return expired(kept, 1), err
 	}
-	(&archive.Copier{Archive: a, Place: place, Every: cutsPerCopy * settings.CutEvery, Log: log, Latest: latestManifest, Horizon: horizon}).Run(ctx)
+	(&archive.Copier{Archive: a, Place: place, Every: cutsPerCopy * settings.CutEvery, Log: log, Latest: latestManifest, Expired: expiredIn}).Run(ctx)
 }
 
-// ArchivedThrough returns the time through which a cluster is surely in its archive. That is all time
-// if there is no archive, and none if it cannot be read.
-func ArchivedThrough(ctx context.Context, cluster *client.Cluster, settings config.Recording) (int64, error) {
-	if settings.Archive == "" {
-		return math.MaxInt64, nil
-	}
+// Archived returns how much of a cluster is in its archive.
+func Archived(ctx context.Context, cluster *client.Cluster, settings config.Recording) (retention.Archived, error) {
 	a, err := archive.Open(settings.Archive, cluster)
 	if err != nil {
-		return 0, err
+		return retention.Archived{}, err
 	}
 	defer a.Close()
 	mark, err := a.Mark(ctx)
-	if err != nil {
-		return 0, fmt.Errorf("only keep_size applies until the archive can be read: %w", err)
-	}
-	return mark.Through, nil
+	return retention.Archived{Through: mark.Through, Sure: mark.Sure}, err
 }
 
 // A Copied is what the archive holds of one cluster.
@@ -71,6 +65,10 @@ type Copied struct {
 	// fills says that the recorders lack some summaries that the archive has, as they do once they are
 	// all restored from a backup, so that it is read beside them.
 	fills bool
+	// horizon is the recorders'. The archive is read beside them for earlier time.
+	horizon int64
+	// listed spans the times of all the summaries that were looked for. The archive's index is read for that time.
+	listed seal.Stretch
 }
 
 func (c *Copied) isRead() bool { return c.Needed || c.fills }
@@ -92,6 +90,9 @@ func (c *Catalog) consult(ctx context.Context, i int) func(live seal.Manifest, f
 		patience := archivePatience
 		if failure != nil {
 			patience = reachTimeout
+		}
+		if c.needsArchive {
+			patience = neededPatience
 		}
 		select {
 		case copied := <-answer:
@@ -139,10 +140,15 @@ func (v *view) fillGaps(verdict *seal.Verdict, horizon, to int64) (changed bool)
 // archived lists a cluster's summaries from its archive. If that fails, they show as a gap.
 func (c *Catalog) archived(ctx context.Context, v *view, i int, from, to int64) (entries []client.Entry) {
 	copied := &v.copies[i]
-	if !copied.isRead() || len(copied.Manifest.Stored) == 0 {
+	if len(copied.Manifest.Stored) == 0 {
 		return nil
 	}
-	items, err := c.archives[i].Summaries(ctx, max(from, v.began-1), min(to, slices.Max(slices.Collect(maps.Values(copied.Manifest.Stored)))))
+	from, to = max(from, v.began-1), min(to, slices.Max(slices.Collect(maps.Values(copied.Manifest.Stored))))
+	copied.listed = seal.Stretch{From: min(from, cmp.Or(copied.listed.From, from)), To: max(to, copied.listed.To)}
+	if !copied.isRead() && from >= copied.horizon {
+		return nil
+	}
+	items, err := c.archives[i].Summaries(ctx, from, to)
 	copied.Failure = cmp.Or(copied.Failure, err)
 	for _, it := range items {
 		entries = append(entries, client.Entry{ID: it.ID, Time: it.Time, Summary: it.Summary})
@@ -157,13 +163,15 @@ type source interface {
 
 // sources returns a cluster's sources, the likelier first.
 func (c *Catalog) sources(v *view, i int) []source {
-	switch {
-	case c.archives == nil, v.copies[i].Failure != nil && !v.copies[i].Needed: // one that hangs must not hold up a second try
-		return []source{c.fleet.Clusters[i]}
-	case v.copies[i].Needed:
-		return []source{c.archives[i], c.fleet.Clusters[i]}
+	recorders, copied := c.fleet.Clusters[i], v.copies[i]
+	if copied.Turn == 0 { // there is no archive, or it is empty or did not answer
+		return []source{recorders}
 	}
-	return []source{c.fleet.Clusters[i], c.archives[i]}
+	archived := c.archives[i].Chunks(copied.listed.From, copied.listed.To)
+	if copied.Needed {
+		return []source{archived, recorders}
+	}
+	return []source{recorders, archived}
 }
 
 // archiveHas reports whether a cluster's archive has a summary within a page of an instant.

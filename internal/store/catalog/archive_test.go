@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 	"testing"
 
 	_ "gocloud.dev/blob/fileblob"
@@ -16,6 +17,7 @@ import (
 	"reprise.dev/reprise/internal/store/archive"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/recorder/recordertest"
+	"reprise.dev/reprise/internal/store/retention"
 	"reprise.dev/reprise/internal/store/roster"
 )
 
@@ -40,7 +42,8 @@ func TestTheArchiveFillsWhatRestoredRecordersLack(t *testing.T) {
 			settings.Archive = "file://" + t.TempDir()
 			copier := archive.Copier{
 				Archive: must.Get(archive.Open(settings.Archive, f.Dial(config.RoleRecorder).Cluster("us"))), Log: slog.New(slog.DiscardHandler),
-				Latest: func(context.Context, *client.Cluster) (seal.Manifest, error) { return live, nil },
+				Latest:  func(context.Context, *client.Cluster) (seal.Manifest, error) { return live, nil },
+				Expired: func(context.Context, *client.Cluster) (seal.Stretches, error) { return nil, nil },
 			}
 			defer copier.Close()
 			must.Get(copier.Turn(ctx, must.Get(copier.Mark(ctx))))
@@ -63,5 +66,64 @@ func TestTheArchiveFillsWhatRestoredRecordersLack(t *testing.T) {
 				return nil
 			})
 		})
+	}
+}
+
+// The recorders have given up the first 100 s, and hold nothing of them. The archive has all but 60 s to 70 s.
+func TestTimeThatOnlyTheArchiveHoldsHasNotExpired(t *testing.T) {
+	t.Parallel()
+	const began, second = 1_800_000_000_000_000, 1_000_000
+	f, ctx := recordertest.NewSmall(t, "us"), t.Context()
+	f.StartAll()
+	live := seal.Manifest{Cluster: "us", Stored: map[string]int64{"h": began + 100*second}, Roster: roster.Roster{}.Join("h", began).Close(began + 100*second)}
+	log := client.Item{ID: format.Sum([]byte("log")), Body: []byte("log")}
+	items := []client.Item{log}
+	for at := int64(began); at < began+100*second; at += 10 * second {
+		s := &format.Summary{Host: "h", Cluster: "us", Since: at, Time: at + 10*second, Log: log.ID}
+		if at == began+60*second {
+			s.Log = format.Sum([]byte("lost"))
+		}
+		items = append(items, client.Note(client.TopicSummaries, s.Time, s.Encode()))
+	}
+	must.Do(t, f.DialInsider().Cluster("us").Put(ctx, items...))
+	settings, bucket := *f.Config, t.TempDir()
+	settings.Archive = "file://" + bucket
+	copier := archive.Copier{
+		Archive: must.Get(archive.Open(settings.Archive, f.Dial(config.RoleRecorder).Cluster("us"))), Log: slog.New(slog.DiscardHandler),
+		Latest:  func(context.Context, *client.Cluster) (seal.Manifest, error) { return live, nil },
+		Expired: func(context.Context, *client.Cluster) (seal.Stretches, error) { return nil, nil },
+	}
+	defer copier.Close()
+	must.Get(copier.Turn(ctx, must.Get(copier.Mark(ctx))))
+
+	f.StopAll()
+	must.Do(t, os.RemoveAll(f.Dir("us-1")))
+	f.StartAll()
+	storeManifest(t, f.Dial(config.RoleRecorder).Cluster("us"), 1, live)
+	must.Get(retention.Advance(ctx, f.Dial(config.RoleRecorder).Cluster("us"), began+100*second))
+	c := must.Get(Open(&settings))
+	defer c.Close()
+	var v *view
+	kept := func(from, to int64) error {
+		v = must.Get(c.look(ctx))
+		if c.allowSlowArchives(v) {
+			v = must.Get(c.look(ctx))
+		}
+		return v.checkKept(began+from*second, began+to*second)
+	}
+
+	must.Do(t, kept(25, 35))
+	if span := must.Get(c.judge(ctx, v, began+25*second, began+35*second)).Span(began+25*second, began+35*second); span.State != seal.Sealed {
+		t.Errorf("the time is %+v", span)
+	}
+	if got, err := c.newFetcher(v, Request{}, nil).one(ctx, log.ID, []int{0}); string(got) != "log" {
+		t.Errorf("its log is %q: %v", got, err)
+	}
+	if err := kept(55, 65); err == nil || !strings.Contains(err.Error(), "expired") {
+		t.Errorf("a gap of the archive: %v", err)
+	}
+	c.closeArchives()
+	if err := kept(25, 35); err == nil || strings.Contains(err.Error(), "expired") || !strings.Contains(err.Error(), "archive cannot be read") {
+		t.Errorf("with the archive away: %v", err)
 	}
 }

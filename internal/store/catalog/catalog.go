@@ -38,6 +38,8 @@ type Catalog struct {
 	parsed   map[client.ID]*format.Summary // those of the last listing, which the next mostly repeats
 	listed   seal.Stretch                  // and its time
 	wanted   func(*format.Summary) bool    // if not nil, a listing keeps only these
+
+	needsArchive bool // it was asked for time that only an archive can hold
 }
 
 // Open returns the catalog of a fleet. It connects when first used.
@@ -125,7 +127,7 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 	v.noteSplits(nows)
 	v.now, v.sealed = slices.Max(nows), seal.Stretches{}.With(slices.Concat(sealed...)...)
 	for i, cluster := range c.fleet.Clusters {
-		v.expired = v.expired.With(expired(kept[i], v.firstHost(cluster.Name))...)
+		v.noteExpired(i, cluster.Name, kept[i])
 		if horizon := seal.Sight(v.manifests, cluster.Name).Horizon; horizon != 0 { // its hosts before that are not all known
 			v.expired = v.expired.With(seal.Stretch{From: 1, To: horizon})
 		}

@@ -4,55 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"math"
 	"slices"
-	"time"
 
-	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/retention"
-	"reprise.dev/reprise/internal/window"
 )
-
-// firstHost returns the first instant at which a cluster is known to have had a host, or the end of time.
-// It holds no part of any earlier window, so what it has deleted does not matter to those.
-func (v *view) firstHost(cluster string) int64 {
-	first := int64(math.MaxInt64)
-	for _, member := range seal.Sight(v.manifests, cluster).Members {
-		first = min(first, member.Since+1)
-	}
-	return first
-}
-
-// expired returns the instants that a cluster no longer keeps, from its first on.
-func expired(k retention.Kept, first int64) seal.Stretches {
-	if k.Horizon <= first {
-		return nil
-	}
-	var pinned seal.Stretches
-	for _, p := range k.Pins {
-		if p.State == retention.Held {
-			pinned = pinned.With(seal.Stretch{From: p.From, To: p.To})
-		}
-	}
-	return pinned.Around(first, k.Horizon-1)
-}
-
-// checkKept fails if any of the time from through to has expired.
-func (v *view) checkKept(from, to int64) error {
-	for _, name := range slices.Sorted(maps.Keys(v.unlisted)) {
-		if s := v.unlisted[name]; s.From <= to && s.To >= from {
-			return fmt.Errorf("the time from %s to %s may need cluster %s, which the config lacks; list it again, or choose another time",
-				window.Time(s.From).Format(time.RFC3339Nano), window.Time(s.To).Format(time.RFC3339Nano), name)
-		}
-	}
-	if !slices.ContainsFunc(v.expired, func(s seal.Stretch) bool { return s.From <= to && s.To >= from }) {
-		return nil
-	}
-	return fmt.Errorf("some of that time has expired: only pinned windows are kept up to %s; see keep_for and keep_size in the config",
-		window.Time(v.expired[len(v.expired)-1].To).Format(time.RFC3339Nano))
-}
 
 // Pin keeps a window in every cluster until it is unpinned. It is safe to repeat.
 func (c *Catalog) Pin(ctx context.Context, name string, from, to int64) error {

@@ -147,6 +147,9 @@ func (c *Catalog) await(ctx context.Context, r Request) (*view, *survey, error) 
 		}
 		r.outOfTime = r.outOfTime || time.Until(deadline).Microseconds() <= max(0, to-v.now)
 		if err := v.checkKept(from, to); err != nil {
+			if c.allowSlowArchives(v) {
+				continue
+			}
 			return nil, nil, err
 		}
 		mayWait := func(s seal.Span) bool {

@@ -21,6 +21,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -296,11 +297,23 @@ func (d *Disk) awaitRoom() {
 	}
 }
 
-// hasRoom fails if less than so many bytes are free. A small disk is held to a share of that.
+// Room returns how many bytes can be stored before the disk counts as full.
+func (d *Disk) Room() int64 { return max(0, d.freeBeyond(reserve)) }
+
+// hasRoom fails if less than so many bytes are free.
 func (d *Disk) hasRoom(bytes uint64) error {
-	usage, err := d.fs.GetDiskUsage(d.path)
-	if err == nil && usage.AvailBytes < bytes/max(1, 20*reserve/max(1, usage.TotalBytes)) {
+	if d.freeBeyond(bytes) < 0 {
 		return ErrFull
 	}
 	return nil
+}
+
+// freeBeyond returns the free space, less some bytes. A small disk is held to a share of those.
+// One whose free space cannot be read is taken to be empty.
+func (d *Disk) freeBeyond(bytes uint64) int64 {
+	usage, err := d.fs.GetDiskUsage(d.path)
+	if err != nil {
+		return math.MaxInt64 / 2
+	}
+	return int64(usage.AvailBytes) - int64(bytes/max(1, 20*reserve/max(1, usage.TotalBytes)))
 }

@@ -3,6 +3,7 @@ package disk
 import (
 	"encoding/binary"
 	"errors"
+	"maps"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -36,6 +37,13 @@ func (d *Disk) Charged(host string) int64 {
 	d.charging.Lock()
 	defer d.charging.Unlock()
 	return d.charges[host]
+}
+
+// Holdings returns Charged for every host that has anything.
+func (d *Disk) Holdings() map[string]int64 {
+	d.charging.Lock()
+	defer d.charging.Unlock()
+	return maps.Clone(d.charges)
 }
 
 // ChargedTo returns the host that an item is charged to, or "".

@@ -74,7 +74,7 @@ func (r *recorder) Get(ctx context.Context, request *api.GetRequest) (*api.GetRe
 	current := r.current() // first, or an item could be repaired between the two
 	// The date is read before the item too, since it is deleted with it. Without one, a copy is only kept longer.
 	needed, _ := r.disk.Date(api.ID(request.Id))
-	host, _ := r.disk.ChargedTo(api.ID(request.Id)) // likewise; without it, a copy counts against no quota
+	host, _ := r.disk.ChargedTo(api.ID(request.Id)) // likewise; without it, a copy counts against no share
 	it, err := r.disk.Get(api.ID(request.Id))
 	switch {
 	case err == nil:

@@ -70,9 +70,9 @@ func TestARosterThatHasHadAnArchiveForgetsNoHost(t *testing.T) {
 
 	f.StopAll()
 	f.Config.Archive = ""
-	f.Archived = func(context.Context, *client.Cluster, config.Recording) (int64, error) {
+	f.Archived = func(context.Context, *client.Cluster, config.Recording) (retention.Archived, error) {
 		sweeps.Add(1)
-		return math.MaxInt64, nil
+		return retention.Archived{Through: math.MaxInt64}, nil
 	}
 	f.StartAll()
 	before := sweeps.Load()

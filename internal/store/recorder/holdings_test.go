@@ -19,14 +19,14 @@ import (
 	"reprise.dev/reprise/internal/store/recorder/recordertest"
 )
 
-// atQuota returns a fleet, and the chunk with which a host has used its quota by a call to the first recorder.
-func atQuota(t *testing.T) (*recordertest.Fleet, *client.Cluster, *api.Item) {
+// atShare returns a fleet, and the chunk with which a host has used its share by a call to the first recorder.
+func atShare(t *testing.T) (*recordertest.Fleet, *client.Cluster, *api.Item) {
 	t.Parallel()
 	f := recordertest.New(t, "us")
-	f.HostQuota, f.Config.RemoveAfter, f.Config.CutEvery = 10_000, 0, time.Hour // no sweeps
+	f.Config.KeepSize, f.Config.CutEvery = 1_200_000, time.Hour // no sweeps
 	f.StartAll()
 	c := f.Dial(config.RoleAgent).Cluster("us")
-	first := must.Get(c.WrapChunk([32]byte{}, chunk(10_000).Body))
+	first := must.Get(c.WrapChunk([32]byte{}, chunk(1_000_000).Body)) // that leaves room, but less than a quarter of it
 	must.Do(t, putTo(t, c.Recorders[0], first))
 	return f, c, first
 }
@@ -36,30 +36,30 @@ func putTo(t *testing.T, r *client.Recorder, items ...*api.Item) error {
 	return err
 }
 
-// wantOverQuota tries again after any other error, since a connection may be from before a restart.
-func wantOverQuota(t *testing.T, c *client.Cluster, r *client.Recorder) {
+// wantOverShare tries again after any other error, since a connection may be from before a restart.
+func wantOverShare(t *testing.T, c *client.Cluster, r *client.Recorder) {
 	t.Helper()
 	must.Eventually(t, "an answer", func() error {
 		err := putTo(t, r, must.Get(c.WrapChunk([32]byte{}, chunk(10).Body)))
 		if err == nil {
 			t.Fatalf("%s took more", r.Name)
-		} else if strings.Contains(err.Error(), "--host-quota") {
+		} else if strings.Contains(err.Error(), "its share") {
 			return nil
 		}
 		return err
 	})
 }
 
-func TestAQuotaOutlastsARestart(t *testing.T) {
-	f, c, first := atQuota(t)
+func TestAShareOutlastsARestart(t *testing.T) {
+	f, c, first := atShare(t)
 	f.StopAll()
 	f.StartAll()
-	wantOverQuota(t, c, c.Recorders[0])
+	wantOverShare(t, c, c.Recorders[0])
 	must.Do(t, putTo(t, c.Recorders[0], first)) // it takes no more room
 }
 
-func TestWhatARecorderCopiesCountsAgainstTheQuota(t *testing.T) {
-	_, c, first := atQuota(t)
+func TestWhatARecorderCopiesCountsAgainstTheShare(t *testing.T) {
+	_, c, first := atShare(t)
 	must.Eventually(t, "the copy", func() error {
 		answer, err := c.Recorders[1].Has(t.Context(), &api.HasRequest{Ids: [][]byte{first.Label.Id}})
 		if err == nil && !answer.Has[0] {
@@ -69,11 +69,11 @@ func TestWhatARecorderCopiesCountsAgainstTheQuota(t *testing.T) {
 	})
 	// The copy can be seen just before it is counted, and this call waits for that.
 	must.Do(t, putTo(t, c.Recorders[1], first))
-	wantOverQuota(t, c, c.Recorders[1])
+	wantOverShare(t, c, c.Recorders[1])
 }
 
-func TestAQuotaReturnsAsItemsExpire(t *testing.T) {
-	f, c, first := atQuota(t)
+func TestAShareReturnsAsItemsExpire(t *testing.T) {
+	f, c, first := atShare(t)
 	insider, at := f.DialInsider().Cluster("us"), time.Now().UnixMicro()-10*day
 	s := &format.Summary{Host: "host", Cluster: "us", Since: at - 1, Time: at, Log: format.Hash(first.Label.Id)}
 	summary := client.Note(client.TopicSummaries, at, s.Encode())
@@ -81,16 +81,16 @@ func TestAQuotaReturnsAsItemsExpire(t *testing.T) {
 	// A recorder that copied the chunk only after its summary had expired would take it for a new one.
 	must.Do(t, errors.Join(putTo(t, c.Recorders[1], first), putTo(t, c.Recorders[2], first)))
 	awaitWhole(t, insider, []client.Item{summary})
-	wantOverQuota(t, c, c.Recorders[0])
+	wantOverShare(t, c, c.Recorders[0])
 	f.StopAll()
 	f.Config.CutEvery = often
 	f.StartAll()
 	must.Eventually(t, "room", func() error { return putTo(t, c.Recorders[0], must.Get(c.WrapChunk([32]byte{}, chunk(10).Body))) })
 
-	// What expired has left no credit, so the same size reaches the quota again.
-	second := must.Get(c.WrapChunk([32]byte{}, chunk(10_000).Body))
+	// What expired has left no credit, so the same size reaches the share again.
+	second := must.Get(c.WrapChunk([32]byte{}, chunk(1_000_000).Body))
 	must.Eventually(t, "room", func() error { return putTo(t, c.Recorders[0], second) })
-	wantOverQuota(t, c, c.Recorders[0])
+	wantOverShare(t, c, c.Recorders[0])
 }
 
 func TestASummaryThatWouldNeverExpireIsRefused(t *testing.T) {

@@ -36,6 +36,7 @@ import (
 	"reprise.dev/reprise/internal/store/board"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/disk"
+	"reprise.dev/reprise/internal/store/retention"
 	"reprise.dev/reprise/internal/store/roster/etcd"
 )
 
@@ -49,15 +50,13 @@ type Options struct {
 	WallSkew time.Duration
 	Log      *slog.Logger
 	Metrics  *metrics.Page
-	// HostQuota is how much of the disk each host's items may take, or 0 for no limit.
-	HostQuota config.Size
 	// Serve is called once the recorder is ready: it knows the time, and can change the roster.
 	// It is given the recorder's cluster and its place there, and must return when ctx ends.
 	Serve func(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int)
 	// Judge, if not nil, judges the time from through to, and stores what is sealed.
 	Judge func(ctx context.Context, fleet *client.Fleet, settings config.Recording, from, to int64) error
-	// Archived, if not nil, returns the time through which the cluster is in its archive. No later window expires by age.
-	Archived func(ctx context.Context, cluster *client.Cluster, settings config.Recording) (int64, error)
+	// Archived is nil with no archive. It returns how much of the cluster is in it. Nothing else is deleted.
+	Archived func(ctx context.Context, cluster *client.Cluster, settings config.Recording) (retention.Archived, error)
 
 	// Only a simulation sets these, in place of the machine's disk, its monotonic clock in µs, its
 	// port, and etcd. Listen passes calls to a handler until ctx ends.
@@ -116,9 +115,6 @@ func runOnce(ctx context.Context, o Options, counter generationCounter) (err err
 	self, cluster, err := o.Config.Recorder(o.Name)
 	if err != nil {
 		return err
-	}
-	if o.HostQuota != 0 && o.Config.Recording.RemoveAfter != 0 {
-		return errQuotaWithRemoval
 	}
 	secure, err := o.Config.Keys.ServerTLS()
 	if err != nil {

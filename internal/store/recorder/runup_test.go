@@ -23,15 +23,14 @@ func TestAPinKeepsTheRunUpThatItsTimeWasRecordedWith(t *testing.T) {
 	p.awaitOnly(0, 1, 2, 6, 7, 8)
 }
 
-// The pinned time had a run-up of two days. With that margin around the rest too, keep_size would have to spare five.
-// As it is, only yesterday stays, which is in one pack with today.
-func TestAPinsLongRunUpDoesNotStopKeepSize(t *testing.T) {
+// The pinned time had a run-up of two days. With that margin around the rest too, days 2 and 3 would stay.
+func TestAPinsLongRunUpKeepsNoOtherTime(t *testing.T) {
 	p := newPast(t, often)
 	m := seal.Manifest{Cluster: "us", Roster: roster.Roster{Through: p.now - 9*day}}
 	m.NoteRunUp(2 * day)
 	must.Do(t, p.f.Dial(config.RoleRecorder).Cluster("us").Put(t.Context(), client.Note(client.TopicManifests, p.now, m.Encode())))
 	must.Do(t, retention.Add(t.Context(), p.c, "incident", p.now-10*day-1e6, p.now-10*day+1e6))
-	p.restart(100*24*time.Hour, 1)
+	p.restart(36*time.Hour, 0)
 	p.awaitOnly(0, 1, 8, 9)
 }
 

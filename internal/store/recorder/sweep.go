@@ -37,10 +37,11 @@ const (
 // forward. So how long anything stays does not depend on how fast packs fill, or on what is pinned.
 type sweeper struct {
 	*recorder
-	margin int64            // how far beyond a window that has not expired, either way, lies what a pull of it may read
-	grace  int64            // how long after it has expired something is overdue
-	due    map[uint64]int64 // by pack: it is to be dropped once this time has expired
-	spared map[uint64]bool  // by pack: it would be due sooner, but for an item that was asked after lately
+	margin  int64            // how far beyond a window that has not expired, either way, lies what a pull of it may read
+	grace   int64            // how long after it has expired something is overdue
+	due     map[uint64]int64 // by pack: it is to be dropped once this time has expired
+	spared  map[uint64]bool  // by pack: it would be due sooner, but for an item that was asked after lately
+	archive archiveProgress
 
 	pins    []retention.Pin
 	margins map[retention.Key]int64 // each pin's own, since it may be of a time with longer epochs
@@ -97,11 +98,10 @@ func (s *sweeper) turn(ctx context.Context) error {
 	if err := s.forgetHosts(ctx, kept, published); err != nil && ctx.Err() == nil {
 		s.Log.Warn("cannot drop the hosts that have left from the roster", "error", err)
 	}
-	archived, unreadable := int64(forever), error(nil)
-	if s.Archived != nil {
-		archived, unreadable = s.Archived(ctx, s.cluster, s.Config.Recording)
+	if err := s.archive.update(ctx, s.recorder, published, now); err != nil {
+		return err
 	}
-	horizon := max(kept.Horizon, min(now-s.Config.KeepFor.Microseconds(), archived))
+	horizon := max(kept.Horizon, min(now-s.Config.KeepFor.Microseconds(), s.archive.through()))
 	if behind {
 		horizon = kept.Horizon
 	}
@@ -118,7 +118,7 @@ func (s *sweeper) turn(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := s.mark(kept.Horizon - s.margin); err != nil {
+	if err := s.mark(kept.Horizon); err != nil {
 		return err
 	}
 	sizes, open, err := s.disk.Packs()
@@ -136,17 +136,16 @@ func (s *sweeper) turn(ctx context.Context) error {
 	}
 
 	order := slices.SortedFunc(maps.Keys(sizes), func(a, b uint64) int { return cmp.Compare(s.due[a], s.due[b]) })
-	for excess, i := s.disk.Bytes()-int64(s.Config.KeepSize), 0; !behind && s.Config.KeepSize > 0 && excess > 0 && i < len(order); i++ {
-		// However short of room it is, a recorder keeps the latest windows.
-		if due := s.due[order[i]]; due < now-2*s.margin {
-			horizon, excess = max(horizon, due+s.margin+1), excess-sizes[order[i]]
-		}
-	}
-	order = slices.DeleteFunc(order, func(number uint64) bool { return s.due[number] >= horizon-s.margin })
+	order = slices.DeleteFunc(order, func(number uint64) bool { return s.due[number] >= s.expiry(horizon) })
 	if len(order) == 0 {
-		return unreadable
+		return nil
 	}
-	return errors.Join(unreadable, s.drop(ctx, order, horizon))
+	return s.drop(ctx, order, horizon)
+}
+
+// expiry returns the time before which nothing is needed, given a horizon. Marking may make it earlier.
+func (s *sweeper) expiry(horizon int64) int64 {
+	return min(horizon, s.archive.firstUncopied()) - s.margin
 }
 
 // drop moves the horizon, and drops those of some packs that prove to be due.
@@ -156,19 +155,19 @@ func (s *sweeper) drop(ctx context.Context, packs []uint64, horizon int64) error
 		return err // the next turn begins with the new pins
 	}
 	for _, number := range packs {
-		expired, err := s.examine(number, horizon-s.margin)
+		expired, err := s.examine(number, s.expiry(horizon))
 		if err != nil || ctx.Err() != nil {
 			return err
 		}
-		if s.due[number] >= horizon-s.margin {
+		if s.due[number] >= s.expiry(horizon) {
 			continue
 		}
 		// A summary that came after this turn's marking must date its chunks before it goes.
-		if err := s.mark(horizon - s.margin); err != nil {
+		if err := s.mark(horizon); err != nil {
 			return err
 		}
 		// That marking may also have found a use for some of the rest.
-		still, err := s.examine(number, horizon-s.margin)
+		still, err := s.examine(number, s.expiry(horizon))
 		if err != nil || s.missed {
 			return err
 		}
@@ -194,19 +193,19 @@ func inBoth(a, b []*api.Label) []*api.Label {
 
 // mark notes what the summaries that have arrived since the last turn need. That is an audit too:
 // a chunk that one of them names, and that this disk lacks, is fetched from a peer.
-func (s *sweeper) mark(expiry int64) error {
+func (s *sweeper) mark(horizon int64) error {
 	cursor, err := s.disk.PeerCursor(markCursor)
 	if err != nil {
 		return err
 	}
 	cursor, err = s.eachSummary(cursor, func(id api.ID, summary *format.Summary) error {
 		s.notePinned(id, summary)
-		_, to := extent(summary)
-		if to >= expiry || s.pinned[id] {
+		s.archive.note(summary)
+		_, to := summary.Extent()
+		if to >= s.expiry(horizon) || s.pinned[id] {
 			return s.disk.Need(client.IDs(summary.Chunks()), to)
 		}
-		// A peer moved the horizon first. With no date these chunks would pass for new ones, and
-		// newer windows would be given up to make room for them.
+		// A peer moved the horizon first. With no date these chunks would pass for new ones.
 		return s.disk.Needed(client.IDs(summary.Chunks()), to)
 	})
 	if err != nil {
@@ -240,17 +239,6 @@ func (s *sweeper) eachSummary(cursor *api.Cursor, visit func(api.ID, *format.Sum
 	return cursor, nil
 }
 
-// extent returns the first and last time that a summary speaks of.
-func extent(s *format.Summary) (from, to int64) {
-	from, to = s.Since, s.Time
-	for _, r := range s.Reports {
-		for _, run := range r.Runs {
-			from, to = min(from, run.From), max(to, run.To)
-		}
-	}
-	return from, to
-}
-
 // findPinned lists the summaries that a pull of a pinned window may read, and their chunks. A host
 // whose agent was away tells of a time long after it, so every summary is looked at; but only when
 // the pins change, since mark sees to those that arrive later.
@@ -272,7 +260,7 @@ func (s *sweeper) notePinned(id api.ID, summary *format.Summary) {
 	if len(s.pins) == 0 {
 		return
 	}
-	from, to := extent(summary)
+	from, to := summary.Extent()
 	near := slices.ContainsFunc(s.pins, func(p retention.Pin) bool {
 		margin := s.margins[p.Key()]
 		return to+margin >= p.From && from-margin <= p.To
@@ -358,7 +346,7 @@ func (s *sweeper) neededUntil(r disk.Resident, written int64) (int64, error) {
 		if s.notePinned(api.ID(l.Id), summary); s.pinned[api.ID(l.Id)] { // it came after this turn's marking
 			return forever, nil
 		}
-		_, to := extent(summary)
+		_, to := summary.Extent()
 		return to, nil
 	}
 	if _, known := s.latest[l.Topic]; !known {

@@ -120,11 +120,12 @@ func TestWhatHasExpiredGoesUnlessItIsPinnedOrNeeded(t *testing.T) {
 	p.awaitOnly(0, 1, 2, 3, 6, 7)
 }
 
-func TestTheOldestGoWhenRoomIsShort(t *testing.T) {
+// The last day to expire shows that the sweeps have run.
+func TestNothingGoesWithinKeepForWhenRoomIsShort(t *testing.T) {
 	p := newPast(t, often)
-	p.restart(100*24*time.Hour, 450*config.KiB) // room for four days, and not for five
-	p.awaitOnly(0, 1, 2, 3)
-	if k := must.Get(retention.Read(t.Context(), p.c)); k.Horizon <= p.now-4*day || k.Horizon > p.now-3*day {
+	p.restart(180*time.Hour, 450*config.KiB) // room for four days
+	p.awaitOnly(0, 1, 2, 3, 4, 5, 6, 7)
+	if k := must.Get(retention.Read(t.Context(), p.c)); k.Horizon > p.now-7*day {
 		t.Errorf("the horizon is %v ago", time.Duration(p.now-k.Horizon)*time.Microsecond)
 	}
 }

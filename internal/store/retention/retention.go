@@ -85,6 +85,12 @@ type Kept struct {
 	Sure    bool  // nothing that was ever on a quorum is missing from the above
 }
 
+// Archived is how much of a cluster is in its archive, as the archive's latest marks say.
+type Archived struct {
+	Through int64            // all is copied up to this time, but for what a fenced host has yet to ship
+	Sure    map[string]int64 // by host, how far its summaries are copied
+}
+
 // Read finds out what a cluster keeps. It reads the horizon first, as one who deletes must.
 func Read(ctx context.Context, c *client.Cluster) (Kept, error) {
 	horizons, err := c.Last(ctx, topicHorizons, math.MaxInt64, 1)
@@ -138,9 +144,9 @@ func Add(ctx context.Context, c *client.Cluster, name string, from, to int64) er
 
 // AddSince is Add for a cluster that recorded nothing before a first instant.
 func AddSince(ctx context.Context, c *client.Cluster, first int64, name string, from, to int64) error {
-	k, err := Read(ctx, c)
+	k, err := readSure(ctx, c)
 	if err != nil {
-		return err
+		return fmt.Errorf("the window is not pinned: %w", err)
 	}
 	p, standing := Pin{Name: name, From: from, To: to, Turn: k.lastTurn(name)}, k.standing(name)
 	switch i := slices.IndexFunc(standing, func(old Pin) bool { return old.Key() == p.Key() }); {
@@ -148,8 +154,6 @@ func AddSince(ctx context.Context, c *client.Cluster, first int64, name string, 
 		return fmt.Errorf("the pin %q is for another window; remove it, or choose another name", name)
 	case i < 0 || standing[i].State != Held:
 		return add(ctx, c, first, p)
-	case !k.Sure: // its removal may be among what cannot be seen
-		return p.become(ctx, c, Held)
 	}
 	return nil
 }
@@ -168,11 +172,10 @@ func add(ctx context.Context, c *client.Cluster, first int64, p Pin) error {
 	} else if err != nil {
 		return err
 	}
-	// If some recorders are not sure of their disks, none is deleting anything; but one may have,
-	// under a horizon that only the missing ones remember. A pull would then refuse the window.
-	k, err := Read(ctx, c)
+	// An unsure read may miss a horizon that only the missing recorders remember.
+	k, err := readSure(ctx, c)
 	if err != nil {
-		return err
+		return fmt.Errorf("the pin is stored but not confirmed, so add it again: %w", err)
 	}
 	if first <= p.To && max(p.From, first) < k.Horizon {
 		return errors.Join(fmt.Errorf("it is too late: cluster %s no longer keeps that time", c.Name), p.become(ctx, c, Removed))

@@ -18,6 +18,7 @@ import (
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/recorder"
+	"reprise.dev/reprise/internal/store/retention"
 )
 
 // A Fleet is the recorders of some clusters. Those of cluster "us" are us-1, us-2 and us-3.
@@ -29,9 +30,8 @@ type Fleet struct {
 	// FS may hold a file system for it in the same way.
 	FS map[string]vfs.FS
 	// These are given to each recorder as it starts; see recorder.Options.
-	Judge     func(ctx context.Context, fleet *client.Fleet, settings config.Recording, from, to int64) error
-	Archived  func(ctx context.Context, cluster *client.Cluster, settings config.Recording) (int64, error)
-	HostQuota config.Size
+	Judge    func(ctx context.Context, fleet *client.Fleet, settings config.Recording, from, to int64) error
+	Archived func(ctx context.Context, cluster *client.Cluster, settings config.Recording) (retention.Archived, error)
 
 	t       testing.TB
 	running map[string]*node
@@ -102,7 +102,7 @@ func (f *Fleet) Start(name string) {
 	go func() {
 		defer close(n.done)
 		log := slog.New(slog.NewTextHandler(f.t.Output(), nil)).With("recorder", name)
-		o := recorder.Options{Config: f.Config, Name: name, Dir: f.Dir(name), RunDir: f.Dir("run"), Log: log, Monotonic: monotonic, FS: fsys, Judge: f.Judge, Archived: f.Archived, HostQuota: f.HostQuota}
+		o := recorder.Options{Config: f.Config, Name: name, Dir: f.Dir(name), RunDir: f.Dir("run"), Log: log, Monotonic: monotonic, FS: fsys, Judge: f.Judge, Archived: f.Archived}
 		ready := sync.OnceFunc(func() { close(n.ready) })
 		o.VMClock, o.Serve = f.Dir(name+".vmclock"), func(context.Context, *client.Fleet, *client.Cluster, int) { ready() }
 		if err := recorder.Run(ctx, o); err != nil {
