@@ -43,7 +43,7 @@ const maxWords = 16
 
 // compare returns a *Divergence unless a process that has run a segment is in the state of the next
 // image, whose checkpoint is at. It returns that image's header.
-func (s *Stage) compare(segment *window.Segment, replayed *tracee.Puppet, at *abi.Record) (*abi.Image, error) {
+func (s *Stage) compare(segment *window.Segment, replayed *tracee.Process, at *abi.Record) (*abi.Image, error) {
 	p, next := segment.Process, segment.Next
 	d := &Difference{After: p.Event(segment.Checkpoint), Before: p.Event(next.Checkpoint)}
 	live, err := format.NewImageReader(s.window.Image(next))

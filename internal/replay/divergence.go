@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/replay/driver"
 	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -29,6 +30,14 @@ func newDivergence(p *window.Process, at *abi.Record, replayed string) *Divergen
 	return &Divergence{
 		Event: p.Event(at.Seq), Process: p.Name, Recorded: describe(at), Replayed: replayed, Time: window.Time(at.Time), ProcessID: p.ID,
 	}
+}
+
+// mismatched describes a recorded event that the process did not follow.
+func mismatched(p *window.Process, at *abi.Record, m *driver.Mismatch) *Divergence {
+	if m.Question == nil {
+		return newDivergence(p, at, describeBytes(at.FD, m.Shown))
+	}
+	return newDivergence(p, at, describeQuestion(m.Question, at))
 }
 
 func (d *Divergence) Error() string {

@@ -106,6 +106,11 @@ func (s *scan) read(w *window.Window) error {
 	return err
 }
 
+// needsWrite reports whether an event's payload must come from the replay of its sender.
+func needsWrite(r *abi.Record) bool {
+	return r.Kind == abi.Read && r.Flags&abi.Kept == 0 && r.Result > 0
+}
+
 // writer returns the segment that holds the write which a read names, or nil.
 func writer(w *window.Window, read *abi.Record) *window.Segment {
 	if p := w.Process(format.ProcessID(read.Peer)); p != nil {

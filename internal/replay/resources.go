@@ -15,9 +15,9 @@ const (
 	// leastMemory is what the smallest Go process grows to. Its image may be far smaller, since
 	// that leaves out garbage.
 	leastMemory = 6 << 20
-	// laneMemory is a lane's decoded log and buffers, and its process's page tables and socket.
+	// laneMemory is a task's decoded log and buffers, and its process's page tables and socket.
 	laneMemory = 2 << 20
-	// logMemory bounds the unpacked logs that no lane is reading. It holds an epoch of a host or two.
+	// logMemory bounds the unpacked logs that no task is reading. It holds an epoch of a host or two.
 	logMemory = 384 << 20
 	// memoryPerCore bounds the epochs that run at once. One epoch of a large fleet keeps every core
 	// busy, and a second would only double the memory.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"runtime"
 	"slices"
 	"sync"
@@ -13,6 +14,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"reprise.dev/reprise/internal/replay/driver"
+	"reprise.dev/reprise/internal/replay/pool"
 	"reprise.dev/reprise/internal/replay/sandbox"
 	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -22,17 +25,17 @@ import (
 // A session is what the jobs of one replay share.
 type session struct {
 	*Stage
-	options   Options
-	limit     uint64 // on memory
-	memory    *semaphore.Weighted
-	crew      *crew
-	survivors survivors
-	phrases   *phrases
-	patience  time.Duration
-	examining chan struct{} // holds a token for each process whose memory is being read
-	total     uint64        // events to replay
-	turns     atomic.Int64
-	done      atomic.Uint64
+	options     Options
+	limit       uint64 // on memory
+	memory      *semaphore.Weighted
+	pool        *pool.Pool
+	survivors   survivors
+	smallWrites *smallWrites
+	patience    time.Duration
+	examining   chan struct{} // holds a token for each process whose memory is being read
+	total       uint64        // events to replay
+	turns       atomic.Int64
+	done        atomic.Uint64
 }
 
 func newSession(w *window.Window, o Options) (*session, error) {
@@ -44,7 +47,7 @@ func newSession(w *window.Window, o Options) (*session, error) {
 		return nil, err
 	}
 	s := &session{
-		Stage: stage, options: o, limit: o.Memory, crew: newCrew(), phrases: new(phrases),
+		Stage: stage, options: o, limit: o.Memory, pool: pool.New(runtime.GOMAXPROCS(0), 0), smallWrites: new(smallWrites),
 		patience: cmp.Or(o.Patience, tracee.DefaultPatience), examining: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
 	if s.limit == 0 {
@@ -54,14 +57,14 @@ func newSession(w *window.Window, o Options) (*session, error) {
 	return s, nil
 }
 
-// Close ends the crew and any processes that are left, and frees the binaries.
+// Close ends the workers and any processes that are left, and frees the binaries.
 func (s *session) Close() {
-	s.crew.close()
+	s.pool.Close()
 	s.survivors.close()
 	s.Stage.Close()
 }
 
-// A Stage makes puppets from a window's segments, and keeps one copy of each binary for them.
+// A Stage makes processes from a window's segments, and keeps one copy of each binary for them.
 // It is safe for concurrent use.
 type Stage struct {
 	window   *window.Window
@@ -80,17 +83,12 @@ func NewStage(w *window.Window) (*Stage, error) {
 	return &Stage{window: w, binaries: map[string]*tracee.Binary{}}, tracee.CheckFeatures(features)
 }
 
-// Restore returns a segment's process as it was at its checkpoint, and its first question.
-func (s *Stage) Restore(ctx context.Context, segment *window.Segment) (*tracee.Puppet, abi.Record, error) {
-	var p *tracee.Puppet
-	var question abi.Record
+// Restore returns a segment's process as it was at its checkpoint.
+func (s *Stage) Restore(ctx context.Context, segment *window.Segment) (*driver.Driver, error) {
 	if !segment.IsExact() {
-		return nil, question, noMemory(s.window, segment, segment.First)
+		return nil, noMemory(s.window, segment, segment.First)
 	}
-	b, err := s.Binary(segment.Process)
-	if err == nil {
-		p, question, err = tracee.Start(ctx, b, s.window.Image(segment))
-	}
+	p, err := s.start(ctx, segment.Process, s.window.Image(segment))
 	if err == nil && !p.Began(uint64(segment.Process.ID), segment.Checkpoint) {
 		p.Close()
 		p, err = nil, fmt.Errorf("%w: it has the image of another", tracee.ErrUnfit)
@@ -98,7 +96,20 @@ func (s *Stage) Restore(ctx context.Context, segment *window.Segment) (*tracee.P
 	if errors.Is(err, tracee.ErrUnfit) {
 		err = &window.Damaged{What: segment.Process.Event(segment.Checkpoint).String(), Why: "this checkpoint " + err.Error()}
 	}
-	return p, question, err
+	return p, err
+}
+
+// start makes a process from any image of it.
+func (s *Stage) start(ctx context.Context, process *window.Process, image io.Reader) (*driver.Driver, error) {
+	b, err := s.Binary(process)
+	if err != nil {
+		return nil, err
+	}
+	p, question, err := tracee.Start(ctx, b, image)
+	if err != nil {
+		return nil, err
+	}
+	return driver.New(p, question), nil
 }
 
 // Binary returns a process's executable, which stays the stage's to close.
@@ -116,7 +127,7 @@ func (s *Stage) Binary(p *window.Process) (*tracee.Binary, error) {
 	return s.binaries[key], nil
 }
 
-// Close frees the binaries. The puppets are the caller's to close.
+// Close frees the binaries. The processes are the caller's to close.
 func (s *Stage) Close() {
 	for _, b := range s.binaries {
 		b.Close()

@@ -9,6 +9,7 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/parallel"
+	"reprise.dev/reprise/internal/replay/driver"
 	"reprise.dev/reprise/internal/rerun/simkernel"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -157,6 +158,6 @@ func (f *fork) copy(l *log, w *window.Window, s *window.Segment, until int64) er
 // supply makes a read keep its payload, if that was written before the fork.
 func (f *fork) supply(r *abi.Record) {
 	if b, ok := f.inFlight[simkernel.WriteID{Process: r.Peer, Seq: r.Sent}]; ok && r.Offset+uint64(r.Result) <= uint64(len(b)) {
-		r.Flags, r.Data = r.Flags|abi.Kept, withPayload(nil, r.Data, b[r.Offset:][:r.Result])
+		r.Flags, r.Data = r.Flags|abi.Kept, driver.WithPayload(nil, r.Data, b[r.Offset:][:r.Result])
 	}
 }

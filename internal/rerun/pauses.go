@@ -4,9 +4,9 @@ import (
 	"context"
 
 	"reprise.dev/reprise/internal/replay"
+	"reprise.dev/reprise/internal/replay/driver"
 	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/rerun/baseline"
-	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -32,24 +32,20 @@ func findLastPauses(ctx context.Context, w *window.Window, lives []*baseline.Lif
 	}
 	failed := replay.Reach(ctx, w, stops, replay.Options{}) != nil
 	for i, stop := range stops {
-		if stop.Puppet == nil {
+		if stop.Process == nil {
 			continue
 		}
 		if !failed {
-			askLast(ctx, stop.Puppet, silent[i])
+			askLast(ctx, stop.Process, silent[i])
 		}
-		stop.Puppet.Close()
+		stop.Process.Close()
 	}
 	return ctx.Err()
 }
 
-func askLast(ctx context.Context, p *tracee.Puppet, l *baseline.Life) {
-	heard := false
-	p.Queue(&abi.Record{Op: abi.OpAsk})
-	_ = p.Exchange(ctx, func() bool { return heard }, func(q *abi.Record) error { // without an answer, nothing is noted
+func askLast(ctx context.Context, p *driver.Driver, l *baseline.Life) {
+	if q, err := p.Question(ctx); err == nil { // without an answer, nothing is noted
 		args, _ := tracee.Arguments(q)
 		l.NoteLastQuestion(q.Op, int64(args[0]))
-		heard = true
-		return nil
-	})
+	}
 }

@@ -42,8 +42,9 @@ func replayRunUp(ctx context.Context, w *window.Window, actors []*actor, progres
 	err := replay.Reach(ctx, w, stops, replay.Options{Progress: progress})
 	for i, stop := range stops {
 		a := owners[i]
-		if stop.Puppet != nil {
-			a.puppet, stop.Puppet.Patience = stop.Puppet, tracee.DefaultPatience
+		if stop.Process != nil {
+			stop.Process.Patience = tracee.DefaultPatience
+			a.drive(stop.Process)
 		}
 		maps.Copy(a.runUp.questions, stop.Questions)
 		maps.Copy(a.runUp.writes, stop.Writes)

@@ -59,7 +59,7 @@ func (st *Stepper) Go(ctx context.Context, id format.EventID) (*State, error) {
 	if moment.Diverges {
 		state.Event.Body, state.Event.Text = nil, nil
 	}
-	state.Digest, err = moment.Puppet.Digest()
+	state.Digest, err = moment.Process.Digest()
 	return state, err
 }
 
@@ -71,7 +71,7 @@ func (st *Stepper) Core() (c *core.Core, err error) {
 		return nil, errNowhere
 	}
 	if st.core == nil {
-		st.core, err = core.Open(st.moment.Puppet, st.moment.Binary.Path())
+		st.core, err = core.Open(st.moment.Process, st.moment.Binary.Path())
 	}
 	return st.core, err
 }
@@ -85,7 +85,7 @@ func (st *Stepper) Target(output func(text []byte)) (t debug.Target, err error) 
 	if core.Stripped(st.moment.Binary.Path()) {
 		return t, core.ErrStripped
 	}
-	process := st.moment.Puppet
+	process := st.moment.Process
 	t.Pid = process.Pid()
 	t.Follow = func(ctx context.Context) error {
 		defer process.Abandon()

@@ -23,7 +23,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Checksum is the digest that a record holds of the bytes written.
 func Checksum(b []byte) uint32 { return abi.Checksum(b) }
 
-// A Binary is a service's executable, held in memory and shared by all its puppets.
+// A Binary is a service's executable, held in memory and shared by all its processes.
 type Binary struct {
 	file *os.File
 	text uint32

@@ -19,7 +19,7 @@ import (
 // something only while the process waits at the port, as it does after Ask.
 
 // ReadAt reads the process's memory at an address.
-func (p *Puppet) ReadAt(b []byte, address int64) (int, error) {
+func (p *Process) ReadAt(b []byte, address int64) (int, error) {
 	if len(b) == 0 {
 		return 0, nil
 	}
@@ -38,7 +38,7 @@ func (p *Puppet) ReadAt(b []byte, address int64) (int, error) {
 }
 
 // Extents returns the parts of the address space that are now Go's.
-func (p *Puppet) Extents() (m abi.Memory, err error) {
+func (p *Process) Extents() (m abi.Memory, err error) {
 	if err := binary.Read(io.NewSectionReader(p, int64(p.header.Memory), int64(binary.Size(m))), binary.LittleEndian, &m); err != nil {
 		return m, err
 	}
@@ -54,7 +54,7 @@ var zeroPage [abi.PageSize]byte
 
 // Pages passes on the state of the process: runs of pages that are not all zeros, in rising
 // order. The bytes are valid only during the call.
-func (p *Puppet) Pages(each func(address uint64, run []byte) error) error {
+func (p *Process) Pages(each func(address uint64, run []byte) error) error {
 	used, err := p.used()
 	if err != nil {
 		return err
@@ -84,7 +84,7 @@ func (p *Puppet) Pages(each func(address uint64, run []byte) error) error {
 
 // used lists the parts of the extents that may hold more than zeros. The runtime reserves
 // gigabytes that cannot be read, and maps more that reading would bring into being.
-func (p *Puppet) used() (used []abi.Span, err error) {
+func (p *Process) used() (used []abi.Span, err error) {
 	extents, err := p.Extents()
 	if err != nil {
 		return nil, err

@@ -15,15 +15,15 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// onePage starts a shell that passes for a puppet with one page of memory, which holds its extents.
+// onePage starts a shell that passes for a process with one page of memory, which holds its extents.
 // Given a line, it becomes another program.
-func onePage(t *testing.T) (*Puppet, *exec.Cmd, io.Writer) {
+func onePage(t *testing.T) (*Process, *exec.Cmd, io.Writer) {
 	sh := exec.CommandContext(t.Context(), "sh", "-c", "echo; read line; exec cat")
 	in, out := must.Get(sh.StdinPipe()), must.Get(sh.StdoutPipe())
 	must.Do(t, sh.Start())
 	must.Get(out.Read(make([]byte, 1))) // so it has been loaded
 
-	p := &Puppet{pid: sh.Process.Pid}
+	p := &Process{pid: sh.Process.Pid}
 	maps := must.Get(must.Get(procfs.NewProc(p.pid)).ProcMaps())
 	unused := maps[slices.IndexFunc(maps, func(m *procfs.ProcMap) bool { return m.Pathname == "[stack]" })].StartAddr
 	p.header.Memory = uint64(unused)

@@ -12,7 +12,7 @@ import (
 )
 
 // Digest returns the digest of the process's state, as format.StateDigest would of its image.
-func (p *Puppet) Digest() (format.Hash, error) {
+func (p *Process) Digest() (format.Hash, error) {
 	state := format.NewState()
 	err := p.Pages(func(address uint64, run []byte) error {
 		for at := 0; at < len(run); at += abi.PageSize {
@@ -24,7 +24,7 @@ func (p *Puppet) Digest() (format.Hash, error) {
 }
 
 // Header returns the header that an image of the process would have now, but for its Seq.
-func (p *Puppet) Header() (h abi.Image, err error) {
+func (p *Process) Header() (h abi.Image, err error) {
 	c, err := p.control()
 	if err != nil {
 		return h, err
@@ -36,7 +36,7 @@ func (p *Puppet) Header() (h abi.Image, err error) {
 }
 
 // Mirrors returns the process's list of its copies of files. That of a binary of 0.4 or earlier is empty.
-func (p *Puppet) Mirrors() (m abi.Mirrors, err error) {
+func (p *Process) Mirrors() (m abi.Mirrors, err error) {
 	c, err := p.control()
 	if err == nil && c.Mirrors != 0 {
 		_, err = p.ReadAt(unsafe.Slice((*byte)(unsafe.Pointer(&m)), unsafe.Sizeof(m)), int64(c.Mirrors))
@@ -44,13 +44,13 @@ func (p *Puppet) Mirrors() (m abi.Mirrors, err error) {
 	return m, err
 }
 
-func (p *Puppet) control() (c port.Control, err error) {
+func (p *Process) control() (c port.Control, err error) {
 	_, err = p.ReadAt(unsafe.Slice((*byte)(unsafe.Pointer(&c)), unsafe.Sizeof(c)), abi.DriverBase)
 	return c, err
 }
 
 // WriteImage writes an image of the process, as the checkpoint numbered seq.
-func (p *Puppet) WriteImage(w io.Writer, seq uint64) error {
+func (p *Process) WriteImage(w io.Writer, seq uint64) error {
 	h, err := p.Header()
 	if err != nil {
 		return err

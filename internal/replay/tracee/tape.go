@@ -14,7 +14,7 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// buffers are lent to a puppet only while bytes are on their way, so that thousands of puppets need
+// buffers are lent to a process only while bytes are on their way, so that thousands of processes need
 // only a few, and those stay in the cache.
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -54,14 +54,14 @@ func (b *buffer) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// Queue adds a record to the tape, for Ask or Exchange to send. It copies Data.
-func (p *Puppet) Queue(r *abi.Record) { p.out.add(r.Put(p.out.room(abi.MaxOverhead + len(r.Data)))) }
+// Queue adds a record to the tape, for Exchange to send. It copies Data.
+func (p *Process) Queue(r *abi.Record) { p.out.add(r.Put(p.out.room(abi.MaxOverhead + len(r.Data)))) }
 
 // Queued is how many bytes of the tape have not been sent.
-func (p *Puppet) Queued() int { return len(p.out.b) }
+func (p *Process) Queued() int { return len(p.out.b) }
 
 // flush sends as much of the tape as the process has room for, without waiting.
-func (p *Puppet) flush() {
+func (p *Process) flush() {
 	if p.Queued() == 0 {
 		return
 	}
@@ -76,7 +76,7 @@ func (p *Puppet) flush() {
 }
 
 // receive passes on the records that the process has sent, and reports whether any bytes came.
-func (p *Puppet) receive(flags uintptr, each func(*abi.Record) error) (heard bool, err error) {
+func (p *Process) receive(flags uintptr, each func(*abi.Record) error) (heard bool, err error) {
 	n, errno := transfer(unix.SYS_RECVFROM, p.tape, p.in.room(32<<10), flags)
 	if errno == unix.EAGAIN || errno == unix.EINTR {
 		return false, nil
@@ -103,34 +103,10 @@ func transfer(call uintptr, fd int, b []byte, flags uintptr) (int, unix.Errno) {
 	return int(n), errno
 }
 
-// Ask sends all that is queued, and waits until the process has followed it and is at the port
-// with a new question. Its memory is then its state at that event. Bytes shown on the way go to
-// shown, which may be nil. If an answer did not fit, the question returned is the one that
-// it failed to answer, with Mismatch and that answer's Seq; the process is still asking it.
-func (p *Puppet) Ask(ctx context.Context, shown func(*abi.Record) error) (question abi.Record, err error) {
-	p.Queue(&abi.Record{Op: abi.OpAsk})
-	answered := false
-	err = p.Exchange(ctx, func() bool { return answered }, func(r *abi.Record) error {
-		if r.Kind != 0 || r.Op == abi.OpBody {
-			if shown == nil {
-				return nil
-			}
-			return shown(r)
-		}
-		if question.Flags&abi.Mismatch == 0 {
-			question = *r
-			question.Data = slices.Clone(r.Data)
-		}
-		answered = r.Flags&abi.Mismatch == 0
-		return nil
-	})
-	return question, err
-}
-
 // Exchange sends what is queued, and passes on each record that comes back, until done: bytes that
 // were shown, or a question, which has no Kind. A record and its Data are valid only during the
 // call. If the process is gone, stalls or talks nonsense, the error is a *Failure.
-func (p *Puppet) Exchange(ctx context.Context, done func() bool, each func(*abi.Record) error) error {
+func (p *Process) Exchange(ctx context.Context, done func() bool, each func(*abi.Record) error) error {
 	var watched time.Time
 	for p.flush(); p.Queued() > 0 || !done(); p.flush() {
 		var flags uintptr

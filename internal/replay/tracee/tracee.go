@@ -1,10 +1,9 @@
 // Package tracee is one replayed process, seen from the other end of its tape.
 //
-// A puppet is the service's own binary in a sandbox, restored from an image. It moves only
-// when it is given answers: Queue some, and then Ask for its next question, or Exchange them for
-// the bytes that it makes.
+// A process is the service's own binary in a sandbox, restored from an image. It moves only
+// when it is given answers. This package carries records to and from it; package driver says which.
 //
-// A puppet belongs to one goroutine at a time.
+// A process belongs to one goroutine at a time.
 package tracee
 
 import (
@@ -12,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,8 +21,8 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// A Puppet is one replayed process.
-type Puppet struct {
+// A Process is one replayed process.
+type Process struct {
 	// Patience is how long the process may run or sleep while it owes a word.
 	Patience time.Duration
 
@@ -46,8 +46,8 @@ const DefaultPatience = 20 * time.Second
 
 // Start makes a process from an image, and returns it with the question that it is asking.
 // If the image and the binary are at fault, the error wraps ErrUnfit.
-func Start(ctx context.Context, b *Binary, image io.Reader) (*Puppet, abi.Record, error) {
-	p := &Puppet{Patience: DefaultPatience, moved: true}
+func Start(ctx context.Context, b *Binary, image io.Reader) (*Process, abi.Record, error) {
+	p := &Process{Patience: DefaultPatience, moved: true}
 	// The image goes on the tape as it is read. Were it cut short, the process would wait for ever.
 	pages, err := format.NewImageReader(io.TeeReader(image, &p.out))
 	if err != nil {
@@ -73,7 +73,7 @@ func Start(ctx context.Context, b *Binary, image io.Reader) (*Puppet, abi.Record
 }
 
 // Began reports whether the process was made from the image of a given checkpoint.
-func (p *Puppet) Began(process, seq uint64) bool {
+func (p *Process) Began(process, seq uint64) bool {
 	return p.header.Process == process && p.header.Seq == seq
 }
 
@@ -85,7 +85,7 @@ func unfit(err error) error {
 	return err
 }
 
-func (p *Puppet) spawn(b *Binary) error {
+func (p *Process) spawn(b *Binary) error {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return fmt.Errorf("making a tape: %w; raise the limit on open files (ulimit -n)", err)
@@ -113,7 +113,7 @@ func Yield(pid int) {
 	_ = unix.SchedSetAttr(pid, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: int32(20 - priority)}, 0)
 }
 
-func (p *Puppet) restore(ctx context.Context, pages *format.ImageReader) (abi.Record, error) {
+func (p *Process) restore(ctx context.Context, pages *format.ImageReader) (abi.Record, error) {
 	early := func(*abi.Record) error { return &Failure{"the process spoke before it was asked"} }
 	for done := false; !done; {
 		_, _, err := pages.Next()
@@ -124,14 +124,25 @@ func (p *Puppet) restore(ctx context.Context, pages *format.ImageReader) (abi.Re
 			return abi.Record{}, err
 		}
 	}
-	return p.Ask(ctx, early)
+	var question abi.Record
+	asked := false
+	p.Queue(&abi.Record{Op: abi.OpAsk})
+	err := p.Exchange(ctx, func() bool { return asked }, func(r *abi.Record) error {
+		if r.Kind != 0 || r.Op == abi.OpBody {
+			return early(r)
+		}
+		question, asked = *r, true
+		question.Data = slices.Clone(r.Data)
+		return nil
+	})
+	return question, err
 }
 
 // Pid is the process's id on this machine.
-func (p *Puppet) Pid() int { return p.pid }
+func (p *Process) Pid() int { return p.pid }
 
 // Abandon ends the tape, on which the process exits. A debugger may still be tracing it, so it is not waited for.
-func (p *Puppet) Abandon() {
+func (p *Process) Abandon() {
 	if p.ended == nil {
 		p.ended = errors.New("the process was left to a debugger")
 	}
@@ -139,7 +150,7 @@ func (p *Puppet) Abandon() {
 }
 
 // Close kills the process and waits for it. It may be called more than once.
-func (p *Puppet) Close() {
+func (p *Process) Close() {
 	if p.tape >= 0 {
 		_ = p.died()
 		_ = unix.Close(p.tape)

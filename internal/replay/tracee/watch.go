@@ -21,7 +21,7 @@ const tick = 250 * time.Millisecond
 
 // watch fails once the tape has stood still for longer than Patience. Only the time that the
 // process spends computing or asleep counts, so a busy or suspended machine never makes a divergence.
-func (p *Puppet) watch() error {
+func (p *Process) watch() error {
 	if p.moved {
 		p.moved, p.stillSince, p.asleep = false, -1, 0
 		return nil
@@ -43,7 +43,7 @@ func (p *Puppet) watch() error {
 }
 
 // sleeps is false of a process that is gone, of which the tape will tell.
-func (p *Puppet) sleeps() bool {
+func (p *Process) sleeps() bool {
 	proc, err := procfs.NewProc(p.pid)
 	if err != nil {
 		return false
@@ -53,7 +53,7 @@ func (p *Puppet) sleeps() bool {
 }
 
 // CPU is the processor time that the process has used.
-func (p *Puppet) CPU() time.Duration {
+func (p *Process) CPU() time.Duration {
 	const scheduled = 2 // the kernel's CPUCLOCK_SCHED, as in clock_getcpuclockid(3)
 	var t unix.Timespec
 	if p.ended == nil && unix.ClockGettime(int32(^p.pid<<3|scheduled), &t) == nil {
@@ -63,7 +63,7 @@ func (p *Puppet) CPU() time.Duration {
 }
 
 // died ends the process if need be, and says how it went.
-func (p *Puppet) died() error {
+func (p *Process) died() error {
 	if p.ended != nil {
 		return p.ended
 	}

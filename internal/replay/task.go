@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/replay/driver"
+	"reprise.dev/reprise/internal/replay/pool"
 	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -24,17 +26,17 @@ const (
 	foresight = 128
 )
 
-// A lane takes one process through one segment, in that process's own order. Whichever worker has
+// A task takes one process through one segment, in that process's own order. Whichever worker has
 // its turn owns it, all but the outbox.
-type lane struct {
+type task struct {
 	goal
 	*outcome
-	troupe    *troupe
+	attempt   *attempt
 	stop      *Stop // if the goal is one
 	index     int
-	puppet    *tracee.Puppet
-	successor *lane   // the one for the process's next segment, if that waits for this
-	worker    *worker // the last to run the process, which is still on that core
+	process   *driver.Driver
+	successor *task        // the one for the process's next segment, if that waits for this
+	worker    *pool.Worker // the last to run the process, which is still on that core
 
 	records  *window.Cursor // nil once there is no more to decode
 	lockstep bool           // the process must confirm each event before the next
@@ -49,7 +51,6 @@ type lane struct {
 	landed, sent, ready int
 	readyBytes          int  // the payloads between sent and ready
 	awaitedWrites       bool // one of those steps is a write that only the process can supply
-	owed                int  // records that the process has yet to send back
 
 	outbox  outbox
 	awaited uint64 // while parked in another's outbox: the write that it needs
@@ -59,19 +60,19 @@ type lane struct {
 type step struct {
 	abi.Record
 	bytes   []byte // a Read's payload, or what a Write's readers were given ahead of time
-	writer  *lane  // of a Read whose payload is to be regenerated
+	writer  *task  // of a Read whose payload is to be regenerated
 	readers int32  // of a Write, who have yet to be given it
 	show    bool
 }
 
 // next is the first event that is not ready.
-func (l *lane) next() *abi.Record { return &l.steps[l.ready].Record }
+func (l *task) next() *abi.Record { return &l.steps[l.ready].Record }
 
 // arrived reports whether every event of the goal is ready.
-func (l *lane) arrived() bool { return l.records == nil && l.ready == len(l.steps)-1 }
+func (l *task) arrived() bool { return l.records == nil && l.ready == len(l.steps)-1 }
 
 // decode reads more of the log.
-func (l *lane) decode(w *worker) error {
+func (l *task) decode(w *pool.Worker) error {
 	l.steps = slices.Delete(l.steps, 0, l.landed)
 	l.landed, l.sent, l.ready = 0, l.sent-l.landed, l.ready-l.landed
 	for range foresight {
@@ -81,7 +82,7 @@ func (l *lane) decode(w *worker) error {
 		l.steps = append(l.steps, step{Record: l.records.Record})
 		s := &l.steps[len(l.steps)-1]
 		if needsWrite(&s.Record) {
-			s.writer = l.troupe.bySegment[writer(l.troupe.window, &s.Record)]
+			s.writer = l.attempt.bySegment[writer(l.attempt.window, &s.Record)]
 		}
 		for ; len(l.wanted) > 0 && l.wanted[0] == s.Seq; l.wanted = l.wanted[1:] {
 			s.readers++
@@ -92,8 +93,8 @@ func (l *lane) decode(w *worker) error {
 				Why:  "another event reads its bytes, but it is " + describe(&s.Record),
 			}
 		}
-		if s.readers > 0 && l.troupe.guessing {
-			if s.bytes = l.troupe.phrases.guess(s.Result, s.Digest); s.bytes != nil {
+		if s.readers > 0 && l.attempt.guessing {
+			if s.bytes = l.attempt.smallWrites.guess(s.Result, s.Digest); s.bytes != nil {
 				l.offer(s, s.bytes, w)
 			}
 		}
@@ -105,10 +106,10 @@ func (l *lane) decode(w *worker) error {
 }
 
 // decodeLast adds the event after the goal. After a segment's last comes the next checkpoint.
-func (l *lane) decodeLast() error {
+func (l *task) decodeLast() error {
 	records := l.records
 	if l.records = nil; l.through == l.segment.Last && l.segment.Next != nil {
-		records = l.troupe.window.Records(l.segment.Next)
+		records = l.attempt.window.Records(l.segment.Next)
 	}
 	var last step
 	if records.Next() {
@@ -118,19 +119,19 @@ func (l *lane) decodeLast() error {
 	return records.Err()
 }
 
-func (l *lane) offer(s *step, bytes []byte, w *worker) {
+func (l *task) offer(s *step, bytes []byte, w *pool.Worker) {
 	l.outbox.put(s.Seq, write{bytes: bytes, time: s.Time, readers: int(s.readers)}, w)
 	s.readers = 0
 }
 
 // full reports whether as much is ready as may be sent without asking after it.
-func (l *lane) full() bool {
+func (l *task) full() bool {
 	return l.ready-l.landed >= stride || l.readyBytes >= maxReady || l.lockstep && l.ready > l.landed
 }
 
 // prepare makes events ready. If it stops at a read whose bytes are yet to be made, it returns the
-// lane that must make them.
-func (l *lane) prepare(w *worker) (writer *lane, err error) {
+// task that must make them.
+func (l *task) prepare(w *pool.Worker) (writer *task, err error) {
 	for {
 		if l.records != nil && len(l.steps)-l.ready <= foresight {
 			if err := l.decode(w); err != nil {
@@ -138,7 +139,7 @@ func (l *lane) prepare(w *worker) (writer *lane, err error) {
 			}
 		}
 		s := &l.steps[l.ready]
-		if l.arrived() || l.full() || l.troupe.moot(s.Time) {
+		if l.arrived() || l.full() || l.attempt.moot(s.Time) {
 			return nil, nil
 		}
 		if s.Kind == abi.Read {
@@ -153,8 +154,8 @@ func (l *lane) prepare(w *worker) (writer *lane, err error) {
 	}
 }
 
-// fill finds a read's payload, or else returns the lane that has yet to write it.
-func (l *lane) fill(s *step, w *worker) (*lane, error) {
+// fill finds a read's payload, or else returns the task that has yet to write it.
+func (l *task) fill(s *step, w *pool.Worker) (*task, error) {
 	if s.writer == nil {
 		s.bytes, _, _ = abi.NextPiece(s.Data) // the process judges whether the data fits
 		return nil, nil
@@ -175,120 +176,104 @@ func (l *lane) fill(s *step, w *worker) (*lane, error) {
 
 // play sends the process all that is ready, and waits for the bytes that it makes. With confirm,
 // it also waits to hear that the process has followed every event.
-func (l *lane) play(w *worker, confirm bool) error {
+func (l *task) play(w *pool.Worker, confirm bool) error {
 	if l.worker != w {
-		place(l.puppet.Pid(), w.core)
+		w.Pin(l.process.Pid())
 	}
 	l.worker = w
 	l.turns++
 	for ; l.sent < l.ready; l.sent++ {
-		l.queue(&l.steps[l.sent], &l.steps[l.sent+1].Record, w)
+		l.queue(&l.steps[l.sent], &l.steps[l.sent+1].Record)
 	}
-	if l.readyBytes, l.awaitedWrites = 0, false; confirm && l.landed < l.sent {
-		l.puppet.Queue(&abi.Record{Op: abi.OpAsk, Seq: l.steps[l.sent-1].Seq})
-		l.owed++
-	}
+	l.readyBytes, l.awaitedWrites = 0, false
+
 	// The process may have as much to compute as it did live.
 	live := max(l.steps[l.sent].Mono, l.steps[max(l.sent-1, 0)].Mono) - l.steps[l.landed].Mono
-	l.puppet.Patience = l.troupe.patience + 4*time.Duration(min(max(live, 0), time.Minute.Microseconds()))*time.Microsecond
-	return l.puppet.Exchange(l.troupe.ctx, func() bool { return l.owed == 0 }, l.receive)
+	l.process.Patience = l.attempt.patience + 4*time.Duration(min(max(live, 0), time.Minute.Microseconds()))*time.Microsecond
+	wait := l.process.Flush
+	if confirm {
+		wait = l.process.Confirm
+	}
+	err := wait(l.attempt.ctx)
+	if m := driver.AsMismatch(err); m != nil {
+		return mismatched(l.segment.Process, &l.steps[l.landed].Record, m)
+	}
+	return err
 }
 
-// queue puts an event on the tape, if it is an answer.
-func (l *lane) queue(s *step, next *abi.Record, w *worker) {
-	if !format.IsAnswer(&s.Record) {
-		return
+func (l *task) queue(s *step, next *abi.Record) {
+	e := driver.Event{Record: &s.Record, Checks: l.stop.checksBefore(next)}
+	if s.writer != nil {
+		e.Payload = s.bytes
 	}
-	l.ask(&s.Record)
-	r := answer(&s.Record, s.bytes, next, &w.scratch)
-	l.stop.lengthen(&r, next)
-	switch r.Kind {
-	case abi.Write, abi.Output:
-		s.show = true
-	case abi.Send, abi.Deliver:
-		s.show = l.observer != nil
+	if format.IsAnswer(&s.Record) {
+		e.AskFirst = l.stop != nil && l.stop.Asks(&s.Record)
+		s.show = s.Kind == abi.Write || s.Kind == abi.Output || l.observer != nil && (s.Kind == abi.Send || s.Kind == abi.Deliver)
 	}
 	if s.show {
-		r.Flags |= abi.Show
-		l.owed++
+		e.Flags |= abi.Show
 	}
 	if l.parts != nil {
-		r.Flags |= abi.ShowParts
+		e.Flags |= abi.ShowParts
 	}
-	l.puppet.Queue(&r)
+	l.process.Queue(e)
 }
 
-var errOutOfTurn = &tracee.Failure{What: "the process spoke out of turn"}
+// observe has the task's driver report to it.
+func (l *task) observe() {
+	l.process.Observer = driver.Observer{Followed: l.land}
+	if l.parts != nil {
+		l.process.Observer.Part = func(of *abi.Record, part []byte) error { return l.parts(l.segment, of, part) }
+	}
+	if l.stop != nil {
+		l.process.Observer.Question = func(seq uint64, question *abi.Record) { l.stop.Questions[seq] = *question }
+	}
+}
 
-// receive takes one record from the process. It confirms every event before its own.
-func (l *lane) receive(r *abi.Record) error {
-	isPart, next := r.Op == abi.OpBody && l.parts != nil, r.Seq
-	if isPart {
-		next = r.Sent + 1
-	}
-	for ; l.landed < l.sent && l.steps[l.landed].Seq < next && !l.steps[l.landed].show; l.landed++ {
-		if err := l.land(&l.steps[l.landed], nil); err != nil {
-			return err
-		}
-	}
-	if isPart {
-		of := *r
-		part, rest, _ := abi.NextPiece(r.Data)
-		of.Data, _, _ = abi.NextPiece(rest)
-		return l.parts(l.segment, &of, part)
-	}
-	var s *step
-	if l.landed < l.sent && l.steps[l.landed].Seq == r.Seq {
-		s = &l.steps[l.landed]
-	}
-	switch {
-	case s != nil && r.Flags&abi.Mismatch != 0:
-		return l.diverged(&s.Record, describeQuestion(r, &s.Record))
-	case l.owed == 0 || r.Flags&abi.Mismatch != 0 || (r.Kind != 0) != (s != nil && s.show):
-		return errOutOfTurn
-	}
-	l.stop.hear(r)
-	if l.owed--; s == nil {
-		return nil
-	}
+// land accounts for the next event, which the process has followed, and passes on what it showed.
+func (l *task) land(_ uint64, shown []byte) error {
+	s := &l.steps[l.landed]
 	l.landed++
-	return l.land(s, r.Data)
-}
-
-// land accounts for an event that the process has followed, and passes on what it showed.
-func (l *lane) land(s *step, shown []byte) error {
 	if !s.show {
 		shown = s.bytes
 	}
-	if s.Kind == abi.Write || s.Kind == abi.Output {
-		// The process has checked this itself, but the verdict must not rest on its word.
-		sum := tracee.Checksum(shown)
-		if sum != s.Digest || int64(len(shown)) != s.Result {
-			return l.diverged(&s.Record, describeBytes(s.FD, shown))
-		}
-		if s.Kind == abi.Write {
-			l.stop.wrote(&s.Record, shown)
-			l.recorded.add(s.Seq, s.Result, s.Digest)
-			l.regenerated.add(s.Seq, int64(len(shown)), sum)
-			if s.bytes != nil && !bytes.Equal(s.bytes, shown) {
-				return errMisheard
-			}
+	if s.Kind == abi.Write {
+		l.stop.wrote(&s.Record, shown)
+		l.recorded.add(s.Seq, s.Result, s.Digest)
+		l.regenerated.add(s.Seq, int64(len(shown)), tracee.Checksum(shown))
+		if s.bytes != nil && !bytes.Equal(s.bytes, shown) {
+			return errChecksumCollision
 		}
 	}
+	// No process shows the print that it died in, so the stored bytes are checked here.
+	if format.IsLastPrint(&s.Record) && (tracee.Checksum(shown) != s.Digest || int64(len(shown)) != s.Result) {
+		return l.diverged(&s.Record, describeBytes(s.FD, shown))
+	}
 	if s.readers > 0 {
-		l.troupe.phrases.learn(shown, s.Digest)
+		l.attempt.smallWrites.learn(shown, s.Digest)
 		l.offer(s, slices.Clone(shown), l.worker)
 	}
 	s.bytes = nil
-	return l.note(l.troupe.window, l.segment, &s.Record, shown)
+	return l.note(l.attempt.window, l.segment, &s.Record, shown)
 }
 
-func (l *lane) diverged(at *abi.Record, replayed string) *Divergence {
+// Run is the task's turn on a worker.
+func (l *task) Run(w *pool.Worker) { l.attempt.turn(l, w) }
+
+// wake queues a task that w has made able to go on.
+func (l *task) wake(w *pool.Worker) {
+	l.attempt.active.Add(1)
+	if w.Push(l) > 1 {
+		w.Share()
+	}
+}
+
+func (l *task) diverged(at *abi.Record, replayed string) *Divergence {
 	return newDivergence(l.segment.Process, at, replayed)
 }
 
-func (l *lane) close() {
-	if l.puppet != nil {
-		l.puppet.Close()
+func (l *task) close() {
+	if l.process != nil {
+		l.process.Close()
 	}
 }

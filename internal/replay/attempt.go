@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"reprise.dev/reprise/internal/parallel"
+	"reprise.dev/reprise/internal/replay/pool"
 	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/window"
 )
@@ -16,23 +18,23 @@ import (
 // A job is segments to replay together: as a rule, one epoch.
 type job struct {
 	goals []goal
-	// begin prepares the lane of one of those goals. End is called, on another goroutine, when
+	// begin prepares the task of one of those goals. End is called, on another goroutine, when
 	// it has got there.
-	begin func(*lane)
-	end   func(*lane) error
+	begin func(*task)
+	end   func(*task) error
 }
 
-// A troupe is one attempt at a job: a lane for each goal, and for each segment that those need.
-type troupe struct {
+// An attempt is one attempt at a job: a task for each goal, and for each segment that those need.
+type attempt struct {
 	*session
 	job
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
-	lanes     []*lane
-	bySegment map[*window.Segment]*lane
-	guessing  bool // writes that are phrases go to their readers early
+	tasks     []*task
+	bySegment map[*window.Segment]*task
+	guessing  bool // cached small writes go to their readers early
 
-	active  atomic.Int64  // lanes that are queued, having a turn or finishing
+	active  atomic.Int64  // tasks that are queued, having a turn or finishing
 	still   chan struct{} // is sent to when there are none
 	horizon atomic.Int64  // the time of first
 
@@ -58,9 +60,9 @@ func (s *session) run(ctx context.Context, j job) error {
 	// tape was batched. So the job is done again, with that process in lockstep.
 	lockstep := map[*window.Segment]bool{}
 	for guessing := true; ; guessing = false {
-		t := s.newTroupe(j, goals, lockstep, guessing)
-		switch err := t.perform(ctx); {
-		case errors.Is(err, errMisheard):
+		t := s.newAttempt(j, goals, lockstep, guessing)
+		switch err := t.run(ctx); {
+		case errors.Is(err, errChecksumCollision):
 		case err != nil:
 			return err
 		case len(t.suspect) > 0:
@@ -77,12 +79,12 @@ func (s *session) run(ctx context.Context, j job) error {
 	}
 }
 
-func (s *session) newTroupe(j job, goals []goal, lockstep map[*window.Segment]bool, guessing bool) *troupe {
-	t := &troupe{session: s, job: j, bySegment: map[*window.Segment]*lane{}, guessing: guessing, still: make(chan struct{}, 1)}
+func (s *session) newAttempt(j job, goals []goal, lockstep map[*window.Segment]bool, guessing bool) *attempt {
+	t := &attempt{session: s, job: j, bySegment: map[*window.Segment]*task{}, guessing: guessing, still: make(chan struct{}, 1)}
 	t.horizon.Store(math.MaxInt64)
 	for i, g := range goals {
-		l := &lane{goal: g, outcome: &outcome{}, troupe: t, index: i, lockstep: lockstep[g.segment]}
-		if t.lanes, t.bySegment[g.segment] = append(t.lanes, l), l; i < len(j.goals) {
+		l := &task{goal: g, outcome: &outcome{}, attempt: t, index: i, lockstep: lockstep[g.segment]}
+		if t.tasks, t.bySegment[g.segment] = append(t.tasks, l), l; i < len(j.goals) {
 			j.begin(l)
 		}
 		if len(lockstep) > 0 {
@@ -94,69 +96,83 @@ func (s *session) newTroupe(j job, goals []goal, lockstep map[*window.Segment]bo
 	return t
 }
 
-// perform runs the lanes until each has arrived, or can go no further for a divergence.
-func (t *troupe) perform(ctx context.Context) error {
+// run runs the tasks until each has arrived, or can go no further for a divergence.
+func (t *attempt) run(ctx context.Context) error {
 	t.ctx, t.cancel = context.WithCancelCause(ctx)
 	defer t.cancel(nil)
-	defer parallel.For(len(t.lanes), func(i int) { t.lanes[i].close() })
-	lanes := t.chain()
-	if err := parallel.Each(ctx, lanes, t.start); err != nil {
+	defer parallel.For(len(t.tasks), func(i int) { t.tasks[i].close() })
+	tasks := t.chain()
+	if err := parallel.Each(ctx, tasks, t.start); err != nil {
 		return err
 	}
-	// A lane may be left resting for a reader that has failed, and may itself fail earlier.
-	for len(lanes) > 0 {
-		t.act(lanes)
-		lanes = slices.DeleteFunc(slices.Clone(t.lanes), func(l *lane) bool { return !l.outbox.rouse() })
+	// A task may be left resting for a reader that has failed, and may itself fail earlier.
+	for len(tasks) > 0 {
+		t.dispatch(tasks)
+		tasks = slices.DeleteFunc(slices.Clone(t.tasks), func(l *task) bool { return !l.outbox.rouse() })
 	}
 
-	// A lane that is left is parked for good. Any event that it has not confirmed may be the first
+	// A task that is left is parked for good. Any event that it has not confirmed may be the first
 	// divergence, and if there is none the logs are at fault.
-	var left []*lane
-	for _, l := range t.lanes {
-		if !l.over && l.puppet != nil {
+	var left []*task
+	for _, l := range t.tasks {
+		if !l.over && l.process != nil {
 			l.over, left = true, append(left, l)
 		}
 	}
-	t.act(left)
+	t.dispatch(left)
 	if err := context.Cause(t.ctx); err != nil || len(left) == 0 || t.first != nil || len(t.suspect) > 0 {
 		return err
 	}
 	return missingSend(left[0].segment, left[0].next(), "which cannot come first: the logs wait for each other")
 }
 
-// chain returns the lanes that can begin at once. Where a lost image has joined two epochs, a
+// chain returns the tasks that can begin at once. Where a lost image has joined two epochs, a
 // process's second segment waits for its first, so that they need the memory of only one.
-func (t *troupe) chain() []*lane {
-	follows := map[*lane]bool{}
-	for _, l := range t.lanes {
+func (t *attempt) chain() []*task {
+	follows := map[*task]bool{}
+	for _, l := range t.tasks {
 		if next := t.bySegment[l.segment.Next]; next != nil && l.through == l.segment.Last {
 			l.successor, follows[next] = next, true
 			t.survivors.expect(next.segment)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(t.lanes), func(l *lane) bool { return follows[l] })
+	return slices.DeleteFunc(slices.Clone(t.tasks), func(l *task) bool { return follows[l] })
 }
 
-// start gives a lane its process.
-func (t *troupe) start(l *lane) (err error) {
+// start gives a task its process.
+func (t *attempt) start(l *task) (err error) {
 	l.records = t.window.Records(l.segment)
-	if l.puppet = t.survivors.take(l.segment); l.puppet == nil {
-		l.puppet, _, err = t.Restore(t.ctx, l.segment)
+	if l.process = t.survivors.take(l.segment); l.process == nil {
+		l.process, err = t.Restore(t.ctx, l.segment)
+	}
+	if err == nil {
+		l.observe()
 	}
 	return err
 }
 
-// act gives lanes to the crew, and waits until no lane can move.
-func (t *troupe) act(lanes []*lane) {
-	if len(lanes) > 0 {
-		t.active.Store(int64(len(lanes)))
-		t.crew.deal(lanes)
+// dispatch gives tasks to the pool, and waits until no task can move.
+func (t *attempt) dispatch(tasks []*task) {
+	if len(tasks) > 0 {
+		t.active.Store(int64(len(tasks)))
+		t.deal(tasks)
 		<-t.still
 	}
 }
 
-// turn takes a lane as far as its inputs allow. Once it is parked it may be another worker's.
-func (t *troupe) turn(l *lane, w *worker) {
+// deal shares out tasks that no worker has had yet.
+func (t *attempt) deal(tasks []*task) {
+	workers := t.pool.Workers
+	first := rand.IntN(len(workers))
+	for i, l := range tasks {
+		w := workers[(first+i)%len(workers)]
+		w.Push(l)
+		w.Wake()
+	}
+}
+
+// turn takes a task as far as its inputs allow. Once it is parked it may be another worker's.
+func (t *attempt) turn(l *task, w *pool.Worker) {
 	var err error
 	switch {
 	case t.ctx.Err() != nil:
@@ -172,14 +188,14 @@ func (t *troupe) turn(l *lane, w *worker) {
 	t.settle()
 }
 
-// settle takes one from the lanes that are active.
-func (t *troupe) settle() {
+// settle takes one from the tasks that are active.
+func (t *attempt) settle() {
 	if t.active.Add(-1) == 0 {
 		t.still <- struct{}{}
 	}
 }
 
-func (t *troupe) advance(l *lane, w *worker) error {
+func (t *attempt) advance(l *task, w *pool.Worker) error {
 	for played := false; t.ctx.Err() == nil; {
 		writer, err := l.prepare(w)
 		if err != nil {
@@ -188,7 +204,7 @@ func (t *troupe) advance(l *lane, w *worker) error {
 		// The process is left alone for as long as nobody needs it, since each run begins cold.
 		if confirm := l.arrived() || l.full(); confirm || l.awaitedWrites {
 			if played {
-				w.share()
+				w.Share()
 			}
 			if err := l.play(w, confirm); err != nil {
 				return err
@@ -214,10 +230,10 @@ func (t *troupe) advance(l *lane, w *worker) error {
 }
 
 // moot reports whether an event is too late to be the first divergence.
-func (t *troupe) moot(time int64) bool { return time > t.horizon.Load() }
+func (t *attempt) moot(time int64) bool { return time > t.horizon.Load() }
 
-// finish ends a lane that has arrived. Reading its memory is no work for a thread that is pinned.
-func (t *troupe) finish(l *lane) {
+// finish ends a task that has arrived. Reading its memory is no work for a thread that is pinned.
+func (t *attempt) finish(l *task) {
 	l.over = true
 	t.turns.Add(l.turns)
 	t.active.Add(1)
@@ -232,7 +248,7 @@ func (t *troupe) finish(l *lane) {
 		if l.close(); err == nil && l.successor != nil {
 			if err = t.start(l.successor); err == nil {
 				t.active.Add(1)
-				t.crew.deal([]*lane{l.successor})
+				t.deal([]*task{l.successor})
 			}
 		}
 		if err != nil {
@@ -241,8 +257,8 @@ func (t *troupe) finish(l *lane) {
 	}()
 }
 
-// fail ends a lane. A divergence does not end the troupe, since another may yet come before it.
-func (t *troupe) fail(l *lane, err error) {
+// fail ends a task. A divergence does not end the attempt, since another may yet come before it.
+func (t *attempt) fail(l *task, err error) {
 	l.close()
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -265,8 +281,8 @@ func (t *troupe) fail(l *lane, err error) {
 	}
 }
 
-// report passes on a lane's progress.
-func (t *troupe) report(l *lane) {
+// report passes on a task's progress.
+func (t *attempt) report(l *task) {
 	done := t.done.Add(l.Events - l.reported)
 	if l.reported = l.Events; t.options.Progress != nil {
 		t.options.Progress(min(done, t.total), t.total)

@@ -13,7 +13,7 @@ import (
 )
 
 func TestOnlyWhatHasComeTwiceIsGuessed(t *testing.T) {
-	p, ping := new(phrases), []byte("ping")
+	p, ping := new(smallWrites), []byte("ping")
 	sum := tracee.Checksum(ping)
 	if p.learn(ping, sum); p.guess(4, sum) != nil {
 		t.Error("it guesses what has come once")
@@ -34,7 +34,7 @@ func TestAWrongGuessChangesNoVerdict(t *testing.T) {
 		if needsWrite(r) {
 			write = w.RecordsFrom(writer(w, r), r.Sent)
 		}
-		return needsWrite(r) && write.Next() && write.Record.Result <= maxPhrase
+		return needsWrite(r) && write.Next() && write.Record.Result <= maxSmallWrite
 	})
 	var outcomes []*outcome
 	for lies := range 2 {
@@ -42,11 +42,11 @@ func TestAWrongGuessChangesNoVerdict(t *testing.T) {
 		must(t, err)
 		defer s.Close()
 		for range 2 * lies {
-			s.phrases.learn(make([]byte, write.Record.Result), write.Record.Digest)
+			s.smallWrites.learn(make([]byte, write.Record.Result), write.Record.Digest)
 		}
 		must(t, s.run(t.Context(), job{
 			goals: []goal{{segment: segment, through: segment.Last}},
-			begin: func(l *lane) { outcomes = append(outcomes, l.outcome) }, end: s.verify,
+			begin: func(l *task) { outcomes = append(outcomes, l.outcome) }, end: s.verify,
 		}))
 	}
 	if len(outcomes) != 3 {
