@@ -210,6 +210,7 @@ func (r *Ring) Read(from, head uint64, buffer *[ReadBuffer]byte, each func(*abi.
 		return from, fmt.Errorf("its ring's head, %d, is out of reach of position %d", head, from)
 	}
 	var record abi.Record
+	var deadline time.Time // for unsettled writes
 	for from != head {
 		b := buffer[:min(head-from, ReadBuffer)]
 		if err := r.copyOut(b, from); err != nil {
@@ -223,6 +224,11 @@ func (r *Ring) Read(from, head uint64, buffer *[ReadBuffer]byte, each func(*abi.
 			}
 			if size <= 0 || len(record.Data)+len(record.Body) > abi.MaxData {
 				return from, fmt.Errorf("its ring holds no record at position %d", from)
+			}
+			if record.Flags&abi.AtMessages != 0 && (record.Kind == abi.Write || record.Kind == abi.Output) {
+				if err := r.settle(&record, from+uint64(abi.ResultOffset(b)), &deadline); err != nil {
+					return from, fmt.Errorf("its ring cannot be read: %w", err)
+				}
 			}
 			if rest := b[size:]; len(record.Data) == 0 || record.Kind == abi.Write || record.Kind == abi.Output {
 				if len(rest) < abi.MaxOverhead && len(b) < whole && from+uint64(len(b)) != head {

@@ -247,6 +247,10 @@ type Ring struct {
 
 	// Network is the inode of the process's NetworkFile, or 0 if it is not known.
 	Network uint64
+
+	// TakenThrough is written by the agent, which has given up waiting for the Unsettled writes up to this number.
+	// It stores this and then reads the Result once more. If that changes later, the process makes a hole.
+	TakenThrough uint64
 }
 
 // A SlowPrint is a write of output that has been started, and has no Output record yet.

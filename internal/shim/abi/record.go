@@ -159,6 +159,10 @@ const AtMessages Flags = 1 << 20
 // process at the far side of any proxy: the sender of a delivery, or for a reply that is sent, the request's sender.
 const Headed Flags = 1 << 16
 
+// Unsettled is set in the Result of a Write or an Output in a ring, at the messages level, until the call has returned.
+// The process then stores the real result over that one word. See Ring.TakenThrough. No stored record has it.
+const Unsettled = 1 << 62
+
 // Paced, to the process, has a goroutine with slow ticks preempted after as many checks as in its last slice. Such a
 // goroutine spends its time in assembly. Its question OpPreempt has a Sent of 1. Binaries of 0.4 and earlier do neither.
 const Paced = Mismatch
@@ -318,6 +322,9 @@ func Parse(b []byte) (r Record, size int) {
 	}
 	return r, size
 }
+
+// ResultOffset is where the encoded record that b begins has its Result, which must not be 0.
+func ResultOffset(b []byte) int { return 8 * (fixedWords + int(word(b)>>40&1)) }
 
 // HasBody reports whether r is a Send or a Deliver whose Body is stored.
 func (r *Record) HasBody() bool {

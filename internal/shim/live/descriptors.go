@@ -12,8 +12,7 @@ func (d *driver) descriptors() []byte {
 	n := 0
 	for fd := int32(0); fd <= d.highest && n+abi.MaxDescriptor <= len(d.data); fd++ {
 		if s := d.socketOf(fd); s != nil {
-			entry := s.descriptor(fd)
-			n += abi.PutDescriptor(d.data[n:], &entry, s.local.bytes[:s.local.size], s.target.bytes[:s.target.size])
+			n += s.putDescriptor(d.data[n:], fd)
 		} else if d.files[fd].open {
 			if fd < fewFiles || !d.files[fd].described {
 				d.describe(fd)
@@ -22,6 +21,21 @@ func (d *driver) descriptors() []byte {
 		}
 	}
 	return d.data[:n]
+}
+
+// listSockets writes the list that a Fallback holds, and returns its size.
+func (d *driver) listSockets(b []byte) (n int) {
+	for fd := int32(0); fd <= d.highest && n+abi.MaxDescriptor <= len(b); fd++ {
+		if s := d.socketOf(fd); s != nil {
+			n += s.putDescriptor(b[n:], fd)
+		}
+	}
+	return n
+}
+
+func (s *socket) putDescriptor(b []byte, fd int32) int {
+	entry := s.descriptor(fd)
+	return abi.PutDescriptor(b, &entry, s.local.bytes[:s.local.size], s.target.bytes[:s.target.size])
 }
 
 // Describing a file takes three system calls. The lowest descriptors are described while the process

@@ -45,6 +45,8 @@ type driver struct {
 
 	clock        clock
 	log          log
+	fallback     fallback
+	directWrites directWrites
 	checkpoints  checkpoints
 	budget       budget
 	poller       poller
@@ -108,7 +110,10 @@ func (s span) bytes() []byte { return kernel.Bytes(s.addr, s.size) }
 func Answer(c *port.Call) {
 	d := kernel.At[driver](port.State)
 	switch {
-	case c.Op == abi.OpBody, d.forked && c.Flags&abi.Collect != 0: // a child has none of its parent's jobs
+	case c.Op == abi.OpBody:
+		d.recordPart(c)
+		return
+	case d.forked && c.Flags&abi.Collect != 0: // a child has none of its parent's jobs
 		return
 	case d.forked && c.Op == kernel.SysExecve:
 		call := *c
@@ -152,11 +157,11 @@ func Answer(c *port.Call) {
 	case c.Op == port.OpReplaceMirror:
 		c.Result = d.replaceMirror(c.Args[0], c.Args[1])
 		return
-	case c.Op == port.OpLose:
+	case c.Op == port.OpFallBack:
 		var cause kernel.Text
 		cause.AddBytes(kernel.Bytes(c.Args[0], c.Args[1]))
 		d.clock.read()
-		d.lose(&cause)
+		d.fallBack(&cause)
 		return
 	}
 
@@ -240,7 +245,7 @@ func made() { ring().Making = 0 }
 
 // record writes x to the log.
 func (d *driver) record(x *exchange) {
-	r, payload := &x.record, x.payload.bytes()
+	r := &x.record
 	x.recorded = true
 	r.Digest = x.call.Digest(&x.shape, r)
 	if r.Kind == abi.Output {
@@ -249,35 +254,45 @@ func (d *driver) record(x *exchange) {
 	if r.Kind == abi.Read && r.Flags&abi.Tagged == 0 {
 		d.noteUnseenPeer()
 	}
-	if r.Kind == abi.Read && r.Flags&abi.Kept == 0 {
-		payload = nil
-	}
-	var data []byte
 	switch {
+	case d.log.messages:
+		d.recordAtMessages(x)
+	case r.Kind == abi.Read && r.Flags&abi.Kept == 0:
+		d.commit(r, d.dataOf(x, nil))
+	default:
+		d.commit(r, d.dataOf(x, x.payload.bytes()))
+	}
+}
+
+// dataOf is the Data of x's record, given as much of its payload as is to be kept.
+func (d *driver) dataOf(x *exchange, payload []byte) []byte {
+	switch r := &x.record; {
 	case r.Kind == abi.Fault:
-		data = x.note.bytes()
+		return x.note.bytes()
 	case r.Kind == abi.Poll:
-		data = payload
+		return payload
 	case r.Op == abi.OpSend || r.Op == abi.OpDeliver:
-		data = x.call.Method()
+		return x.call.Method()
 	case x.shape.Traits&port.Takes == 0:
-		data = x.pieces.bytes()
+		return x.pieces.bytes()
 	case len(payload) > 0 || x.pieces.size > 0:
 		n := abi.PutPiece(d.data[:], payload)
-		data = d.data[:n+copy(d.data[n:], x.pieces.bytes())]
+		return d.data[:n+copy(d.data[n:], x.pieces.bytes())]
 	}
-	d.commit(r, data)
+	return nil
 }
 
 // commit stamps r with the clocks' last reading and its number, and appends it to the log.
-func (d *driver) commit(r *abi.Record, data []byte) {
+func (d *driver) commit(r *abi.Record, data []byte) { d.commitWithBody(r, data, nil) }
+
+func (d *driver) commitWithBody(r *abi.Record, data, body []byte) {
 	r.Mono, r.Wall = d.clock.mono, d.clock.wall+d.clock.step
 	if d.begun {
-		d.log.commit(r, data, &d.clock)
+		d.log.commit(r, data, body, &d.clock)
 	}
 }
 
-// lose makes a hole, beginning with the next event.
+// lose makes a hole, beginning with the next event. That is for when even a message may be missing; see fallBack.
 func (d *driver) lose(cause *kernel.Text) {
 	if d.begun {
 		d.log.lose(cause.Bytes(), d.clock.fleet())
@@ -288,16 +303,19 @@ func (d *driver) lose(cause *kernel.Text) {
 func (d *driver) loseForGood(cause *kernel.Text) {
 	d.lose(cause)
 	d.abandonCopier()
-	d.checkpoints.never = true
+	d.checkpoints.never, d.fallback.unseen = true, true
 }
 
 // epoch is the epoch that the process is in, for the rule on keeping payloads, or 0 for none.
 func (d *driver) epoch() int64 {
-	if d.log.lost || !d.checkpoints.safe {
+	if !d.replayable() {
 		return 0
 	}
 	return d.checkpoints.epoch
 }
+
+// replayable reports whether the next event could be replayed from an image that is complete.
+func (d *driver) replayable() bool { return !d.log.lost && !d.log.messages && d.checkpoints.safe }
 
 func (d *driver) message(x *exchange) {
 	r := &x.record

@@ -11,17 +11,17 @@ import (
 
 func aside(start uintptr) uintptr { return asideAt + start - abi.MappingsBase }
 
-// mirror answers OpMirror. A replay takes it to succeed, so a failure begins a hole.
+// mirror answers OpMirror. A replay takes it to succeed, so a failure falls back.
 func (d *driver) mirror(a *[6]uintptr) int64 {
 	start, size, flags, fd := a[0], a[1], a[3]|kernel.MapFixedNoReplace, a[4]
 	if err := kernel.Call(kernel.SysMmap, aside(start), size, kernel.ProtRead, flags, fd, a[5]); err < 0 {
-		d.loseMapping()
+		d.leaveMapping()
 		return err
 	}
 	kernel.Call3(kernel.SysMadvise, aside(start), size, kernel.MadvDontFork) // a checkpoint's child would keep the file's lock
 	if !d.watchWriters(start, size, fd, flags&kernel.MapShared != 0) {
 		d.dropMirror(start, size)
-		d.loseMapping()
+		d.leaveMapping()
 		return -kernel.EAGAIN
 	}
 	return 0
@@ -34,17 +34,16 @@ func (d *driver) dropMirror(start, size uintptr) {
 
 func (d *driver) replaceMirror(start, size uintptr) int64 {
 	const moveThere = 3 // MREMAP_MAYMOVE and MREMAP_FIXED
-	d.loseMapping()
-	d.abandonCopier()
+	d.leaveMapping()
 	d.writers.unwatch(start, start+size)
 	return kernel.Call(kernel.SysMremap, aside(start), size, size, moveThere, start, 0)
 }
 
-func (d *driver) loseMapping() {
+func (d *driver) leaveMapping() {
 	var cause kernel.Text
 	cause.Add(unfollowedMapping)
 	d.clock.read()
-	d.lose(&cause)
+	d.fallBack(&cause)
 }
 
 const unfollowedMapping = "the process made a mapping that cannot be followed (mmap)"

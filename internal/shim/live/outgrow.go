@@ -42,9 +42,8 @@ func (d *driver) weigh(x *exchange) {
 	}
 	if !d.outgrown {
 		var cause kernel.Text
-		cause.Add("the process outgrew one core, and took them all; run more processes, or set outgrow_after to 0s")
-		d.lose(&cause)
-		d.abandonCopier()
+		cause.Add("the process outgrew one core, and took them all")
+		d.fallBackAgain(&cause)
 		d.outgrown = true
 	}
 	x.record.Result = d.poller.epoll

@@ -43,16 +43,17 @@ func (d *driver) output(x *exchange) {
 	r := &x.record
 	f, size, manner := &d.files[r.FD], x.shape.Room, d.mannerOf(r.FD)
 	toFile := manner == cached || manner == synchronous
-	if toFile && x.leaveToAsker() {
-		return
-	}
 	if toFile && d.queuePrint(x) {
 		return
 	}
-	sure := size > 0 && (manner == cached ||
+	sure := size > 0 && (manner == cached || toFile && x.call.Direct ||
 		size <= atomic && kernel.Poll(int64(r.FD), kernel.PollOut, 0) == kernel.PollOut)
 	if sure {
 		r.Kind, r.Result = abi.Output, int64(size)
+		if d.recordDirectWrite(x) != nil {
+			x.leaveToAsker()
+			return
+		}
 		if f.standard == 0 {
 			f.locate(uintptr(r.FD), &ring().Files[r.FD-1])
 		}

@@ -205,22 +205,11 @@ func syncs(op abi.Op) bool {
 	return op == sysFsync || op == sysFdatasync || op == sysSyncFileRange
 }
 
-// leaveToAsker has a process on all cores make x on the asker's own thread, and reports whether it could.
-func (x *exchange) leaveToAsker() bool {
-	if !x.call.Direct || x.seat != 0 {
-		return false
-	}
-	x.record.Kind, x.record.Result = abi.Pending, port.OwnThread
-	return true
-}
-
 // collect answers the second asking of a Pending call.
 func (d *driver) collect(x *exchange) {
 	c, r := x.call, &x.record
 	if c.Direct {
-		r.Result = c.Result
-		d.noteDescriptor(x)
-		d.noteBrokenPipe(x, c.Result)
+		d.collectDirect(x)
 		return
 	}
 	n := c.Result
@@ -236,6 +225,11 @@ func (d *driver) collect(x *exchange) {
 	if d.workers.state[n].unmodelled {
 		r.Result = result
 		d.checkpoints.unshared--
+		if d.mayHideMessage(x) { // a Fallback may have ended the hole while the call waited
+			var cause kernel.Text
+			cause.Add("a call that is not modelled has moved bytes")
+			d.lose(&cause)
+		}
 		return
 	}
 	if x.shape.Wild {
@@ -321,7 +315,7 @@ func (s *socket) waitsFor(x *exchange) bool {
 		kernel.Call3(kernel.SysFcntl, uintptr(x.record.FD), kernel.FGetFlags, 0)&kernel.ONonblock == 0
 }
 
-// unmodelled lets a call through unrecorded. A replay could not know what it wrote to memory.
+// unmodelled lets a call through as it stands. A replay could not know what it wrote to memory.
 func (d *driver) unmodelled(x *exchange) {
 	c, k := x.call, &d.checkpoints
 	var cause kernel.Text
@@ -343,8 +337,12 @@ func (d *driver) unmodelled(x *exchange) {
 		}
 		cause.Add(" is not modelled")
 	}
-	d.lose(&cause)
-	d.abandonCopier() // the call may unmap memory behind the runtime's back
+	if d.mayHideMessage(x) {
+		d.lose(&cause)
+		d.abandonCopier()
+	} else {
+		d.fallBack(&cause)
+	}
 	if c.Done > 0 || c.Flags&abi.Collect != 0 {
 		x.record.Result = -kernel.EFAULT // the call has been made, and its memory was unmapped meanwhile
 		return
@@ -377,16 +375,29 @@ func (d *driver) unmodelled(x *exchange) {
 		k.unshared++
 	case c.Op == sysShmdt && result == 0 && k.unshared > 0:
 		k.unshared--
-	case result >= 0 && lasts(c):
+	case result >= 0 && (c.Op == sysIOSetup || c.Op == sysIOUringSetup):
 		d.loseForGood(&cause)
+	case result >= 0 && lasts(c):
+		d.fallBackForGood(&cause)
 	}
+}
+
+// mayHideMessage reports whether an unmodelled call may move bytes that the messages level must have, or ends the log.
+func (d *driver) mayHideMessage(x *exchange) bool {
+	const sysTee, sysVmsplice = 276, 278
+	switch x.call.Op {
+	case kernel.SysExecve, kernel.SysExecveat, sysTee, sysVmsplice, sysIOSetup, sysIOUringSetup:
+		return true
+	}
+	traits := x.shape.Traits
+	return traits&port.OnFD != 0 && traits&(port.Takes|port.Gives) != 0 && (d.isOutput(x) || d.mannerOf(x.record.FD) > synchronous)
 }
 
 // lasts reports whether an unmodelled call lets the kernel, or another thread, go on changing the
 // process's memory or the course of its code after the call has returned.
 func lasts(c *port.Call) bool {
 	switch c.Op {
-	case 206, 425, // io_setup, io_uring_setup
+	case sysIOSetup, sysIOUringSetup,
 		kernel.SysUserfaultfd, 216, 334, 462, // remap_file_pages, rseq, mseal
 		154, 330: // modify_ldt, pkey_alloc
 		return true
@@ -396,7 +407,7 @@ func lasts(c *port.Call) bool {
 	return false
 }
 
-const sysShmat, sysShmdt, sysMlockall, sysMemfdCreate = 30, 67, 151, 319
+const sysShmat, sysShmdt, sysMlockall, sysIOSetup, sysMemfdCreate, sysIOUringSetup = 30, 67, 151, 206, 319, 425
 
 // mayBlock reports false for the unmodelled calls that must return to the driver on the thread that made them.
 func mayBlock(op abi.Op) bool {

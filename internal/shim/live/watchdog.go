@@ -80,8 +80,7 @@ func (d *driver) suspend() {
 	var cause kernel.Text
 	cause.Add("a goroutine stayed in assembly for over 0.1 s, and was interrupted so that others could run")
 	d.clock.read()
-	d.lose(&cause)
-	d.abandonCopier()
+	d.fallBack(&cause)
 	d.checkpoints.unshared++
 }
 

@@ -6,7 +6,7 @@ import (
 )
 
 // A model says which of a call's arguments point at memory, and how much. A call that has no
-// model still runs, and makes a hole. To teach the shim a system call, add a line below.
+// model still runs, at the messages level. To teach the shim a system call, add a line below.
 type model struct {
 	traits Traits
 	params [4]param

@@ -61,14 +61,14 @@ func (c *Call) Message() *Message { return kernel.At[Message](kernel.Addr(c)) }
 const (
 	OpOpen          abi.Op = 2048 + iota // a Setup; the result is 0 if the process can be recorded
 	OpBegin                              // the runtime is ready: record from here on
-	OpLose                               // a cause and its length: what the process does next cannot be replayed
+	OpFallBack                           // a cause and its length: what the process does next cannot be replayed
 	OpRelease                            // Thread has unlocked its thread; or has ended, if the argument is not 0
 	OpMirror                             // mmap's arguments, for a copy: keep the real mapping aside, and report others' writes to the file as Overwritten
 	OpDropMirror                         // an address and a length: that part of a copy is being unmapped
-	OpReplaceMirror                      // the same: begin a hole, and move the real mapping there
+	OpReplaceMirror                      // the same: fall back, and move the real mapping there
 	OpLeaveFirst                         // the main goroutine is to have the process's first thread to itself
 	OpFreeJob                            // a print that was collected before its Wakeup was heeded: its number may be used again
-	OpSuspend                            // the watchdog has interrupted a goroutine: begin a hole, which lasts at least until OpResume
+	OpSuspend                            // the watchdog has interrupted a goroutine: fall back, at least until OpResume
 	OpResume
 	OpGive // a descriptor that a child is about to be given
 )
@@ -78,7 +78,7 @@ const (
 //
 // A Result above 0 has the process spread over all cores, and is a descriptor that is readable
 // when it should ask again. From then until it is back on one thread, the argument is Outgrown.
-// All of that happens within a hole.
+// All of that happens at the messages level.
 const (
 	Waiting  = 3
 	Outgrown = ^uintptr(0)
@@ -93,7 +93,7 @@ const (
 )
 
 // OwnThread is the Result of a Pending answer that has a Direct asker make the call itself, as stock Go
-// would. It then asks again with Collect, and the call's result as Result. This too happens only in a hole.
+// would. It then asks again with Collect, and the call's result as Result. This too happens only on all cores.
 const OwnThread = -1
 
 // The instructions that OpInstruction stands in for.
@@ -145,7 +145,7 @@ type Control struct {
 	Ringing uint64
 
 	// Another process has changed a file of which the runtime has a copy. Only the live driver sets
-	// this, and what the runtime does about it begins a hole.
+	// this, and what the runtime does about it falls back.
 	Overwritten bool
 
 	Refused bool // the kernel has refused a mapping since the last question

@@ -281,7 +281,7 @@ func repriseDrop(r *repriseRequest, start, end uintptr) int64 {
 		// A replay has made no call yet; and after MADV_FREE, the kernel would choose when pages become zeros.
 		madvise(unsafe.Pointer(start), end-start, _MADV_DONTNEED)
 	case end-start > shim.PageSize:
-		repriseLose("a call of madvise failed, and may have emptied some pages first")
+		repriseFallBack("a call of madvise failed, and may have emptied some pages first")
 	}
 	return result
 }

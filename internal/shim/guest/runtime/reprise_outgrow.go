@@ -259,7 +259,9 @@ func repriseAskInTurn(c *port.Call) {
 		if gate.Ask(c); repriseIsChild() {
 			return // the lock is its parent's
 		}
-		repriseWall = c.Wall * 1000
+		if c.Wall != 0 { // some questions have no answer
+			repriseWall = c.Wall * 1000
+		}
 		unlock(&reprisePortLock)
 		if mp := getg().m; mp.signalPending.Swap(0) != 0 {
 			mp.preemptGen.Add(1) // the signal may have been ignored, so have it sent again

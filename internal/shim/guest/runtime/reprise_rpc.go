@@ -40,6 +40,8 @@ func repriseShow(m port.Message, method string, part []byte) {
 	m.Args[4], m.Args[5] = uintptr(unsafe.Pointer(unsafe.SliceData(part))), uintptr(len(part))
 	if repriseAlone {
 		gate.Ask(&m.Call) // there is no answer, and so no time in it
+	} else {
+		repriseAskInTurn(&m.Call)
 	}
 }
 
