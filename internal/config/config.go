@@ -89,7 +89,7 @@ func DefaultRecording() Recording {
 		CutEvery:        time.Second,
 		FenceAfter:      2 * time.Minute,
 		RemoveAfter:     time.Hour,
-		OutgrowAfter:    3 * time.Second,
+		OutgrowAfter:    500 * time.Millisecond,
 		RingSize:        64 * MiB,
 		SpoolSize:       4 * GiB,
 		KeepFor:         72 * time.Hour,

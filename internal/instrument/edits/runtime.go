@@ -53,7 +53,9 @@ var oneThread = []Edit{
 
 var outgrowing = []Edit{
 	after(proc, "mput(gp.m)\n\tunlock(&sched.lock)\n\tmPark()", "; repriseMayLeave(false)", "idle threads end when the process gathers itself"),
-	after(proc, "\t\tusleep(delay)", "; repriseMayLeave(true)", "and so does sysmon"),
+	{File: proc, Why: "and so does sysmon", Old: "\t\tusleep(delay)", New: "\t\trepriseNap(delay)"},
+	after(proc, "func (pp *p) init(id int32) {", "repriseJoinMarking(pp);", "a process may spread in the middle of a collection"),
+	before("runtime/mgc.go", "systemstack(gcResetMarkState)", "repriseSmallOblets = repriseAlone; ", "which goes on as it began"),
 	{File: proc, Why: "they have no P to hand on",
 		Old: "handoffp(releasep())\n\t// After this point", New: "if mp.p != 0 { handoffp(releasep()) }\n\t// After this point"},
 	after(signalUnix, "func minitSignalMask() {", "if repriseOn && !repriseAlone { repriseMaskSignals(); repriseMaskSignal(_SIG_UNBLOCK, sigPerThreadSyscall); return };",
@@ -87,9 +89,10 @@ var scheduler = []Edit{
 	{File: proc, Why: "an idle process waits at the port, and keeps its P",
 		Old: "\tgp, otherReady := beforeIdle(now, pollUntil)",
 		New: "\tif repriseAlone { repriseIdle(pollUntil); goto top }; gp, otherReady := beforeIdle(now, pollUntil)"},
-	after(epoll, "func netpollinit() {", "if repriseAlone { return };", "the driver owns epoll"),
-	after(epoll, "func netpoll(delay int64) (gList, int32) {", "if repriseAlone { return gList{}, 0 };",
-		"the runtime's own is only for the timers of a process that has spread"),
+	after(epoll, "func netpollinit() {", skip, "the driver owns epoll"),
+	after(epoll, "func netpoll(delay int64) (gList, int32) {", "if repriseOn { return repriseNetpoll(delay) };",
+		"a process that has spread waits on the driver's"),
+	after(epoll, "func netpollBreak() {", "if repriseOn { repriseNetpollBreak(); return };", "and is woken by the driver's bell"),
 	after(epoll, "func netpollopen(fd uintptr, pd *pollDesc) uintptr {", "if repriseOn { return repriseWatch(fd, pd) };",
 		"descriptors are watched through the port"),
 	after(epoll, "func netpollclose(fd uintptr) uintptr {", "if repriseOn { return repriseUnwatch(fd) };",
@@ -126,7 +129,7 @@ var collector = slices.Concat(oblets("runtime/mgcmark_greenteagc.go"), oblets("r
 func oblets(file string) []Edit {
 	return []Edit{
 		before(file, "if n > maxObletBytes {", "maxObletBytes := repriseOblet(n); ", "one piece of a large array of pointers could take milliseconds"),
-		before(file, "if b == s.base() {", "if repriseAlone { repriseNextOblet(b, s, gcw) } else ", "each piece queues the next"),
+		before(file, "if b == s.base() {", "if repriseSmallOblets { repriseNextOblet(b, s, gcw) } else ", "each piece queues the next"),
 	}
 }
 

@@ -111,8 +111,8 @@ type Host struct {
 	// Spread is how long, in µs, other machines may take to hear of a new Listener; 0 if there are none.
 	Spread int64
 
-	// OutgrowAfter is how long, in µs, traffic may queue for a process's one thread before it gives
-	// up recording and takes all cores; 0 for never. Below 0 it is a drill: whatever the load,
+	// OutgrowAfter is how long, in µs, traffic may queue for a process's one thread before it falls
+	// back to the messages level and takes all cores; 0 for never. Below 0 it is a drill: whatever the load,
 	// processes take all cores and give them back, by turns of that length.
 	OutgrowAfter int64
 
@@ -251,7 +251,26 @@ type Ring struct {
 	// TakenThrough is written by the agent, which has given up waiting for the Unsettled writes up to this number.
 	// It stores this and then reads the Result once more. If that changes later, the process makes a hole.
 	TakenThrough uint64
+
+	// Ordered is written by the agent: the Mode that an operator has chosen for the process.
+	Ordered uint64
 }
+
+// A Mode is how much of a process is to be recorded.
+type Mode uint8
+
+// The modes. A greater one records less.
+const (
+	Automatic    Mode = iota // as much as its load allows
+	MessagesOnly             // the messages level, on all cores
+	Off                      // nothing, on all cores
+)
+
+// The causes of the Fallback and of the Hole that those bring about.
+const (
+	OrderedMessages = "an operator has set its mode to messages"
+	OrderedOff      = "an operator has turned its recording off"
+)
 
 // A SlowPrint is a write of output that has been started, and has no Output record yet.
 type SlowPrint struct {

@@ -73,6 +73,7 @@ func (d *driver) keepCheckpoints(c *port.Call, idleUntil int64) {
 	if setBack := load(&host().SetBack); setBack != ring().SetBack {
 		d.rewind(setBack)
 	}
+	d.heedOrder()
 	if k.copying {
 		d.tendCopier(c, idleUntil)
 	}
@@ -183,6 +184,8 @@ func (d *driver) untilCheckpoint() int64 {
 	switch k := &d.checkpoints; {
 	case k.writer != 0:
 		return writerPoll
+	case d.outgrown:
+		return forever // planPoll has a limit of its own
 	case k.swept != 0:
 		return 0
 	case k.copying && k.resume > d.clock.mono:

@@ -12,7 +12,11 @@ import (
 // made: its record is abi.Unsettled until then, and other events may follow it in the log meanwhile.
 
 // directWrites are those that have been recorded, and are being made. When the table is full, the driver makes the write.
-type directWrites [256]directWrite
+type directWrites struct {
+	count   int // the entries that have ever been used
+	streams int // those in use that are of a stream
+	all     [256]directWrite
+}
 
 type directWrite struct {
 	asker  uintptr // 0 if this entry is free
@@ -22,18 +26,24 @@ type directWrite struct {
 
 	// These are for a stream.
 	socket int32
-	conn   uint64
 	tag    tag.Tag // its Size is 0 if none was sent
 	sure   bool
 }
 
-func (all *directWrites) of(asker uintptr) *directWrite {
-	for i := range all {
-		if all[i].asker == asker {
-			return &all[i]
+func (ws *directWrites) of(asker uintptr) *directWrite {
+	for i := range ws.count {
+		if ws.all[i].asker == asker {
+			return &ws.all[i]
 		}
 	}
 	return nil
+}
+
+func (ws *directWrites) unused() *directWrite {
+	if ws.of(0) == nil && ws.count < len(ws.all) {
+		ws.count++
+	}
+	return ws.of(0)
 }
 
 // leaveToAsker has a process on all cores make x on the asker's own thread, and reports whether it could.
@@ -52,7 +62,7 @@ func (d *driver) recordDirectWrite(x *exchange) *directWrite {
 	if !c.Direct || x.seat != 0 || c.Op != kernel.SysWrite && uintptr(r.Result) != x.shape.Size() {
 		return nil
 	}
-	w := d.directWrites.of(0)
+	w := d.directWrites.unused()
 	if w == nil {
 		return nil
 	}
@@ -75,10 +85,95 @@ func (d *driver) collectDirect(x *exchange) {
 	x.record.Result = result
 	d.noteDescriptor(x)
 	d.noteBrokenPipe(x, result)
-	if w := d.directWrites.of(x.call.Asker); w != nil {
-		d.skip(x)
+	w, s := d.directWrites.of(x.call.Asker), d.socketOf(x.record.FD)
+	switch {
+	case w == nil && s != nil && s.reader == x.call.Asker:
+		d.collectRead(x, s)
+	case w == nil:
+	case w.socket != 0:
+		d.collectWrite(x, w)
+	default:
 		d.settleDirect(w, result)
+	}
+	if w != nil {
+		d.skip(x)
 		w.asker = 0
+	}
+}
+
+// suitsDirect reports whether the asker may make a call on a stream. Only package net is sure to make one read and
+// one write at a time, and to close the socket after both.
+func (s *socket) suitsDirect(x *exchange) bool {
+	return x.call.Direct && x.seat == 0 && s.kind == stream && !s.packets && s.watched() && !s.polled && !s.copied && !s.modeSet
+}
+
+// readDirectly leaves a read that has no tag and no fault to the asker, and reports whether it could.
+func (d *driver) readDirectly(x *exchange, s *socket) bool {
+	if !s.suitsDirect(x) || x.call.Op != kernel.SysRead || x.shape.Long || s.reader != 0 || !d.faults.Idle() || s.batch.left > 0 {
+		return false
+	}
+	s.reader = x.call.Asker
+	return x.leaveToAsker()
+}
+
+// collectRead records a read that the asker has made.
+func (d *driver) collectRead(x *exchange, s *socket) {
+	r := &x.record
+	s.reader = 0
+	if r.Result > 0 {
+		r.Kind, r.Flags, r.Conn = abi.Read, r.Flags|abi.Kept, s.conn
+		x.payload = span{x.call.Args[1], uintptr(r.Result)}
+		s.received += uint64(r.Result)
+	} else if r.Result != -kernel.EAGAIN {
+		s.hungUp = true
+		d.followEnd(s)
+	}
+}
+
+// writeDirectly records a write to a stream, sends any tag, and leaves the write to the asker. It reports whether it could.
+func (d *driver) writeDirectly(x *exchange, s *socket, size uintptr, tagged, sure bool) bool {
+	r, op := &x.record, x.call.Op
+	renewing := !d.log.lost && d.checkpoints.due <= d.clock.fleet()
+	if !s.suitsDirect(x) || op != kernel.SysWrite && op != kernel.SysWritev || s.writer != 0 || s.sent < s.disownedEnd || renewing {
+		return false
+	}
+	question := *r
+	r.Kind, r.Result = abi.Write, int64(size)
+	s.describeWrite(r, tagged)
+	w := d.recordDirectWrite(x)
+	if w == nil {
+		r.Kind, r.Result, r.Flags, r.Peer, r.Conn = question.Kind, 0, question.Flags, 0, 0
+		return false
+	}
+	s.writer, w.socket, w.sure = w.asker, s.number, sure
+	d.directWrites.streams++
+	if tagged {
+		w.tag = d.announceWrite(x, s, x.shape.Gather(d.stage.Payload[:min(size, tag.SumSize)]), sure)
+	}
+	return x.leaveToAsker()
+}
+
+// collectWrite settles a write that the asker has made to a stream.
+func (d *driver) collectWrite(x *exchange, w *directWrite) {
+	s, result := socketAt(w.socket), x.record.Result
+	d.directWrites.streams--
+	if w.tag.Size != 0 && w.sure && leavesStreamOpen(result, uintptr(w.size)) {
+		s.disownedEnd = s.sent + uint64(w.size)
+		d.disownDirect()
+	} else {
+		d.settleDirect(w, result)
+	}
+	if s.writer != w.asker || s.kind != stream { // the service has closed it behind package net's back
+		return
+	}
+	s.writer = 0
+	if w.tag.Size != 0 {
+		d.confirmWrite(s, &w.tag, x.shape.Gather(d.stage.Payload[:tag.SumSize]), w.sure, result)
+	}
+	if result > 0 {
+		s.sent += uint64(result)
+	} else if result != -kernel.EAGAIN {
+		d.followEnd(s)
 	}
 }
 

@@ -11,9 +11,36 @@ import (
 
 // A fallback says why the process is at the messages level, or would be if it were not in a hole.
 type fallback struct {
-	cause  kernel.Text
-	retry  int64 // the earliest fleet time at which a Fallback may end a hole
-	unseen bool  // messages may pass without the driver, so the hole lasts as long as the process
+	cause   kernel.Text
+	retry   int64    // the earliest fleet time at which a Fallback may end a hole
+	unseen  bool     // messages may pass without the driver, so the hole lasts as long as the process
+	ordered abi.Mode // by an operator
+	since   int64    // the monotonic time from which no checkpoint could have described the process, or 0
+}
+
+// lasts reports whether no checkpoint has been possible for long enough to expect that to go on.
+func (f *fallback) lasts(now int64) bool {
+	const long = 1_000_000 // µs
+	return f.since != 0 && now-f.since >= long
+}
+
+// heedOrder takes up the mode that the agent has written in the ring.
+func (d *driver) heedOrder() {
+	mode := abi.Mode(kernel.Load(&ring().Ordered))
+	if mode == d.fallback.ordered {
+		return
+	}
+	var cause kernel.Text
+	switch d.fallback.ordered = mode; mode {
+	case abi.Automatic:
+	case abi.MessagesOnly:
+		cause.Add(abi.OrderedMessages)
+		d.fallBackAgain(&cause)
+	default:
+		cause.Add(abi.OrderedOff)
+		d.lose(&cause)
+		d.abandonCopier()
+	}
 }
 
 // fallBack records at the messages level from the next event on. If the process is there already, its first cause stands.
@@ -42,20 +69,30 @@ func (d *driver) fallBackForGood(cause *kernel.Text) {
 
 // cannotBeExact reports whether a checkpoint would be false if it were taken now.
 func (d *driver) cannotBeExact() bool {
+	return d.outgrown || d.fallback.ordered != abi.Automatic || d.escapesImages()
+}
+
+// escapesImages reports whether the process has state that no image describes.
+func (d *driver) escapesImages() bool {
 	k := &d.checkpoints
-	return d.outgrown || k.never || k.unshared > 0 || *kernel.At[uint64](d.setup.Inexact) != 0
+	return k.never || k.unshared > 0 || *kernel.At[uint64](d.setup.Inexact) != 0
 }
 
 // keepFallback begins a new segment in each epoch. It also ends a hole that no checkpoint is about to end.
 func (d *driver) keepFallback(now int64) {
 	const interval = 100_000 // µs between tries
 	f, l := &d.fallback, &d.log
+	if !d.escapesImages() {
+		f.since = 0
+	} else if f.since == 0 {
+		f.since = d.clock.mono
+	}
 	switch putOff := ring().Delayed; {
 	case !l.lost:
 		if l.messages && now >= d.checkpoints.due {
 			d.commitFallback()
 		}
-	case f.unseen || now < f.retry || now <= ring().Wary || l.free() < l.size/2:
+	case f.unseen || f.ordered > abi.MessagesOnly || now < f.retry || now <= ring().Wary || l.free() < l.size/2:
 	case d.cannotBeExact():
 		f.retry = now + interval
 		d.commitFallback()
@@ -70,6 +107,10 @@ func (d *driver) keepFallback(now int64) {
 // commitFallback ends any hole, and begins a segment at the messages level. If the ring is full, there is a hole instead.
 func (d *driver) commitFallback() {
 	l := &d.log
+	if d.directWrites.streams > 0 { // their sockets' counts are not known yet, and no more begin while this is due
+		d.checkpoints.due = 0
+		return
+	}
 	n := abi.PutPiece(d.data[:], d.fallback.cause.Bytes())
 	data := d.data[:n+d.listSockets(d.data[n:])]
 	if l.lost && !l.room(uint64(2*abi.MaxOverhead+len(l.cause)+len(data))) {

@@ -188,6 +188,9 @@ func Answer(c *port.Call) {
 	if x.long != 0 {
 		d.longCalls.passed(&x)
 	}
+	if d.outgrown {
+		d.planPoll(&x)
+	}
 }
 
 func (d *driver) ask(x *exchange) {
@@ -200,9 +203,10 @@ func (d *driver) ask(x *exchange) {
 		r.Kind = abi.Timer
 	case abi.OpWait, abi.OpPreempt:
 		d.overran(abi.BySlice, d.clock.mono-d.clock.ran())
+		began := d.clock.mono
 		d.wait(x)
-		d.weigh(x)
-		d.watchdog.polled(d.clock.mono)
+		d.weigh(x, began)
+		d.watchdog.polled(d.clock.mono, d.outgrown)
 	case abi.OpCleared:
 		r.Result = int64(d.faults.cleared)
 	case abi.OpPings, abi.OpGuess: // the answer is 0

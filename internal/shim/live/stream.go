@@ -121,14 +121,14 @@ func (d *driver) readStream(x *exchange, s *socket) {
 		}
 		return
 	}
-	if flags&(kernel.MsgOutOfBand|kernel.MsgTruncated) != 0 || d.mayWait(x) {
+	if flags&(kernel.MsgOutOfBand|kernel.MsgTruncated) != 0 || s.reader != 0 || !s.suitsDirect(x) && d.mayWait(x) {
 		d.stopCounting(s)
 	}
 	d.lookAgain(s)
 	// The first bytes of an accepted connection may follow a Hello that is still in the channel.
 	if s.flow != 0 && (s.tagged || s.received == 0 || s.inbound().first != 0) {
 		d.readTagged(x, s)
-	} else {
+	} else if !d.readDirectly(x, s) {
 		d.readOutside(x, s)
 	}
 	if r.Kind == abi.Read && flags&kernel.MsgPeek == 0 {
@@ -157,7 +157,9 @@ func (d *driver) readTagged(x *exchange, s *socket) {
 	}
 	a, limit := d.findWrite(s)
 	if !s.tagged && a == nil && s.inbound().first == 0 {
-		d.readOutside(x, s)
+		if !d.readDirectly(x, s) {
+			d.readOutside(x, s)
+		}
 		return
 	}
 	begins := a != nil && a.Offset == s.received
@@ -266,7 +268,7 @@ func (d *driver) writeStream(x *exchange, s *socket) {
 		// a pause for as long as its writer has failed and its reader has not.
 		r.Result = -kernel.EAGAIN
 		return
-	case flagsOf(x)&^usual != 0 || d.mayWait(x) || s.packets && size == 0: // an empty packet has no offset of its own
+	case flagsOf(x)&^usual != 0 || s.writer != 0 || !s.suitsDirect(x) && d.mayWait(x) || s.packets && size == 0: // an empty packet has no offset of its own
 		d.stopCounting(s)
 		d.writeOutside(x, s)
 		d.noteCut(x, s, size)
@@ -276,16 +278,24 @@ func (d *driver) writeStream(x *exchange, s *socket) {
 	if s.flow != 0 && !s.dialled && !s.tagged && s.sent == 0 || s.tagged && s.peer.Process == 0 {
 		d.receiveTags()
 	}
+	tagged := size > 0 && (s.tagged || d.mayBeGreeted(s))
+	if !tagged && size > 0 && d.writeDirectly(x, s, size, false, false) {
+		return
+	}
 	room, queued := s.room()
 	s.inFlight = queued > 0
 	control := x.call.Op == kernel.SysSendmsg && d.stage.Msg.ControlLen > 0
 	sure := s.connected && !s.hungUp && !control && !s.misjudged
-	if size > 0 && (s.tagged || d.mayBeGreeted(s)) {
+	if tagged {
 		const leastCut = 16 << 10
 		if s.mayCutWrite(x) {
 			size = min(size, max(room, leastCut))
 		}
-		d.writeTagged(x, s, size, sure && size <= room && d.fitsSurely(s, size, room, queued))
+		sure = sure && size <= room && d.fitsSurely(s, size, room, queued)
+		if d.writeDirectly(x, s, size, true, sure) {
+			return
+		}
+		d.writeTagged(x, s, size, sure)
 	} else if sure && size > 0 && size <= room {
 		r.Kind, r.Result = abi.Write, int64(size)
 		s.describe(r)
@@ -334,20 +344,10 @@ func (s *socket) room() (room, used uintptr) {
 func (d *driver) writeTagged(x *exchange, s *socket, size uintptr, sure bool) {
 	st, r := &d.stage, &x.record
 	r.Kind, r.Result = abi.Write, int64(size)
-	if s.tagged {
-		s.describe(r)
-	} else {
-		r.Flags |= abi.Tagged // the client's Hello will give the connection's number
-	}
+	s.describeWrite(r, true)
 	d.recordFirst(x)
 	b := x.shape.Gather(st.Payload[:size])
-	t := tag.Tag{Offset: s.sent, Size: uint64(size), Seq: r.Seq, Time: r.Time, Epoch: d.epoch(), Sum: sumOf(s.sent, b)}
-	var flags tag.Flags
-	if !sure {
-		flags = tag.Unsure
-	}
-	d.tellWrite(s, &t, flags)
-	ring().TaggedWrites++
+	t := d.announceWrite(x, s, b, sure)
 
 	st.SetPayload(&x.shape, b)
 	result := st.Run()
@@ -363,17 +363,44 @@ func (d *driver) writeTagged(x *exchange, s *socket, size uintptr, sure bool) {
 	default:
 		d.settle(x, result)
 	}
-	if !sure || result != int64(size) {
+	d.confirmWrite(s, &t, b, sure, result)
+}
+
+// describeWrite is describe for a write that has a tag, or not.
+func (s *socket) describeWrite(r *abi.Record, tagged bool) {
+	if tagged && !s.tagged {
+		r.Flags |= abi.Tagged // the client's Hello will give the connection's number
+	} else {
+		s.describe(r)
+	}
+}
+
+// announceWrite sends the tag of a write that has been recorded. head is its first tag.SumSize bytes, or more.
+func (d *driver) announceWrite(x *exchange, s *socket, head []byte, sure bool) tag.Tag {
+	r := &x.record
+	t := tag.Tag{Offset: s.sent, Size: uint64(r.Result), Seq: r.Seq, Time: r.Time, Epoch: d.epoch(), Sum: sumOf(s.sent, head)}
+	var flags tag.Flags
+	if !sure {
+		flags = tag.Unsure
+	}
+	d.tellWrite(s, &t, flags)
+	ring().TaggedWrites++
+	return t
+}
+
+// confirmWrite follows announceWrite and the write, and corrects the tag if need be.
+func (d *driver) confirmWrite(s *socket, t *tag.Tag, head []byte, sure bool, result int64) {
+	if !sure || result != int64(t.Size) {
 		s.misjudged = s.misjudged || sure
 		t.Size = uint64(max(result, 0))
-		t.Sum = sumOf(s.sent, b[:t.Size])
-		d.tellWrite(s, &t, 0)
+		t.Sum = sumOf(s.sent, head[:min(t.Size, uint64(len(head)))])
+		d.tellWrite(s, t, 0)
 	}
 	if result > 0 {
 		s.wrote = t.Seq
 	}
 	if result > 0 && s.distant && s.tagged {
-		d.keepTag(s, &t)
+		d.keepTag(s, t)
 	}
 }
 

@@ -26,8 +26,13 @@ func (w *watchdog) open() {
 	w.off = !kernel.Survives(sysTimerCreate, sysTimerSettime, sysTimerDelete)
 }
 
-// polled is part of each poll.
-func (w *watchdog) polled(now int64) {
+// polled is part of each poll. On all cores Go preempts by itself, and there is no watchdog.
+func (w *watchdog) polled(now int64, spread bool) {
+	if spread {
+		w.remove()
+		w.armedAt = 0
+		return
+	}
 	stuck := &port.TheControl().Stuck
 	stuck.G, stuck.For, stuck.Waited, stuck.Trap = 0, 0, 0, 0
 	if now-w.armedAt >= watchdogPeriod {

@@ -76,15 +76,16 @@ const (
 // Waiting is the argument of OpWait and OpPreempt that tells how many goroutines want the one
 // thread, the asker included; or 0 if the process must keep to it. It is not recorded.
 //
-// A Result above 0 has the process spread over all cores, and is a descriptor that is readable
-// when it should ask again. From then until it is back on one thread, the argument is Outgrown.
+// A Result of Spread has the process spread over all cores. It should then ask again when Control.Epoll is
+// readable, and at Control.PollBy. From then until it is back on one thread, the argument is Outgrown.
 // All of that happens at the messages level.
 const (
 	Waiting  = 3
 	Outgrown = ^uintptr(0)
+	Spread   = 1
 )
 
-// Late is the argument of OpWait and OpPreempt that tells how many replies since the last of those had
+// Late is the argument of OpWait and OpPreempt that tells how many requests since the last of those have
 // waited for over 2 ms behind goroutines that compute. Its bits from AliveShift up tell how many goroutines
 // there are. It is not recorded.
 const (
@@ -174,6 +175,9 @@ type Control struct {
 	Paced, SlowSlice bool
 
 	Mirrors uintptr // the address of an abi.Mirrors; only a restore sets it
+
+	// These are for a process on all cores: the driver's descriptor, and a monotonic time in ns. See Waiting.
+	Epoll, PollBy int64
 }
 
 // The watchdog's timer sends SIGFPE, which is never blocked or ignored, with a value that tells it from others.

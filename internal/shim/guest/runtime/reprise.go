@@ -81,7 +81,7 @@ func repriseOpen() {
 		setup.Service = setup.Program
 	}
 	if repriseOn = gate.Record(&setup); repriseOn {
-		repriseAlone = true
+		repriseAlone, repriseSmallOblets = true, true
 		repriseMapMemory()
 		repriseReadClock()
 	}

@@ -30,6 +30,7 @@ func repriseTell(m port.Message, method string, body []byte) port.Message {
 	request := m.Flags&shim.Reply == 0
 	if repriseAsk(&m.Call); request && m.Kind == shim.Deliver {
 		repriseHandle(m.Seq, m.Result)
+		getg().repriseGauge.handling = true
 	}
 	return m
 }

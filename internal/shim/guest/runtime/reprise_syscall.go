@@ -150,7 +150,7 @@ func (r *repriseRequest) run(nr uintptr, gp *g) int64 {
 		f.used |= repriseWasRead
 		r.Flags, f.dry = f.carrier, 0
 		if f.watcher != 0 {
-			gp.repriseServing, gp.repriseGauge.computed = int32(a1), 0
+			gp.repriseServing, gp.repriseGauge.computed, gp.repriseGauge.handling = int32(a1), 0, true
 		}
 	case kernel.SysConnect:
 		gp.repriseServing = int32(a1)
