@@ -254,7 +254,14 @@ type Ring struct {
 
 	// Ordered is written by the agent: the Mode that an operator has chosen for the process.
 	Ordered uint64
+	// Spreads counts the times that the process has taken all cores.
+	Spreads int64
+	// Latest is the Kind of the record that began its latest segment.
+	Latest uint64
 }
+
+// Exact reports whether the process is recorded so that it replays, and is not in a hole.
+func (r *Ring) Exact() bool { return r.LostSince == 0 && Kind(r.Latest) != Fallback }
 
 // A Mode is how much of a process is to be recorded.
 type Mode uint8

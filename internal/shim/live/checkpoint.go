@@ -255,7 +255,7 @@ func (d *driver) beginSegment(kind abi.Kind) abi.Record {
 	if d.log.lost {
 		d.endHole()
 	}
-	d.log.messages = kind == abi.Fallback
+	d.log.messages, ring().Latest = kind == abi.Fallback, uint64(kind)
 	d.log.stamp(d.clock.fleet())
 	k.epoch = d.log.time / host().Epoch
 	k.due = (k.epoch+1)*host().Epoch + int64(d.log.process>>1)%max(host().Stagger, 1)

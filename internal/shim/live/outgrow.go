@@ -22,16 +22,24 @@ func (d *driver) weigh(x *exchange, began int64) {
 	if x.record.Kind != abi.Poll || d.load.Spread == 0 && !d.gainsNothingFromOneThread() {
 		return
 	}
-	if !d.outgrown && d.load.Spread != 0 && !d.gainsNothingFromOneThread() {
+	if !d.outgrown {
+		d.spread()
+	}
+	x.record.Result = port.Spread
+}
+
+func (d *driver) spread() {
+	if d.gainsNothingFromOneThread() { // so it has fallen back already, for that cause
+		d.abandonCopier()
+		d.load.Restart()
+	} else {
 		var cause kernel.Text
 		cause.Add("the process outgrew one core: ")
 		cause.Add(d.load.Spread.String())
 		d.fallBackAgain(&cause)
-	} else if !d.outgrown {
-		d.abandonCopier()
-		d.load.Restart()
 	}
-	d.outgrown, x.record.Result = true, port.Spread
+	d.outgrown = true
+	ring().Spreads++
 }
 
 // gainsNothingFromOneThread reports whether the process cannot be exact for as far ahead as it can tell.
