@@ -33,6 +33,7 @@ func (r *Ring) settle(write *abi.Record, position uint64, deadline *time.Time) e
 		write.Result = int64(binary.LittleEndian.Uint64(word[:]))
 	}
 	switch {
+	case write.Result == announced: // a datagram may be empty
 	case write.Result <= 0:
 		*write = abi.Record{
 			Kind: abi.Syscall, Flags: write.Flags &^ (abi.Tagged | abi.Kept), Op: write.Op, Seq: write.Seq,
