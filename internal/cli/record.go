@@ -57,9 +57,9 @@ Other processes are recorded in the same window if they are started with REPRISE
 	// entry of its own; journal/outgrowing.md has one cause of holes.
 	flags.BoolVar(&o.UntilHole, "until-hole", false, "end the window just before its first hole, if it has one")
 	// This lets a process that needs more than one core keep up: under such a load, p99 was about 1.5 s against
-	// 9.4 to 9.9. It is off here, though on in a fleet, because the hole that it makes cannot be replayed. Use it
+	// 9.4 to 9.9. It is off here, though on in a fleet, because the process then has no state to replay. Use it
 	// for a command that serves real traffic. See journal/outgrowing.md.
-	flags.DurationVar(&o.OutgrowAfter, "outgrow-after", 0, "take all cores, and make a hole, once traffic has queued this long; if negative, by turns of this length, as a drill (default: never)")
+	flags.DurationVar(&o.OutgrowAfter, "outgrow-after", 0, "take all cores, at the messages level, once traffic has queued this long; if negative, by turns of this length, as a drill (default: never)")
 	flags.Var(&ringSize, "ring-size", "the `size` of the events that a process may be ahead of the recording")
 	flags.StringVar(&o.HostDir, "host-dir", "", "the host `folder`, for other processes to join (default: a temporary one)")
 	flags.StringVar(&o.PidFile, "pid-file", "", "write the command's pid to this `file`")

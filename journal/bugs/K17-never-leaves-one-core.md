@@ -2,6 +2,9 @@
 
 State: partly fixed
 
+**Since 0.6** taking all cores costs no hole, and the rules are those of [the messages level](../messages-level.md). `TestAProcessLeavesItsThreadWhenItsOwnWorkQueues` in `internal/shim/overload` has the rare late replies that never got more cores.
+`TestKnownIssueShortRequestsQueueBeforeTheSwitch` there shows what is left. The rest of this page is about 0.5 and earlier, whose tests of the gauge went with it.
+
 **How it showed.** Traffic queued without limit for a process that had called `LockOSThread` or `mmap`, had under eight callers or a fixed pool of workers, or got under 85% of a core. Handlers of 5 and 25 ms that used 0.45 of a core had a p99 of 163 ms, against 10.
 **Cause.** The first two kept the process on one thread for good. The others each lacked one of the three signs that `shim/strain` wanted, none of which measured how long a request waits.
 **Fix.** Three callers are enough. A goroutine that wakes another or writes to a socket is not taken for background work. A queue of eight that lasts ten times `outgrow_after`, and never empties, is enough without the full core.

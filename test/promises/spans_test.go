@@ -19,7 +19,6 @@ type span struct {
 	From, To   time.Time
 	State      string
 	Holes      []hole
-	Missing    []hole
 	Absent     []string
 	WaitingFor []object `json:"waiting_for"`
 }
