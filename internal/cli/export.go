@@ -65,16 +65,13 @@ with --show, or for everything with --raw.`,
 				return fmt.Errorf("cannot write %s: %w", file, errors.Unwrap(err))
 			}
 			defer os.Remove(draft.Name())
-			o.Progress, o.Unsearched = a.replayProgress(), new(inspect.Unsearched)
+			o.Progress = a.replayProgress()
 			report, err := export.Write(ctx, draft, in, o)
 			if err = errors.Join(err, draft.Close()); err == nil {
 				err = os.Rename(draft.Name(), file)
 			}
 			if err != nil {
 				return err
-			}
-			if o.About != "" {
-				printUnsearched(a.stderr, o.Unsearched.List())
 			}
 			return a.printExported(file, o.Format, report)
 		}),
@@ -102,6 +99,7 @@ with --show, or for everything with --raw.`,
 }
 
 func (a *app) printExported(file, format string, report export.Report) error {
+	printUnsearched(a.stderr, report.Unsearched)
 	for _, name := range report.Unmatched {
 		fmt.Fprintf(a.stderr, "--show %q matched nothing: no exported message that could be parsed has a string, number or boolean of that name.\n", name)
 	}

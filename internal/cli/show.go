@@ -114,6 +114,9 @@ func printMessage(w io.Writer, m inspect.Message, around string) {
 	if strings.Contains(m.Metadata, around) {
 		fmt.Fprintln(w, "   ", excerpt(m.Metadata, around))
 	}
+	if m.Decoded != "" {
+		fmt.Fprintf(w, "    decoded from %s: %s\n", strings.Join(m.Encodings, ", "), excerpt(m.Decoded, around))
+	}
 	var links []string
 	for i, id := range []*format.EventID{m.SentAt, m.DeliveredAt, m.RepliedAt, m.RequestedAt, m.BegunAt, m.EndedAt} {
 		if id != nil {

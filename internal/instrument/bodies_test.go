@@ -58,7 +58,7 @@ func recordBodies(t *testing.T, toolchain string) searches {
 
 func (s searches) find(t *testing.T, text string) (found []inspect.Message) {
 	t.Helper()
-	err := s.Find(t.Context(), inspect.Search{Text: text}, func(some []inspect.Message) error {
+	_, err := s.Find(t.Context(), inspect.Search{Text: text}, func(some []inspect.Message) error {
 		found = append(found, some...)
 		return nil
 	})

@@ -1,6 +1,8 @@
 # N: a search silently misses a lone WebSocket message that lies across a checkpoint
 
-State: partly fixed
+State: fixed
+
+Such a message is now [named like any binary data that was not decoded](../search-coverage.md): see "a lone message" in `TestTextOnAPlainConnectionIsFoundOrNamed`. What follows describes 0.5.
 
 **How it showed.** Found by a review of [the fix that reads those frames](N-search-misses-framed-messages.md). A client sent one masked message in two parts, 4.5 s apart. `find` said that nothing held its text, and named nothing as not searched. Sent at once, it was found.
 **Cause.** Each epoch is searched by itself, so such a message can only be named. A stream was named only if whole frames had shown that it was WebSocket.

@@ -31,7 +31,7 @@ var layers = [][]string{
 	{"store/board", "store/retention", "store/archive", "store/audit"},
 	{"record", "store/recorder", "store/catalog", "replay"},
 	{"host/agent", "inject", "monitor", "doctor", "rerun"},
-	{"query/core", "query/schema"},
+	{"query/core", "query/schema", "query/decode"},
 	{"query/debug"},
 	{"query/inspect", "devcluster"},
 	{"query/export", "query/diff"},

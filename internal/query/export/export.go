@@ -33,6 +33,8 @@ type Report struct {
 	Requests int `json:"requests,omitempty"`
 	// Unmatched lists the fields of Options.Show for which no exported event had a value.
 	Unmatched []string `json:"unmatched,omitempty"`
+	// Unsearched names what the search for Options.About did not cover.
+	Unsearched []string `json:"unsearched,omitempty"`
 }
 
 // An encoder writes one format. It is also given the events that are not wanted, which may complete one that is.
@@ -60,9 +62,11 @@ func Write(ctx context.Context, w io.Writer, in *inspect.Inspector, o Options) (
 	}
 	holds := func(*inspect.Event) bool { return true }
 	if o.About != "" {
-		if holds, err = about(ctx, in, &o); err != nil {
+		var coverage inspect.Coverage
+		if holds, coverage, err = about(ctx, in, &o); err != nil {
 			return report, err
 		}
+		report.Unsearched = coverage.List()
 	}
 	out := bufio.NewWriterSize(w, 1<<20)
 	encoder := formats[o.Format](out, source{window: in.Hash.String(), caveat: caveat(in, o.Raw), about: o.About})
@@ -91,9 +95,8 @@ func hasPlace(o Options, kind inspect.Kind) bool {
 }
 
 // about searches as `reprise find --decoded` does, in a replay of its own. It leaves o the second half of the progress.
-func about(ctx context.Context, in *inspect.Inspector, o *Options) (func(*inspect.Event) bool, error) {
+func about(ctx context.Context, in *inspect.Inspector, o *Options) (func(*inspect.Event) bool, inspect.Coverage, error) {
 	q := inspect.Search{Text: o.About, Processes: o.Processes, From: cmp.Or(o.From, in.From), To: cmp.Or(o.To, in.To), Decoded: true}
-	q.Unsearched, o.Unsearched = o.Unsearched, nil
 	if progress := o.Progress; progress != nil {
 		q.Progress = func(done, total uint64) { progress(done, 2*total) }
 		o.Progress = func(done, total uint64) { progress(total+done, 2*total) }

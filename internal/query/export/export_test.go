@@ -192,7 +192,7 @@ func TestPerfettoHasAnArrowForEachMessage(t *testing.T) {
 func TestFindTakesATraceID(t *testing.T) {
 	t.Parallel()
 	var found []inspect.Message
-	err := inspect.New(replaytest.Relay(t).Window).Find(t.Context(), inspect.Search{Text: traceOfB}, func(some []inspect.Message) error {
+	_, err := inspect.New(replaytest.Relay(t).Window).Find(t.Context(), inspect.Search{Text: traceOfB}, func(some []inspect.Message) error {
 		found = append(found, some...)
 		return nil
 	})

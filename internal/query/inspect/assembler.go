@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"reprise.dev/reprise/internal/causal"
+	"reprise.dev/reprise/internal/query/decode"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -32,8 +33,9 @@ type utterance struct {
 	// carriers, of a whole body that has the text that was sought in a later part, are all its parts that have it.
 	carriers []*utterance
 
-	before  []byte // the start of the text that was sought, if that was in earlier events
-	linking bool   // it was kept as a reply, and not for its text
+	before  []byte        // the start of the text that was sought, if that was in earlier events
+	decoded decode.Result // where the text was, if that was beneath an encoding
+	linking bool          // it was kept as a reply, and not for its text
 }
 
 func (u *utterance) stamp() causal.Stamp { return stamp(u.segment, &u.record) }
@@ -69,20 +71,20 @@ const (
 // and neither is what comes in that time of one with a fixed length: those stay whole, and say when they ended.
 // A search takes them apart again where that would put a text out of order; see carriers.go.
 type assembler struct {
-	segment    *window.Segment
-	unsearched *Unsearched
-	emit       func(*utterance) error // the utterance is valid only during the call
+	segment *window.Segment
+	tally   *tally
+	emit    func(*utterance) error // the utterance is valid only during the call
 
 	open       []*utterance // in order
 	openBytes  int
 	spare      []*utterance
-	latest     map[uint64]*utterance  // of those that are open or unwritten, by head
-	heads      map[uint64]*utterance  // the messages that are open
-	unwritten  map[int32][]*utterance // parts that wait for a write, by descriptor
-	reads      map[int32]abi.Record   // the latest of each carrier
-	decoders   map[uint64]*decoder    // by head
-	unreadable map[uint64]bool        // compressed bodies that are not being decoded, by head
-	openings   map[opener]*utterance  // metadata that may yet prove to go with a message
+	latest     map[uint64]*utterance   // of those that are open or unwritten, by head
+	heads      map[uint64]*utterance   // the messages that are open
+	unwritten  map[int32][]*utterance  // parts that wait for a write, by descriptor
+	reads      map[int32]abi.Record    // the latest of each carrier
+	decoders   map[uint64]*decode.Body // by head
+	unreadable map[uint64]bool         // compressed bodies that are not being decoded, by head
+	openings   map[opener]*utterance   // metadata that may yet prove to go with a message
 
 	// clock counts the time that the process has waited, and a little for each other event, so that a
 	// stall does not cut a body in parts.
@@ -91,11 +93,11 @@ type assembler struct {
 	barrier uint64 // the latest event that what is sent next may depend on
 }
 
-func newAssembler(s *window.Segment, unsearched *Unsearched, emit func(*utterance) error) *assembler {
+func newAssembler(s *window.Segment, tally *tally, emit func(*utterance) error) *assembler {
 	return &assembler{
-		segment: s, unsearched: unsearched, emit: emit, last: abi.Record{Seq: s.First, Time: s.From, Mono: s.From},
+		segment: s, tally: tally, emit: emit, last: abi.Record{Seq: s.First, Time: s.From, Mono: s.From},
 		latest: map[uint64]*utterance{}, heads: map[uint64]*utterance{},
-		unwritten: map[int32][]*utterance{}, reads: map[int32]abi.Record{}, decoders: map[uint64]*decoder{},
+		unwritten: map[int32][]*utterance{}, reads: map[int32]abi.Record{}, decoders: map[uint64]*decode.Body{},
 		unreadable: map[uint64]bool{}, openings: map[opener]*utterance{},
 	}
 }
@@ -126,10 +128,7 @@ func (a *assembler) observe(r *abi.Record, said []byte, wanted bool) error {
 			if opening := a.openings[openerOf(r)]; opening != nil {
 				opening.merged = true // the message brings the same metadata
 			}
-		} else {
-			a.unsearched.noteProtocol(r, said)
 		}
-		a.unsearched.noteArchive(said)
 		if u.record.Data = nil; r.Kind != abi.Read {
 			u.record.Data = slices.Clone(r.Data)
 		}
@@ -188,7 +187,6 @@ func (a *assembler) part(of *abi.Record, part []byte) error {
 	case abi.PartTraits(of.Result)&abi.Encoded != 0:
 		return a.decode(head, of, part)
 	default:
-		a.unsearched.noteArchive(part)
 		return a.add(head, of, part)
 	}
 	return nil
@@ -212,7 +210,7 @@ func (a *assembler) opening(of *abi.Record, lines []byte) {
 // end gives a message that is still open the parts of its body.
 func (a *assembler) end(head uint64) {
 	if a.stopDecoding(head) {
-		a.unsearched.noteCompressed()
+		a.noteUndecoded()
 	}
 	whole := a.heads[head]
 	if whole == nil || len(whole.parts) == 0 {
@@ -342,7 +340,7 @@ func (a *assembler) finish() error {
 	}
 	for head := range a.decoders {
 		if a.stopDecoding(head) {
-			a.unsearched.noteCompressed()
+			a.noteUndecoded()
 		}
 	}
 	clear(a.openings)

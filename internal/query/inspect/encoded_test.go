@@ -36,7 +36,7 @@ type bodyFeeder struct {
 
 func newBodyFeeder(t *testing.T) *bodyFeeder {
 	f := &bodyFeeder{t: t}
-	f.assembler = newAssembler(&window.Segment{Last: 1 << 40}, new(Unsearched), func(u *utterance) error {
+	f.assembler = newAssembler(&window.Segment{Process: new(window.Process), Last: 1 << 40}, new(tally), func(u *utterance) error {
 		f.said.Write(u.said)
 		return nil
 	})
@@ -59,7 +59,7 @@ func (f *bodyFeeder) named() int64 {
 	if err := f.finish(); err != nil {
 		f.t.Fatal(err)
 	}
-	return f.unsearched.compressed.Load()
+	return int64(f.tally.counts[undecodedBody].total)
 }
 
 func TestAWholeBodyKeepsNoDecoder(t *testing.T) {
@@ -110,9 +110,9 @@ func TestADecompressionBombIsCutShortAndNamed(t *testing.T) {
 func TestTextInABlockingReadIsNamed(t *testing.T) {
 	s := newScript(t)
 	read := s.add(abi.Record{Kind: abi.Syscall, Op: syscall.SYS_RECVFROM, Flags: abi.Collect, FD: 5, Result: 4, Data: []byte("\x04\x00\x00\x00item")}, "")
-	q := Search{Text: "item", Unsearched: new(Unsearched)}
+	q := Search{Text: "item", tally: new(tally)}
 	s.search(t, s.b.Window(), q)
-	if got := q.Unsearched.strays.list(); got != s.Event(read).String() {
+	if got := q.tally.strays.events(); len(got) != 1 || got[0] != s.Event(read) {
 		t.Errorf("named %q", got)
 	}
 }
@@ -133,6 +133,25 @@ func TestMetadataWithNoRequestIsFoundWhereItPassed(t *testing.T) {
 		}
 		if got := s.search(t, s.b.Window(), Search{Text: "item"}); !slices.Equal(got, wanted) {
 			t.Errorf("after %d µs: found %v, want %v", wait, got, wanted)
+		}
+	}
+}
+
+func TestABodyThatNobodyReadsIsNamed(t *testing.T) {
+	const text = "ORDER-17"
+	for _, c := range []struct{ header, wire, want string }{
+		{"Content-Encoding: br", "\x1b\x00\xf8", "not read"},
+		{"Content-Type: application/x-thrift", "\x1b\x00\xf8", "not read"},
+		{"Content-Type: application/json", `{"id":"T1JERVItMTc="}`, "in no message"},
+		{"Content-Type: application/json", `{"id":"ORDER-18"}`, ""},
+	} {
+		s := newScript(t)
+		s.add(abi.Record{Kind: abi.Read, Flags: abi.Kept | abi.Carrier, FD: 5}, c.wire)
+		s.add(abi.Record{Kind: abi.Deliver, FD: 5, Data: []byte("POST /")}, fmt.Sprintf("POST /\nContent-Length: %d\n%s\n\n", len(c.wire), c.header))
+		q := Search{Text: text, tally: new(tally)}
+		s.search(t, s.b.Window(), q)
+		if named := strings.Join(q.tally.coverage().List(), ""); !strings.Contains(named, c.want) || c.want == "" && named != "" {
+			t.Errorf("%+v: named %q", c, named)
 		}
 	}
 }

@@ -58,9 +58,10 @@ func TestEncodedTextInAHeadIsFound(t *testing.T) {
 		"/s.S/Get?base64=1&compression=gzip&encoding=proto&message=" + base64.RawURLEncoding.EncodeToString(compress(abi.Gzip, text)) + "\n\n",
 		"/s.S/Get\nOrder-Bin: " + base64.StdEncoding.EncodeToString([]byte(text)) + "\n\n",
 	} {
-		f := finder{text: []byte(text)}
-		if found, err := f.holds(&utterance{record: abi.Record{Kind: abi.Deliver, Data: []byte("GET /s.S/Get")}, said: []byte(head)}); !found || err != nil {
-			t.Errorf("not found in %q: %v", head, err)
+		s := newScript(t)
+		s.add(abi.Record{Kind: abi.Deliver, Data: []byte("GET /s.S/Get")}, head)
+		if len(s.search(t, s.b.Window(), Search{Text: text})) != 1 {
+			t.Errorf("not found in %q", head)
 		}
 	}
 }

@@ -9,17 +9,18 @@ import (
 )
 
 // Holding returns a function that tells whether Find would list an event.
-func (in *Inspector) Holding(ctx context.Context, q Search) (func(*Event) bool, error) {
+func (in *Inspector) Holding(ctx context.Context, q Search) (func(*Event) bool, Coverage, error) {
 	type key struct {
 		id     format.EventID
 		stream uint64 // one write can carry parts of several bodies
 	}
+	q.tally = new(tally)
 	found, err := in.FindIn(ctx, in.Window, q)
 	holding := map[key]bool{}
 	for i := range found {
 		holding[key{found[i].ID, found[i].Record.Stream}] = true
 	}
-	return func(e *Event) bool { return holding[key{e.ID, e.Record.Stream}] }, err
+	return func(e *Event) bool { return holding[key{e.ID, e.Record.Stream}] }, q.tally.coverage(), err
 }
 
 // FindIn is Find without the links. It replays only an excerpt: a window that has some of this

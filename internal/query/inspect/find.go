@@ -22,13 +22,13 @@ type Search struct {
 	Only func(*abi.Record) bool
 	// WholeBodies adds each later part of a body to the first that is found in its segment, and does not list it.
 	WholeBodies bool
-	// Unsearched, if set, counts what could not be read.
-	Unsearched *Unsearched
 	// Most, if not 0, ends a search with ErrCrowded once one replay has found more than so many.
 	Most int
 	// Remember keeps beside the window what makes a Stepper quick in the epochs that were searched.
 	Remember bool
 	Progress func(done, total uint64)
+
+	tally *tally // nil if nobody asks what was covered
 }
 
 // A Message is an event with what it said, and where that went.
@@ -37,6 +37,9 @@ type Message struct {
 	Body *string `json:"body,omitempty"`
 	// Metadata is gRPC's, or an HTTP trailer, in lines of "name: value".
 	Metadata string `json:"metadata,omitempty"`
+	// Decoded is the bytes around the text that was sought, if that was beneath the Encodings, outermost first.
+	Decoded   string   `json:"decoded,omitempty"`
+	Encodings []string `json:"encodings,omitempty"`
 	// Part marks a later part of a message's body. Its event is the write or the read by which it passed.
 	Part bool `json:"part,omitempty"`
 	// Traceparent is the W3C trace context that the services themselves gave an RPC, if any.
@@ -48,7 +51,13 @@ type Message struct {
 
 // Find passes on the messages and outputs that hold some text, in the stored order. The window stores
 // neither, so it is replayed, and they come as soon as each round of the replay is verified.
-func (in *Inspector) Find(ctx context.Context, q Search, each func([]Message) error) error {
+func (in *Inspector) Find(ctx context.Context, q Search, each func([]Message) error) (Coverage, error) {
+	q.tally = new(tally)
+	err := in.find(ctx, q, each)
+	return q.tally.coverage(), err
+}
+
+func (in *Inspector) find(ctx context.Context, q Search, each func([]Message) error) error {
 	choose, err := in.chooser(q.Processes, q.From, q.To)
 	if err != nil {
 		return err
@@ -111,6 +120,8 @@ func (in *Inspector) unlinked(found []*utterance) (messages []Message, err error
 		if err != nil {
 			return nil, err
 		}
+		m.Decoded = readable(u.decoded.Excerpt)
+		m.Encodings = u.decoded.Encodings
 		messages = append(messages, m)
 	}
 	return messages, nil

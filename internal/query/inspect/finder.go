@@ -5,10 +5,13 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 
+	"reprise.dev/reprise/internal/links"
+	"reprise.dev/reprise/internal/query/decode"
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -18,12 +21,13 @@ import (
 func (in *Inspector) newFinder(q Search, segments map[*window.Segment]bool, seams *seams) *finder {
 	f := &finder{
 		in: in, q: q, text: []byte(q.Text), decoded: q.Decoded || strings.Trim(q.Text, "0123456789") == "",
-		searches: map[*window.Segment]*segmentSearch{}, seams: seams,
+		searches: map[*window.Segment]*segmentSearch{}, seams: seams, scanner: decode.NewScanner(q.Text),
 	}
 	for s := range segments {
-		search := &segmentSearch{asked: map[call]bool{}, bodies: map[uint64]*utterance{}, tails: tails{}, strayTails: map[strayChannel]tail{}, websockets: map[channel]*websocket{}}
-		search.lastWebSocket, search.upgraded = map[channel]*websocket{}, map[uint64]bool{}
-		search.assembler = newAssembler(s, q.Unsearched, func(u *utterance) error { return f.hear(search, u) })
+		search := &segmentSearch{asked: map[call]bool{}, bodies: map[uint64]*utterance{}, tails: tails{}, strayTails: map[strayChannel]tail{}}
+		search.streams, search.lastStream = map[channel]*rawStream{}, map[channel]*rawStream{}
+		search.edges.last = map[channel][]byte{}
+		search.assembler = newAssembler(s, q.tally, func(u *utterance) error { return f.hear(search, u) })
 		search.heard.Store(s.From - 1)
 		f.searches[s] = search
 	}
@@ -49,15 +53,12 @@ func (f *finder) listen(ctx context.Context) ([]*utterance, error) {
 func (f *finder) finish(err error) ([]*utterance, error) {
 	for s, search := range f.searches {
 		err = cmp.Or(err, search.finish())
-		for c, w := range search.websockets {
-			f.q.Unsearched.noteWebSocket(s, c, w)
+		for _, stream := range search.streams {
+			stream.finish(f.q.tally)
 		}
-		for conn := range search.upgraded {
-			f.q.Unsearched.noteUpgrade(s, conn)
-		}
-		f.seams.add(s, search.tails, search.openings)
+		f.seams.add(s, search)
 	}
-	return append(f.found, f.seams.join(f.in, f.text)...), err
+	return slices.Concat(f.found, f.seams.join(f.in, f.text), f.seams.joinEncoded(f)), err
 }
 
 // reached returns a time through which every segment has been heard, and that of the latest event
@@ -77,6 +78,7 @@ type finder struct {
 	in       *Inspector
 	q        Search
 	text     []byte
+	scanner  *decode.Scanner
 	decoded  bool
 	replies  bool // keep the first reply to each request that is found
 	searches map[*window.Segment]*segmentSearch
@@ -96,10 +98,12 @@ type segmentSearch struct {
 	tails    tails
 	openings []opening
 
-	strayTails    map[strayChannel]tail
-	websockets    map[channel]*websocket
-	lastWebSocket map[channel]*websocket // by descriptor and direction, so that a closed one's memory is freed
-	upgraded      map[uint64]bool        // the connections that have had a WebSocket handshake
+	strayTails map[strayChannel]tail
+	streams    map[channel]*rawStream
+	lastStream map[channel]*rawStream // by descriptor and direction, so that a closed one's memory is freed
+
+	edges  edges
+	firsts []*utterance // the first of each channel that may have begun in an earlier segment
 }
 
 // A call names an RPC within one process.
@@ -117,6 +121,9 @@ func (f *finder) observe(s *window.Segment, r *abi.Record, said []byte) error {
 	const often = 32 // a process that says nothing must be seen to get on
 	search := f.searches[s]
 	f.scanCarried(s, r, onTheWire, strayBytes(r, said))
+	if links.IsBlockingRead(r) && f.q.tally != nil && f.chooses(r) {
+		f.scanBlockingRead(s, r)
+	}
 	err := search.observe(r, said, speaks(r))
 	if r.Seq == s.Last {
 		search.heard.Store(math.MaxInt64)
@@ -134,12 +141,20 @@ func (f *finder) chooses(r *abi.Record) bool {
 func (f *finder) hear(search *segmentSearch, u *utterance) error {
 	r := &u.record
 	before, continues := search.tails.extend(u, f.text)
-	if f.q.Unsearched != nil && len(f.text) > 0 {
+	if f.q.tally != nil && len(f.text) > 0 {
 		if n := occurrences(before, u.said, f.text) + bytes.Count(u.metadata, f.text); n > 0 && f.chooses(r) {
-			f.q.Unsearched.strays.listed(u.segment, r, n)
+			f.q.tally.strays.listed(u.segment, r, n)
 		}
 	}
-	unframed := search.unframe(u, f.text)
+	var stream *rawStream
+	var unframed *utterance
+	if len(f.text) > 0 {
+		stream = search.rawStream(u)
+	}
+	if stream != nil {
+		unframed = f.unframe(stream, u)
+	}
+	edge, seen := search.edges.extend(u, f.scanner.Reach())
 	if !f.chooses(r) {
 		return f.hearLater(u)
 	}
@@ -149,7 +164,7 @@ func (f *finder) hear(search *segmentSearch, u *utterance) error {
 		}
 		return nil
 	}
-	found, err := f.holds(u)
+	found, typed, err := f.holds(u)
 	if err != nil {
 		return err
 	}
@@ -158,6 +173,15 @@ func (f *finder) hear(search *segmentSearch, u *utterance) error {
 	}
 	if !found && unframed != nil {
 		u, found = unframed, true
+	}
+	found = found || f.reveal(u, stream, typed) || f.revealAcross(edge, u)
+	if u.decoded.Excerpt != nil && f.q.tally != nil {
+		f.q.tally.strays.listed(u.segment, r, 1)
+	}
+	if !found && !seen && continues {
+		first := *u
+		first.said = u.said[:min(len(u.said), f.scanner.Reach())]
+		search.firsts = append(search.firsts, first.clone())
 	}
 	if !found && continues && mayComplete(before, u.said, f.text) {
 		search.openings = append(search.openings, opening{u.clone(), before})
@@ -193,8 +217,8 @@ func (f *finder) hearLater(u *utterance) error {
 		if !f.chooses(&part.record) {
 			continue
 		}
-		if f.q.Unsearched != nil {
-			f.q.Unsearched.strays.listed(u.segment, &part.record, occurrences(part.before, part.said, f.text)+bytes.Count(part.metadata, f.text))
+		if f.q.tally != nil {
+			f.q.tally.strays.listed(u.segment, &part.record, occurrences(part.before, part.said, f.text)+bytes.Count(part.metadata, f.text))
 		}
 		if err := f.keep(part); err != nil {
 			return err
@@ -215,16 +239,15 @@ func (f *finder) keep(u *utterance) error {
 	return nil
 }
 
-func (f *finder) holds(u *utterance) (bool, error) {
+// holds reports whether an utterance has the text as it is, and whether it was also searched as protobuf of a known type.
+func (f *finder) holds(u *utterance) (found, typed bool, err error) {
 	switch {
 	case bytes.Contains(u.said, f.text), bytes.Contains(u.metadata, f.text),
 		len(f.text) == traceIDLength && strings.Contains(u.trace, f.q.Text):
-		return true, nil
-	case isHTTP(&u.record):
-		return f.holdsInHead(u), nil
+		return true, false, nil
 	case !f.decoded || u.part || !isGRPC(&u.record):
-		return false, nil
+		return false, false, nil
 	}
 	body, err := f.in.body(u.segment, &u.record, u.said)
-	return strings.Contains(body, f.q.Text), err
+	return strings.Contains(body, f.q.Text), strings.HasPrefix(body, "{"), err
 }

@@ -75,7 +75,7 @@ func (s *script) search(t *testing.T, w *window.Window, q Search) (found []uint6
 			t.Fatal(err)
 		}
 		for _, m := range messages {
-			shown := *m.Body
+			shown := *m.Body + m.Decoded
 			if s.inMetadata {
 				shown = m.Metadata
 			}
@@ -186,9 +186,9 @@ func TestCompressedBodiesAreSearchedOrNamed(t *testing.T) {
 			s.part(head, encoding, string(wire.Next(3)))
 			s.part(head, encoding, string(wire.Next(wire.Len())))
 		}
-		q := Search{Text: "itemitemitem!", Unsearched: new(Unsearched)}
-		if got := s.search(t, s.b.Window(), q); !slices.Equal(got, reads[:2]) || q.Unsearched.compressed.Load() != 1 {
-			t.Errorf("encoding %d: found %v, want %v; not searched: %q", encoding, got, reads[:2], q.Unsearched.List())
+		q := Search{Text: "itemitemitem!", tally: new(tally)}
+		if got := s.search(t, s.b.Window(), q); !slices.Equal(got, reads[:2]) || q.tally.counts[undecodedBody].total != 1 {
+			t.Errorf("encoding %d: found %v, want %v; not searched: %q", encoding, got, reads[:2], q.tally.coverage())
 		}
 	}
 }

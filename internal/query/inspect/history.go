@@ -33,7 +33,7 @@ type History struct {
 
 // History searches all that q chooses.
 func (in *Inspector) History(ctx context.Context, q Search) (*History, error) {
-	q.Unsearched = new(Unsearched)
+	q.tally = new(tally)
 	t := trail{Search: q}
 	if err := t.extend(ctx, Stretch{In: in}, 0); err != nil {
 		return nil, err
@@ -68,7 +68,7 @@ type Hunt struct {
 // Trace searches a wider and wider stretch, until the text is found and has stopped appearing.
 func Trace(ctx context.Context, q Search, h Hunt) (*History, error) {
 	const earlier, later = 0, 1
-	q.Unsearched = new(Unsearched)
+	q.tally = new(tally)
 	t := trail{Search: q}
 	var epochs [2]int
 	var ended [2]string // why a side can be widened no more
@@ -263,7 +263,7 @@ func (t *trail) history() (*History, error) {
 	slices.SortFunc(all, func(a, b Message) int { return causal.Compare(a.Stamp(), b.Stamp()) })
 	return &History{
 		Text: t.Text, From: window.Time(t.from), To: window.Time(t.to), Stopped: t.stopped != 0, Derived: in.Derived, Absent: in.Absent,
-		Unsearched: t.Unsearched.List(), Events: append([]Message{}, all...),
+		Unsearched: t.tally.coverage().List(), Events: append([]Message{}, all...),
 	}, err
 }
 

@@ -96,14 +96,35 @@ type opening struct {
 type seams struct {
 	tails    map[causal.ID]tails // by the segment's last event
 	openings []opening
+
+	// These two are the same for the text in encoded form.
+	edges  map[causal.ID]map[channel][]byte
+	firsts []*utterance
 }
 
-func (s *seams) add(segment *window.Segment, ends tails, openings []opening) {
+func (s *seams) add(segment *window.Segment, search *segmentSearch) {
 	if s.tails == nil {
 		s.tails = map[causal.ID]tails{}
+		s.edges = map[causal.ID]map[channel][]byte{}
 	}
-	s.tails[causal.ID{Process: uint64(segment.Process.ID), Seq: segment.Last}] = ends
-	s.openings = append(s.openings, openings...)
+	end := causal.ID{Process: uint64(segment.Process.ID), Seq: segment.Last}
+	s.tails[end] = search.tails
+	s.edges[end] = search.edges.last
+	s.openings = append(s.openings, search.openings...)
+	s.firsts = append(s.firsts, search.firsts...)
+}
+
+// joinEncoded returns the utterances that are now known to complete an encoded form of the text.
+func (s *seams) joinEncoded(f *finder) (found []*utterance) {
+	s.firsts = slices.DeleteFunc(s.firsts, func(u *utterance) bool {
+		edges, searched := s.edges[causal.ID{Process: uint64(u.segment.Process.ID), Seq: u.segment.First - 1}]
+		c, _ := u.channel()
+		if f.revealAcross(edges[c], u) {
+			found = append(found, u)
+		}
+		return searched || u.segment.First == 0
+	})
+	return found
 }
 
 // join returns the openings that are now known to complete the text.

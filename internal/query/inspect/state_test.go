@@ -165,6 +165,6 @@ func TestStateIsTheSameFromEveryDirection(t *testing.T) {
 }
 
 func findAll(t *testing.T, in *Inspector, q Search) (all []Message, err error) {
-	err = in.Find(t.Context(), q, func(some []Message) error { all = append(all, some...); return nil })
+	_, err = in.Find(t.Context(), q, func(some []Message) error { all = append(all, some...); return nil })
 	return all, err
 }

@@ -2,9 +2,7 @@ package inspect
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
-	"strings"
 	"sync"
 
 	"reprise.dev/reprise/internal/format"
@@ -94,7 +92,7 @@ type strayChannel struct {
 
 // scanCarried counts the text in the next bytes of a connection.
 func (f *finder) scanCarried(s *window.Segment, r *abi.Record, in layer, b []byte) {
-	if f.q.Unsearched == nil || len(b) == 0 || len(f.text) == 0 {
+	if f.q.tally == nil || len(b) == 0 || len(f.text) == 0 {
 		return
 	}
 	tails, channel := f.searches[s].strayTails, strayChannel{strayKeyOf(s, r), in}
@@ -102,8 +100,13 @@ func (f *finder) scanCarried(s *window.Segment, r *abi.Record, in layer, b []byt
 	if after := before.then(b, f.text); in != headerFields && len(after.bytes)+len(before.bytes) > 0 {
 		tails[channel] = after
 	}
-	if n := occurrences(before.bytes, b, f.text); n > 0 && f.chooses(r) {
-		f.q.Unsearched.strays.carried(s, r, in, n)
+	n := occurrences(before.bytes, b, f.text)
+	isIncoming := r.Kind == abi.Read // what is sent always has a message, if it has a body
+	if n == 0 && isIncoming && f.scanner.Scan(b).Excerpt != nil {
+		n = 1
+	}
+	if n > 0 && f.chooses(r) {
+		f.q.tally.strays.carried(s, r, in, n)
 	}
 }
 
@@ -150,12 +153,10 @@ func (s *strays) listed(segment *window.Segment, r *abi.Record, times int) {
 	s.found[key] += times
 }
 
-// list names a few of their events.
-func (s *strays) list() string {
-	const most = 5
+// events returns the first event of each.
+func (s *strays) events() (events []format.EventID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var events []string
 	for key, c := range s.carriers {
 		found := s.found[key]
 		slices.Sort(c.conns)
@@ -164,12 +165,19 @@ func (s *strays) list() string {
 			found += s.found[key.closed(conn)]
 		}
 		if slices.Max(c.times[:]) > found {
-			events = append(events, c.first.String())
+			events = append(events, c.first)
 		}
 	}
-	slices.Sort(events)
-	if events = slices.Compact(events); len(events) > most {
-		events = append(events[:most], fmt.Sprintf("and %d more", len(events)-most))
+	return events
+}
+
+// scanBlockingRead names a read that is no message, if it has the text in encoded form or cannot be shown to be plain.
+func (f *finder) scanBlockingRead(s *window.Segment, r *abi.Record) {
+	bytesRead, _, _ := abi.NextPiece(r.Data)
+	result := f.scanner.Scan(bytesRead)
+	reason := reasonOf(result, f.decoded)
+	if result.Excerpt != nil {
+		reason = inNoMessage
 	}
-	return strings.Join(events, ", ")
+	f.q.tally.add(reason, s.Process.Event(r.Seq), 1)
 }

@@ -42,8 +42,6 @@ type Transcript struct {
 	Processes []string // as in a Query
 	From, To  int64    // by default, the window's
 	Progress  func(done, total uint64)
-	// Unsearched, if set, counts what could not be read.
-	Unsearched *Unsearched
 }
 
 // Transcribe replays a window, and passes on every event of the usual kinds with what it said.
@@ -53,7 +51,7 @@ func (in *Inspector) Transcribe(ctx context.Context, q Transcript, each func(*Li
 	if err != nil {
 		return err
 	}
-	t := &transcriber{in: in, each: each, from: in.From, to: in.To, unsearched: q.Unsearched}
+	t := &transcriber{in: in, each: each, from: in.From, to: in.To}
 	if q.From != 0 {
 		t.from = q.From
 	}
@@ -76,7 +74,6 @@ type transcriber struct {
 	in         *Inspector
 	from, to   int64
 	assemblers sync.Map // by segment
-	unsearched *Unsearched
 
 	mu   sync.Mutex
 	each func(*Line) error
@@ -85,7 +82,7 @@ type transcriber struct {
 func (t *transcriber) assembler(s *window.Segment) *assembler {
 	a, ok := t.assemblers.Load(s)
 	if !ok {
-		a, _ = t.assemblers.LoadOrStore(s, newAssembler(s, t.unsearched, t.pass))
+		a, _ = t.assemblers.LoadOrStore(s, newAssembler(s, nil, t.pass))
 	}
 	return a.(*assembler)
 }

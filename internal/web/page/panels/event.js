@@ -31,7 +31,8 @@ export function eventPanel(e, r, signal, {step, races = []}) {
       h('.actions', Object.entries(links).map(([link, name]) => e[link] && button(name, here({e: e[link]}), 'small')))),
     h('nav.tabs', tab('What it said', null), tab('Inside the process', 1)),
     r.inside ? insidePanel(e, r, signal) : [
-      h('section', bodyOf(e, r, signal), r.q && e.metadata?.includes(r.q) && h('pre.body', marked(e.metadata, r.q))),
+      h('section', bodyOf(e, r, signal), r.q && e.metadata?.includes(r.q) && h('pre.body', marked(e.metadata, r.q)),
+        e.decoded && [h('p.soft', `Decoded from ${e.encodings.join(', ')}:`), h('pre.body', marked(e.decoded, r.q))]),
       message && (e.kind === 'deliver' || e.delivered_at) && delayForm(e, races),
       h('section', h('p.soft', h('kbd', 'Shift'), ' click another event to see whether one could have caused the other.')),
     ],

@@ -1,17 +1,13 @@
-package inspect
+package decode
 
 import (
 	"bufio"
-	"bytes"
 	"compress/gzip"
 	"compress/zlib"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"io"
-	"net/url"
-	"regexp"
-	"strings"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -88,7 +84,7 @@ func (e *envelopes) beginMessage() (err error) {
 	case e.encoding == abi.Deflate:
 		e.message, err = zlib.NewReader(&e.payload)
 	case e.encoding == abi.Zstd:
-		e.zstd, err = zstd.NewReader(&e.payload, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(64<<20))
+		e.zstd, err = newZstd(&e.payload)
 		e.message = e.zstd
 	default:
 		err = errors.ErrUnsupported
@@ -129,65 +125,4 @@ func (t *base64Text) Read(p []byte) (n int, err error) {
 		}
 	}
 	return n, err
-}
-
-var protobufType = regexp.MustCompile(`^application/(grpc(-web(-text)?)?(\+proto)?|(connect\+)?proto|(x-)?protobuf)(;|$)`)
-
-// holdsInHead looks in what an HTTP message has in base64 or URL escapes: binary metadata, and the message of a Connect GET.
-func (f *finder) holdsInHead(u *utterance) bool {
-	var head []byte
-	if !u.part {
-		head, _, _ = bytes.Cut(u.said, []byte("\n\n"))
-	}
-	first, fields, _ := strings.Cut(string(head), "\n")
-	if _, query, ok := strings.Cut(first, "?"); ok && strings.Contains(query, "message=") && f.holdsInQuery(query) {
-		return true
-	}
-	protobuf := false
-	for line := range strings.Lines(fields + "\n" + string(u.metadata)) {
-		name, value, _ := strings.Cut(strings.TrimSuffix(line, "\n"), ": ")
-		protobuf = protobuf || name == "Content-Type" && protobufType.MatchString(value)
-		if !strings.HasSuffix(name, "-Bin") && !strings.HasSuffix(name, "-bin") {
-			continue
-		}
-		for item := range strings.SplitSeq(value, ",") {
-			plain, _ := base64.RawStdEncoding.DecodeString(strings.Trim(item, "= "))
-			if bytes.Contains(plain, f.text) {
-				return true
-			}
-		}
-	}
-	if protobuf && f.decoded && f.q.Unsearched != nil {
-		f.q.Unsearched.protobuf.Add(1)
-	}
-	return false
-}
-
-func (f *finder) holdsInQuery(query string) bool {
-	values, _ := url.ParseQuery(query)
-	if !values.Has("encoding") {
-		return false
-	}
-	message := []byte(values.Get("message"))
-	if values.Get("base64") == "1" {
-		message, _ = base64.RawURLEncoding.DecodeString(strings.TrimRight(string(message), "="))
-	}
-	if name := values.Get("compression"); name != "" && name != "identity" {
-		var ok bool
-		z, err := gzip.NewReader(bytes.NewReader(message))
-		if err == nil {
-			message, ok = inflate(z, len(message))
-		}
-		if !ok {
-			f.q.Unsearched.noteCompressed()
-		}
-	}
-	return bytes.Contains(message, f.text)
-}
-
-// inflate reads all that a decompressor makes of so many bytes, within bounds. It reports whether that is all.
-func inflate(z io.Reader, compressed int) (plain []byte, ok bool) {
-	most := min(4*maxBody, freeBytes+maxRatio*compressed)
-	plain, err := io.ReadAll(io.LimitReader(z, int64(most)))
-	return plain, err == nil && len(plain) < most
 }

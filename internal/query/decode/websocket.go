@@ -1,4 +1,4 @@
-package inspect
+package decode
 
 import (
 	"bytes"
@@ -8,21 +8,19 @@ import (
 	"sync"
 )
 
-// A websocket reads one direction of a connection as WebSocket frames (RFC 6455 and 7692), whose masks, compression and
+// A WebSocket reads one direction of a connection as WebSocket frames (RFC 6455 and 7692), whose masks, compression and
 // headers hide text from a search. The handshake may be older than the window, so every stream that has no RPC messages is
 // tried, from each read or write that could begin a frame. Its raw bytes are searched too, so a wrong guess hides nothing.
-type websocket struct {
+type WebSocket struct {
 	header []byte // of the current frame, as far as it has come
 	left   uint64 // of its payload
 	key    [4]byte
-	at     int // in key
+	at     int // in the payload
 
 	inMessage, compressed, masked bool
 	deflated                      []byte // the current message
 	history                       []byte // what a compressed message may refer back to
-	spent                         int    // bytes inflated, less maxRatio for each that was compressed
-
-	tail tail
+	spent                         int    // bytes inflated, less MaxRatio for each that was compressed
 
 	run        int  // masked or compressed frames since the last bytes that were no frame
 	recognized bool // the frames are too regular for chance
@@ -35,59 +33,17 @@ const (
 	maskedBit, lengthBits                                         = 0x80, 0x7f
 )
 
-// unframe adds an utterance to its stream. If the text then ends in the frames' payloads, it returns an utterance of those.
-func (s *segmentSearch) unframe(u *utterance, text []byte) *utterance {
-	c, ok := u.channel()
-	said := u.said
-	if !u.part && len(text) > 0 && u.record.Conn != 0 && upgrades(said) {
-		s.upgraded[u.record.Conn] = true
-	}
-	switch {
-	case !ok || len(text) == 0 || u.head == 0 && u.record.Conn == 0:
-		return nil
-	case u.head != 0 && !bytes.HasPrefix(u.record.Data, []byte("CONNECT ")): // that is how HTTP/2 carries WebSocket
-		return nil
-	case u.head != 0 && !u.part:
-		_, said, _ = bytes.Cut(said, []byte("\n\n"))
-	}
-	w := s.websockets[c]
-	if w == nil {
-		w = new(websocket)
-		s.websockets[c] = w
-		if descriptor := (channel{kind: c.kind, fd: c.fd}); u.head == 0 {
-			if closed := s.lastWebSocket[descriptor]; closed != nil {
-				closed.history = nil
-			}
-			s.lastWebSocket[descriptor] = w
-		}
-	}
-	plain, before := w.read(said), w.tail.bytes
-	w.tail = w.tail.then(plain, text)
-	if bytes.Contains(plain, text) {
-		before = nil
-	} else if !completes(before, plain, text) {
-		return nil
-	}
-	found := u.clone()
-	const context = 8 << 10 // a result is kept until the search ends, and may have been inflated
-	at := max(0, bytes.Index(plain, text))
-	found.said, found.before = bytes.Clone(plain[max(0, at-context):min(len(plain), at+len(text)+context)]), before
-	return found
-}
+// maxMessage bounds a compressed message.
+const maxMessage = 4 << 20
 
-// upgrades reports whether b begins with the head of a WebSocket handshake.
-func upgrades(b []byte) bool {
-	const longestHead = 16 << 10
-	if !bytes.HasPrefix(b, []byte("GET ")) && !bytes.HasPrefix(b, []byte("HTTP/1.1 101")) {
-		return false
-	}
-	return bytes.Contains(bytes.ToLower(b[:min(len(b), longestHead)]), []byte("\nupgrade: websocket"))
-}
-
-// read returns the plain data in the next read or write. A compressed message comes with its last byte.
-func (w *websocket) read(b []byte) (plain []byte) {
+// Unframe returns the plain data in the next read or write. A compressed message comes with its last byte.
+func (w *WebSocket) Unframe(b []byte) (plain []byte) {
 	if len(w.header) == 0 && (bytes.HasPrefix(b, []byte("GET ")) || bytes.HasPrefix(b, []byte("HTTP/1."))) {
-		_, b, _ = bytes.Cut(b, []byte("\r\n\r\n"))
+		var head []byte
+		head, b, _ = bytes.Cut(b, []byte("\r\n\r\n"))
+		isHandshake := bytes.Contains(bytes.ToLower(head), []byte("\nupgrade: websocket"))
+		w.recognized = w.recognized || isHandshake
+		w.missed = w.missed || !isHandshake
 	}
 	for len(b) > 0 {
 		if len(w.header) < w.headerLength() {
@@ -96,7 +52,7 @@ func (w *websocket) read(b []byte) (plain []byte) {
 				continue
 			}
 			if !w.beginFrame() {
-				*w = websocket{recognized: w.recognized, missed: true}
+				*w = WebSocket{recognized: w.recognized, missed: true}
 				return plain
 			}
 		}
@@ -112,7 +68,7 @@ func (w *websocket) read(b []byte) (plain []byte) {
 }
 
 // headerLength is that of the current frame, as far as its first bytes tell.
-func (w *websocket) headerLength() int {
+func (w *WebSocket) headerLength() int {
 	n := 2
 	if len(w.header) < n {
 		return n
@@ -130,7 +86,7 @@ func (w *websocket) headerLength() int {
 }
 
 // beginFrame reports whether the header is valid.
-func (w *websocket) beginFrame() bool {
+func (w *WebSocket) beginFrame() bool {
 	h := w.header
 	opcode, masked := h[0]&opcodeBits, h[1]&maskedBit != 0
 	switch w.left = uint64(h[1] & lengthBits); w.left {
@@ -164,18 +120,23 @@ func (w *websocket) beginFrame() bool {
 	return true
 }
 
-func (w *websocket) payload(plain, b []byte) []byte {
+func (w *WebSocket) payload(plain, b []byte) []byte {
 	to := &plain
 	if w.compressed && w.header[0]&controlBit == 0 {
-		to, b = &w.deflated, b[:min(len(b), maxBody-len(w.deflated))] // a longer one then fails to inflate
+		to, b = &w.deflated, b[:min(len(b), maxMessage-len(w.deflated))] // a longer one then fails to inflate
 	}
+	const closeOpcode, closeCodeLength = 8, 2
+	isClose := w.header[0]&opcodeBits == closeOpcode
 	for _, c := range b {
-		*to, w.at = append(*to, c^w.key[w.at]), (w.at+1)%len(w.key)
+		if !isClose || w.at >= closeCodeLength {
+			*to = append(*to, c^w.key[w.at%len(w.key)])
+		}
+		w.at++
 	}
 	return plain
 }
 
-func (w *websocket) endFrame(plain []byte) []byte {
+func (w *WebSocket) endFrame(plain []byte) []byte {
 	first := w.header[0]
 	if w.header = w.header[:0]; first&finalBit == 0 || first&controlBit != 0 {
 		return plain
@@ -196,10 +157,10 @@ type inflater interface {
 var inflaters = sync.Pool{New: func() any { return flate.NewReader(nil) }}
 
 // inflate appends the current message. Anyone may have sent it, so the bounds are on the whole stream and the whole read.
-func (w *websocket) inflate(plain []byte) []byte {
+func (w *WebSocket) inflate(plain []byte) []byte {
 	const ending, windowSize = "\x00\x00\xff\xff\x01\x00\x00\xff\xff", 32 << 10
-	w.spent -= maxRatio * len(w.deflated)
-	most := min(freeBytes-w.spent, 4*maxBody-len(plain))
+	w.spent -= MaxRatio * len(w.deflated)
+	most := min(FreeBytes-w.spent, 4*maxMessage-len(plain))
 	z, ok := inflaters.Get().(inflater)
 	if !ok || most <= 0 {
 		w.history, w.missed = nil, true
@@ -214,11 +175,17 @@ func (w *websocket) inflate(plain []byte) []byte {
 	if w.history = append(w.history, plain[len(plain)-min(int(n), windowSize):]...); len(w.history) > 2*windowSize {
 		w.history = bytes.Clone(w.history[len(w.history)-windowSize:])
 	}
-	if err != nil || int(n) == most || len(w.deflated) == maxBody {
+	if err != nil || int(n) == most || len(w.deflated) == maxMessage {
 		w.history, w.missed = nil, true
 	}
 	return plain
 }
 
-// cutShort reports whether the bytes so far end within a message.
-func (w *websocket) cutShort() bool { return w.inMessage || len(w.header) > 0 }
+// Recognized reports whether the stream has had a handshake, or frames that are too regular for chance.
+func (w *WebSocket) Recognized() bool { return w.recognized }
+
+// Whole reports whether all the bytes so far were whole messages, and could be read.
+func (w *WebSocket) Whole() bool { return !w.missed && !w.inMessage && len(w.header) == 0 }
+
+// Close frees the context of decompression.
+func (w *WebSocket) Close() { w.history = nil }
