@@ -72,6 +72,7 @@ type scan struct {
 	*Scanner
 	Result
 	budget, depth int
+	inForms       int
 	undone        []string
 }
 

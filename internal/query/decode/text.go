@@ -55,6 +55,7 @@ func (s *scan) examineText(text []byte) {
 			}
 			plain = undone
 			s.undone = append(s.undone, e.name)
+			s.searchForm(plain)
 		}
 	}
 	if len(plain) != len(text) {
@@ -64,12 +65,16 @@ func (s *scan) examineText(text []byte) {
 
 // searchForm reads text as a form, in which + is a space. That may well be wrong, so it makes nothing opaque.
 func (s *scan) searchForm(text []byte) {
+	const maxForms = 2
 	mayMatter := bytes.ContainsRune(s.text, ' ') || bytes.ContainsRune(text, '%')
-	if mayMatter && bytes.ContainsRune(text, '+') && isText(text) {
-		opacity := s.Opacity
-		s.layer("URL escapes", undoHexPairs(bytes.ReplaceAll(text, []byte("+"), []byte(" ")), '%'))
-		s.Opacity = opacity
+	if s.inForms == maxForms || !mayMatter || !bytes.ContainsRune(text, '+') || !isText(text) {
+		return
 	}
+	opacity := s.Opacity
+	s.inForms++
+	s.layer("URL escapes", undoHexPairs(bytes.ReplaceAll(text, []byte("+"), []byte(" ")), '%'))
+	s.inForms--
+	s.Opacity = opacity
 }
 
 // undoHexPairs replaces each mark that two hexadecimal digits follow.
