@@ -30,6 +30,10 @@ type Change struct {
 	Faults []abi.Rule
 	At     int64  // when the first of it takes effect
 	Label  string // in words, for the derived window
+
+	// These make a control run; see simkernel.Options.
+	Alternative bool
+	Departures  map[format.ProcessID]int64
 }
 
 // ParseDelay reads EVENT=DURATION.
@@ -60,7 +64,28 @@ func (c *Change) AddDelay(p *window.Process, delivery *abi.Record, by time.Durat
 
 // isNone reports whether c leaves every process in step, so that the model answers nothing.
 func (c *Change) isNone() bool {
-	return len(c.Faults) == 0 && !slices.ContainsFunc(c.Delays, func(d simkernel.Delay) bool { return d.By > 0 })
+	return len(c.Faults) == 0 && len(c.Departures) == 0 && !slices.ContainsFunc(c.Delays, func(d simkernel.Delay) bool { return d.By > 0 })
+}
+
+// ModelError is about how far a rerun moves a message whatever the change.
+const ModelError = 2 * time.Millisecond
+
+// tolerance is how far two requests to an outside server may move and still be taken to be in their recorded order.
+// It is the model's own error, unless the change is about as small, and so is meant to tell such requests apart.
+func (c *Change) tolerance() time.Duration {
+	const negligible = 100 * time.Microsecond
+	tolerance := ModelError
+	for _, d := range c.Delays {
+		if d.By >= negligible {
+			tolerance = min(tolerance, d.By/2)
+		}
+	}
+	for _, f := range c.Faults {
+		if by := time.Duration(f.By) * time.Microsecond; by >= negligible {
+			tolerance = min(tolerance, by/2)
+		}
+	}
+	return tolerance
 }
 
 // Options adjust a rerun.
@@ -71,11 +96,13 @@ type Options struct {
 
 // A Report is what came of a rerun.
 type Report struct {
-	Derived         string             `json:"derived"`
-	From            time.Time          `json:"from"`
-	To              time.Time          `json:"to"`
-	FirstDifference *format.EventID    `json:"first_difference"`
-	Overload        *baseline.Overload `json:"overload,omitempty"`
+	Derived         string          `json:"derived"`
+	From            time.Time       `json:"from"`
+	To              time.Time       `json:"to"`
+	FirstDifference *format.EventID `json:"first_difference"`
+	// UntrustedFrom is the earliest guess from which the rerun may be false, or nil.
+	UntrustedFrom *window.Doubt      `json:"untrusted_from"`
+	Overload      *baseline.Overload `json:"overload,omitempty"`
 	*simkernel.Outcome
 }
 
@@ -101,7 +128,7 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 	var overload *baseline.Overload
 	if !change.isNone() {
 		overload = baseline.LongestOverload(lives, change.At, until)
-		if err := cmp.Or(findLastPauses(ctx, w, lives, until), learnPaths(ctx, w, lives)); err != nil {
+		if err := cmp.Or(findLastPauses(ctx, w, lives, until), learnPaths(ctx, w, lives), learnRequests(ctx, w, lives, until)); err != nil {
 			return nil, err
 		}
 	}
@@ -164,6 +191,7 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 	}
 	finished = true
 	report := &Report{Derived: m.Derived, From: window.Time(m.From), To: window.Time(m.To), Overload: overload, Outcome: outcome}
+	report.UntrustedFrom = FirstGuess(m)
 	if len(outcome.Departures) > 0 {
 		report.FirstDifference = &outcome.Departures[0].Event
 		_ = fork.keep(ctx, w, dir) // diff does without
@@ -178,6 +206,18 @@ func stored(inherited []window.Doubt, doubts []*simkernel.Doubt) []window.Doubt 
 		all = append(all, d.Doubt)
 	}
 	return all
+}
+
+// FirstGuess returns the earliest decisive doubt of some derived windows, or nil. What follows it may be false.
+func FirstGuess(windows ...*window.Manifest) (first *window.Doubt) {
+	for _, m := range windows {
+		for _, d := range slices.Concat(m.Unanswered, m.Assumed) {
+			if d.Decisive && (first == nil || d.Time.Before(first.Time)) {
+				first = &d
+			}
+		}
+	}
+	return first
 }
 
 // study returns the lives that must run, unless the window or the machine will not do.
@@ -228,6 +268,9 @@ func simulate(ctx context.Context, w *window.Window, actors []*actor, change Cha
 	}
 
 	simulation := simkernel.New(lives, cast, change.Delays)
+	simulation.Options = simkernel.Options{
+		Alternative: change.Alternative, Departures: change.Departures, Tolerance: change.tolerance().Microseconds(), Prepared: preparedStatements(w),
+	}
 	simulation.Inject(change.Faults, w.Processes)
 	crew := hire(actors)
 	err = simulation.RunUp(ctx, change.At, crew.play)

@@ -71,6 +71,11 @@ type Doubt struct {
 	Why     string         `json:"why"`
 	First   format.EventID `json:"first"`
 	Count   int            `json:"count"`
+	Time    time.Time      `json:"time,omitzero"` // of First
+	// Decisive marks a guess at what a process was told, as against a detail of timing. What follows one may be false.
+	Decisive bool `json:"decisive,omitempty"`
+	// Remedy says what would make the guess unnecessary.
+	Remedy string `json:"remedy,omitempty"`
 }
 
 // A Process is one process's part of a window.

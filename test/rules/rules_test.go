@@ -35,6 +35,7 @@ var layers = [][]string{
 	{"query/debug"},
 	{"query/inspect", "devcluster"},
 	{"query/export", "query/diff"},
+	{"query/verdict"},
 	{"web"},
 	{"cli"},
 }
@@ -42,7 +43,7 @@ var layers = [][]string{
 // A window replays with every node stopped, so the two sides know nothing of each other.
 var (
 	recording = []string{"host/hostdir", "host/collect", "record", "host/agent", "store/recorder", "store/catalog", "store/archive", "inject", "monitor", "doctor", "devcluster"}
-	replaying = []string{"links", "query/check", "replay", "rerun", "query/inspect", "query/export", "query/diff"}
+	replaying = []string{"links", "query/check", "replay", "rerun", "query/inspect", "query/export", "query/diff", "query/verdict"}
 )
 
 // Pure packages decide, and leave acting to their callers.

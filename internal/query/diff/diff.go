@@ -24,9 +24,11 @@ type Report struct {
 	To              time.Time       `json:"to"`
 	Derived         [2]string       `json:"derived"` // what each is a rerun of, or "" if it happened
 	FirstDifference *format.EventID `json:"first_difference"`
-	Spread          []Parting       `json:"spread"` // in the order that the change reached them
-	Output          Changes         `json:"output"`
-	Replies         Changes         `json:"replies"` // and whatever else was sent to the outside
+	// UntrustedFrom is the first guess of either run, or nil. Unless all was asked for, what was said is compared only up to it.
+	UntrustedFrom *window.Doubt `json:"untrusted_from"`
+	Spread        []Parting     `json:"spread"` // in the order that the change reached them
+	Output        Changes       `json:"output"`
+	Replies       Changes       `json:"replies"` // and whatever else was sent to the outside
 }
 
 // A Parting is the first event of one process that differs. Either side may have none there.
@@ -41,8 +43,8 @@ type Parting struct {
 }
 
 // Compare compares a window with another: usually, with a rerun of it. Both are replayed, from the
-// change on if the rerun has left excerpts.
-func Compare(ctx context.Context, a, b *inspect.Inspector, progress func(done, total uint64)) (*Report, error) {
+// change on if the rerun has left excerpts. All also compares what follows a guess, which may never have happened.
+func Compare(ctx context.Context, a, b *inspect.Inspector, all bool, progress func(done, total uint64)) (*Report, error) {
 	from, to := max(a.From, b.From), min(a.To, b.To)
 	related := slices.ContainsFunc(a.Processes, func(p *window.Process) bool { return b.Process(p.ID) != nil })
 	if !related || from > to {
@@ -63,6 +65,10 @@ func Compare(ctx context.Context, a, b *inspect.Inspector, progress func(done, t
 		}
 	}
 	r.Output, r.Replies = changes(nil, nil), changes(nil, nil)
+	r.UntrustedFrom = rerun.FirstGuess(a.Manifest, b.Manifest)
+	if r.UntrustedFrom != nil && !all {
+		to = min(to, r.UntrustedFrom.Time.UnixMicro())
+	}
 	if len(r.Spread) == 0 {
 		return r, nil
 	}
@@ -71,7 +77,7 @@ func Compare(ctx context.Context, a, b *inspect.Inspector, progress func(done, t
 
 	var output, replies [2][]inspect.Message
 	for i, in := range []*inspect.Inspector{a, b} {
-		said, err := hear(ctx, in, b.Window, inspect.Search{From: r.Spread[0].stamp.Time, To: to, WholeBodies: true, Only: func(e *abi.Record) bool {
+		said, err := Hear(ctx, in, b.Window, inspect.Search{From: r.Spread[0].stamp.Time, To: to, WholeBodies: true, Only: func(e *abi.Record) bool {
 			return e.Kind == abi.Output || mayGoOutside(e)
 		}, Progress: func(done, total uint64) {
 			if progress != nil {
@@ -93,8 +99,8 @@ func Compare(ctx context.Context, a, b *inspect.Inspector, progress func(done, t
 	return r, r.Replies.link(a, b)
 }
 
-// hear searches a window, by way of an excerpt if a rerun has left one that serves.
-func hear(ctx context.Context, in *inspect.Inspector, derived *window.Window, q inspect.Search) ([]inspect.Message, error) {
+// Hear searches a window, by way of an excerpt if a rerun has left one that serves.
+func Hear(ctx context.Context, in *inspect.Inspector, derived *window.Window, q inspect.Search) ([]inspect.Message, error) {
 	if excerpt := rerun.Excerpt(derived, in.Window); excerpt != nil && excerpt.From <= q.From && q.To <= excerpt.To {
 		if said, err := in.FindIn(ctx, excerpt, q); err == nil || ctx.Err() != nil {
 			return said, err

@@ -48,6 +48,8 @@ type Life struct {
 	// PathsKnown is set unless they were wanted and could not be had.
 	PathCalls  []PathCall
 	PathsKnown bool
+	// Said has the bytes of its writes to outside servers, by event. Only a replay can tell them.
+	Said map[uint64][]byte
 	// LastFault is the last event that is an injected fault, or 0.
 	LastFault uint64
 	// Clears are the answers to OpCleared that told of a new clearing.
@@ -86,8 +88,14 @@ type Place struct {
 	Reply        bool
 }
 
-// PlaceOf is the place of the message that r is about.
-func PlaceOf(r *abi.Record) Place { return Place{r.Conn, r.Stream, r.Flags&abi.Reply != 0} }
+// PlaceOf is the place of the message that r is about. A connection from an outside client has no number, and goes by its opening, which may be nil.
+func PlaceOf(r *abi.Record, o *Opening) Place {
+	place := Place{r.Conn, r.Stream, r.Flags&abi.Reply != 0}
+	if r.Conn == 0 && o != nil {
+		place.Conn = 1<<63 | o.Opened<<20 | uint64(o.FD)
+	}
+	return place
+}
 
 type question struct {
 	op     abi.Op
@@ -135,8 +143,9 @@ type Opening struct {
 	Trips     Trips    // of what was read at this end
 	Begun     []uint64 // the reads during the rerun that take the first byte of a recorded process's write
 	Randoms   []Input
-	Blocks    bool   // a device whose reads wait
-	Output    uint64 // 1 or 2, if it is another descriptor for stdout or stderr
+	Requests  []Request // the RPCs that it has sent or been delivered with no tag on the connection, in order
+	Blocks    bool      // a device whose reads wait
+	Output    uint64    // 1 or 2, if it is another descriptor for stdout or stderr
 
 	File          abi.FileID   // with its size, as it was opened, in Size
 	LastOverwrite uint64       // the last event that may have changed it other than at its end
@@ -165,6 +174,19 @@ type Opening struct {
 	early       []earlyWrite
 	position    int64
 	descriptors int
+}
+
+// A Request is the Send or the Deliver of an RPC's request.
+type Request struct {
+	Seq    uint64
+	Method string
+	Place  Place
+}
+
+func (o *Opening) noteRequest(r *abi.Record) {
+	if r.Flags&abi.Tagged == 0 && uint32(r.Stream) == 0 {
+		o.Requests = append(o.Requests, Request{r.Seq, string(r.Data), PlaceOf(r, o)})
+	}
 }
 
 // An Input is what one read brought. A Result of 0 or less is the end of the stream.

@@ -163,7 +163,7 @@ func (st *student) read(r *abi.Record) {
 		st.poll(r)
 	case abi.Send, abi.Deliver:
 		if r.Kind == abi.Deliver && r.Time >= st.change && r.Time <= st.until {
-			st.Deliveries = append(st.Deliveries, Delivery{PlaceOf(r), r.Seq, r.Peer, r.Time, crc32.ChecksumIEEE(r.Data), cmp.Or(r.Result, int64(r.Seq))})
+			st.Deliveries = append(st.Deliveries, Delivery{PlaceOf(r, st.open[r.FD]), r.Seq, r.Peer, r.Time, crc32.ChecksumIEEE(r.Data), cmp.Or(r.Result, int64(r.Seq))})
 		}
 		const http1 = 1 << 31 // and even; see package rpc
 		if stream := r.Stream >> 32; r.FD >= 0 && (stream&http1 == 0 || stream%2 == 1) {
@@ -171,6 +171,9 @@ func (st *student) read(r *abi.Record) {
 			o.FreeFrom = cmp.Or(o.FreeFrom, r.Seq)
 		} else if r.FD >= 0 {
 			st.opening(r).HTTP1 = true
+		}
+		if r.FD >= 0 && r.Flags&abi.Reply == 0 {
+			st.opening(r).noteRequest(r)
 		}
 	case abi.Output:
 		if r.Offset != 0 {
@@ -345,7 +348,7 @@ func (st *student) syscall(r *abi.Record) {
 			o.read(r)
 		case r.Kind == abi.Read && st.resent(r):
 			st.receive(o, r)
-		case r.Kind != abi.Read || !o.serves(r) || r.Time >= st.change && r.Time <= st.until:
+		case r.Kind != abi.Read || !o.serves(r) || r.Time >= st.from && r.Time <= st.until:
 			o.read(r)
 		case r.Time < st.change: // it will never be played again
 			r.Data = nil

@@ -16,6 +16,7 @@ import (
 // deliveries is how a process that has left its log knows a message for one that it got in the recording.
 type deliveries struct {
 	delays  []Delay // those of the change that it has yet to suffer
+	holds   []Hold  // and those that it has
 	byPlace map[baseline.Place]*baseline.Delivery
 	claimed map[uint64]bool          // recorded deliveries that have been made again
 	origins map[baseline.Place]int64 // of requests that a fault is holding
@@ -24,6 +25,18 @@ type deliveries struct {
 	unwithdrawn   map[string]bool                // the addresses at which some of those may come all the same; see withdrawDials
 	recordedConns map[uint64]uint64              // the numbers of the twins of the model's connections
 	lastInput     input
+}
+
+// placeOf is the place of the message that r is about.
+func (p *process) placeOf(r *abi.Record) baseline.Place {
+	s, ok := p.descriptors[r.FD].(*socket)
+	switch {
+	case !ok:
+		return baseline.PlaceOf(r, nil)
+	case s.place != nil:
+		return *s.place
+	}
+	return baseline.PlaceOf(r, s.recorded)
 }
 
 func (p *process) deliveryAt(place baseline.Place, method []byte) *baseline.Delivery {
@@ -47,7 +60,7 @@ func (p *process) deliveryAt(place baseline.Place, method []byte) *baseline.Deli
 // and a like one came at this time.
 func (p *process) origin(r *abi.Record) int64 {
 	const near = 20_000 // µs
-	place := baseline.PlaceOf(r)
+	place := p.placeOf(r)
 	best := p.deliveryAt(place, r.Data)
 	if origin, held := p.origins[place]; held {
 		return origin
@@ -79,6 +92,7 @@ func (p *process) takeDelay(fits func(*Delay) bool) (Delay, bool) {
 	for i, d := range p.delays {
 		if fits(&p.delays[i]) {
 			p.delays = slices.Delete(p.delays, i, i+1)
+			p.holds = append(p.holds, Hold{d, p.seq})
 			return d, true
 		}
 	}
@@ -95,7 +109,7 @@ func (p *process) delayAgain(q *Question, r *abi.Record) bool {
 	case q.Op == abi.OpDeliver && q.Flags&abi.Collect == 0:
 		delivery := *r
 		p.answer(q, &delivery)
-		recorded := p.deliveryAt(baseline.PlaceOf(&delivery), delivery.Data)
+		recorded := p.deliveryAt(p.placeOf(&delivery), delivery.Data)
 		d, ok := p.takeDelay(func(d *Delay) bool { return recorded != nil && d.Seq == recorded.Seq })
 		if !ok {
 			return false
@@ -104,7 +118,7 @@ func (p *process) delayAgain(q *Question, r *abi.Record) bool {
 		r.Kind, r.Data, r.Result = abi.Fault, fmt.Append(nil, "delay ", d.By), d.By.Nanoseconds()
 		p.errand(r.Time, func() {
 			if s == nil || s.twin != nil || s.peer != nil && s.peer.owner.left || delivery.Flags&abi.Reply != 0 {
-				p.doubt(delivery.Seq, "the change", fmt.Sprintf("a message was taken for %v, and delayed, since it had the same method and place on its connection", p.Process.Event(d.Seq)))
+				p.list(delivery.Seq, "the change", fmt.Sprintf("a message was taken for %v, and delayed, since it had the same method and place on its connection", p.Process.Event(d.Seq)))
 			}
 		})
 		return true
@@ -120,7 +134,7 @@ func (p *process) delayAgain(q *Question, r *abi.Record) bool {
 			return false
 		}
 		if !f.recorded {
-			p.assume("the change", fmt.Sprintf("a message was taken for %v, and delayed, since it had the same place on its connection", p.Process.Event(d.Seq)))
+			p.approximate("the change", fmt.Sprintf("a message was taken for %v, and delayed, since it had the same place on its connection", p.Process.Event(d.Seq)))
 		}
 		s.name(r)
 		r.Kind, r.Data, r.Result = abi.Fault, fmt.Append(nil, "delay ", d.By), failure(unix.EAGAIN)
@@ -154,7 +168,7 @@ func (p *process) pushBack(held *abi.Record) {
 	until := held.Time + held.Result/1000 + slack
 	if i := slices.IndexFunc(s.inbox, func(f *frame) bool { return len(f.bytes)-f.read >= large }); i >= 0 && s.inbox[i].at < until {
 		s.inbox[i].held = max(s.inbox[i].held, until)
-		p.assume("outside clients", "one was taken to stop sending on its connection while an item of its stream was held, as flow control would make it")
+		p.approximate("outside clients", "one was taken to stop sending on its connection while an item of its stream was held, as flow control would make it")
 	}
 }
 
@@ -187,7 +201,7 @@ func (p *process) moved(recorded, now int64) bool {
 		return false
 	}
 	if to-from-p.Tempo.Stalled(from, to) <= modelError {
-		p.assume("its host", "a message was sent or read on the other side of a stall than in the recording, which a rerun can do whatever the change")
+		p.approximate("its host", "a message was sent or read on the other side of a stall than in the recording, which a rerun can do whatever the change")
 	}
 	return true
 }
@@ -199,7 +213,7 @@ func (p *process) doubtOrder(s *socket, f *frame, now int64) {
 		return
 	}
 	if last := p.lastInput; last.from != s && f.recordedAt < last.recordedAt {
-		p.assume("the order of messages", "two that came within 2 ms of their recorded times were read the other way round, which a rerun can do whatever the change")
+		p.approximate("the order of messages", "two that came within 2 ms of their recorded times were read the other way round, which a rerun can do whatever the change")
 	}
 	p.lastInput = input{s, f.recordedAt}
 }

@@ -199,6 +199,7 @@ func (s *socket) follow(r *abi.Record, q *Question) []byte {
 	case r.Kind == abi.Write:
 		if x := p.Asks[r.Seq]; x != nil && s.talk != nil && s.talk.with != nil {
 			server := s.talk.with
+			s.talk.noteRecordedRequest(x)
 			p.errand(r.Time, func() { server.asked(x) })
 		}
 	case s.outside() && r.Kind == abi.Read:

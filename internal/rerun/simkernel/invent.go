@@ -109,16 +109,16 @@ func (p *process) invent(now int64) error {
 	}
 	stall, ok := p.Tempo.NextStall(now - 1)
 	if ok && stall.To == now && now-max(stall.From, p.last.Time) >= longWait || !waits(q) && p.Tempo.Stalled(p.last.Time, now) >= longWait {
-		p.assume("its host", "it stood still for 0.1 s or more just when it had in the recording, whatever the cause was")
+		p.approximate("its host", "it stood still for 0.1 s or more just when it had in the recording, whatever the cause was")
 	}
 	if p.SilentFrom != 0 && p.SilentToTheEnd() && now > p.SilentFrom+longWait {
-		p.assume("its host", "it was taken to be idle after its last recorded event, though it may have been paused")
+		p.approximate("its host", "it was taken to be idle after its last recorded event, though it may have been paused")
 	}
 	if waits(q) && q.Args[abi.SharedDraw] != 0 {
-		p.assume("random numbers", "goroutines that share a rand.Rand drew from it in the rerun's order, so one that the change did not touch may have got other numbers")
+		p.approximate("random numbers", "goroutines that share a rand.Rand drew from it in the rerun's order, so one that the change did not touch may have got other numbers")
 	}
 	if _, inAssembly := p.slowSlice(q); inAssembly {
-		p.assume("its speed", "a goroutine that had been in assembly was taken to stay there, at the recorded pace, for as long as it did not block")
+		p.approximate("its speed", "a goroutine that had been in assembly was taken to stay there, at the recorded pace, for as long as it did not block")
 	}
 	if p.endsRun(q, now) {
 		return nil
@@ -136,7 +136,7 @@ func (p *process) invent(now int64) error {
 			return p.actor.Checkpoint(&r)
 		case abi.Exit:
 			if p.QuietEnd && !p.crashed {
-				p.assume("its host", "it was killed at the last time at which it is known to have been alive; the kill may have come up to a second later")
+				p.approximate("its host", "it was killed at the last time at which it is known to have been alive; the kill may have come up to a second later")
 			}
 		case abi.Signal:
 			r.Op, r.Checks = q.Op, preemptedAfter(q)
@@ -151,7 +151,7 @@ func (p *process) invent(now int64) error {
 		payload = p.answer(q, &r)
 	}
 	if r.Kind == abi.Deliver {
-		delete(p.origins, baseline.PlaceOf(&r))
+		delete(p.origins, p.placeOf(&r))
 	}
 	if baseline.IsWrite(r.Op) {
 		r.Digest = 0
@@ -224,7 +224,7 @@ func (p *process) answer(q *Question, r *abi.Record) []byte {
 	case abi.OpCleared:
 		r.Result = p.cleared(r.Time)
 	case abi.OpGuess:
-		p.assume("the change", guesses[abi.Guess(q.Args[0])])
+		p.approximate("the change", guesses[abi.Guess(q.Args[0])])
 	case abi.OpPings:
 		if s, ok := d.(*socket); ok && s.talk != nil && s.talk.excusePings() {
 			r.Result = 1

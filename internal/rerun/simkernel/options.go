@@ -71,7 +71,7 @@ func (s *socket) optionValue(o option, room uint32) ([]byte, bool) {
 		if len(asked) < 4 {
 			return nil, false
 		}
-		s.owner.assume("the kernel", "a socket's buffer was taken to be as large as the process had asked for")
+		s.owner.approximate("the kernel", "a socket's buffer was taken to be as large as the process had asked for")
 		return int32Bytes(2 * int(binary.LittleEndian.Uint32(asked))), true // Linux doubles it
 	case option{unix.SOL_SOCKET, unix.SO_LINGER}, option{unix.SOL_SOCKET, unix.SO_RCVTIMEO}, option{unix.SOL_SOCKET, unix.SO_SNDTIMEO},
 		option{unix.SOL_TCP, unix.TCP_INFO}: // gRPC reads these for channelz
@@ -100,7 +100,7 @@ func (s *socket) optionOfAnother(q *Question, r *abi.Record) bool {
 	asked.Args[3] = 0 // the room for the value, which like that for its size is not in a digest
 	nearest, ok := p.answerOnAny(&asked, 4, r.Time, func(o *baseline.Opening) bool { return o.Type == s.kind })
 	if ok {
-		p.assume("the kernel", "an option of a socket was taken to be that of a recorded socket of the same kind")
+		p.approximate("the kernel", "an option of a socket was taken to be that of a recorded socket of the same kind")
 		r.Result, r.Data = nearest.Result, nearest.Data
 	}
 	return ok

@@ -8,6 +8,7 @@ import (
 
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
 )
 
 // An outsider is a server that was not recorded, such as a database. All that is known of it is
@@ -23,6 +24,7 @@ type outsider struct {
 	made      map[*abi.Record]bool // by a process that has left its log
 	openings  []*baseline.Opening
 	taken     map[*baseline.Opening]bool
+	store
 }
 
 // An ask is a recorded write to an outsider.
@@ -49,6 +51,10 @@ type talk struct {
 	// exchanges that are counted, and those that it has sent since it was last owed none.
 	got, owed, ahead int64
 	counted          int
+
+	requests []*request // to a server, in step or not
+	flight   *flight    // the one request of a client's connection that the model has made
+	redials  *bool      // what canRedial has found
 }
 
 func (w *World) meetOutsiders() {
@@ -67,7 +73,7 @@ func (w *World) meetOutsiders() {
 				w.outside[address] = &outsider{address: address, used: map[*baseline.Exchange]bool{}, taken: map[*baseline.Opening]bool{}, made: map[*abi.Record]bool{}}
 			}
 			server := w.outside[address]
-			s.talk.with, server.openings = server, append(server.openings, o)
+			s.talk.with, server.openings, server.talks = server, append(server.openings, o), append(server.talks, s.talk)
 			for _, x := range o.Exchanges {
 				if len(x.Asks) > 0 {
 					server.exchanges = append(server.exchanges, x)
@@ -81,6 +87,7 @@ func (w *World) meetOutsiders() {
 	for _, server := range w.outside {
 		slices.SortStableFunc(server.exchanges, func(a, b *baseline.Exchange) int { return cmp.Compare(a.Asks[0].Time, b.Asks[0].Time) })
 		slices.SortStableFunc(server.asks, func(a, b ask) int { return cmp.Compare(a.Time, b.Time) })
+		w.transcribe(server)
 	}
 }
 
@@ -107,16 +114,17 @@ func (t *talk) heard(recordedAt int64) {
 	p := t.socket.owner
 	t.doubtUntagged()
 	if seq, now := p.seq, p.last.Time; t.with != nil {
+		t.noteRead(seq, now, recordedAt)
 		p.errand(now, func() {
 			if !t.with.disturbed && t.with.lacks(min(now, recordedAt)) {
-				p.doubt(seq, t.with.address, "it said what it said in the recording, though it had not yet been sent all that it had been by then")
+				p.list(seq, t.with.address, "it said what it said in the recording, though it had not yet been sent all that it had been by then")
 			}
 			if t.with.disturbed {
-				p.doubt(seq, t.with.address, "it answered as in the recording, though it had been asked something else, or in another order")
+				p.list(seq, t.with.address, "it answered as in the recording, though it had been asked something else, or in another order")
 			}
 		})
 	} else if t.differs {
-		p.assume("clients of "+baseline.Address(t.socket.local), "they went on as in the recording, though they had been answered differently")
+		p.approximate("clients of "+baseline.Address(t.socket.local), "they went on as in the recording, though they had been answered differently")
 	}
 }
 
@@ -134,7 +142,7 @@ func (t *talk) doubtFlowControl(f *frame) {
 	if t.got >= t.owed {
 		t.ahead = 0
 	} else if t.ahead += int64(len(f.bytes)); t.ahead >= maxBurst {
-		t.socket.owner.assume("clients of "+baseline.Address(t.socket.local),
+		t.socket.owner.approximate("clients of "+baseline.Address(t.socket.local),
 			"one sent 32 kB or more ahead of the replies that it had had by then; HTTP/2's flow control might have stopped it, and the server may reset its stream")
 	}
 }
@@ -145,7 +153,7 @@ func (t *talk) excusePings() bool {
 	if t.script.PingedOut != 0 && t.reached >= t.script.PingedOut {
 		return false
 	}
-	t.socket.owner.assume("clients of "+baseline.Address(t.socket.local),
+	t.socket.owner.approximate("clients of "+baseline.Address(t.socket.local),
 		"one sent its recorded pings ahead of the replies that they had followed, and the gRPC server was kept from dropping it for that")
 	return true
 }
@@ -165,6 +173,7 @@ func (t *talk) resume(seq uint64) {
 		}
 		if t.next++; made < len(x.Asks) && t.with != nil {
 			t.current, t.asked = x, made
+			t.forgetWrites(x, seq)
 			break
 		}
 		for i := range x.Answers {
@@ -174,6 +183,7 @@ func (t *talk) resume(seq uint64) {
 		}
 	}
 	t.flow(0)
+	t.stopWaiting()
 }
 
 // begin starts the talk on a connection that the model has just accepted or made.
@@ -182,6 +192,7 @@ func (t *talk) begin(now int64) {
 		t.next++
 		t.answer(x[0], t.script.OpenedAt, now)
 	}
+	t.stopWaiting()
 }
 
 // maxBurst is how much a client that makes many calls at once sends before the server's handlers get to read.
@@ -216,14 +227,22 @@ func (t *talk) answer(x *baseline.Exchange, askedAt, now int64) {
 // A client with a pool would have taken another connection. Ours has only the recorded one, which
 // was busy nearly always if it was the pool's favourite, so the model's own errors pile up there.
 func (t *talk) hold(due, made int64) {
-	switch p := t.socket.owner; {
-	case due > p.world.until:
+	p, why := t.socket.owner, ""
+	switch {
+	case due > p.world.until || made-due <= lead:
+		return
 	case made > p.world.until:
-		p.doubt(p.last.Seq, "outside clients", "a request still waited at the end for an earlier reply on its connection, so its own reply is gone; "+blameless)
+		why = "a request still waited at the end for an earlier reply on its connection, so its own reply is gone; " + blameless
 	case made-due >= longWait:
-		p.doubt(p.last.Seq, "outside clients", "a request waited 0.1 s or more for an earlier reply on its connection; "+blameless)
-	case made-due > lead:
-		p.doubt(p.last.Seq, "outside clients", "a request was held, for under 0.1 s, behind an earlier one on its connection, which on another connection it could have overtaken")
+		why = "a request waited 0.1 s or more for an earlier reply on its connection; " + blameless
+	default:
+		why = "a request was held, for under 0.1 s, behind an earlier one on its connection, which on another connection it could have overtaken"
+	}
+	d := p.list(p.last.Seq, "outside clients", why)
+	if t.canRedial() {
+		p.varies = true
+	} else if made-due > modelError && !d.Decisive && t.script.FreeFrom == 0 {
+		d.Decisive, d.First, d.Time, d.Remedy = true, p.Process.Event(p.last.Seq), window.Time(due), "record that client too"
 	}
 }
 
@@ -251,25 +270,30 @@ func (t *talk) say(b []byte, write *abi.Record) {
 	size, sum, seq, now := len(b), abi.Checksum(b), write.Seq, write.Time
 	same := func(ask *abi.Record) bool { return ask.Result == int64(size) && ask.Digest == sum }
 	t.got += int64(size)
-	if t.said++; t.with == nil {
+	if t.said++; t.flight != nil {
+		t.flight.hear(b, now)
+	} else if t.with == nil {
 		t.reply(same, now)
 	} else {
-		t.socket.owner.errand(now, func() { t.ask(same, size, seq, now) })
+		r, b := t.noteWrite(b, write), slices.Clone(b)
+		t.socket.owner.errand(now, func() { t.ask(r, b, seq, now) })
 	}
 }
 
-// ask takes a write to a server.
-func (t *talk) ask(same func(*abi.Record) bool, size int, seq uint64, now int64) {
-	x := t.current
+// ask takes a write to a server, which is part of a request.
+func (t *talk) ask(r *request, b []byte, seq uint64, now int64) {
+	x, same := t.current, t.with.matcher(b, r.Clock)
 	if x == nil {
-		if x = t.choose(same, size, now); x == nil {
+		if x = t.choose(same, len(b), now); x == nil {
 			t.with.disturbed = true
-			t.socket.owner.doubt(seq, t.with.address, "it was asked something that the recording has no answer to, and stayed silent").unanswered = true
+			d := t.socket.owner.doubt(seq, t.with.address, "it was asked something that the recording has no answer to, and stayed silent")
+			d.unanswered, d.Remedy = true, t.with.remedy()
 			return
 		}
 		t.with.asked(x)
 		t.asked = 0
 	}
+	r.answerFrom(t.with.calls[x])
 	t.with.made[&x.Asks[t.asked]] = true
 	t.with.disturbed = t.with.disturbed || !same(&x.Asks[t.asked])
 	if t.current, t.asked = x, t.asked+1; t.asked == len(x.Asks) {
@@ -339,6 +363,10 @@ func (t *talk) choose(same func(*abi.Record) bool, size int, now int64) *baselin
 // hangUp notes that the process has closed the connection.
 func (t *talk) hangUp() {
 	p, x := t.socket.owner, t.script.Exchanges
+	if t.flight != nil {
+		t.flight.hearEnd()
+		return
+	}
 	more := slices.ContainsFunc(t.socket.inbox, func(f *frame) bool { return !f.end }) ||
 		t.next < len(x) && slices.ContainsFunc(x[t.next].Answers, func(in baseline.Input) bool { return in.Result > 0 })
 	if p.left && !p.dead && t.with == nil && more {
@@ -406,6 +434,7 @@ func (s *socket) callOutside(now int64) bool {
 			break
 		}
 	}
+	server.talks = append(server.talks, s.talk)
 	s.talk.begin(now)
 	return true
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -31,6 +32,8 @@ type process struct {
 	departure Departure
 	doubts    []*Doubt
 	doubted   map[doubtKey]*Doubt
+	times     []eventTime
+	varies    bool // see Outcome.Varies
 	turnEnd
 
 	left       bool
@@ -125,7 +128,7 @@ func (p *process) plan() error {
 		}
 		// A process that is yet to start, or about to be killed, hears nothing.
 		if asked = p.last.Kind > abi.Start && (answer == nil && !p.Ends || answer != nil && answer.Op == abi.OpWait); asked {
-			due = min(due, max(min(p.news, p.nextNotice()), p.last.Time))
+			due = min(due, max(min(p.news, p.nextNotice(), p.mustLeaveAt()), p.last.Time))
 		}
 	}
 	p.due, p.asked = due, asked
@@ -143,7 +146,7 @@ func (p *process) afterStalls(q *Question, due int64) int64 {
 	}
 	if resumes > p.world.until && p.world.until-due >= longWait && !p.stalledToTheEnd {
 		p.stalledToTheEnd = true
-		p.assume("its host", "it stood still to the end of the rerun, as it did in the recording, whatever the cause was")
+		p.approximate("its host", "it stood still to the end of the rerun, as it did in the recording, whatever the cause was")
 	}
 	return resumes
 }
@@ -189,12 +192,22 @@ func (p *process) step() error {
 	case p.awaited != nil && format.IsAnswer(r):
 		p.leave(now, "its last life had not yet ended")
 	case looks && p.noticed(now):
+	case p.mustLeaveAt() <= now && (looks || format.IsAnswer(r)):
+		p.leave(now, "it is modelled from here on, as a control")
 	case looks && p.news <= now:
 		p.leave(now, "something arrived that had not, or not then")
 	case r != nil && r.Time <= now: // or else a fault was due, and did not fire
 		return p.follow(r)
 	}
 	return nil
+}
+
+// mustLeaveAt is when a control run takes the process off its log, or never. One with a delay to come leaves there.
+func (p *process) mustLeaveAt() int64 {
+	if at, ok := p.world.Departures[p.Process.ID]; ok && p.world.changed && len(p.delays) == 0 {
+		return at
+	}
+	return never
 }
 
 // leave ends the process's reliance on its log, and sets the model to where the log had come.
@@ -251,6 +264,7 @@ func (p *process) pass(r *abi.Record) {
 	if p.left {
 		p.pace = p.Tempo.Pace(r.Time)
 	}
+	p.noteTime(r)
 	p.burst.Pass(r)
 	if polls(r.Op) || p.sliceBegan == 0 {
 		p.sliceBegan = r.Time
@@ -274,7 +288,13 @@ func (p *process) killedAsRecorded() bool {
 // mourn says what was asked for and never came: a delay, a client's requests, or a life to follow this one.
 func (p *process) mourn() {
 	for _, d := range p.delays {
-		p.cannotAnswer("the change", fmt.Sprintf("%v was not delayed, since the rerun has no such delivery", p.Process.Event(d.Seq)))
+		p.list(p.seq, "the change", fmt.Sprintf("%v was not delayed, since the rerun has no such delivery", p.Process.Event(d.Seq))).unanswered = true
+	}
+	for _, h := range p.holds {
+		if short := time.Duration(p.timeOf(h.Fault)-p.world.until)*time.Microsecond + h.By; short > 0 {
+			d := p.doubt(h.Fault, "the change", fmt.Sprintf("the rerun ends %v before the delayed message %v arrives", short.Round(time.Millisecond), p.Process.Event(h.Seq)))
+			d.unanswered, d.Time, d.Remedy = true, window.Time(p.world.until), "pull a window that ends later, or use a shorter delay"
+		}
 	}
 	for _, s := range p.sockets {
 		if p.left && s.talk != nil {
@@ -282,7 +302,7 @@ func (p *process) mourn() {
 		}
 	}
 	if p.left && p.Tempo.InAssembly(p.departure.Time.UnixMicro(), p.last.Time) {
-		p.assume("its speed", "live it spent long in assembly, which takes no time in a rerun unless the goroutine was there before the change reached it")
+		p.approximate("its speed", "live it spent long in assembly, which takes no time in a rerun unless the goroutine was there before the change reached it")
 	}
 	if p.dead && p.left && (!p.Ends || p.outlivedRestart) && !p.omitted {
 		p.cannotAnswer("its supervisor", "the process ended, and the recording holds no restart of it from then on")

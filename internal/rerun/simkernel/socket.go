@@ -16,6 +16,7 @@ type socket struct {
 	owner       *process
 	recorded    *baseline.Opening // nil if the rerun made it
 	twin        *baseline.Opening // if the model connected it: the recorded one that it stands for, or nil
+	place       *baseline.Place   // if the model made it for one request of an outside client: what stands for that request
 	fd          int32
 	descriptors int
 	kind        abi.DescriptorType

@@ -30,6 +30,7 @@ type Crew func(processes []int, take func(process int))
 
 type schedule struct {
 	changed        bool // the run-up is over
+	changedAt      int64
 	until          int64
 	floor, horizon int64
 	agenda         []slot // by process, and apart from them, since every wave reads it all
@@ -68,6 +69,9 @@ func (p *process) errand(time int64, do func()) {
 	p.turnEnd.errands = append(p.turnEnd.errands, errand{time, p.index, p.seq, do})
 }
 
+// add takes on an errand, between waves.
+func (s *schedule) add(e errand) { heap.Push(&s.errands, e) }
+
 // RunUp simulates every event before the change, and none of it.
 func (w *World) RunUp(ctx context.Context, change int64, crew Crew) error {
 	return w.run(ctx, change-1, stride, crew, func(int64) {})
@@ -75,7 +79,12 @@ func (w *World) RunUp(ctx context.Context, change int64, crew Crew) error {
 
 // Run goes on from there, through a time. It tells progress the time now and then.
 func (w *World) Run(ctx context.Context, until int64, crew Crew, progress func(now int64)) (*Outcome, error) {
-	w.changed = true
+	w.changed, w.changedAt = true, w.until+1
+	for i, p := range w.processes {
+		if at := p.mustLeaveAt(); p.asked && at < w.agenda[i].due {
+			w.agenda[i] = slot{due: max(at, p.last.Time)}
+		}
+	}
 	if err := w.run(ctx, until, lead, crew, progress); err != nil {
 		return nil, err
 	}
@@ -118,7 +127,7 @@ func (w *World) raiseFloor() int64 {
 	for _, s := range w.agenda {
 		w.floor = min(w.floor, s.due)
 	}
-	for len(w.errands) > 0 && w.errands[0].time < w.floor {
+	for len(w.errands) > 0 && w.errands[0].time < w.floor && w.errands[0].time <= w.until {
 		e := heap.Pop(&w.errands).(errand)
 		e.do()
 		w.floor = min(w.floor, w.agenda[e.process].due)
@@ -157,7 +166,7 @@ func (w *World) collect(p *process) {
 		}
 	}
 	for _, e := range p.turnEnd.errands {
-		heap.Push(&w.errands, e)
+		w.add(e)
 	}
 	clear(p.posted)
 	p.posted, p.turnEnd.errands = p.posted[:0], nil

@@ -23,7 +23,6 @@ import (
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/faultmatch"
-	"reprise.dev/reprise/internal/window"
 )
 
 // An Actor is a real process under the world's direction, and the log that it is making.
@@ -74,6 +73,12 @@ type Delay struct {
 	By         time.Duration
 }
 
+// A Hold is a delay that has taken effect.
+type Hold struct {
+	Delay
+	Fault uint64 // the rerun's event at which it began
+}
+
 // An Outcome is what a run has to tell besides its logs.
 type Outcome struct {
 	Departures []Departure `json:"departures"` // in the order that they happened
@@ -85,6 +90,14 @@ type Outcome struct {
 	Ended      string      `json:"ended,omitempty"` // why, if that was early
 	Missed     []Delay     `json:"-"`               // those whose deliveries never came
 	Waves      int64       `json:"waves"`
+
+	Holds []Hold `json:"-"`
+	// Guesses are the decisive doubts of each life, in no order.
+	Guesses []Guess `json:"-"`
+	// Neighbours are groups of processes that may affect each other through an outside server.
+	Neighbours [][]format.ProcessID `json:"-"`
+	// Varies is set if the run made a choice that Options.Alternative makes otherwise.
+	Varies bool `json:"-"`
 }
 
 // A Departure is a process leaving its log.
@@ -95,20 +108,24 @@ type Departure struct {
 	Why     string         `json:"why"`
 }
 
-// A Doubt is a guess or an unanswered question, as it is being counted.
-type Doubt struct {
-	window.Doubt
-
-	time       int64
-	unanswered bool
+// Options are set before a world runs.
+type Options struct {
+	// Alternative reverses the model's choices where the recording allows either: whether an outside client waits for
+	// its connection or opens another, and which replica a proxy picks.
+	Alternative bool
+	// Departures makes processes leave their logs at these times, if they have not by then. A control run uses it to see what the model does by itself.
+	Departures map[format.ProcessID]int64
+	// Tolerance is how far two requests to an outside server may move, in µs, and still be taken to be in their recorded order.
+	Tolerance int64
+	// Prepared returns the SQL of a statement that a life prepared before its checkpoint. It may be nil.
+	Prepared func(life *baseline.Life, name string) (sql string, known bool)
 }
-
-type doubtKey struct{ process, peer, why string }
 
 // A World is one rerun.
 type World struct {
 	processes []*process
 	schedule
+	Options
 	delays  []Delay
 	parties map[uint64]*faultmatch.Party // by process; 0 is the outside
 	network network
@@ -116,6 +133,8 @@ type World struct {
 	dials   map[string][]*baseline.Opening // the recorded connects to an outside address, in order of time, if any failed
 	latest  map[string]*process            // the last life of each name
 	outcome Outcome
+
+	launched uint64 // how many flights
 }
 
 const never = math.MaxInt64
@@ -140,6 +159,7 @@ func New(lives []*baseline.Life, actors []Actor, delays []Delay) *World {
 func (w *World) conclude() *Outcome {
 	o := &w.outcome
 	var doubts []*Doubt
+	w.doubtAnswers()
 	w.doubtAliases()
 	w.doubtMadeNames()
 	for _, p := range w.processes {
@@ -150,7 +170,8 @@ func (w *World) conclude() *Outcome {
 		if p.mourn(); p.left {
 			o.Departures = append(o.Departures, p.departure)
 		}
-		doubts = append(doubts, p.doubts...)
+		doubts, o.Guesses = append(doubts, p.doubts...), append(o.Guesses, p.guesses()...)
+		o.Varies, o.Holds = o.Varies || p.varies, append(o.Holds, p.holds...)
 	}
 	for _, d := range w.delays {
 		done := func(p *process) bool {
@@ -167,6 +188,9 @@ func (w *World) conclude() *Outcome {
 		key := doubtKey{d.Process, d.Peer, d.Why}
 		if first := firsts[key]; first != nil {
 			first.Count += d.Count
+			if d.Decisive && (!first.Decisive || d.Time.Before(first.Time)) {
+				first.Decisive, first.First, first.Time, first.Remedy = true, d.First, d.Time, d.Remedy
+			}
 		} else if firsts[key] = d; d.unanswered {
 			o.Unanswered = append(o.Unanswered, d)
 		} else {
@@ -174,20 +198,4 @@ func (w *World) conclude() *Outcome {
 		}
 	}
 	return o
-}
-
-func (p *process) assume(peer, why string) { p.doubt(p.seq, peer, why) }
-
-func (p *process) cannotAnswer(peer, why string) { p.doubt(p.seq, peer, why).unanswered = true }
-
-// doubt notes that an event's answer is assumed. Every guess of the model passes through it, and so is stored in the derived window.
-func (p *process) doubt(seq uint64, peer, why string) *Doubt {
-	key := doubtKey{peer: peer, why: why}
-	d := p.doubted[key]
-	if d == nil {
-		d = &Doubt{Doubt: window.Doubt{Process: p.Process.Name, Peer: peer, Why: why, First: p.Process.Event(seq)}, time: p.last.Time}
-		p.doubted[key], p.doubts = d, append(p.doubts, d)
-	}
-	d.Count++
-	return d
 }

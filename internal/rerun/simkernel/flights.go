@@ -1,0 +1,114 @@
+package simkernel
+
+import (
+	"slices"
+
+	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/rerun/httpwire"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// A flight is one HTTP/1 request that the model brings to a recorded server on a connection of its own, and the reply.
+type flight struct {
+	socket *socket // the server's end
+	method string
+	reply  []byte
+	over   bool
+}
+
+// launch makes a new connection to the listener that accepted a recorded one, with a request on it. The place is that of the
+// recorded request that it stands for, or nil. It returns nil if nothing listens there now. It must be called between waves.
+func (w *World) launch(like *baseline.Opening, request []byte, place *baseline.Place, at int64) *flight {
+	recorded := w.network.sockets[like]
+	address := like.Local
+	if l := listenerOf(like); len(address) == 0 && l != nil {
+		address = l.Local
+	}
+	listener, _ := recorded.find(address, abi.Listening)
+	if listener == nil {
+		return nil
+	}
+	if w.launched++; place == nil {
+		place = &baseline.Place{Conn: 1<<62 | w.launched}
+	}
+	s := &socket{owner: listener.owner, kind: abi.Stream, family: listener.family, local: address, remote: like.Remote, place: place}
+	f := &flight{socket: s, method: httpwire.Method(request)}
+	s.talk = &talk{socket: s, script: &baseline.Opening{}, flight: f}
+	s.inbox = []*frame{{at: at, bytes: request, epoch: -1}}
+	listener.ring(call{at, s}, false)
+	w.floor = min(w.floor, w.agenda[s.owner.index].due)
+	return f
+}
+
+// hear takes a write of the server's.
+func (f *flight) hear(b []byte, now int64) {
+	f.reply = append(f.reply, b...)
+	if reply, whole := httpwire.ParseReply(f.reply, f.method, false); whole && !f.over {
+		f.finish(reply, now)
+		f.socket.receive(&frame{at: now + nearby, end: true})
+	}
+}
+
+// hearEnd notes that the server has closed the connection.
+func (f *flight) hearEnd() {
+	if !f.over {
+		reply, _ := httpwire.ParseReply(f.reply, f.method, true)
+		f.finish(reply, f.socket.owner.last.Time)
+	}
+}
+
+// finish takes the whole reply, or nil if there will be none.
+func (f *flight) finish(_ *httpwire.Message, _ int64) { f.over = true }
+
+// asks reports whether an outside client's turn brought any bytes.
+func asks(x *baseline.Exchange) bool { return len(x.Answers) > 0 && x.Answers[0].Result > 0 }
+
+// canRedial reports whether the talk is with a client whose remaining requests could each be made on another connection: plain HTTP/1.
+func (t *talk) canRedial() bool {
+	if t.redials == nil {
+		x := t.script.Exchanges[max(t.next-1, 0):]
+		broken := slices.IndexFunc(x, func(x *baseline.Exchange) bool {
+			_, whole := httpwire.ParseRequest(x.Heard())
+			return asks(x) && x.Answers[0].Time >= t.socket.owner.world.changedAt && !whole
+		})
+		t.redials = new(t.with == nil && t.script.HTTP1 && (broken < 0 || broken > 0 && broken == len(x)-1)) // the log may end within the last
+	}
+	return *t.redials
+}
+
+// requestIn returns the request that an outside client's turn delivered, or nil.
+func requestIn(x *baseline.Exchange) *baseline.Request {
+	all := x.Opening.Requests
+	i, _ := slices.BinarySearchFunc(all, x.Answers[0].Seq, func(r baseline.Request, seq uint64) int { return int(r.Seq) - int(seq) })
+	if i == len(all) {
+		return nil
+	}
+	return &all[i]
+}
+
+// redial has an outside client make a recorded request on a new connection, at its recorded time.
+func (w *World) redial(x *baseline.Exchange, now int64) {
+	var place *baseline.Place
+	if r := requestIn(x); r != nil {
+		place = &r.Place
+	}
+	p, at := w.network.sockets[x.Opening].owner, max(now, x.Answers[0].Time)
+	w.add(errand{at - lead, p.index, x.Answers[0].Seq, func() { w.launch(x.Opening, x.Heard(), place, at) }})
+}
+
+// stopWaiting makes, in an alternative run, a client send each of its remaining requests on time, whether or not the last has been answered.
+func (t *talk) stopWaiting() {
+	p, rest := t.socket.owner, t.script.Exchanges[t.next:]
+	if !p.world.Alternative || !slices.ContainsFunc(rest, asks) || !t.canRedial() {
+		return
+	}
+	now := p.last.Time
+	t.next = len(t.script.Exchanges)
+	p.errand(now, func() {
+		for _, x := range rest {
+			if asks(x) {
+				p.world.redial(x, now)
+			}
+		}
+	})
+}

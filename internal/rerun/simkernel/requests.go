@@ -1,0 +1,149 @@
+package simkernel
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/rerun/stores"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// This file keeps what an outside server was asked in each run, so that package stores can tell which recorded answers still hold.
+
+// A store is an outsider's requests.
+type store struct {
+	stores.Server
+	calls  map[*baseline.Exchange]*stores.Call // as recorded
+	shapes map[*abi.Record]string              // of the recorded writes
+	talks  []*talk
+}
+
+// A request is a call in the rerun.
+type request struct {
+	stores.Call
+	answered bool // a read has followed, so the next write begins another
+	mixed    bool // its writes were taken for those of several recorded calls
+}
+
+// transcribe fills in a server's recorded calls.
+func (w *World) transcribe(o *outsider) {
+	o.calls, o.shapes = map[*baseline.Exchange]*stores.Call{}, map[*abi.Record]string{}
+	for conn, t := range o.talks {
+		p := t.socket.owner
+		for _, x := range t.script.Exchanges {
+			c := &stores.Call{Conn: conn, Process: p.index, Sent: t.script.OpenedAt}
+			for i, ask := range x.Asks {
+				if c.Request = append(c.Request, p.Said[ask.Seq]...); i == 0 {
+					c.Sent, c.Clock = ask.Time, ask.Mono+ask.Wall
+				}
+			}
+			for _, in := range x.Answers {
+				if in.Result > 0 {
+					c.Answer, c.Reads = append(c.Answer, in.Payload...), append(c.Reads, stores.Read{Seq: in.Seq, Time: in.Time, RecordedAt: in.Time})
+				}
+			}
+			o.calls[x], o.Recorded = c, append(o.Recorded, c)
+		}
+	}
+	o.Protocol = stores.ProtocolOf(o.Recorded)
+	for _, a := range o.asks {
+		if b := a.by.Said[a.Seq]; b != nil {
+			o.shapes[a.Record] = o.Protocol.Shape(b, a.Mono+a.Wall)
+		}
+	}
+}
+
+// matcher returns a function that tells whether a recorded write is the same as some bytes, but for readings of the clock.
+func (o *outsider) matcher(b []byte, clock int64) func(*abi.Record) bool {
+	sum, shape := abi.Checksum(b), o.Protocol.Shape(b, clock)
+	return func(ask *abi.Record) bool {
+		return ask.Result == int64(len(b)) && ask.Digest == sum || o.shapes[ask] == shape
+	}
+}
+
+// noteRecordedRequest notes a request that begins in step. Its later writes are taken to be the recorded ones.
+func (t *talk) noteRecordedRequest(x *baseline.Exchange) {
+	c := t.with.calls[x]
+	t.requests = append(t.requests, &request{Call: stores.Call{Process: c.Process, Sent: c.Sent, Clock: c.Clock, Request: slices.Clip(c.Request), Twin: c}})
+}
+
+// forgetWrites takes off the last request the recorded writes that its process, which leaves its log at an event, had yet to make.
+func (t *talk) forgetWrites(x *baseline.Exchange, from uint64) {
+	for _, ask := range x.Asks {
+		if n := len(t.requests); n > 0 && ask.Seq >= from {
+			r := t.requests[n-1]
+			r.Request = slices.Clip(r.Request[:len(r.Request)-len(t.socket.owner.Said[ask.Seq])])
+		}
+	}
+}
+
+// noteWrite adds a write that the model has answered to its request, and returns that.
+func (t *talk) noteWrite(b []byte, write *abi.Record) *request {
+	if n := len(t.requests); n == 0 || t.requests[n-1].answered {
+		t.requests = append(t.requests, &request{Call: stores.Call{Process: t.socket.owner.index, Sent: write.Time, Clock: write.Mono + write.Wall}})
+	}
+	r := t.requests[len(t.requests)-1]
+	r.Request = append(r.Request, b...)
+	return r
+}
+
+func (r *request) answerFrom(twin *stores.Call) {
+	r.mixed = r.mixed || r.Twin != nil && r.Twin != twin
+	r.Twin = twin
+}
+
+// noteRead notes that the process reads some of the server's recorded bytes.
+func (t *talk) noteRead(seq uint64, now, recordedAt int64) {
+	if len(t.requests) == 0 { // the server speaks first, or was asked before the checkpoint
+		r := &request{Call: stores.Call{Process: t.socket.owner.index, Sent: t.script.OpenedAt}}
+		if x := t.script.Exchanges; len(x) > 0 {
+			r.Twin = t.with.calls[x[0]]
+		}
+		t.requests = append(t.requests, r)
+	}
+	r := t.requests[len(t.requests)-1]
+	r.answered, r.Reads = true, append(r.Reads, stores.Read{Seq: seq, Time: now, RecordedAt: recordedAt})
+}
+
+// remedy says what would settle a guess at the server's answer.
+func (o *outsider) remedy() string {
+	if o.Protocol == stores.Unknown {
+		return fmt.Sprintf("record the program at %s too, or apply the change live", o.address)
+	}
+	return fmt.Sprintf("only a real %v can answer that: apply the change live to a test copy", o.Protocol)
+}
+
+// doubtAnswers lists, for each process and server, the first recorded answer that may not hold.
+func (w *World) doubtAnswers() {
+	for _, address := range slices.Sorted(maps.Keys(w.outside)) {
+		o := w.outside[address]
+		var rerun []*stores.Call
+		users, reached := map[format.ProcessID]bool{}, false
+		for conn, t := range o.talks {
+			p := t.socket.owner
+			users[p.Process.ID], reached = true, reached || p.left
+			for _, peer := range t.peers {
+				users[peer.Process.ID] = true
+			}
+			for _, r := range t.requests {
+				if r.Conn = conn; r.mixed {
+					r.Twin = nil
+				}
+				rerun = append(rerun, &r.Call)
+			}
+		}
+		w.outcome.Neighbours = append(w.outcome.Neighbours, slices.Sorted(maps.Keys(users)))
+		if !reached {
+			continue
+		}
+		if w.Prepared != nil {
+			o.Prepared = func(process int, name string) (string, bool) { return w.Prepared(w.processes[process].Life, name) }
+		}
+		for _, g := range o.Check(rerun, w.changedAt, w.Tolerance) {
+			w.processes[g.Process].doubt(g.Seq, address, g.Why).Remedy = o.remedy()
+		}
+	}
+}
