@@ -106,7 +106,7 @@ func (a *app) rerun(ctx context.Context, in *inspect.Inspector, f *rerunFlags) e
 		say("%s: %d%% of %v", run, 100*done/max(total, 1), showLength(total))
 	}
 	if predicate.Symptom != nil {
-		return a.judge(ctx, &verdict.Rerunner{Window: in, Output: f.dir, For: f.follow, Progress: progress}, change, predicate, verdict.Verdict(f.expect))
+		return a.giveVerdict(ctx, &verdict.Rerunner{Window: in, Output: f.dir, For: f.follow, Progress: progress}, change, predicate, verdict.Verdict(f.expect))
 	}
 	report, err := rerun.Run(ctx, in.Window, change, f.dir, rerun.Options{For: f.follow, Progress: func(done, total int64) { progress("rerunning", done, total) }})
 	if err != nil {
@@ -120,8 +120,8 @@ func (a *app) rerun(ctx context.Context, in *inspect.Inspector, f *rerunFlags) e
 	return nil
 }
 
-// judge prints a verdict. It fails if one was expected, and this is another.
-func (a *app) judge(ctx context.Context, r *verdict.Rerunner, change rerun.Change, p verdict.Predicate, expected verdict.Verdict) error {
+// giveVerdict prints a verdict. It fails if one was expected, and this is another.
+func (a *app) giveVerdict(ctx context.Context, r *verdict.Rerunner, change rerun.Change, p verdict.Predicate, expected verdict.Verdict) error {
 	o, err := r.Run(ctx, change, p)
 	if err != nil {
 		return err

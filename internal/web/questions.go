@@ -214,6 +214,6 @@ func (s *Server) diff(ctx context.Context, m *meter, r ref) (*diff.Report, error
 		return nil, err
 	}
 	return once(ctx, &s.jobs, m, is.key("diff"), func(ctx context.Context, m *meter) (*diff.Report, error) {
-		return diff.Compare(ctx, was.Inspector, is.Inspector, m.of("Replaying both runs, to compare what they said"))
+		return diff.Compare(ctx, was.Inspector, is.Inspector, false, m.of("Replaying both runs, to compare what they said"))
 	})
 }

@@ -51,9 +51,7 @@ func (e *experiment) placebo() rerun.Change {
 		c.Delays[i].By, c.Label = time.Microsecond, "a delay of only 1µs"
 	}
 	for _, d := range e.report.Departures {
-		if s, err := e.recorded.in.Locate(format.EventID{Name: d.Event.Name, Process: d.Event.Process, Seq: max(d.Event.Seq, 1) - 1}); err == nil {
-			c.Departures[s.Process.ID] = d.Time.UnixMicro()
-		}
+		c.Departures[d.Life] = d.Time.UnixMicro()
 	}
 	return c
 }

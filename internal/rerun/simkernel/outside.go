@@ -285,9 +285,7 @@ func (t *talk) ask(r *request, b []byte, seq uint64, now int64) {
 	x, same := t.current, t.with.matcher(b, r.Clock)
 	if x == nil {
 		if x = t.choose(same, len(b), now); x == nil {
-			t.with.disturbed = true
-			d := t.socket.owner.doubt(seq, t.with.address, "it was asked something that the recording has no answer to, and stayed silent")
-			d.unanswered, d.Remedy = true, t.with.remedy()
+			t.askAnew(r, seq, now)
 			return
 		}
 		t.with.asked(x)

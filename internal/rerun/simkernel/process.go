@@ -213,7 +213,7 @@ func (p *process) mustLeaveAt() int64 {
 // leave ends the process's reliance on its log, and sets the model to where the log had come.
 func (p *process) leave(now int64, why string) {
 	p.left, p.leftAt, p.offset = true, p.seq, p.last.Mono-p.last.Time
-	p.departure = Departure{p.Process.Name, p.Process.Event(p.seq), window.Time(now), why}
+	p.departure = Departure{p.Process.Name, p.Process.Event(p.seq), window.Time(now), why, p.Process.ID}
 
 	if p.LastFault >= p.seq {
 		p.assume("injected faults", "those that fired later in the recording were taken not to")

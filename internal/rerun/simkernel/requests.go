@@ -26,6 +26,8 @@ type request struct {
 	stores.Call
 	answered bool // a read has followed, so the next write begins another
 	mixed    bool // its writes were taken for those of several recorded calls
+
+	unanswered *Doubt // if it is the first of its process that got no answer
 }
 
 // transcribe fills in a server's recorded calls.
@@ -90,6 +92,20 @@ func (t *talk) noteWrite(b []byte, write *abi.Record) *request {
 	return r
 }
 
+// askAnew takes a request that is like none in the recording. The server stays silent, unless its protocol fixes the answer.
+func (t *talk) askAnew(r *request, seq uint64, now int64) {
+	if answer := t.with.Protocol.FixedAnswer(r.Request); answer != nil {
+		t.socket.receive(&frame{at: now + 2*nearby, bytes: answer, epoch: -1})
+		return
+	}
+	t.with.disturbed = true
+	d := t.socket.owner.doubt(seq, t.with.address, "it was asked something that the recording has no answer to, and stayed silent")
+	d.unanswered, d.Remedy = true, t.with.remedy()
+	if d.Count == 1 {
+		r.unanswered = d
+	}
+}
+
 func (r *request) answerFrom(twin *stores.Call) {
 	r.mixed = r.mixed || r.Twin != nil && r.Twin != twin
 	r.Twin = twin
@@ -144,6 +160,13 @@ func (w *World) doubtAnswers() {
 		}
 		for _, g := range o.Check(rerun, w.changedAt, w.Tolerance) {
 			w.processes[g.Process].doubt(g.Seq, address, g.Why).Remedy = o.remedy()
+		}
+		for _, t := range o.talks {
+			for _, r := range t.requests {
+				if r.unanswered != nil {
+					r.unanswered.Why += ": " + r.String()
+				}
+			}
 		}
 	}
 }

@@ -41,7 +41,7 @@ func (p *process) succeed(now int64) {
 		p.approximate("its supervisor", "the restart was taken to wait for the last life, which had been told to stop and was slower to do so")
 	default:
 		p.omitted, p.dead, p.left, before.outlivedRestart = true, true, true, true
-		p.departure = Departure{p.Process.Name, p.Process.Event(p.seq), window.Time(now), "it was not restarted"}
+		p.departure = Departure{p.Process.Name, p.Process.Event(p.seq), window.Time(now), "it was not restarted", p.Process.ID}
 		p.world.network.withdrawDials(p)
 		before.approximate("its supervisor", "a recorded restart was left out, with what outside clients asked of the next life, since this life had not ended")
 	}

@@ -106,6 +106,8 @@ type Departure struct {
 	Event   format.EventID `json:"event"` // the first that is not taken from the log
 	Time    time.Time      `json:"time"`
 	Why     string         `json:"why"`
+
+	Life format.ProcessID `json:"-"`
 }
 
 // Options are set before a world runs.

@@ -238,8 +238,8 @@ func (c *comparison) doubt(call *Call, i int) string {
 				return fmt.Sprintf("%s got its recorded answer, though %s %s", o.text, w.text, why)
 			}
 		}
-		if moved && c.changedUnseen(twin, seen[1]) {
-			return fmt.Sprintf("%s got its recorded answer at another time, though the recording shows that answer changing in between", o.text)
+		if moved && len(twin.call.Reads) > 0 && c.changedUnseen(twin, seen[1]) {
+			return fmt.Sprintf("%s got its recorded answer at another time, though something that is not recorded changed that answer at about then", o.text)
 		}
 	}
 	return ""
@@ -294,19 +294,20 @@ func (c *comparison) affects(w *write, o *op) bool {
 // or next beyond that. No recorded write has come between, so an unrecorded program or an expiry may have.
 func (c *comparison) changedUnseen(twin *op, seen span) bool {
 	was := twin.call.Sent
+	unexplained := func(other *Call) bool {
+		between := span{min(was, other.Sent), max(twin.call.Reads[0].Time, other.Reads[0].Time)}
+		return !bytes.Equal(other.Answer, twin.call.Answer) &&
+			!slices.ContainsFunc(c.all, func(w *write) bool { return w.visible[0].side(between) == 0 && twin.scope.overlaps(w.scope) })
+	}
 	var next *Call // the nearest beyond the new time
 	for _, other := range c.byShape[twin.shape] {
 		switch beyond := (other.Sent > seen.from) == (seen.from > was); {
 		case (other.Sent > was) != (seen.from > was):
-		case !beyond && !bytes.Equal(other.Answer, twin.call.Answer):
+		case !beyond && unexplained(other):
 			return true
 		case beyond && (next == nil || distance(other.Sent, was) < distance(next.Sent, was)):
 			next = other
 		}
 	}
-	if next == nil || bytes.Equal(next.Answer, twin.call.Answer) {
-		return false
-	}
-	between := span{min(was, next.Sent), max(was, next.Reads[0].Time)}
-	return !slices.ContainsFunc(c.all, func(w *write) bool { return w.visible[0].side(between) == 0 && twin.scope.overlaps(w.scope) })
+	return next != nil && unexplained(next)
 }

@@ -212,3 +212,24 @@ func (s *postgresSession) finish(c *Call, commits bool) {
 	}
 	s.begin, s.open = nil, nil
 }
+
+// fixedPostgresAnswer answers a pool's ping, BEGIN and ROLLBACK.
+func fixedPostgresAnswer(request []byte) []byte {
+	message := func(kind byte, body string) []byte {
+		return append(binary.BigEndian.AppendUint32([]byte{kind}, uint32(4+len(body))), body...)
+	}
+	messages, ok := postgresMessages(request)
+	if !ok || len(messages) != 1 || messages[0].kind != 'Q' {
+		return nil
+	}
+	switch statements := splitSQL(strings.TrimRight(string(messages[0].body), "\x00")); {
+	case len(statements) == 0:
+		return append(message('I', ""), message('Z', "I")...)
+	case len(statements) > 1:
+	case statements[0][0] == "begin":
+		return append(message('C', "BEGIN\x00"), message('Z', "T")...)
+	case slices.Equal(statements[0], []string{"rollback"}):
+		return append(message('C', "ROLLBACK\x00"), message('Z', "I")...)
+	}
+	return nil
+}

@@ -9,6 +9,7 @@ package stores
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -28,6 +29,16 @@ type Call struct {
 
 	ops []*op
 }
+
+// String puts a call in words, once it has been checked.
+func (c *Call) String() string {
+	if len(c.ops) == 0 {
+		return abridge(strings.Join(printable.FindAllString(string(c.Request), -1), " "))
+	}
+	return c.ops[0].text
+}
+
+var printable = regexp.MustCompile(`[ -~]{3,}`)
 
 // A Read is a process taking some of an answer.
 type Read struct {
@@ -82,6 +93,17 @@ func (p Protocol) Shape(request []byte, clock int64) string {
 		shape.WriteByte(0)
 	}
 	return shape.String()
+}
+
+// FixedAnswer returns the answer to a request if that is the same whatever the server holds, and otherwise nil.
+func (p Protocol) FixedAnswer(request []byte) []byte {
+	switch p {
+	case Postgres:
+		return fixedPostgresAnswer(request)
+	case Redis:
+		return fixedRedisAnswer(request)
+	}
+	return nil
 }
 
 // An op is one statement or command.
