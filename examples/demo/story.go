@@ -261,7 +261,15 @@ func (s *story) lateBy() time.Duration { return s.lateNotice.Time.Sub(s.rivalOrd
 func (s *story) rerun(ctx context.Context) error {
 	delay := (s.lateBy() + 150*time.Millisecond).Truncate(50 * time.Millisecond)
 	say("If that race is the cause, the double booking should vanish when the rival's order is %v later. Try it:", delay)
-	if err := s.show(ctx, whole, "rerun", original, "--delay", fmt.Sprintf("%s=%v", s.rivalOrder.ID, delay), "-o", changed); err != nil {
+	var verdict string
+	keep := func(lines []string) []string {
+		if i := slices.IndexFunc(lines, func(line string) bool { return strings.HasPrefix(line, "CURED") }); i >= 0 {
+			verdict = lines[i]
+		}
+		return lines
+	}
+	if err := s.show(ctx, keep, "rerun", original, "--delay", fmt.Sprintf("%s=%v", s.rivalOrder.ID, delay),
+		"--symptom", alarm, "--about", s.shipment, "--expect", "cured", "-o", changed); err != nil {
 		return err
 	}
 	if err := s.show(ctx, holding("runs part", "spread to", "Output:", "shipment="+s.shipment), "diff", original, changed, "--most", "1000"); err != nil {
@@ -281,5 +289,6 @@ func (s *story) rerun(ctx context.Context) error {
 		return fmt.Errorf("the rerun did not end the double booking: %+v", events)
 	}
 	say("The notice came first, the rival was refused, and the ledger billed once. The bug is that race.")
+	say("The verdict: %s", verdict)
 	return nil
 }

@@ -46,15 +46,15 @@ func learnRequests(ctx context.Context, w *window.Window, lives []*baseline.Life
 	return nil
 }
 
-// preparedStatements returns a function that finds, in a life's first checkpoint, the SQL of a statement that it had prepared.
-func preparedStatements(w *window.Window) func(*baseline.Life, string) (string, bool) {
-	statements, searched := map[string]string{}, map[*baseline.Life]bool{}
-	return func(l *baseline.Life, name string) (string, bool) {
-		if statements[name] == "" && !searched[l] {
+// preparedStatements returns a function that finds, in a life's first checkpoint, a statement that it had prepared.
+func preparedStatements(w *window.Window) func(*baseline.Life, string) (stores.Statement, bool) {
+	statements, searched := map[string]stores.Statement{}, map[*baseline.Life]bool{}
+	return func(l *baseline.Life, name string) (stores.Statement, bool) {
+		if statements[name].SQL == "" && !searched[l] {
 			searched[l] = true
 			maps.Copy(statements, memoryAt(w, l.Segments[0]).Statements())
 		}
-		return statements[name], statements[name] != ""
+		return statements[name], statements[name].SQL != ""
 	}
 }
 

@@ -145,7 +145,7 @@ const schema = `create table bookings (seat text); create table visits (seat tex
 
 func TestStoresAreTrustedOnlyWhereNoWriteHasChangedSides(t *testing.T) {
 	f := newFleet(t)
-	env := map[string]string{"POSTGRES": f.postgres(schema) + "&pool_max_conns=2&pool_min_conns=2", "REDIS": f.redis()}
+	env := map[string]string{"POSTGRES": f.postgres(schema), "REDIS": f.redis()}
 	f.add("desk-1", desk, env)
 	f.add("desk-2", otherDesk, env)
 	f.up(desk, otherDesk)

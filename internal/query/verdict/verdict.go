@@ -162,16 +162,22 @@ func (r *Rerunner) runControls(ctx context.Context, e *experiment, o *Outcome) (
 	controls := e.controls()
 	for i, c := range controls {
 		name := fmt.Sprintf("control %d of %d", i+1, len(controls))
-		_, seen, err := r.try(ctx, name, c.change, filepath.Join(scratch, fmt.Sprint(i)))
+		report, seen, err := r.try(ctx, name, c.change, filepath.Join(scratch, fmt.Sprint(i)))
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}
 		agrees := (len(seen.symptoms) > 0) == c.shows
 		o.Controls = append(o.Controls, Control{c.change.Label, len(seen.symptoms), agrees})
-		if !agrees {
-			found := map[bool]string{true: "goes", false: "appears"}[c.shows]
-			return &objection{why: fmt.Sprintf("The controls disagree: the symptom %s with %s", found, c.change.Label), remedy: c.remedy, guess: c.guess}, nil
+		if agrees {
+			continue
 		}
+		found := map[bool]string{true: "goes", false: "appears"}[c.shows]
+		disagreement := &objection{why: fmt.Sprintf("The controls disagree: the symptom %s with %s", found, c.change.Label), remedy: c.remedy, guess: c.guess}
+		if d := report.UntrustedFrom; d != nil && c.guess == nil {
+			disagreement.why += ". That run had to guess. " + Describe(d)
+			disagreement.remedy, disagreement.guess = d.Remedy, d
+		}
+		return disagreement, nil
 	}
 	return nil, nil
 }

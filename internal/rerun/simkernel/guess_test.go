@@ -340,7 +340,10 @@ func TestWhatABrokerPassesOnBeforeItIsPublishedIsListed(t *testing.T) {
 	const broker = "10.0.0.1:4222"
 	for _, late := range []bool{false, true} {
 		published := &baseline.Exchange{Asks: []abi.Record{{Seq: 5, Time: 10 * ms, Result: 1, Digest: abi.Checksum([]byte("x"))}}}
-		w, ps := changed(lifeOf("publisher", "h", outsideConnection(broker, published)), lifeOf("subscriber", "h", outsideConnection(broker)))
+		pushed := &baseline.Exchange{Answers: []baseline.Input{{Record: abi.Record{Seq: 1, Time: 11 * ms, Result: 1}}}}
+		publisher := lifeOf("publisher", "h", outsideConnection(broker, published))
+		publisher.Said = map[uint64][]byte{5: []byte("x")}
+		w, ps := changed(publisher, lifeOf("subscriber", "h", outsideConnection(broker, pushed)))
 		if ps[0].leave(0, ""); !late {
 			ps[0].model(10*ms, question(unix.SYS_WRITE, 3, "x"))
 		}
@@ -374,7 +377,7 @@ func TestALockTakenInStepIsListedIfItsHolderMayHaveChanged(t *testing.T) {
 
 func TestARequestThatCannotOvertakeIsListed(t *testing.T) {
 	w, ps := changed(lifeOf("a", "h"))
-	talk := &talk{socket: &socket{owner: ps[0]}}
+	talk := &talk{socket: &socket{owner: ps[0]}, script: &baseline.Opening{}}
 	if talk.hold(20*ms, 20*ms); w.assumes("behind") {
 		t.Error("one that did not wait is listed")
 	}

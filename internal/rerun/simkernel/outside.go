@@ -284,8 +284,11 @@ func (t *talk) say(b []byte, write *abi.Record) {
 func (t *talk) ask(r *request, b []byte, seq uint64, now int64) {
 	x, same := t.current, t.with.matcher(b, r.Clock)
 	if x == nil {
+		if !t.isNext(same) && t.answerFixed(r, now) {
+			return
+		}
 		if x = t.choose(same, len(b), now); x == nil {
-			t.askAnew(r, seq, now)
+			t.staySilent(r, seq)
 			return
 		}
 		t.with.asked(x)
@@ -324,16 +327,22 @@ func (t *talk) finishRequest(now int64) {
 	}
 }
 
+// isNext reports whether a write begins this connection's next recorded exchange.
+func (t *talk) isNext(same func(*abi.Record) bool) bool {
+	own := t.script.Exchanges
+	for t.next < len(own) && (t.with.used[own[t.next]] || len(own[t.next].Asks) == 0) {
+		t.next++
+	}
+	return t.next < len(own) && same(&own[t.next].Asks[0])
+}
+
 // choose finds the recorded exchange that a write begins: this connection's next one, if that
 // is the same; or the same question on another, as pools hand out connections in any order; or
 // this connection's next one after all, if it is of about the same size and so may differ only
 // in a time or an id.
 func (t *talk) choose(same func(*abi.Record) bool, size int, now int64) *baseline.Exchange {
 	o, own := t.with, t.script.Exchanges
-	for t.next < len(own) && (o.used[own[t.next]] || len(own[t.next].Asks) == 0) {
-		t.next++
-	}
-	if t.next < len(own) && same(&own[t.next].Asks[0]) {
+	if t.isNext(same) {
 		return own[t.next]
 	}
 	var best *baseline.Exchange

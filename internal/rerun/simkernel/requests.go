@@ -1,6 +1,7 @@
 package simkernel
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -16,9 +17,10 @@ import (
 // A store is an outsider's requests.
 type store struct {
 	stores.Server
-	calls  map[*baseline.Exchange]*stores.Call // as recorded
-	shapes map[*abi.Record]string              // of the recorded writes
-	talks  []*talk
+	calls   map[*baseline.Exchange]*stores.Call // as recorded
+	shapes  map[*abi.Record]string              // of the recorded writes
+	talks   []*talk
+	latency int64 // see usualLatency
 }
 
 // A request is a call in the rerun.
@@ -27,6 +29,7 @@ type request struct {
 	answered bool // a read has followed, so the next write begins another
 	mixed    bool // its writes were taken for those of several recorded calls
 
+	fixed      []byte // its answer, if that is not a recorded one
 	unanswered *Doubt // if it is the first of its process that got no answer
 }
 
@@ -51,6 +54,12 @@ func (w *World) transcribe(o *outsider) {
 		}
 	}
 	o.Protocol = stores.ProtocolOf(o.Recorded)
+	o.Prepared = func(process int, name string) (stores.Statement, bool) {
+		if w.Prepared == nil {
+			return stores.Statement{}, false
+		}
+		return w.Prepared(w.processes[process].Life, name)
+	}
 	for _, a := range o.asks {
 		if b := a.by.Said[a.Seq]; b != nil {
 			o.shapes[a.Record] = o.Protocol.Shape(b, a.Mono+a.Wall)
@@ -92,12 +101,42 @@ func (t *talk) noteWrite(b []byte, write *abi.Record) *request {
 	return r
 }
 
-// askAnew takes a request that is like none in the recording. The server stays silent, unless its protocol fixes the answer.
-func (t *talk) askAnew(r *request, seq uint64, now int64) {
-	if answer := t.with.Protocol.FixedAnswer(r.Request); answer != nil {
-		t.socket.receive(&frame{at: now + 2*nearby, bytes: answer, epoch: -1})
-		return
+// answerFixed answers a request whose answer does not depend on what the server holds, and reports whether it is one.
+func (t *talk) answerFixed(r *request, now int64) bool {
+	var last []byte
+	if n := len(t.requests); n > 1 {
+		last = t.requests[n-2].answer()
 	}
+	if r.fixed = t.with.FixedAnswer(r.Process, r.Request, last); r.fixed != nil {
+		t.socket.receive(&frame{at: now + t.with.usualLatency(), bytes: r.fixed, epoch: -1})
+	}
+	return r.fixed != nil
+}
+
+func (r *request) answer() []byte {
+	if r.Twin == nil {
+		return r.fixed
+	}
+	return r.Twin.Answer
+}
+
+// usualLatency is the median time that the server took to answer.
+func (o *outsider) usualLatency() int64 {
+	if o.latency == 0 {
+		var all []int64
+		for _, c := range o.Recorded {
+			if len(c.Request) > 0 && len(c.Reads) > 0 {
+				all = append(all, c.Reads[0].Time-c.Sent)
+			}
+		}
+		slices.Sort(all)
+		o.latency = cmp.Or(baseline.Median(all), 2*nearby)
+	}
+	return o.latency
+}
+
+// staySilent takes a request that is like none in the recording.
+func (t *talk) staySilent(r *request, seq uint64) {
 	t.with.disturbed = true
 	d := t.socket.owner.doubt(seq, t.with.address, "it was asked something that the recording has no answer to, and stayed silent")
 	d.unanswered, d.Remedy = true, t.with.remedy()
@@ -154,9 +193,6 @@ func (w *World) doubtAnswers() {
 		w.outcome.Neighbours = append(w.outcome.Neighbours, slices.Sorted(maps.Keys(users)))
 		if !reached {
 			continue
-		}
-		if w.Prepared != nil {
-			o.Prepared = func(process int, name string) (string, bool) { return w.Prepared(w.processes[process].Life, name) }
 		}
 		for _, g := range o.Check(rerun, w.changedAt, w.Tolerance) {
 			w.processes[g.Process].doubt(g.Seq, address, g.Why).Remedy = o.remedy()

@@ -21,6 +21,7 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/rerun/stores"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/faultmatch"
 )
@@ -119,8 +120,8 @@ type Options struct {
 	Departures map[format.ProcessID]int64
 	// Tolerance is how far two requests to an outside server may move, in µs, and still be taken to be in their recorded order.
 	Tolerance int64
-	// Prepared returns the SQL of a statement that a life prepared before its checkpoint. It may be nil.
-	Prepared func(life *baseline.Life, name string) (sql string, known bool)
+	// Prepared returns a statement that a life prepared before its checkpoint. It may be nil.
+	Prepared func(life *baseline.Life, name string) (stores.Statement, bool)
 }
 
 // A World is one rerun.

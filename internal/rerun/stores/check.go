@@ -11,8 +11,8 @@ import (
 type Server struct {
 	Protocol Protocol
 	Recorded []*Call // in order on each connection
-	// Prepared returns the SQL of a statement that a process prepared before its log begins. It may be nil.
-	Prepared func(process int, name string) (sql string, known bool)
+	// Prepared returns a statement that a process prepared before its log begins. It may be nil.
+	Prepared func(process int, name string) (Statement, bool)
 }
 
 // A Guess is the first answer that a process was given, and that the server might not have given.
@@ -212,13 +212,16 @@ func changesSides(a, b [2]span) bool {
 // doubt says why one read of a call's answer is a guess, or returns "".
 func (c *comparison) doubt(call *Call, i int) string {
 	read := call.Reads[i]
+	if twin := call.Twin; twin != nil && !bytes.Equal(call.Request, twin.Request) && c.Protocol.Shape(call.Request, call.Clock) != c.Protocol.Shape(twin.Request, twin.Clock) {
+		return fmt.Sprintf("%v is not in the recording, and was given the answer to another request", call)
+	}
 	for _, o := range call.ops {
 		twin := c.twins[o]
 		switch {
 		case o.blind:
 			continue
 		case twin == nil:
-			return fmt.Sprintf("%s is not in the recording, and was given the answer to another request", o.text)
+			return fmt.Sprintf("%s was given the recorded answer to an earlier request like it", o.text)
 		}
 		// A transaction may read from a snapshot that was taken as it began.
 		seen, shift := [2]span{{twin.begin.Sent, read.RecordedAt}, {o.begin.Sent, read.Time}}, read.Time-read.RecordedAt

@@ -149,8 +149,10 @@ func (s *postgresSession) decode(c *Call) (ops []*op, ok bool) {
 		case 'B':
 			p, ok := parseBind(m.body)
 			sql, known := s.prepared[p.statement]
-			if !known && s.server.Prepared != nil {
-				sql, known = s.server.Prepared(c.Process, p.statement)
+			if !known {
+				var earlier Statement
+				earlier, known = s.server.statement(c.Process, p.statement)
+				sql = earlier.SQL
 			}
 			if !ok || !known {
 				sql = "execute " + p.statement
@@ -211,25 +213,4 @@ func (s *postgresSession) finish(c *Call, commits bool) {
 		o.end, o.rolledBack = c, !commits
 	}
 	s.begin, s.open = nil, nil
-}
-
-// fixedPostgresAnswer answers a pool's ping, BEGIN and ROLLBACK.
-func fixedPostgresAnswer(request []byte) []byte {
-	message := func(kind byte, body string) []byte {
-		return append(binary.BigEndian.AppendUint32([]byte{kind}, uint32(4+len(body))), body...)
-	}
-	messages, ok := postgresMessages(request)
-	if !ok || len(messages) != 1 || messages[0].kind != 'Q' {
-		return nil
-	}
-	switch statements := splitSQL(strings.TrimRight(string(messages[0].body), "\x00")); {
-	case len(statements) == 0:
-		return append(message('I', ""), message('Z', "I")...)
-	case len(statements) > 1:
-	case statements[0][0] == "begin":
-		return append(message('C', "BEGIN\x00"), message('Z', "T")...)
-	case slices.Equal(statements[0], []string{"rollback"}):
-		return append(message('C', "ROLLBACK\x00"), message('Z', "I")...)
-	}
-	return nil
 }

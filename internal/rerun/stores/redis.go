@@ -121,16 +121,3 @@ func redisExpiry(name string, args []string) int64 {
 	n, _ := strconv.ParseInt(args[at], 10, 32) // the server refuses what is not a number
 	return n * unit
 }
-
-func fixedRedisAnswer(request []byte) []byte {
-	commands, _ := redisCommands(request)
-	ops, _ := decodeRedis(&Call{Request: request})
-	switch {
-	case len(commands) != 1:
-	case len(ops) == 1 && ops[0].blind:
-		return []byte("+OK\r\n")
-	case len(commands[0]) == 1 && bytes.EqualFold(commands[0][0], []byte("ping")):
-		return []byte("+PONG\r\n")
-	}
-	return nil
-}

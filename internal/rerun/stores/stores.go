@@ -95,17 +95,6 @@ func (p Protocol) Shape(request []byte, clock int64) string {
 	return shape.String()
 }
 
-// FixedAnswer returns the answer to a request if that is the same whatever the server holds, and otherwise nil.
-func (p Protocol) FixedAnswer(request []byte) []byte {
-	switch p {
-	case Postgres:
-		return fixedPostgresAnswer(request)
-	case Redis:
-		return fixedRedisAnswer(request)
-	}
-	return nil
-}
-
 // An op is one statement or command.
 type op struct {
 	call  *Call
