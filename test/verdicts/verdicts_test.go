@@ -34,7 +34,9 @@ func (f *fleet) book(r race) string {
 	seats.Unlock()
 	var both sync.WaitGroup
 	for i, who := range []string{"first", "second"} {
-		both.Go(func() { f.call("POST", r.ports[i], fmt.Sprintf("%s?seat=%s&who=%s-%s&late=%s", r.path, seat, who, seat, r.late[i])) })
+		both.Go(func() {
+			f.call("POST", r.ports[i], fmt.Sprintf("%s?seat=%s&who=%s-%s&late=%s", r.path, seat, who, seat, r.late[i]))
+		})
 		time.Sleep(r.gap)
 	}
 	both.Wait()
