@@ -22,13 +22,16 @@ type History struct {
 	To   time.Time `json:"to"`
 	// Stopped says that the replay was ended at To, so that the memory of its last epoch was not compared.
 	Stopped bool `json:"stopped,omitempty"`
-	// Unfinished says, for each end that the text comes close to, why the search went no further.
+	// Unfinished says, for each end that the text comes close to, why the search went no further. See also Missing.
 	Unfinished []string `json:"unfinished,omitempty"`
 	// Unsearched names what was sent in that time and could not be read.
-	Unsearched []string  `json:"unsearched,omitempty"`
-	Derived    string    `json:"derived,omitempty"`
-	Absent     []string  `json:"absent,omitempty"`
-	Events     []Message `json:"events"` // in the stored order
+	Unsearched []string `json:"unsearched,omitempty"`
+	Derived    string   `json:"derived,omitempty"`
+	Absent     []string `json:"absent,omitempty"`
+	// Missing lists the window's gaps in that time. One at the missing level may hide more of the history, and
+	// Unfinished names those that are of a process in it, or of a peer of one of its messages.
+	Missing []window.Gap `json:"missing,omitempty"`
+	Events  []Message    `json:"events"` // in the stored order
 }
 
 // History searches all that q chooses.
@@ -114,7 +117,7 @@ func Trace(ctx context.Context, q Search, h Hunt) (*History, error) {
 		if side < 0 {
 			history, err := t.history()
 			if err == nil {
-				history.Unfinished = unfinished
+				history.Unfinished = append(unfinished, history.Unfinished...)
 			}
 			return history, err
 		}
@@ -155,15 +158,22 @@ func (t *trail) extend(ctx context.Context, stretch Stretch, enough time.Duratio
 		t.searched = map[causal.ID]bool{}
 	}
 	t.in, t.from, t.to = in, max(in.From, t.From), min(in.To, until(t.To), until(t.stopped))
-	fresh, began := map[*window.Segment]bool{}, false
-	for _, e := range in.Epochs() {
+	fresh, epochs := map[*window.Segment]bool{}, in.Epochs()
+	held := func(s *window.Segment) bool { return stretch.Holds == nil || stretch.Holds(s) }
+	latest := int64(math.MaxInt64) // the last epoch that has any of the stretch
+	for _, e := range epochs {
+		if slices.ContainsFunc(e.Segments, held) {
+			latest = e.Number
+		}
+	}
+	for _, e := range epochs {
 		for _, s := range e.Segments {
 			switch last := (causal.ID{Process: uint64(s.Process.ID), Seq: s.Last}); {
-			case stretch.Holds == nil || stretch.Holds(s):
-				if began = true; choose(s) && !t.searched[last] {
+			case held(s):
+				if choose(s) && !t.searched[last] {
 					fresh[s], t.searched[last] = true, true
 				}
-			case began && s.To >= in.From:
+			case e.Number > latest && s.To >= in.From:
 				t.to = min(t.to, s.From-1)
 			default:
 				t.from = max(t.from, s.To+1)
@@ -261,10 +271,31 @@ func (t *trail) history() (*History, error) {
 		}
 	}
 	slices.SortFunc(all, func(a, b Message) int { return causal.Compare(a.Stamp(), b.Stamp()) })
+	gaps := in.Gaps(t.from, t.to)
 	return &History{
 		Text: t.Text, From: window.Time(t.from), To: window.Time(t.to), Stopped: t.stopped != 0, Derived: in.Derived, Absent: in.Absent,
-		Unsearched: t.tally.coverage().List(), Events: append([]Message{}, all...),
+		Missing: gaps, Unfinished: brokenBy(gaps, all), Unsearched: t.tally.coverage().List(), Events: append([]Message{}, all...),
 	}, err
+}
+
+// storyMargin is how near to a history's events a gap of one of its processes must be to count as a break in it, in µs.
+const storyMargin = 5_000_000
+
+// brokenBy names the gaps in which a history's own processes, or the peers of its messages, may have had more of it.
+// The messages must be in order.
+func brokenBy(gaps []window.Gap, story []Message) (breaks []string) {
+	involved := map[string]bool{}
+	for _, m := range story {
+		involved[m.Process], involved[m.Peer] = true, true
+	}
+	for _, g := range gaps {
+		// A peer of which the window has nothing goes by its id.
+		ours := g.Process != "" && (involved[g.Process] || involved[g.ID.String()])
+		if ours && g.Level == format.LevelMissing && g.Overlaps(story[0].Record.Time-storyMargin, story[len(story)-1].Record.Time+storyMargin) {
+			breaks = append(breaks, "in what the window lacks of "+g.String())
+		}
+	}
+	return breaks
 }
 
 // Around returns a Hunt's Reach within this window.
@@ -287,7 +318,12 @@ func (in *Inspector) Around(t int64) func(earlier, later int) (Stretch, error) {
 		if len(epochs) == 0 {
 			return Stretch{In: in}, nil
 		}
-		first, last := epochs[max(nearest-earlier, 0)].Number, epochs[min(nearest+later, len(epochs)-1)].Number
-		return Stretch{In: in, Holds: func(s *window.Segment) bool { return first <= s.Epoch && s.Epoch <= last }}, nil
+		first, last := epochs[max(nearest-earlier, 0)], epochs[min(nearest+later, len(epochs)-1)]
+		// A process that has taken no checkpoint for long is still in an earlier epoch.
+		from, to := first.Times()
+		overdue := from + (to-from)/2
+		return Stretch{In: in, Holds: func(s *window.Segment) bool {
+			return s.Epoch <= last.Number && (first.Number <= s.Epoch || s.To >= overdue)
+		}}, nil
 	}
 }

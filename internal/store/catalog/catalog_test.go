@@ -221,27 +221,28 @@ func TestPullReplacesOnlyWhatCanBeHadAgain(t *testing.T) {
 	}
 }
 
-func TestAWideningGoesRightUpToAHole(t *testing.T) {
+func TestAWideningGoesAcrossAHoleAndListsIt(t *testing.T) {
 	p := newPast(t)
 	for _, c := range []struct {
 		around float64
 		side   int // 0 if the hole is earlier
-		edge   int64
-	}{{91.01, 0, p.at(91) + 2}, {92.5, 0, p.at(91) + 2}, {89.99, 1, p.at(90)}, {88.5, 1, p.at(90)}, {90.5, 0, 0}} {
-		var ends [2]int64
-		var err error
+	}{{91.01, 0}, {92.5, 0}, {89.99, 1}, {88.5, 1}, {90.5, 0}} {
+		var m *window.Manifest
 		w := &Widening{Around: p.at(c.around)}
-		for epochs := [2]int{}; err == nil && epochs[c.side] < 5; epochs[c.side]++ {
-			_, err = p.widen(w, epochs[0], epochs[1], func(r Request) (*window.Manifest, error) {
-				m, _, err := p.plan(t.Context(), r)
-				if err == nil {
-					ends = [2]int64{m.From, m.To}
-				}
+		for epochs := [2]int{}; epochs[c.side] < 5; epochs[c.side]++ {
+			_, err := p.widen(w, epochs[0], epochs[1], func(r Request) (_ *window.Manifest, err error) {
+				m, _, err = p.plan(t.Context(), r)
 				return m, err
 			})
+			must.Do(t, err)
 		}
-		if r, ok := errors.AsType[*Refusal](err); !ok || r.State != seal.Broken || ends[c.side] != c.edge {
-			t.Errorf("from minute %v it reached %d, not %d, and ended with %v", c.around, ends[c.side], c.edge, err)
+		var lacking seal.Stretches
+		for _, g := range m.Missing {
+			lacking = lacking.With(seal.Stretch{From: g.From.UnixMicro(), To: g.To.UnixMicro()})
+		}
+		want := seal.Stretches{{From: max(m.From, p.at(90)+1), To: min(m.To, p.at(91)+1)}}
+		if m.To-m.From < 4*minute || !slices.Equal(lacking, want) {
+			t.Errorf("from minute %v it reached from %d to %d, and lacks %v, not %v", c.around, m.From, m.To, lacking, want)
 		}
 	}
 }

@@ -199,7 +199,8 @@ func (c *Catalog) await(ctx context.Context, r Request) (*view, *survey, error) 
 // accepts reports whether a span is sealed, or lacks only what the request allows it to.
 func (r Request) accepts(s seal.Span) bool {
 	if r.Partial {
-		return len(s.Waits) == 0 || r.outOfTime
+		// A fenced host has been waited for already.
+		return r.outOfTime || !slices.ContainsFunc(s.Waits, func(w seal.Wait) bool { return !slices.Contains(s.Absent, w.Host) })
 	}
 	unaccepted := slices.ContainsFunc(s.Absent, func(host string) bool { return !slices.Contains(r.AcceptAbsent, host) })
 	return s.State <= seal.Partial && len(s.Holes) == 0 && !unaccepted
