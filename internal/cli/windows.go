@@ -17,8 +17,8 @@ func windowsCommand(a *app) *cobra.Command {
 	var only []string
 	cmd := &cobra.Command{
 		Use:   "windows",
-		Short: "List the spans of time that are sealed, open, broken or partial",
-		Long: `List the spans of time that are sealed, open, broken or partial.
+		Short: "List the spans of time that are sealed, open, broken, partial or lost",
+		Long: `List the spans of time that are sealed, open, broken, partial or lost.
 
 A span is sealed only if every process is exact throughout. With --process, the states are those
 of the matching processes alone, and "reprise pull --process" fetches any span that is sealed.`,

@@ -85,7 +85,7 @@ func (l *look) figures(sheet *metrics.Sheet) {
 			}
 		}
 	}
-	for _, state := range []seal.State{seal.Sealed, seal.Open, seal.Partial, seal.Broken} {
+	for _, state := range []seal.State{seal.Sealed, seal.Open, seal.Partial, seal.Broken, seal.Lost} {
 		sheet.Gauge("recent_seconds", "How much of the last 20 minutes is in each state.", seconds(lengths[state]), "state", state.String())
 	}
 	for cause, n := range causes {

@@ -69,10 +69,10 @@ func (s Sighting) Hosts() (hosts []string) {
 	return slices.Compact(hosts)
 }
 
-// forgotten lists the members that others have seen, and that m lacks though its cut is past their
+// Forgotten lists the members that others have seen, and that m lacks though its cut is past their
 // joining. Only a cluster that has lost every disk forgets one. They count as fenced all along, so
 // that their time is sealed only by their own promises.
-func (m Manifest) forgotten(seen Sighting) (members []roster.Member) {
+func (m Manifest) Forgotten(seen Sighting) (members []roster.Member) {
 	type key struct {
 		host  string
 		since int64

@@ -14,7 +14,7 @@ const UnknownHost = "unknown"
 // Known returns m with all that the fleet remembers of its cluster's hosts.
 func (m Manifest) Known(seen Sighting) Manifest {
 	// This is not a whole copy, so its horizon must be m's own: with any other, the merge would drop hosts.
-	m.Roster = m.Roster.Merge(roster.Roster{Members: m.forgotten(seen), Removals: seen.Removals, Horizon: m.Roster.Horizon})
+	m.Roster = m.Roster.Merge(roster.Roster{Members: m.Forgotten(seen), Removals: seen.Removals, Horizon: m.Roster.Horizon})
 	return m
 }
 

@@ -49,9 +49,10 @@ const (
 	Partial       // complete, but for hosts that were fenced and the memory of processes at the messages level
 	Open          // evidence is still awaited
 	Broken        // something is lost
+	Lost          // it was sealed, and a cluster's data has since been destroyed; only the stored seals show this
 )
 
-func (s State) String() string { return [...]string{"sealed", "partial", "open", "broken"}[s] }
+func (s State) String() string { return [...]string{"sealed", "partial", "open", "broken", "lost"}[s] }
 
 // MarshalText writes s as String does.
 func (s State) MarshalText() ([]byte, error) { return []byte(s.String()), nil }

@@ -126,11 +126,24 @@ func (v *Verdict) blockSpoiled(s *segment) {
 			if o.of, o.reach = s.log, reachSubject; g == doubted {
 				o.reach = reachCut
 			}
-			v.block(h.From, min(h.To, until), o)
+			if g == awaited && !o.earlier && !o.unasked {
+				v.blockUnlessAbsent(s.log, h.From, min(h.To, until), o)
+			} else {
+				v.block(h.From, min(h.To, until), o)
+			}
 		}
 		if len(stretches) > 0 {
 			until = stretches[0].From - 1
 		}
+	}
+}
+
+// blockUnlessAbsent is block for what a process is waiting for. While its host is fenced, nobody waits for that process.
+func (v *Verdict) blockUnlessAbsent(l *log, from, to int64, o obstacle) {
+	first := len(v.obstacles)
+	v.blockUnlessFenced(l.host, from, to, o)
+	for i := first; i < len(v.obstacles); i++ {
+		v.obstacles[i].of, v.obstacles[i].cause = l, o.describe()
 	}
 }
 

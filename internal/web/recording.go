@@ -155,7 +155,7 @@ func blame(s seal.Span, m seal.Manifest) seal.Span {
 		}),
 	}
 	lost := slices.ContainsFunc(own.Holes, func(h seal.Hole) bool { return !h.Messages })
-	for state, applies := range map[seal.State]bool{seal.Broken: lost, seal.Open: len(own.Waits) > 0, seal.Partial: len(own.Absent)+len(own.Holes) > 0} {
+	for state, applies := range map[seal.State]bool{max(s.State, seal.Broken): lost, seal.Open: len(own.Waits) > 0, seal.Partial: len(own.Absent)+len(own.Holes) > 0} {
 		if applies {
 			own.State = max(own.State, state)
 		}

@@ -34,7 +34,6 @@ type Catalog struct {
 	fleet    *client.Fleet
 	archives []*archive.Archive // by cluster, or nil
 	settings config.Recording
-	signs    bool                          // it is a recorder's, and stores seals itself
 	parsed   map[client.ID]*format.Summary // those of the last listing, which the next mostly repeats
 	listed   seal.Stretch                  // and its time
 	wanted   func(*format.Summary) bool    // if not nil, a listing keeps only these
@@ -77,12 +76,14 @@ func (c *Catalog) closeArchives() {
 
 // A view is what the clusters had published at one moment.
 type view struct {
+	taken     time.Time       // by this machine's clock
 	now       int64           // the fleet's time
 	began     int64           // when the first host joined, or now
 	manifests []seal.Manifest // by cluster
 	failures  []error         // by cluster: why it could not be read
 	copies    []Copied        // by cluster
 	sealed    seal.Stretches  // what was found sealed before
+	losses    []loss          // of that
 	expired   seal.Stretches  // what some cluster no longer keeps, which includes what follows
 	// unlisted has the time that may need a cluster which was taken out of the config, by its name.
 	unlisted map[string]seal.Stretch
@@ -92,24 +93,27 @@ type view struct {
 	only     seal.Selection
 	thorough bool
 	matched  bool // some verdict had a selected process
-
-	sealsStored int64
 }
 
 // look reads every cluster's manifest. It fails only if none can be had, even from the archive.
 func (c *Catalog) look(ctx context.Context) (*view, error) {
 	n := len(c.fleet.Clusters)
-	v := &view{manifests: make([]seal.Manifest, n), failures: make([]error, n), copies: make([]Copied, n)}
+	v := &view{taken: time.Now(), manifests: make([]seal.Manifest, n), failures: make([]error, n), copies: make([]Copied, n)}
 	nows, sealed, kept := make([]int64, n), make([]seal.Stretches, n), make([]retention.Kept, n)
 	c.eachCluster(func(i int, cluster *client.Cluster) {
 		reach, cancel := context.WithTimeout(ctx, reachTimeout)
 		defer cancel()
 		var wg sync.WaitGroup
 		wg.Go(func() { nows[i], _ = cluster.Now(reach) }) // any one cluster's will do
-		wg.Go(func() { sealed[i] = storedSeals(reach, cluster) })
+		var unread error                                  // without its seals, time that was sealed would be called open
+		var seals sync.WaitGroup
+		seals.Go(func() { sealed[i], unread = storedSeals(reach, cluster) })
 		wg.Go(func() { kept[i], _ = retention.Read(reach, cluster) }) // failing that, what has expired shows as awaited
 		copied := c.consult(ctx, i)
 		v.manifests[i], v.failures[i] = latestManifest(reach, cluster)
+		if seals.Wait(); v.failures[i] == nil && unread != nil {
+			v.manifests[i], v.failures[i] = seal.Manifest{Cluster: cluster.Name}, unread
+		}
 		if errors.Is(v.failures[i], context.DeadlineExceeded) {
 			v.failures[i] = errSilent(cluster)
 		}
@@ -148,6 +152,7 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 	if len(v.sealed) > 0 { // the first host may be in a cluster that cannot be read
 		v.began = min(v.began, v.sealed[0].From)
 	}
+	c.noteLosses(ctx, v)
 	return v, nil
 }
 

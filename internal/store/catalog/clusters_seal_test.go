@@ -32,7 +32,7 @@ func TestEveryClusterKnowsWhatWasSealed(t *testing.T) {
 			if err := Judge(t.Context(), fleet, f.Config.Recording, from, from+minute/4); err != nil {
 				return err
 			}
-			if got := storedSeals(t.Context(), cluster); len(got) == 0 {
+			if got := must.Get(storedSeals(t.Context(), cluster)); len(got) == 0 {
 				return fmt.Errorf("it knows of %v", got)
 			}
 			return nil

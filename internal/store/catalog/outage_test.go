@@ -17,6 +17,7 @@ import (
 
 func TestALongOutageOfTheWholeFleetIsJudgedInFewCalls(t *testing.T) {
 	f := recordertest.NewSmall(t, "us")
+	f.Judge = Judge
 	f.StartAll()
 	const outage = 6 * 60 * minute
 	began := time.Now().UnixMicro() - outage - 41*minute

@@ -153,7 +153,7 @@ func (c *Catalog) await(ctx context.Context, r Request) (*view, *survey, error) 
 			return nil, nil, err
 		}
 		mayWait := func(s seal.Span) bool {
-			return r.Partial || s.State != seal.Broken && time.Until(deadline).Microseconds() > max(0, to-v.now)
+			return r.Partial || s.State < seal.Broken && time.Until(deadline).Microseconds() > max(0, to-v.now)
 		}
 		// The other pages of a long span are not read again until that one has changed.
 		if awaited != nil {
@@ -181,10 +181,13 @@ func (c *Catalog) await(ctx context.Context, r Request) (*view, *survey, error) 
 			}
 			continue
 		case r.accepts(s.Span):
-			c.storeSeals(ctx, v, s.Span)
+			// A window holds its own evidence, so it is not withheld from a fleet that cannot store its seal.
+			if len(r.Only) == 0 {
+				c.storeSeals(ctx, v, []seal.Span{s.Span})
+			}
 			return v, s, nil
-		case !mayWait(s.Span):
-			return nil, nil, c.refuse(ctx, v, s.Span)
+		case !mayWait(v.withLosses(s.Span)):
+			return nil, nil, c.refuse(ctx, v, v.withLosses(s.Span))
 		}
 		if awaited = s.wanting; awaited.From == s.From && awaited.To == s.To {
 			awaited = nil

@@ -31,7 +31,7 @@ func TestAClientCannotSealAHole(t *testing.T) {
 		if err := c.Seal(t.Context(), math.MinInt64, math.MaxInt64); err != nil {
 			return err
 		}
-		if got := storedSeals(t.Context(), c); !slices.Equal(got, want) {
+		if got := must.Get(storedSeals(t.Context(), c)); !slices.Equal(got, want) {
 			return fmt.Errorf("got %v, want %v", got, want)
 		}
 		return nil

@@ -32,24 +32,38 @@ func (c *Catalog) SpansOf(ctx context.Context, last time.Duration, only seal.Sel
 	if err != nil {
 		return nil, false, err
 	}
+	if _, err := c.spans(ctx, v, v.now-last.Microseconds(), v.now); err != nil { // which stores what is sealed as a whole
+		return nil, false, err
+	}
 	v.only, v.thorough = only, true
 	spans, err = c.spans(ctx, v, v.now-last.Microseconds(), v.now)
 	return spans, v.matched, err
 }
 
-// spans judges whatever part of a time has not been found sealed before, and stores what it finds.
-// Time that has expired is left out.
+// spans divides a time by its state, and stores the seals that it finds. Time that has expired is left out.
 func (c *Catalog) spans(ctx context.Context, v *view, from, to int64) ([]seal.Span, error) {
+	spans, err := c.judgeSpans(ctx, v, from, to)
+	if err != nil || len(v.only) > 0 { // only the whole fleet's seals are stored
+		return spans, err
+	}
+	return c.storeSeals(ctx, v, spans), nil
+}
+
+// judgeSpans judges whatever part of a time has not been found sealed before.
+func (c *Catalog) judgeSpans(ctx context.Context, v *view, from, to int64) ([]seal.Span, error) {
 	from = max(from, v.began)
 	var spans []seal.Span
-	for _, sealed := range v.sealed {
-		if sealed.From <= to && sealed.To >= from {
-			for _, s := range v.expired.Around(max(sealed.From, from), min(sealed.To, to)) {
-				spans = append(spans, seal.Span{From: s.From, To: s.To})
-			}
+	known := v.sealed.Without(v.lost())
+	for _, s := range known.Within(from, to).Without(v.expired) {
+		spans = append(spans, seal.Span{From: s.From, To: s.To})
+	}
+	if len(v.only) == 0 { // or else some of them may be whole
+		known = v.sealed
+		for _, s := range v.lost().Within(from, to) {
+			spans = append(spans, v.withLosses(seal.Span{From: s.From, To: s.To}))
 		}
 	}
-	for rest := v.sealed.With(v.expired...).Around(from, to); len(rest) > 0; {
+	for rest := known.With(v.expired...).Around(from, to); len(rest) > 0; {
 		// One reading of the evidence serves all the stretches that fall within a page.
 		from := rest[0].From
 		end := c.pageEnd(ctx, v, from, to)
@@ -68,9 +82,7 @@ func (c *Catalog) spans(ctx context.Context, v *view, from, to int64) ([]seal.Sp
 			spans = append(spans, verdict.Spans(s.From, s.To)...)
 		}
 	}
-	spans = seal.Join(spans)
-	c.storeSeals(ctx, v, spans...)
-	return spans, nil
+	return seal.Join(spans), nil
 }
 
 // pageEnd returns the end of the page that begins at an instant. Time in which no host wrote a summary

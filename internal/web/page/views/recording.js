@@ -15,7 +15,8 @@ const meanings = {
   sealed: 'Complete. It replays exactly.',
   open: 'Its evidence is still arriving.',
   partial: 'Complete, but for hosts that were fenced.',
-  broken: 'Events were lost. It cannot be pulled.',
+  broken: 'Events were lost. It cannot be pulled whole.',
+  lost: 'It was sealed, and a cluster’s data has since been destroyed.',
 };
 
 const timed = span => ({...span, from: micros(span.from), to: micros(span.to)});
@@ -125,6 +126,7 @@ export async function recordingView(r, {signal}, shelf) {
 
 function refusal({span, nearest}, pullWithout) {
   const next = {
+    lost: 'What the other clusters have of it is fetched by `reprise pull --partial`.',
     broken: 'Nothing replays across a hole, and Reprise will not guess. Choose a sealed span on either side of it.',
     open: 'Its evidence has not all arrived. Give it a little time, and see which host is behind.',
     partial: 'Some hosts were fenced. You can have the rest, and every view will say what it lacks.',
