@@ -67,7 +67,7 @@ func (w *world) holesAreNamed(s seal.Span) error {
 	})
 }
 
-// verify checks that a window holds the truth, the whole of it, and all that its replay needs.
+// verify checks that a window holds the truth, the whole of it but for the gaps that it lists, and all that its replay needs.
 func (w *world) verify(dir string) error {
 	pulled, err := window.Open(dir)
 	if err != nil {
@@ -94,7 +94,7 @@ func (w *world) verify(dir string) error {
 	defer w.mu.Unlock()
 	w.counts["windows verified"]++
 	w.counts["events verified"] += len(all)
-	if len(pulled.Absent) > 0 {
+	if !pulled.Complete() {
 		w.counts["partial windows verified"]++
 	}
 	for _, s := range segments {
@@ -127,10 +127,15 @@ func (w *world) verify(dir string) error {
 		return fmt.Errorf("a false story: event %d of %s (%v), at %s, %s", e.Seq, p.name, p.ID, w.show(e.Time), problem)
 	}
 	return w.eachEvent(pulled.From, pulled.To, func(p *process, r abi.Record, _ bool) error {
-		if _, ok := held[event{p.ID, r.Seq}]; ok || slices.Contains(pulled.Absent, p.host.name) || slices.Contains(pulled.Absent, p.host.cluster.name) {
+		if _, ok := held[event{p.ID, r.Seq}]; ok {
 			return nil
 		}
-		return fmt.Errorf("is not in the window: a false seal")
+		who := format.Process{ID: p.ID, Name: p.name, Host: p.host.name, Cluster: p.host.cluster.name}
+		if !slices.ContainsFunc(pulled.Gaps(r.Time, r.Time), func(g window.Gap) bool { return g.Level == format.LevelMissing && g.Of(who) }) {
+			return fmt.Errorf("is not in the window, and no gap lists it: a false seal. The gaps are %v", pulled.Missing)
+		}
+		w.counts["events that a gap listed"]++
+		return nil
 	})
 }
 
