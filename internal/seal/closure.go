@@ -33,18 +33,35 @@ func (c Closure) Add(other Closure) {
 	}
 }
 
+// recentEpochs is how many epochs before a window's own are held whole, if it needs any of them. Of an older
+// one it holds only what it needs, or one process with no recent checkpoint would bring in the whole fleet's past.
+const recentEpochs = 2
+
+// epochAt returns the latest epoch in which any process had taken a checkpoint by a time.
+func (v *Verdict) epochAt(t int64) (epoch int64) {
+	for _, s := range v.segments {
+		if s.from <= t {
+			epoch = max(epoch, s.epoch)
+		}
+	}
+	return epoch
+}
+
 // Closure returns the segments of a window from one time through another: all that the selected processes
 // did then which is not in one of the Gaps, and what that needs.
 func (v *Verdict) Closure(from, to int64) Closure {
 	held := Closure{}
-	oldest := int64(never)
+	oldest, recent := int64(never), v.epochAt(from)-recentEpochs
 	var hold func(s *segment)
 	hold = func(s *segment) {
 		id := segmentID{s.log.ID, s.checkpoint}
 		if _, known := held[id]; known {
 			return
 		}
-		held[id], oldest = min(to, s.spoiled[awaited].since-1), min(oldest, s.epoch)
+		held[id] = min(to, s.spoiled[awaited].since-1)
+		if s.epoch >= recent {
+			oldest = min(oldest, s.epoch)
+		}
 		for _, n := range s.needs {
 			if n.since <= held[id] {
 				hold(n.of)

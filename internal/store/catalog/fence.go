@@ -103,6 +103,7 @@ type watch struct {
 	mu      sync.Mutex
 	seen    seal.Sighting
 	leaps   seal.Stretches
+	runUps  map[int64]int64
 }
 
 func (w *watch) run(ctx context.Context, every time.Duration) {
@@ -112,6 +113,9 @@ func (w *watch) run(ctx context.Context, every time.Duration) {
 		cancel()
 		w.mu.Lock()
 		w.seen, w.leaps = w.seen.Merge(m.Sighting()), w.leaps.With(m.Leaps...)
+		if m.RunUps != nil {
+			w.runUps = m.RunUps
+		}
 		w.mu.Unlock()
 		client.Sleep(ctx, every)
 	}

@@ -73,7 +73,9 @@ func (p *pair) middle(t *testing.T, spans []seal.Span) seal.Span {
 	return spans[i]
 }
 
-func (p *pair) recorder(cluster int) string { return p.recorders.Config.Clusters[cluster].Recorders[0].Name }
+func (p *pair) recorder(cluster int) string {
+	return p.recorders.Config.Clusters[cluster].Recorders[0].Name
+}
 
 func TestTimeIsCalledSealedOnlyOnceItsSealIsStored(t *testing.T) {
 	p := newPair(t)

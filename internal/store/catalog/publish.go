@@ -42,6 +42,7 @@ type publisher struct {
 	farewells map[string]int64
 	promised  map[string]int64 // and that Time in any case
 	clones    clones
+	ages      seal.Ages
 }
 
 // Publish takes a recorder's turns at publishing its cluster's manifests, until ctx ends. Place is
@@ -49,6 +50,7 @@ type publisher struct {
 func Publish(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int, settings config.Recording, log *slog.Logger) {
 	p := &publisher{cluster: cluster, settings: settings, place: place, log: log, heard: map[string]time.Time{}}
 	p.farewells, p.promised = map[string]int64{}, map[string]int64{}
+	p.ages = seal.Ages{Epoch: settings.CheckpointEvery.Microseconds(), RunUp: settings.RunUp().Microseconds()}
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	for _, other := range fleet.Clusters {
@@ -111,6 +113,7 @@ func (p *publisher) listen(ctx context.Context, summaries *client.Follower, whil
 			p.heard[s.Host] = time.Now()
 			p.manifest.Stored[s.Host] = max(p.manifest.Stored[s.Host], s.Time)
 			p.manifest.NoteOverhang(s)
+			p.ages.Add(s)
 			p.noteIncarnation(s)
 		}
 	}
@@ -145,7 +148,7 @@ func (p *publisher) publish(ctx context.Context, offset *time.Duration) error {
 	p.turned = time.Now()
 	p.sightOthers(now, time.Now().Add(*offset).UnixMicro())
 	p.noteChains()
-	p.manifest.NoteRunUp(p.settings.RunUp().Microseconds())
+	p.noteRunUps(now)
 	if err := p.cluster.Put(ctx, client.Note(client.TopicManifests, now, p.manifest.Encode())); err != nil {
 		return err
 	}

@@ -126,7 +126,14 @@ func askToSeal(ctx context.Context, cluster *client.Cluster, times seal.Stretche
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	go watchSilence(ctx, cluster, new(atomic.Int64), giveUp)
-	_ = cluster.Seal(ctx, times[0].From, times[len(times)-1].To) // only what is then found stored counts
+	for len(times) > 0 && ctx.Err() == nil {
+		near := 1 // a long time that is not sealed is not judged again
+		for near < len(times) && times[near].From-times[near-1].To <= recorderPage.Microseconds() {
+			near++
+		}
+		_ = cluster.Seal(ctx, times[0].From, times[near-1].To) // only what is then found stored counts
+		times = times[near:]
+	}
 }
 
 // unstored returns the part of some time whose seal is not in every cluster that could be read, and one such cluster.
