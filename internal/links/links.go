@@ -156,7 +156,7 @@ func (t *Table) timeOf(l Link) int64 {
 }
 
 func evidenceOf(r *abi.Record) Evidence {
-	if r.Peer != 0 && r.Flags&abi.Headed == 0 {
+	if namesSocketPeer(r) {
 		return ByTag
 	}
 	return ByConnection

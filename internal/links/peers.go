@@ -52,10 +52,15 @@ func (t *Table) possiblePeers(s *window.Segment, r *abi.Record) []format.Process
 	return t.readers(s.Process.ID, r.Time) // a datagram may have gone to any
 }
 
+// namesSocketPeer reports whether a record's Peer is the other end of its socket, and not of a message that may have passed a proxy.
+func namesSocketPeer(r *abi.Record) bool {
+	return r.Peer != 0 && r.Flags&(abi.Headed|abi.Tagged) != abi.Headed
+}
+
 // socketPeer returns the recorded process at the other end of a record's socket, or 0. A client may write before it
 // has heard who answered.
 func (t *Table) socketPeer(s *window.Segment, r *abi.Record) format.ProcessID {
-	if r.Peer != 0 && r.Flags&abi.Headed == 0 {
+	if namesSocketPeer(r) {
 		return format.ProcessID(r.Peer)
 	}
 	if id := t.Pair(s, r).Peer; id != 0 || r.Conn == 0 || r.Flags&abi.Tagged == 0 {
@@ -80,7 +85,7 @@ func (t *Table) findEnd(client *window.Process, r *abi.Record) format.ProcessID 
 				continue
 			}
 			for c := at.records(t.window); c.Next(); {
-				if c.Record.Conn == r.Conn && c.Record.Peer != 0 && c.Record.Flags&abi.Headed == 0 {
+				if c.Record.Conn == r.Conn && namesSocketPeer(&c.Record) {
 					return format.ProcessID(c.Record.Peer)
 				}
 			}

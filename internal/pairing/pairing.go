@@ -5,6 +5,8 @@
 // than one possible match gets none. Equal contents alone prove nothing, since strangers can send the same
 // bytes, so they raise stamps and give no link or pair.
 //
+// A message that had a tag in its header is linked by that tag, whatever proxies it passed.
+//
 // Processes that read one monotonic clock are also ordered by that clock wherever a cause may have passed
 // between them outside the record.
 //
@@ -61,6 +63,7 @@ type Raise struct {
 }
 
 // A Link says that the last byte of the read Seq came from event Sent of process Peer. It overrides any tag.
+// Or it says that the delivery Seq, which had a tag in its header, is of that send.
 type Link struct{ Seq, Peer, Sent uint64 }
 
 // A Pair names the other end of a connection that lacked tags.
@@ -80,6 +83,7 @@ type process struct {
 	spliced   bool       // it moved bytes to descriptors that its log does not name
 	crossings crossings
 	remotes   Remotes
+	headed    headed
 }
 
 // Find returns the Findings for each log. The logs may begin before the window's start, and run past the cut.
@@ -109,6 +113,7 @@ func Find(logs []Log, start, cut int64) []Findings {
 		c.addEdges(cut)
 	}
 	linkDatagrams(all)
+	linkHeaders(all)
 	restamp(all, clockNodes(all), begun)
 	noteEnds(all, connections)
 

@@ -170,7 +170,7 @@ func (p *process) addTaggedEdges(byID map[uint64]*node, logged int64) (orphans [
 					heard[d.Conn] = true
 				}
 			}
-		case r.Kind == abi.Deliver && !heard[r.Conn] && byID[r.Peer] != nil:
+		case r.Kind == abi.Deliver && r.Flags&abi.Headed == 0 && !heard[r.Conn] && byID[r.Peer] != nil:
 			orphans = append(orphans, edge{stamp: stampOf(r), from: byID[r.Peer], kind: bounded})
 			p.monos[r.Seq] = r.Mono
 		}

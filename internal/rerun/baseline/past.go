@@ -23,6 +23,7 @@ type Life struct {
 	Writes   map[uint64]*Write
 	Asks     map[uint64]*Exchange // by the write that begins each
 	Jobs     []Job
+	Headers  Headers
 	// Fates are the events that do not depend on what the process does: signals, checkpoints,
 	// and being killed.
 	Fates []abi.Record

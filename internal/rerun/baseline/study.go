@@ -123,6 +123,7 @@ func (st *student) noteTiming(r *abi.Record) {
 
 func (st *student) read(r *abi.Record) {
 	st.noteTiming(r)
+	st.Headers.take(r)
 	if format.IsAnswer(r) {
 		st.toldAt = r.Time
 	}

@@ -21,6 +21,8 @@ type deliveries struct {
 	claimed map[uint64]bool          // recorded deliveries that have been made again
 	origins map[baseline.Place]int64 // of requests that a fault is holding
 
+	tagsGiven map[uint64]bool // the recorded answers to OpTag that have been given again
+
 	undialled     map[string][]*baseline.Opening // by address, the recorded dials that have no twin yet
 	unwithdrawn   map[string]bool                // the addresses at which some of those may come all the same; see withdrawDials
 	recordedConns map[uint64]uint64              // the numbers of the twins of the model's connections

@@ -114,7 +114,10 @@ func (p *process) try(r *abi.Record) *abi.Rule {
 	from := cmp.Or(p.world.parties[cmp.Or(r.Peer, p.closed[r.Conn])], &faultmatch.Party{})
 	switch {
 	case r.Kind == abi.Deliver, r.Kind == abi.Syscall && r.Opens():
-		if s != nil && s.peer != nil {
+		if r.Flags&abi.Headed != 0 {
+			sender := *from
+			sender.ByHeader, from = true, &sender
+		} else if s != nil && s.peer != nil {
 			from = p.world.parties[uint64(s.peer.owner.Process.ID)]
 		}
 		return p.judge.Arrival(r.Time, faultmatch.FormOf(r, false), from, r.Data)

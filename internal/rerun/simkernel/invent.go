@@ -146,6 +146,9 @@ func (p *process) invent(now int64) error {
 
 	r.Kind, r.Op, r.FD, r.Stream, r.Offset, r.Digest = abi.Syscall, q.Op, q.FD, q.Stream, q.Offset, q.Digest
 	r.Flags = q.Flags & (abi.Collect | abi.Carrier | abi.Reply | abi.Once | abi.Opening)
+	if q.Op == abi.OpSend {
+		r.Offset = 0 // the question's is its requester
+	}
 	var payload []byte
 	if !p.delayAgain(q, &r) && !p.fault(q, &r) {
 		payload = p.answer(q, &r)
@@ -211,9 +214,12 @@ func (p *process) answer(q *Question, r *abi.Record) []byte {
 		if s, ok := d.(*socket); ok {
 			s.name(r)
 		}
+		p.describeHeader(q, r)
 		if r.Kind == abi.Deliver && r.Flags&abi.Reply == 0 {
 			r.Result = p.origin(r)
 		}
+	case abi.OpTag:
+		p.makeTag(q, r)
 	case abi.OpWatch:
 		if _, ok := d.(*handle); ok {
 			r.Result = failure(unix.EPERM)

@@ -189,6 +189,18 @@ const (
 	OpGuess                        // a Guess, which a rerun lists; the answer is 0
 )
 
+// OpTag asks for the tag that goes in the header of an RPC message; see tag.Header. Its arguments are the descriptor, a
+// hint, room for the tag, and for a Reply the size of the request's tag, which is in that room. The hint is the record's Stream.
+// It follows from the asking goroutine, so a rerun can give the same tag again. With Opening, many messages will share the tag.
+// The Result is its size, or 0 for none, or NeverTagged.
+const OpTag Op = 1100
+
+// MaxHeaderTag is the room for such a tag, in bytes.
+const MaxHeaderTag = 18 + 2*MaxName
+
+// NeverTagged says that a socket's peer has a public address.
+const NeverTagged = -1
+
 // A Guess is a point at which the hooks cannot know what a real delay of a request would have done.
 type Guess uintptr
 

@@ -93,6 +93,11 @@ func Aims(r *abi.Rule, p *Party) bool {
 // Sends reports whether a party is one that a rule names as a sender. It is true of all if the rule names the outside.
 func Sends(r *abi.Rule, p *Party) bool { return names(&r.From, p) || matches(&r.From, []byte(Outside)) }
 
+// NamesSender reports whether a rule may depend on which recorded process sent a message.
+func NamesSender(r *abi.Rule) bool {
+	return r.Kind == abi.Partition || r.From.Size > 0 && string(r.From.Text()) != Outside || r.Mutual
+}
+
 // NeedsTags reports whether a rule may spare some of a party's traffic, for lack of the tags that name its sender.
 func NeedsTags(r *abi.Rule, p *Party) bool {
 	namesSender := r.Kind == abi.Partition && r.From.Size == 0 || !matches(&r.From, []byte(Outside))

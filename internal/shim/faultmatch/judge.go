@@ -8,7 +8,12 @@ package faultmatch
 import "reprise.dev/reprise/internal/shim/abi"
 
 // A Party is a process, by each of its names. One that is not recorded is only named Outside.
-type Party struct{ Name, Service, Cluster abi.Name }
+type Party struct {
+	Name, Service, Cluster abi.Name
+	// ByHeader marks a sender that is known only by the tag in a message's header. Its connection may carry others'
+	// messages too, so a partition holds each message, and not the connection's bytes.
+	ByHeader bool
+}
 
 // Outside is the name of every party that is not recorded.
 const Outside = "outside"
@@ -161,7 +166,7 @@ func FormOf(question *abi.Record, datagram bool) Form {
 func (j *Judge) Arrival(now int64, form Form, from *Party, method []byte) (fired *abi.Rule) {
 	for i := range j.count {
 		t := &j.cases[i]
-		if !t.inForce(now) || !applies(&t.Rule, form) || !joins(&t.Rule, from, &j.Self) || !calls(&t.Method, method) {
+		if !t.inForce(now) || !applies(&t.Rule, form, from) || !joins(&t.Rule, from, &j.Self) || !calls(&t.Method, method) {
 			continue
 		}
 		if j.fires(t) && fired == nil {
@@ -173,7 +178,7 @@ func (j *Judge) Arrival(now int64, form Form, from *Party, method []byte) (fired
 	return fired
 }
 
-func applies(r *abi.Rule, form Form) bool {
+func applies(r *abi.Rule, form Form, from *Party) bool {
 	if form == Opening {
 		return r.Kind == abi.Error
 	}
@@ -190,7 +195,7 @@ func applies(r *abi.Rule, form Form) bool {
 		// "Errors at the ledger" are those of calls to it, and not of the calls that it makes.
 		return form == Request || form == OnlyRequest || form == Reply && r.From.Size > 0
 	case abi.Partition:
-		return form >= Datagram
+		return form >= Datagram || from.ByHeader
 	case abi.Crash, abi.Pause:
 		return form != Carried && awaitsMessage(r)
 	}
@@ -211,6 +216,8 @@ func Verdict(r *abi.Rule, now int64) int64 {
 	switch r.Kind {
 	case abi.Delay:
 		return 1000 * Hold(r, now)
+	case abi.Partition:
+		return 1000 * (r.Until - now)
 	case abi.Drop:
 		return abi.Lost - 1000*(r.Until-now)
 	case abi.Duplicate:

@@ -132,20 +132,25 @@ func partyOf(h *tag.Hello) faultmatch.Party {
 	return faultmatch.Party{Name: h.Name, Service: h.Service, Cluster: host().Clusters[h.Cluster%abi.MaxClusters]}
 }
 
-// faultDelivery applies the plan to an RPC message, whose socket s may have closed.
-func (d *driver) faultDelivery(x *exchange, s *socket) {
-	r, now := &x.record, d.clock.fleet()
-	var from faultmatch.Party
+// peerOf names the other end of a connection, whose socket s may have closed.
+func (d *driver) peerOf(conn uint64, s *socket) faultmatch.Party {
 	if s != nil {
-		from = partyOf(&s.peer)
+		return partyOf(&s.peer)
 	}
 	// What a closed socket knew lasts until its place is taken.
-	for i := 1; s == nil && i <= d.sockets.count; i++ {
-		if closed := socketAt(int32(i)); closed.conn == r.Conn {
-			from = partyOf(&closed.peer)
+	var peer faultmatch.Party
+	for i := 1; i <= d.sockets.count; i++ {
+		if closed := socketAt(int32(i)); closed.conn == conn {
+			peer = partyOf(&closed.peer)
 		}
 	}
-	if rule := d.faults.Arrival(now, faultmatch.FormOf(r, false), &from, x.call.Method()); rule != nil {
+	return peer
+}
+
+// faultDelivery applies the plan to an RPC message, whose socket s may have closed.
+func (d *driver) faultDelivery(x *exchange, s *socket, from *faultmatch.Party) {
+	r, now := &x.record, d.clock.fleet()
+	if rule := d.faults.Arrival(now, faultmatch.FormOf(r, false), from, x.call.Method()); rule != nil {
 		d.fire(x, rule, faultmatch.Verdict(rule, now), false, x.call.Method())
 		if rule.Kind == abi.Reset && s != nil {
 			d.reset(s)

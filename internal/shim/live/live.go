@@ -59,6 +59,7 @@ type driver struct {
 	sockets      sockets
 	resends      resends
 	channel      channel
+	headerTags   uint32 // how many it has made
 	faults       faults
 	load         overload.Gauge
 	files        [maxFiles]file
@@ -218,6 +219,8 @@ func (d *driver) ask(x *exchange) {
 		d.instruction(x)
 	case abi.OpSend, abi.OpDeliver:
 		d.message(x)
+	case abi.OpTag:
+		d.makeTag(x)
 	case abi.OpExit:
 		d.exit(x)
 	default:
@@ -337,8 +340,13 @@ func (d *driver) message(x *exchange) {
 		r.Peer, r.Conn = m.Peer, m.Conn
 		d.sockets.closed.describe(r)
 	}
+	header, namesSender := describeHeader(x)
 	if !d.faults.Idle() && r.Op == abi.OpDeliver && r.Flags&abi.Collect == 0 {
-		d.faultDelivery(x, s)
+		from := d.peerOf(r.Conn, s)
+		if namesSender {
+			from = senderOf(&header)
+		}
+		d.faultDelivery(x, s, &from)
 	}
 }
 

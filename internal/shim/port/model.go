@@ -65,6 +65,8 @@ func modelOf(c *Call, memory *probe) model {
 		return with(Takes, data(1, 2))
 	case abi.OpWatch, abi.OpUnwatch, abi.OpSend, abi.OpDeliver, abi.OpPings:
 		return with(OnFD)
+	case abi.OpTag:
+		return with(OnFD, out(2, abi.MaxHeaderTag))
 	case abi.OpInstruction:
 		return with(0, out(3, 16))
 

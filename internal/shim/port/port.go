@@ -52,7 +52,13 @@ type Message struct {
 	// These are the answer's too. They go into the next question, since a message can be
 	// delivered after its socket has closed, when the driver no longer knows them.
 	Peer, Conn uint64
+
+	Tag, TagSize uintptr // the tag in the message's header, if it has one
+	Requester    uint64  // of a reply that is sent with a tag: the process whose tag its request had
 }
+
+// HeaderTag is the tag in the message's header, or empty.
+func (m *Message) HeaderTag() []byte { return kernel.Bytes(m.Tag, min(m.TagSize, 1<<10)) }
 
 // Message returns the Message that c is part of.
 func (c *Call) Message() *Message { return kernel.At[Message](kernel.Addr(c)) }
@@ -232,7 +238,7 @@ func (c *Call) Question(s *Shape) abi.Record {
 	if s.Traits&OnFD != 0 {
 		r.FD = int32(c.Args[0])
 	}
-	if c.Op == abi.OpSend || c.Op == abi.OpDeliver {
+	if c.Op == abi.OpSend || c.Op == abi.OpDeliver || c.Op == abi.OpTag {
 		r.Stream = uint64(c.Args[1])
 	}
 	if c.Op == kernel.SysPread || c.Op == kernel.SysPreadv {
@@ -313,7 +319,10 @@ func (c *Call) Accept(s *Shape, r *abi.Record, payload, pieces []byte) {
 	c.More = s.Long && r.Result == MaxPayload && r.Flags&abi.Dry == 0 && (r.Kind == abi.Syscall || r.Kind == abi.Output || r.Kind == abi.Fault)
 	if c.Op == abi.OpSend || c.Op == abi.OpDeliver {
 		m := c.Message()
-		m.Seq, m.Peer, m.Conn = r.Seq, r.Peer, r.Conn
+		m.Seq, m.Conn = r.Seq, r.Conn
+		if r.Flags&(abi.Headed|abi.Tagged) != abi.Headed { // or else the Peer is the message's, and not the socket's
+			m.Peer = r.Peer
+		}
 	}
 	TheControl().Checks = 0
 }

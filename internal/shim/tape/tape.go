@@ -133,9 +133,10 @@ func (d *driver) ask(c *port.Call, s *port.Shape, seq uint64, flags abi.Flags) {
 	n := abi.PutPiece(d.scratch[:], kernel.BytesOf(&c.Args))
 	switch {
 	case c.Op == abi.OpSend || c.Op == abi.OpDeliver:
-		q.Peer, q.Conn = c.Message().Peer, c.Message().Conn
+		q.Peer, q.Conn, q.Offset = c.Message().Peer, c.Message().Conn, c.Message().Requester
 		n += abi.PutPiece(d.scratch[n:], c.Method())
 		n += abi.PutPiece(d.scratch[n:], c.Body())
+		n += abi.PutPiece(d.scratch[n:], c.Message().HeaderTag())
 	case s.Traits&port.Gives != 0:
 		n += abi.PutPiece(d.scratch[n:], s.Gather(d.scratch[n+abi.PieceOverhead:][:s.Room]))
 	}

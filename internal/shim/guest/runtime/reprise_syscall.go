@@ -17,6 +17,7 @@ type repriseFile struct {
 	carrier shim.Flags    // Carrier, or none
 	dry     uint32        // if a read would fail, until its next Wakeup: 1 + repriseBlockingEra at the time
 	used    uint8         // how it has been used since it was opened
+	tunnel  bool          // it leads to a forward proxy
 	failure uint8         // an error that ended the last recvmmsg early, and that the next must report
 	locked  uint32        // if flock has locked it: 1 + repriseLockEra at the time
 	inPlace uint32        // if it is known to lack O_APPEND: 1 + repriseFlagsEra at the time
