@@ -50,6 +50,7 @@ func build() error {
 		{".", reprise, "build", "-o", program("peer"), "./peer"},
 		{".", "go", "build", "-o", program("peer-stock"), "./peer"},
 		{".", reprise, "build", "-o", program("gossip"), "./gossip"},
+		{".", reprise, "build", "-o", program("routes"), "./routes"},
 		{".", reprise, "build", "-o", program("witness"), "./witness"},
 		{".", reprise, "build", "-o", program("victim"), "./victim"},
 		{".", reprise, "build", "-o", program("eventloop"), "./eventloop"},
