@@ -37,9 +37,11 @@ func TestLinksAndFaultsCrossTranslatedAddresses(t *testing.T) {
 		}
 	}
 	r := translated(t).route("10.99.0.1", routes, spy)
+	r.ok("peers", "add", "balancer", "10.96.0.2") // the summaries cannot pair its connections
 	r.linksTruly(private)
 	passed := testimonyOf(r.read(r.node("spy").Stdout))
 	if len(passed) == 0 || len(passed.where("request", "."))+len(passed.where("reply", ".")) > 0 {
 		t.Errorf("a public address must get requests with no tag, and got %v", passed[:min(3, len(passed))])
 	}
+	r.faultsKnowTheSender(private)
 }
