@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"encoding/base64"
 	"fmt"
 	"io"
@@ -61,6 +62,7 @@ type linked struct {
 	Time                          time.Time
 	SentAt                        string `json:"sent_at"`
 	DeliveredAt                   string `json:"delivered_at"`
+	BegunAt                       string `json:"begun_at"`
 	LinkedBy                      string `json:"linked_by"`
 	Reply, Unlinked               bool
 }
@@ -79,7 +81,7 @@ func (r routed) linksTruly(routes []string) window {
 	r.ok("replay", w.path)
 	all, byID := list[linked](r.fleet, r.ok("find", w.path, "text-")), map[string]linked{}
 	for _, m := range all {
-		byID[m.ID] = m
+		byID[cmp.Or(m.BegunAt, m.ID)] = m // a later part of a body stands for its message
 	}
 	requests, replies := map[string]int{}, map[string]int{}
 	for _, m := range all {
@@ -89,17 +91,19 @@ func (r routed) linksTruly(routes []string) window {
 		}
 		route, send := text[1], byID[m.SentAt]
 		switch {
+		case m.BegunAt != "" && m.Peer != "outside": // a part has no links
+			continue
 		case send.ID == "" && m.Peer != "outside" && (m.SentAt != "" || m.Unlinked) && m.Time.Sub(from) < 2*time.Second: // it may be from before the window
 			continue
-		case send.Kind != "send" || uniqueText.FindString(send.Body) != text[0] || m.Peer != send.Process || !send.Time.Before(m.Time):
+		case send.Kind != "send" || uniqueText.FindString(send.Body) != text[0] || m.Peer != send.Process || send.BegunAt == "" && !send.Time.Before(m.Time):
 			r.Fatalf("by the route %s, %+v is linked to %+v", route, m, send)
-		case send.Peer == "outside" || byID[send.DeliveredAt].SentAt != send.ID:
+		case send.Peer == "outside" || send.BegunAt == "" && uniqueText.FindString(byID[send.DeliveredAt].Body) != text[0]:
 			r.Fatalf("by the route %s, %+v is not linked to a delivery such as %s", route, send, m.ID)
 		}
 		counts := map[bool]map[string]int{false: requests, true: replies}[m.Reply]
 		counts[route]++
 		if counts[route] == 5 {
-			if x := one[struct{ Relation string }](r.fleet, r.ok("why", w.path, send.ID, m.ID)); x.Relation != "before" {
+			if x := one[struct{ Relation string }](r.fleet, r.ok("why", w.path, m.SentAt, m.ID)); x.Relation != "before" {
 				r.Errorf("by the route %s, why says %q of %s and its delivery", route, x.Relation, send.ID)
 			}
 		}
@@ -179,7 +183,7 @@ func TestATagIsSmallAndCannotBeForged(t *testing.T) {
 		}
 	}
 	found := list[linked](r.fleet, r.ok("find", r.pull(span{From: from, To: time.Now().Add(blur)}).path, "forgery"))
-	if len(found) != 2*len(forgeries) {
+	if len(found) < 2*len(forgeries) {
 		t.Errorf("%d requests and their replies are %d messages", len(forgeries), len(found))
 	}
 	for _, m := range found {

@@ -158,6 +158,7 @@ func (in *Inspector) utter(u *utterance) (Message, error) {
 		m := Message{Event: in.Describe(u.segment, &u.record), Body: new(readable(said)), Metadata: readable(u.metadata), Part: true}
 		if p := u.segment.Process; u.head != 0 && p.Segment(u.head) != nil {
 			m.BegunAt = new(p.Event(u.head))
+			in.namePeerOfPart(&m)
 		}
 		return m, in.MarkOrder(&m.Event)
 	}

@@ -82,6 +82,16 @@ func (in *Inspector) otherEnd(e *Event) (l Links) {
 	return l
 }
 
+// namePeerOfPart gives a later part of a body the peer of its message, whose header may name one beyond the socket's.
+func (in *Inspector) namePeerOfPart(part *Message) {
+	if part.Peer != Outside {
+		return
+	}
+	if head, err := in.Event(*part.BegunAt); err == nil { // damage is for the replay to report
+		part.Peer = head.Peer
+	}
+}
+
 // linkCalls seeks the requests and replies that are still nil, so far from their events.
 func (in *Inspector) linkCalls(events []Event, all []Links, within time.Duration) error {
 	type seeker struct {
