@@ -126,7 +126,7 @@ func (r routed) linksTruly(routes []string) window {
 func (r routed) faultsKnowTheSender(routes []string) {
 	r.Helper()
 	for _, test := range []struct{ fault, outcome string }{
-		{"{kind: error, from: ann, to: server, for: 1h}", "503 Service|Unavailable|reprise|EOF"},
+		{"{kind: error, from: ann, to: server, for: 1h}", "503|Unavailable desc = reprise"},
 		{"{kind: partition, between: [ann, server], for: 1h}", timedOut},
 		{"{kind: partition, from: server, to: ann, for: 1h}", timedOut},
 	} {
