@@ -1,4 +1,4 @@
-// Package inject applies faults to a live fleet, lists them and clears them.
+// Package inject applies faults to a live fleet, lists them and clears them. It sets services' modes in the same way.
 //
 //	a bulletin on the recorders' boards -> each agent -> the plan in its host's page -> services
 //
@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"reprise.dev/reprise/internal/config"
@@ -129,38 +128,16 @@ func (c *Controller) Clear(ctx context.Context) ([]fault.Order, *Reach, error) {
 
 // look asks the first cluster that answers for the bulletins and receipts so far, and for a time after them all.
 func (c *Controller) look(ctx context.Context) (now int64, b fault.Bulletin, receipts map[string][]byte, err error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*patience)
-	defer cancel()
-	type sight struct {
-		now     int64
-		notices []*api.Notice
-		err     error
+	now, seen, err := readBoard(ctx, c.fleet)
+	if err != nil {
+		return 0, b, nil, fmt.Errorf("no cluster can be reached; faults that are in force will expire by themselves: %w", err)
 	}
-	sights := make(chan sight, len(c.fleet.Clusters))
-	for _, cluster := range c.fleet.Clusters {
-		go func() {
-			var s sight
-			if s.notices, s.err = cluster.Notices(ctx); s.err == nil {
-				s.now, s.err = cluster.Now(ctx)
-			}
-			sights <- s
-		}()
+	b = fault.Gather(seen.Read(board.Faults))
+	now = max(now, b.Cleared+1)
+	for _, o := range b.Orders {
+		now = max(now, o.Applied+1)
 	}
-	for range c.fleet.Clusters {
-		s := <-sights
-		if err = errors.Join(err, s.err); s.err != nil {
-			continue
-		}
-		seen := board.New(func() int64 { return s.now })
-		seen.Post(s.notices...)
-		b = fault.Gather(seen.Read(board.Faults))
-		now = max(s.now, b.Cleared+1)
-		for _, o := range b.Orders {
-			now = max(now, o.Applied+1)
-		}
-		return now, b, seen.Read(board.Receipts), nil
-	}
-	return 0, b, nil, fmt.Errorf("no cluster can be reached; faults that are in force will expire by themselves: %w", err)
+	return now, b, seen.Read(board.Receipts), nil
 }
 
 // spread posts a bulletin in every cluster, and waits for the receipts that show it was heard.
@@ -170,41 +147,16 @@ func (c *Controller) spread(ctx context.Context, key string, b fault.Bulletin, n
 		return nil, err
 	}
 	notice := &api.Notice{Key: key, Value: encoded, Posted: now, Expires: expires}
-	waiting, stop := context.WithTimeout(ctx, patience)
-	defer stop()
-
-	receipts := board.New(func() int64 { return now })
-	hosts, failures := make([][]string, len(c.fleet.Clusters)), make([]error, len(c.fleet.Clusters))
-	var posting sync.WaitGroup
-	for i, cluster := range c.fleet.Clusters {
-		for _, r := range cluster.Recorders {
-			go r.WatchBoard(waiting, receipts.Post)
-		}
-		posting.Go(func() { failures[i] = cluster.Post(waiting, notice) })
-		posting.Go(func() { hosts[i] = members(waiting, cluster) })
+	var reach *Reach
+	failures, unlisted := broadcast(ctx, c.fleet, notice, now, func(hosts []string, receipts *board.Board) bool {
+		reach = tally(hosts, receipts.Read(board.Receipts), heard)
+		return len(reach.Unreached) == 0
+	})
+	if reach.Hosts == 0 && !slices.Contains(failures, nil) {
+		return nil, fmt.Errorf("no recorder confirmed it; see 'reprise fault list' for whether one heard: %w", errors.Join(failures...))
 	}
-	posting.Wait()
-
-	for {
-		changed := receipts.Changed()
-		reach := tally(slices.Concat(hosts...), receipts.Read(board.Receipts), heard)
-		if len(reach.Unreached) > 0 && waiting.Err() == nil {
-			select {
-			case <-changed:
-			case <-waiting.Done():
-			}
-			continue
-		}
-		if reach.Hosts == 0 && !slices.Contains(failures, nil) {
-			return nil, fmt.Errorf("no recorder confirmed it; see 'reprise fault list' for whether one heard: %w", errors.Join(failures...))
-		}
-		for i, cluster := range c.fleet.Clusters {
-			if hosts[i] == nil {
-				reach.Unreached = append(reach.Unreached, "cluster "+cluster.Name)
-			}
-		}
-		return reach, ctx.Err()
-	}
+	reach.Unreached = append(reach.Unreached, unlisted...)
+	return reach, ctx.Err()
 }
 
 // members lists a cluster's hosts that are not fenced. It is nil if they cannot be learnt.

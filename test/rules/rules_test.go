@@ -21,7 +21,7 @@ const internal = "reprise.dev/reprise/internal/"
 var layers = [][]string{
 	{"connlimit", "quantity"},
 	{"shim/abi", "yamlfile", "causal", "fleettime", "metrics", "parallel"},
-	{"shim", "format", "fault", "config"},
+	{"shim", "format", "fault", "mode", "config"},
 	{"pairing", "store/roster"},
 	{"store/api"},
 	{"store/pack"},

@@ -199,6 +199,7 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 		func(ctx context.Context) { every(ctx, config.LinksPoll, func() { a.tendPage(dir) }) },
 		func(ctx context.Context) { a.spreadListeners(ctx, dir) },
 		func(ctx context.Context) { a.spreadFaults(ctx, dir) },
+		func(ctx context.Context) { a.passOnModes(ctx, dir) },
 	)()
 
 	ready := sync.OnceFunc(func() {

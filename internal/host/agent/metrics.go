@@ -14,10 +14,16 @@ import (
 type tally struct {
 	events, lostImages int64
 	holes              map[string]int64 // by cause
+	levels             map[format.ProcessID]*levelTally
 }
 
 func (t *tally) add(s *format.Summary) {
+	levels := map[format.ProcessID]*levelTally{}
 	for _, r := range s.Reports {
+		if levels[r.ID] = t.levels[r.ID]; levels[r.ID] == nil {
+			levels[r.ID] = &levelTally{changes: map[levelAndCause]int64{}}
+		}
+		levels[r.ID].add(&r, s.Time)
 		for _, run := range r.Runs {
 			if run.Hole == nil {
 				t.events += int64(run.Last - run.First + 1)
@@ -31,6 +37,7 @@ func (t *tally) add(s *format.Summary) {
 			}
 		}
 	}
+	t.levels = levels
 }
 
 func (a *agent) figures(sheet *metrics.Sheet) {
@@ -46,9 +53,8 @@ func (a *agent) figures(sheet *metrics.Sheet) {
 	}
 
 	a.sink.mu.Lock()
-	latest, seen := a.sink.latest, a.sink.seen
-	seen.holes = maps.Clone(seen.holes)
-	a.sink.mu.Unlock()
+	defer a.sink.mu.Unlock()
+	latest, seen := a.sink.latest, &a.sink.seen
 	sheet.Counter("agent_events", "Events collected.", seen.events)
 	sheet.Counter("agent_lost_checkpoints", "Checkpoints whose images were never stored.", seen.lostImages)
 	for cause, n := range seen.holes {
@@ -62,6 +68,9 @@ func (a *agent) figures(sheet *metrics.Sheet) {
 		if !r.Exited && !shown[r.Name] {
 			shown[r.Name] = true
 			processFigures(sheet, &r)
+			if levels := seen.levels[r.ID]; levels != nil {
+				levels.figures(sheet, r.Name)
+			}
 		}
 	}
 	sheet.Gauge("agent_processes", "Recorded processes that are running.", float64(len(shown)))

@@ -33,7 +33,24 @@ func (d *Dir) SetPlan(rules []abi.Rule) error {
 	atomic.StoreUint64(&p.Version, p.Version|1)
 	p.Count = uint64(copy(p.Rules[:], rules))
 	atomic.AddUint64(&p.Version, 1)
+	return d.WakeServices()
+}
 
+// Order sets the mode of a process, and reports whether that is a change. One that sleeps must then be woken.
+func (r *Ring) Order(mode abi.Mode) (changed bool) {
+	r.touch(func(h *abi.Ring) { changed = atomic.SwapUint64(&h.Ordered, uint64(mode)) != uint64(mode) })
+	return changed
+}
+
+// Obeys reports false if the process is known to have been built before there were modes.
+func (r *Ring) Obeys() bool {
+	old := false
+	r.touch(func(h *abi.Ring) { old = atomic.LoadInt64(&h.Checkpoints) > 0 && atomic.LoadUint64(&h.Latest) == 0 })
+	return !old
+}
+
+// WakeServices has those that sleep look at their plan and their mode.
+func (d *Dir) WakeServices() error {
 	// Every service watches the pipe for a new byte, and none takes it, so one write wakes them all.
 	bell, err := unix.Open(d.file(bellFile), unix.O_RDWR|unix.O_NONBLOCK|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 	if err != nil {

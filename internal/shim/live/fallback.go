@@ -27,7 +27,7 @@ func (f *fallback) lasts(now int64) bool {
 // heedOrder takes up the mode that the agent has written in the ring.
 func (d *driver) heedOrder() {
 	mode := abi.Mode(kernel.Load(&ring().Ordered))
-	if mode == d.fallback.ordered {
+	if mode == d.fallback.ordered || !d.checkpoints.taken { // the first is a fork, which is quick only now
 		return
 	}
 	var cause kernel.Text
@@ -39,7 +39,10 @@ func (d *driver) heedOrder() {
 	default:
 		cause.Add(abi.OrderedOff)
 		d.lose(&cause)
-		d.abandonCopier()
+		if cause = (kernel.Text{}); !d.escapesImages() {
+			cause.Add("its recording was turned on again, and it has yet to take a checkpoint")
+			d.fallBackAgain(&cause)
+		}
 	}
 }
 

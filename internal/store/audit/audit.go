@@ -24,6 +24,7 @@ const (
 	Pull  Action = "pull"  // chunks were asked for
 	Apply Action = "apply" // faults
 	Clear Action = "clear"
+	Mode  Action = "mode" // one was set
 )
 
 // Again is how long an entry stands for a deed that goes on. After that, it is logged anew.

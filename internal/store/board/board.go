@@ -24,6 +24,9 @@ const (
 	Present   = "present/"   // then a cluster's name; its recorders post a heading and then roster.Present, one a line
 	Faults    = "faults/"    // then anything; an operator posts a fault.Bulletin
 	Receipts  = "receipts/"  // then a host's name; its agent posts a fault.Receipt
+
+	Modes        = "modes/"         // then its Key; an operator posts a mode.Order
+	ModeReceipts = "mode-receipts/" // then a host's name; its agent posts a mode.Receipt
 )
 
 // Cleared is the key of the bulletin that ends all faults.

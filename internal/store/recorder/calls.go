@@ -189,6 +189,11 @@ func (r *recorder) Post(ctx context.Context, request *api.PostRequest) (*api.Pos
 		if caller.Role == config.RoleAgent {
 			n.From = addressOf(ctx)
 		}
+		if caller.Role == config.RoleClient {
+			if err := r.admitMode(ctx, n); err != nil {
+				return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
+			}
+		}
 		if caller.Role == config.RoleInjector {
 			if err := checkClearable(n, r.clock.Wall()); err != nil {
 				return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
@@ -210,7 +215,9 @@ func (r *recorder) hear(notices ...*api.Notice) {
 
 func (r *recorder) post(notices ...*api.Notice) {
 	r.board.Post(notices...)
-	r.forHosts.Post(slices.DeleteFunc(slices.Clone(notices), func(n *api.Notice) bool { return strings.HasPrefix(n.Key, board.Receipts) })...)
+	r.forHosts.Post(slices.DeleteFunc(slices.Clone(notices), func(n *api.Notice) bool {
+		return strings.HasPrefix(n.Key, board.Receipts) || strings.HasPrefix(n.Key, board.ModeReceipts)
+	})...)
 }
 
 func (r *recorder) Watch(ctx context.Context, request *api.WatchRequest) (*api.WatchResponse, error) {

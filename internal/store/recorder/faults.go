@@ -14,17 +14,19 @@ import (
 	"reprise.dev/reprise/internal/store/client"
 )
 
-// Nobody repeats a notice of faults, and hosts keep its rules for up to a day. So each recorder stores
+// Nobody repeats a notice of faults or of a mode, and it stays in force for a day or more. So each recorder stores
 // those that it hears, by their time of expiry, and posts them again when it starts.
 
 // clockSlack allows for a wrong wall clock at the start. The board drops what has expired.
 const clockSlack = 24 * time.Hour
 
+// farAhead bounds the time of an order, so that there is always a later one.
+const farAhead = 200 * 365 * 24 * time.Hour
+
 // checkClearable fails for a notice of faults that 'fault clear' could not overrule. That command posts under
 // one key, with a time just after the latest in any bulletin. The bound on times moves on with the clock, so
 // there is always a later one, and is too far off for any wrong clock to meet.
 func checkClearable(n *api.Notice, wall int64) error {
-	const farAhead = 200 * 365 * 24 * time.Hour
 	b := fault.Gather(map[string][]byte{n.Key: n.Value})
 	latest := b.Cleared
 	for _, o := range b.Orders {
@@ -38,15 +40,15 @@ func checkClearable(n *api.Notice, wall int64) error {
 	return nil
 }
 
-// storeFaults stores the notices of faults among some notices. A failure does not hold them back,
+// storeFaults stores the notices of faults and modes among some notices. A failure does not hold them back,
 // since one may be the clearing of faults.
 func (r *recorder) storeFaults(notices []*api.Notice) {
 	for _, n := range notices {
-		if !strings.HasPrefix(n.Key, board.Faults) {
+		if !strings.HasPrefix(n.Key, board.Faults) && !strings.HasPrefix(n.Key, board.Modes) {
 			continue
 		}
 		if err := r.storeNotice(n); err != nil {
-			r.Log.Warn("cannot store a notice of faults; it is lost if every recorder restarts", "key", n.Key, "error", err)
+			r.Log.Warn("cannot store a notice; it is lost if every recorder restarts", "key", n.Key, "error", err)
 		}
 	}
 }

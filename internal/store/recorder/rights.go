@@ -77,11 +77,13 @@ func (r *recorder) mayStore(caller config.Caller, it *api.Item) bool {
 func mayPost(caller config.Caller, key string) bool {
 	switch caller.Role {
 	case config.RoleAgent:
-		return key == board.Listeners+caller.Host || key == board.Receipts+caller.Host
+		return key == board.Listeners+caller.Host || key == board.Receipts+caller.Host || key == board.ModeReceipts+caller.Host
 	case config.RoleRecorder:
 		return strings.HasPrefix(key, board.Fenced)
 	case config.RoleInjector:
 		return strings.HasPrefix(key, board.Faults)
+	case config.RoleClient:
+		return strings.HasPrefix(key, board.Modes)
 	}
 	return false
 }
