@@ -124,7 +124,7 @@ func TestARecordedServiceMayCloseAllDescriptorsOrPickLowOnes(t *testing.T) {
 				r.shell("exec env "+script, build.path(t)).expect(t, 0)
 			}
 			if w := r.finish(); name == "close_range" { // which is not modelled
-				wantHole(t, w, name)
+				wantFallback(t, w, name, false)
 			} else if len(w.Holes) > 0 || len(replay(t, w.Dir())) != 1 {
 				t.Errorf("it was not recorded: the holes are %v", w.Holes)
 			}
@@ -156,7 +156,7 @@ func TestCloseRangePassesOverTheDriversDescriptors(t *testing.T) {
 	if standard, own := 3, 7; len(left) < standard+own { // its folder, ring and claim, an epoll set and three sources of events
 		t.Errorf("only descriptors %v are left", left)
 	}
-	wantHole(t, r.finish(), "close_range")
+	wantFallback(t, r.finish(), "close_range", false)
 }
 
 func TestTheSuccessorOfAnUnrecordedServiceIsAHoleWithNoEnvironment(t *testing.T) {

@@ -123,7 +123,7 @@ func wantReadsOfWrites(t *testing.T, w *window.Window, reader, writer *window.Pr
 			continue
 		}
 		payload, _, _ := abi.NextPiece(r.Data)
-		if sent := written[r.Sent]; len(payload) == 0 || r.Offset > uint64(len(sent)) || !strings.HasPrefix(sent[r.Offset:], string(payload)) {
+		if sent := written[r.Sent]; r.Flags&abi.Kept == 0 || r.Offset > uint64(len(sent)) || !strings.HasPrefix(sent[r.Offset:], string(payload)) {
 			t.Fatalf("event %d of %s has kept %d bytes, which are not at %d in the %d of write %d", r.Seq, reader.Name, len(payload), r.Offset, len(sent), r.Sent)
 		}
 		linked++
