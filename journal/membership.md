@@ -23,3 +23,18 @@ A restarted agent did not know its processes' open sockets until their next chec
 
 Names are in the roster, so they are on a quorum and in every manifest. `peers add` writes to every cluster, and needs one. A withdrawn name keeps its earlier time, which may have been sealed by it.
 Summaries of 0.5 list no addresses, and their peers count as outside, so old time stays as it was.
+
+## Hosts
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| What ends a membership? | A lease (`remove_after`); a statement | A statement: the host's farewell, or `hosts remove`. A lease turns a long partition into "complete". With a verdict for each process, a silent host costs only its own. |
+| Does a farewell take effect at once? | At once; after 15 s | After 15 s, as before. An agent that is only restarting would otherwise leave, and a service that started meanwhile would be outside the claim. A join now uses up the farewell in the roster, so a recorder that decided a moment earlier cannot remove a host that is back. |
+| What of a machine that crashes and restarts? | Always ask an operator; match its name, address or disk; let it name its earlier boots | It names them, from a file in its data folder. Asking an operator would leave the fleet partial after every power cut. The file has the hardware's id, and a running agent holds a lock for its incarnation, so a copied disk names none where either shows the copy. |
+| What if a removed host comes back? | Void the removal (0.5); drop its logs of that time; keep them | Keep them. Dropping them would make a loss of every message that others read from it. Its obstacles in that time are set aside (`seal/enrolled.go`): they are listed as missing, and change no state. |
+
+Deleted with that: start, running and standing notices and their relay, early-start marks, witnesses, released addresses and tombstones. Rosters that 0.5 stored may hold `early` and `void`; they are still honoured, so that time which it found incomplete stays so.
+
+A wrong guess: clone detection looked like one more detector to delete. But two copies of a running machine ship logs with the same event numbers, so a window of that time would be false. It stays, and still withdraws a seal. It taints only that host's processes.
+
+A service that cannot record used to take back its host's promise, which made every process there missing. A summary now keeps the promise, and says `Unrecorded`.

@@ -45,7 +45,6 @@ type Recording struct {
 	CheckpointEvery time.Duration `yaml:"checkpoint_every"` // the length of an epoch
 	CutEvery        time.Duration `yaml:"cut_every"`        // how often each cluster publishes a cut
 	FenceAfter      time.Duration `yaml:"fence_after"`      // how long a host or cluster may stay silent
-	RemoveAfter     time.Duration `yaml:"remove_after"`     // how long a host may stay silent before time is sealed without it; 0 for ever
 	OutgrowAfter    time.Duration `yaml:"outgrow_after"`    // how long traffic may queue for one core; 0 for ever
 	RingSize        Size          `yaml:"ring_size"`        // for each process
 	SpoolSize       Size          `yaml:"spool_size"`       // for each agent
@@ -56,6 +55,8 @@ type Recording struct {
 	// windows must survive the loss of a site. See journal/archive.md.
 	Archive        string    `yaml:"archive,omitempty"` // the URL of an S3 bucket that everything is copied to
 	CompanionPorts PortRange `yaml:"companion_ports,flow"`
+
+	RemoveAfter time.Duration `yaml:"remove_after,omitempty"` // ignored; configs of 0.5 have it
 }
 
 // A PortRange includes both its ends.
@@ -88,7 +89,6 @@ func DefaultRecording() Recording {
 		CheckpointEvery: time.Minute,
 		CutEvery:        time.Second,
 		FenceAfter:      2 * time.Minute,
-		RemoveAfter:     time.Hour,
 		OutgrowAfter:    500 * time.Millisecond,
 		RingSize:        64 * MiB,
 		SpoolSize:       4 * GiB,
@@ -192,7 +192,6 @@ func (r Recording) Check(p yamlfile.Place) {
 		{"keep_for", r.KeepFor, time.Minute},
 		{"pin_limit", r.PinLimit, 0},
 		{"fence_after", r.FenceAfter, time.Second},
-		{"remove_after", r.RemoveAfter, 0},
 		{"outgrow_after", r.OutgrowAfter, 0},
 	} {
 		if d.value < d.least {

@@ -147,18 +147,21 @@ func Run(cmd *exec.Cmd, o Options) (result Result, err error) {
 	return result, w.Sync()
 }
 
-// unpromised returns as holes the time that the collector passed without a promise, because a process
-// ran that had no ring.
+// unpromised returns as holes the time in which a process ran that had no ring, or that the collector passed without a promise.
 func unpromised(summaries []*format.Summary, promised int64) (holes []window.Hole) {
-	for _, s := range summaries {
-		if s.Since > promised && s.Lost != "" {
-			from, to := time.UnixMicro(promised+1).UTC(), time.UnixMicro(s.Since).UTC()
-			if n := len(holes); n > 0 && holes[n-1].To.UnixMicro() == promised {
-				holes[n-1].To = to
-			} else {
-				holes = append(holes, window.Hole{Process: "unknown", From: from, To: to, Cause: s.Lost})
-			}
+	add := func(after, through int64, cause string) {
+		if cause == "" || through <= after {
+			return
 		}
+		if n := len(holes); n > 0 && holes[n-1].To.UnixMicro() == after {
+			holes[n-1].To = window.Time(through)
+		} else {
+			holes = append(holes, window.Hole{Process: "unknown", From: window.Time(after + 1), To: window.Time(through), Cause: cause})
+		}
+	}
+	for _, s := range summaries {
+		add(promised, s.Since, s.Lost)
+		add(s.Since, s.Time, s.Unrecorded)
 		promised = max(promised, s.Time)
 	}
 	return holes

@@ -20,7 +20,7 @@ type Gap struct {
 // time is in a gap of its process or of its place, or else in the Closure if its process is selected.
 func (v *Verdict) Gaps(from, to int64) []Gap {
 	var gaps []Gap
-	for i, o := range slices.Concat(v.obstacles, v.others) {
+	for i, o := range slices.Concat(v.obstacles, v.others, v.excused) {
 		// Nobody looks for the earlier evidence of a process that is not selected.
 		if o.from > to || o.to < from || o.reach == reachCut || o.earlier && i >= len(v.obstacles) {
 			continue

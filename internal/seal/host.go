@@ -31,6 +31,9 @@ func (v *Verdict) gatherHosts(e Evidence) {
 		if m.Roster.Through == 0 {
 			v.unreadable = m.Cluster
 		}
+		if m.Roster.Horizon != 0 { // it has forgotten some removals
+			v.firstRemoval = min(v.firstRemoval, m.Roster.Horizon)
+		}
 		known := m.Known(seen)
 		for _, member := range known.Roster.Members {
 			if seen.IsFenced() && member.Until == 0 {

@@ -23,7 +23,7 @@ type Manifest struct {
 	// Stored holds, for each host, the Time of a summary that is on a quorum. A host ships in
 	// order, so its earlier summaries are too, and all the chunks that they name.
 	Stored map[string]int64 `json:"stored"`
-	// Chains is Stored for each incarnation, by its roster.Key, of the hosts that have had several.
+	// Chains is Stored for each incarnation, by its roster.Key.
 	Chains map[string]int64 `json:"chains,omitempty"`
 	// Splits is the time in which another cluster was seen to be far ahead of this one.
 	Splits Stretches `json:"splits,omitempty"`
@@ -55,7 +55,7 @@ type Sighting struct {
 
 // Sighting is what another cluster learns from m.
 func (m Manifest) Sighting() Sighting {
-	m.Roster.Incarnations, m.Roster.Addresses, m.Roster.Tombstones = nil, nil, nil // they are of no use without the cluster's own summaries
+	m.Roster.Incarnations, m.Roster.Addresses = nil, nil // they are of no use without the cluster's own summaries
 	return Sighting{Roster: m.Roster}
 }
 

@@ -221,7 +221,7 @@ func (v *Verdict) blockUnknownPeers(manifests []Manifest) {
 		if v.peers.classify(h, s, p) != PeerUnknown {
 			return
 		}
-		unknown := Stretches{{From: p.From, To: p.To}}
+		unknown := Stretches{{From: p.From, To: p.To}}.Without(h.unenrolled(s.Incarnation))
 		// Part of the traffic may be from when the address was an enrolled host's, or had a name.
 		for _, held := range v.peers.owners[p.Prefix().Addr()] {
 			if p.Prefix().IsSingleIP() {
@@ -234,16 +234,33 @@ func (v *Verdict) blockUnknownPeers(manifests []Manifest) {
 			}
 		}
 		for _, part := range unknown {
-			v.blockFleet(part.From, part.To, Partial, p.Endpoint().String(), "it is an unknown peer; enrol its host, or name it with `reprise peers add`")
+			v.blockFleet(part.From, part.To, Partial, format.Process{Host: p.Endpoint().String()}, "it is an unknown peer; enrol its host, or name it with `reprise peers add`")
 		}
 	})
 }
 
+// blockUnrecorded blocks the time in which an enrolled host had a process that was told to record, and could not.
+func (v *Verdict) blockUnrecorded() {
+	for _, h := range inOrder(v.hosts) {
+		unrecorded := map[string][]Stretch{} // by cause
+		for _, s := range h.summaries {
+			if s.Unrecorded != "" {
+				unrecorded[s.Unrecorded] = append(unrecorded[s.Unrecorded], Stretches{{From: s.Since + 1, To: s.Time}}.Without(h.unenrolled(s.Incarnation))...)
+			}
+		}
+		for _, cause := range slices.Sorted(maps.Keys(unrecorded)) {
+			for _, s := range (Stretches{}).With(unrecorded[cause]...) {
+				v.blockFleet(s.From, s.To, Broken, format.Process{Host: h.name, Cluster: h.cluster}, cause)
+			}
+		}
+	}
+}
+
 // blockFleet keeps some time from being sealed as a whole, for want of a process that the record does not name.
-func (v *Verdict) blockFleet(from, to int64, state State, host, cause string) {
+func (v *Verdict) blockFleet(from, to int64, state State, where format.Process, cause string) {
 	v.block(from, to, obstacle{
-		state: state, wait: Wait{Host: host},
-		hole: Hole{Process: format.Process{Host: host}, Hole: format.Hole{From: from, To: to, Cause: cause}},
+		state: state, reach: reachNobody, cause: cause, wait: Wait{Host: where.Host},
+		hole: Hole{Process: where, Hole: format.Hole{From: from, To: to, Cause: cause}},
 	})
 }
 

@@ -13,9 +13,9 @@ import (
 	"reprise.dev/reprise/internal/store/roster"
 )
 
-// join admits an incarnation from an address.
-func (f *fleet) join(host string, incarnation uint64, address string, now int64, claimed ...string) {
-	f.Roster = f.Roster.Admit(roster.Applicant{Host: host, Incarnation: incarnation, Asked: now + 1, Address: address, Claimed: claimed}, now)
+// join admits an incarnation that has an address.
+func (f *fleet) join(host string, incarnation uint64, address string, now int64, predecessors ...uint64) {
+	f.Roster = f.Roster.Admit(roster.Applicant{Host: host, Incarnation: incarnation, Asked: now + 1, Addresses: []string{address}, Predecessors: predecessors}, now)
 }
 
 // talk stores a host's summary of all its time, with its addresses and its untagged traffic from 500 through 600.
@@ -180,18 +180,16 @@ func TestASilentMachineIsNotTakenAsReplacedByAnotherOfItsName(t *testing.T) {
 		f.say("b", 1, 900)
 		return f
 	}
-	f := twins(roster.Applicant{Address: "10.0.0.2"})
+	f := twins(roster.Applicant{Addresses: []string{"10.0.0.1"}})
 	f.want(t, 200, 900, seal.Open)
 	silent := f.Roster.IncarnationsOf("a")[0]
 	silent.Fenced = 90
-	f.Roster = f.Roster.Merge(roster.Roster{Incarnations: []roster.Incarnation{silent}}).EndFenced("a", 500)
+	f.Roster = f.Roster.Merge(roster.Roster{Incarnations: []roster.Incarnation{silent}}).EndSilent("a", nil, 0, 500)
 	f.want(t, 200, 500, seal.Partial)
 	f.want(t, 501, 900, seal.Sealed)
 
-	twins(roster.Applicant{Address: "10.0.0.1"}).want(t, 200, 900, seal.Sealed)
-
-	// One with its data folder is taken for the same machine, unless the old address still answers.
-	f = twins(roster.Applicant{Address: "10.0.0.2", Succeeds: 1})
+	// One that names it as its predecessor ends it. If it was wrong, the old machine's traffic is that of an unknown peer.
+	f = twins(roster.Applicant{Addresses: []string{"10.0.0.2"}, Predecessors: []uint64{1}})
 	f.want(t, 200, 900, seal.Sealed)
 	b := f.say("b", 900, 950)
 	b.ListsAddresses, b.Peers = true, []format.Peer{{Address: "10.0.0.1", From: 910, To: 920, Outside: true}}
@@ -205,7 +203,7 @@ func TestAClonedIncarnationIsAHoleUntilItIsReplaced(t *testing.T) {
 	f.Roster = f.Roster.Merge(roster.Roster{Incarnations: []roster.Incarnation{{Host: "a", ID: 1, Since: 1, Cloned: 300}}})
 	f.want(t, 2, 299, seal.Sealed)
 	f.want(t, 300, 600, seal.Broken)
-	f.join("a", 2, "", 600)
+	f.join("a", 2, "", 600, 1)
 	f.sayAs("a", 2, 650, 900).Lost = "the host restarted"
 	f.want(t, 651, 900, seal.Sealed)
 	if got := f.Disproved(); !slices.Equal(got, seal.Stretches{{From: 300, To: 601}}) {

@@ -18,22 +18,14 @@ func (m Manifest) Known(seen Sighting) Manifest {
 	return m
 }
 
-// Removal returns the removal that ended a membership, or the zero value if none stands. A removal
-// is disproved by a later promise from the host.
+// Removal returns the removal that ended a membership, or the zero value if there is none.
 func (m Manifest) Removal(member roster.Member) roster.Removal {
 	for _, removal := range m.Roster.RemovalsOf(member) {
-		if !m.disproves(removal) {
+		if !removal.Void {
 			return removal
 		}
 	}
 	return roster.Removal{}
-}
-
-func (m Manifest) disproves(removal roster.Removal) bool {
-	if removal.Void || m.Stored[removal.Host] <= removal.After {
-		return removal.Void
-	}
-	return m.returned(removal) == never
 }
 
 // returned is when a removed host next joined, or never.
@@ -46,9 +38,9 @@ func (m Manifest) returned(removal roster.Removal) int64 {
 	return never
 }
 
-// Disproved is the time that may have been found sealed on a premise that m shows to be false: a
-// host was running before it joined or after it was removed or replaced, a running machine was cloned,
-// or two clusters disagreed about the time.
+// Disproved is the time whose stored seals no longer hold, because the stored logs contradict each other: a running
+// machine was cloned, or two clusters disagreed about the time. It also has the time that 0.5 took back for a host
+// that had run before it joined or after its removal. No change of membership adds to it now.
 func (m Manifest) Disproved() Stretches {
 	doubted := slices.Clone(m.Splits)
 	for _, member := range m.Roster.Members {
@@ -57,15 +49,12 @@ func (m Manifest) Disproved() Stretches {
 		}
 	}
 	for _, removal := range m.Roster.Removals {
-		if m.disproves(removal) {
+		if removal.Void {
 			again := m.Removal(roster.Member{Host: removal.Host, Since: removal.After})
 			doubted = append(doubted, Stretch{From: removal.After + 1, To: cmp.Or(again.After, m.returned(removal))})
 		}
 	}
 	for _, in := range m.Roster.Incarnations {
-		if in.Back != 0 {
-			doubted = append(doubted, Stretch{From: in.Missed + 1, To: in.Back})
-		}
 		if in.Cloned != 0 {
 			latest, _ := m.Roster.Latest(in.Host)
 			doubted = append(doubted, Stretch{From: in.Cloned, To: cloneEnd(in, m.Removal(latest))})
@@ -140,6 +129,9 @@ func (v *Verdict) tileIncarnations(h *host) {
 		}
 		stored := h.chains[roster.Key(h.name, in.ID)]
 		own := slices.DeleteFunc(slices.Clone(h.summaries), func(s *format.Summary) bool { return s.Incarnation != in.ID || s.Time > stored })
+		if in.Back != 0 { // it owes no promise for the time in which it was not enrolled
+			own = append(own, &format.Summary{Since: in.Missed, Time: in.Back})
+		}
 		from := v.blockGaps(h, own, in.Since) + 1
 		absent := obstacle{state: Partial, wait: Wait{Host: h.name}}
 		switch {
@@ -229,30 +221,4 @@ func (v *Verdict) blockSplits(m Manifest) {
 			Hole:    format.Hole{From: s.From, To: s.To, Cause: "another cluster's clocks were far ahead of this one's", Code: format.CodeClocksSplit},
 		}})
 	}
-}
-
-// offRoster returns the time in which a host was not enrolled: before it joined, and after it left or was removed.
-func (h *host) offRoster() Stretches {
-	off := []Stretch{{From: forever, To: h.members[0].Since}}
-	for i, removal := range h.removals {
-		if removal.After == 0 {
-			continue
-		}
-		back := int64(never)
-		if i+1 < len(h.members) {
-			back = h.members[i+1].Since
-		}
-		off = append(off, Stretch{From: removal.After + 1, To: back})
-	}
-	return Stretches{}.With(off...)
-}
-
-// endOf returns when one of a host's incarnations ended, or never.
-func (h *host) endOf(incarnation uint64) int64 {
-	for _, in := range h.incarnations {
-		if in.ID == incarnation && in.Until != 0 {
-			return in.Until
-		}
-	}
-	return never
 }

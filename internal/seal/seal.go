@@ -134,6 +134,7 @@ type Verdict struct {
 	segments       []*segment // by process, then in order
 	obstacles      []obstacle // those that cost the selected processes
 	others         []obstacle // the rest
+	excused        []obstacle // those of processes whose hosts were not enrolled; they cost the whole fleet nothing
 	selection      Selection
 	places         map[place]*residents
 	awaited        Stretches // the time that some host or cluster is yet to account for
@@ -150,7 +151,9 @@ func Judge(e Evidence) *Verdict {
 	v.blockOverhangs(e.Manifests)
 	v.blockUnfollowed()
 	v.blockUnknownPeers(e.Manifests)
+	v.blockUnrecorded()
 	v.spoil()
+	v.excuseUnenrolled()
 	v.gatherPlaces(e.Manifests)
 	return v
 }

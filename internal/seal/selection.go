@@ -165,6 +165,7 @@ func (v *Verdict) Only(selection Selection) *Verdict {
 	}
 	only := *v
 	only.selection, only.obstacles, only.others = selection, nil, nil
+	only.excused = nil
 	names := only.Selected()
 	placed := !slices.ContainsFunc(selection, func(pattern string) bool {
 		return strings.ContainsAny(pattern, "*?[") || !slices.Contains(names, pattern)
@@ -183,7 +184,7 @@ func (v *Verdict) Only(selection Selection) *Verdict {
 		}
 		return hosting[placeOf(subject)] || len(names) == 0
 	}
-	for _, o := range v.obstacles {
+	for _, o := range slices.Concat(v.obstacles, v.excused) {
 		if costs(&o) {
 			only.obstacles = append(only.obstacles, o)
 		} else {

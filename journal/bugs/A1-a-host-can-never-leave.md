@@ -1,6 +1,11 @@
 # A1: a host can never leave
 
-State: partly fixed
+State: fixed
+
+**Fix in 0.6.** A seal claims its named processes and its enrolled hosts, so a host that has left is outside the claim, and the notices that tried to bring it back are deleted ([membership.md](../membership.md)). A service there that has traffic with the fleet is an unknown peer or an unknown sender, and that time is refused. A silent one cannot be known.
+**Test.** `TestAServiceOnAHostThatIsNotEnrolledIsRefusedOnceItHasTraffic` and `TestAHostThatComesBackUnsealsNothing` in `internal/seal`; `TestAHostLeavesByItselfAndItsReturnUnsealsNothing` in `test/fleet`.
+
+## Up to 0.5
 
 **How it showed.** After a clean stop every later window was partial. Once hosts could leave (0.2), a service that started on such a host with no agent, or ran on after a removal, was left out of sealed windows unless a recorded process read its tags.
 

@@ -1,6 +1,12 @@
 # D4: either of two hosts with one name vouches for both
 
-State: partly fixed
+State: fixed
+
+**Fix in 0.6.** A name or an address replaces nothing. A machine ends its earlier boot only by naming it, from its own data folder, and only if its hardware id is the same and that boot's agent does not run on its kernel ([membership.md](../membership.md)).
+A copy of a disk on a machine whose hardware id cannot be read, beside an original that is silent to everyone, gives the same bytes as a restart. The original's traffic is then that of an unknown peer, and is refused.
+**Test.** `TestASilentMachineIsNotReplacedByACopyOfItsDisk` and `TestAMachineThatRestartsEndsItsEarlierIncarnation` in `internal/host/agent`; `TestAnIncarnationEndsOnlyIfASuccessorNamesIt` in `internal/store/roster`; `TestASilentMachineIsNotTakenAsReplacedByAnotherOfItsName` in `internal/seal`.
+
+## Up to 0.5
 
 **How it showed.** While one of the two agents was stopped, windows were sealed without its processes.
 

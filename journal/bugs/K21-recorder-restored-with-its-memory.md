@@ -1,6 +1,11 @@
 # K21: a recorder that is restored with its memory can forget a host
 
-State: partly fixed
+State: fixed
+
+**Fix in 0.6.** A rolled-back quorum holds the bytes of a legal run, so no design can tell. A host that it has forgotten is not enrolled: its traffic is that of an unknown peer or an unknown sender, and that time is refused ([membership.md](../membership.md)). Its agent enrols again within a second of reaching a recorder. Other hosts no longer put it back, which unsealed time.
+**Test.** `TestAServiceOnAHostThatIsNotEnrolledIsRefusedOnceItHasTraffic` in `internal/seal`.
+
+## Up to 0.5
 
 **How it showed.** A host joins while one recorder is away. Of the two that know, one dies and the other is restored from a snapshot of its disk and its memory. The two that are left close a roster without that host, so time can be sealed without it until its agent or the third recorder is heard.
 **Cause.** The note in `--run-dir`, which tells a restart from a rollback, is rolled back too.

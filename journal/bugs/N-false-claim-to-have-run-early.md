@@ -1,6 +1,12 @@
 # N: an agent that lies can make earlier time partial
 
-State: open
+State: fixed
+
+**Fix in 0.6.** A join changes no earlier time: the claim to have run early, and that of other hosts to have been forgotten, are no longer taken ([membership.md](../membership.md)).
+A host that lies in its summaries cannot be told from an honest one. One that poses as its own clone makes its own processes missing, and the others can still be pulled.
+**Test.** `TestALateJoinerUnsealsNothing` in `internal/store/catalog`; `TestAHostThatPosesAsItsCloneCostsOnlyItsOwnProcesses` in `internal/seal`.
+
+## Up to 0.5
 
 **How it showed.** An agent with a valid certificate joined, and said that its services had run since before the recording began. All time before its join became partial, and `pull` refused it.
 **Cause.** That is how an honest host that was cut off corrects a seal that lacks it ([S4](S4-host-that-never-joined.md)).

@@ -110,6 +110,7 @@ func (o *operator) awaitSealing() error {
 		if spans, err = o.look(); err != nil {
 			return err
 		}
+		o.removeTheDead()
 		// Only the present is ever open for long.
 		open := slices.IndexFunc(spans, func(s seal.Span) bool { return s.State == seal.Open })
 		if open < 1 {
@@ -128,6 +129,23 @@ func (o *operator) awaitSealing() error {
 		text += "\n\t" + o.describe(s)
 	}
 	return fmt.Errorf("sealing has not resumed, %v after the last fault healed:%s", resumeWithin, text)
+}
+
+// removeTheDead makes the statement that silence cannot: a host that was destroyed, or a machine that lost both
+// its memory and its disk, will never account for its time.
+func (o *operator) removeTheDead() {
+	listed, _ := o.catalog.Hosts(o.ctx) // the next look tries again
+	for _, h := range o.hosts {
+		i := slices.IndexFunc(listed, func(l catalog.Host) bool { return l.Name == h.name })
+		var dead bool
+		o.locked(func() {
+			dead = i >= 0 && (h.retired && listed[i].State == "fenced" || o.harsh && listed[i].Machines > 1 && h.opened == h.boot+1 && h.running())
+		})
+		if dead {
+			err := o.catalog.RemoveHost(o.ctx, h.name)
+			o.locked(func() { o.tell("REMOVE %s: %v", h.name, err) })
+		}
+	}
 }
 
 // settled says what is wrong with the spans, if they are the fleet's last word.

@@ -32,14 +32,9 @@ func (a *agent) enlistOrAdmit(ctx context.Context) (joined int64, ok bool) {
 			a.Log.Warn("cannot make the host folder", "error", err)
 		}
 	})
-	stopNoting := together(ctx, a.keepEarlyNote)
-	joined, ok = a.enlist(ctx)
-	stopNoting()
+	joined, ok = a.enrol(ctx)
 	if !admit.Stop() {
 		<-admitted
-	}
-	if ok {
-		a.noteEarly() // a service may have begun during the join, which stayOnRoster repeats
 	}
 	return joined, ok
 }

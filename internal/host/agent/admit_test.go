@@ -17,7 +17,6 @@ import (
 	"reprise.dev/reprise/internal/metrics"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/shim/abi"
-	"reprise.dev/reprise/internal/store/roster"
 )
 
 func TestAHostThatStartsWhileCutOffRecordsItsServices(t *testing.T) {
@@ -53,17 +52,6 @@ func TestAHostThatStartsWhileCutOffRecordsItsServices(t *testing.T) {
 			s.checkpoint()
 			late := s.Add(abi.Record{Kind: abi.Clock})
 			must.Eventually(t, "a promise with the service in it", func() error { return f.recovered(s, early, late) })
-
-			// Time may have been sealed without a new host. A known one was awaited.
-			var member roster.Member
-			must.Eventually(t, "the roster", func() error {
-				r, err := f.us.Roster(t.Context(), 0)
-				member, _ = r.Latest(host)
-				return err
-			})
-			if host == "new" && member.Early == 0 {
-				t.Errorf("its service began before it joined, and the roster says %+v", member)
-			}
 		})
 	}
 }

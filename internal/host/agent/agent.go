@@ -68,15 +68,9 @@ type agent struct {
 	sink     *sink
 	troubles troubles
 
-	incarnation uint64 // as in a summary
-	early       int64  // as in a roster.Applicant, until a join succeeds
-	ran         int64  // likewise
-	succeeds    uint64 // as in a roster.Applicant
-	witness     witness
-	departure   departure
-	streams     recentUntagged
-	hasJoined   atomic.Bool               // since this agent started
-	reported    atomic.Pointer[time.Time] // when a report was last taken, or else when the agent started
+	incarnation  uint64   // as in a summary
+	predecessors []uint64 // as in a roster.Applicant, until a join succeeds
+	streams      recentUntagged
 
 	pageClock atomic.Pointer[pageClock]
 	opened    chan struct{} // closed once there is a pageClock
@@ -117,6 +111,13 @@ func Run(ctx context.Context, o Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, a.spool.Close()) }()
+	if o.Config.Network == nil { // a simulation's machines share this one's kernel
+		release, err := hostdir.HoldIncarnation(a.incarnation)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
 	defer o.Metrics.Show(a.figures)()
 
 	clock := fleettime.Config{WallSkew: o.WallSkew, File: filepath.Join(o.Dir, "clock"), Monotonic: o.Monotonic}
@@ -133,8 +134,6 @@ func Run(ctx context.Context, o Options) (err error) {
 		func(ctx context.Context) { a.ship(ctx, spool.Pieces, "shipping checkpoints", a.sendPieces) },
 		func(ctx context.Context) { a.ship(ctx, spool.Summaries, "shipping summaries", a.sendSummaries) },
 	)()
-	last := a.sink.last()
-	defer together(ctx, func(ctx context.Context) { a.askForRelay(ctx, last) })()
 	if joined, ok := a.enlistOrAdmit(ctx); ok {
 		return a.record(ctx, joined)
 	}
@@ -180,7 +179,7 @@ func (a *agent) openSpool() error {
 	}
 	a.sink.latest = last
 	if last.Incarnation != a.incarnation {
-		a.inherited, a.ran, a.succeeds = last.Time, last.Time, last.Incarnation
+		a.inherited = last.Time
 	}
 	return nil
 }
@@ -195,7 +194,7 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 	a.tendPage(dir)
 	close(a.opened)
 	defer together(ctx,
-		a.stayOnRoster, a.relayNotices, a.sayStillRunning, a.leaveStandingNotice,
+		a.stayOnRoster,
 		func(ctx context.Context) { every(ctx, config.LinksPoll, func() { a.tendPage(dir) }) },
 		func(ctx context.Context) { a.spreadListeners(ctx, dir) },
 		func(ctx context.Context) { a.spreadFaults(ctx, dir) },
@@ -264,9 +263,6 @@ func (a *agent) collect(ctx context.Context, c *collect.Collector) error {
 	_, err := c.Drain(ctx)
 	if err == nil {
 		err = c.Farewell(ctx)
-	}
-	if last := a.sink.last(); last != nil && last.Farewell {
-		err = errors.Join(err, a.leaveStartNotice(ctx, last.Time))
 	}
 	if err := errors.Join(err, a.spool.AwaitEmpty(ctx)); err != nil {
 		_, unshipped := a.spool.Size()

@@ -3,7 +3,6 @@ package agent_test
 import (
 	"errors"
 	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -12,30 +11,6 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/must"
 )
-
-func TestAHostThatRestartsBeforeItJoinsSaysThatItRanServices(t *testing.T) {
-	f := start(t, "us")
-	for _, r := range f.recorders {
-		r.kill()
-	}
-	agent := f.node("new", "agent", "--host", "new", "--cluster", "us", "--host-dir", f.Dir("new.host"), "--wall-skew=1h")
-	agent.hostDir = f.Dir("new.host")
-	agent.start()
-	for _, path := range []string{filepath.Join(agent.hostDir, "host"), filepath.Join(agent.dir, "early")} {
-		must.Eventually(t, path, func() error { _, err := os.Stat(path); return err })
-		newService(t, agent).Kill()
-	}
-	ran := time.Now().UnixMicro()
-	agent.kill()
-	must.Do(t, os.RemoveAll(agent.hostDir))
-	for _, r := range f.recorders {
-		r.start()
-	}
-	agent.start().awaitReady()
-	if member, _ := f.awaitReturn("new", 0); member.Early == 0 || member.Early > ran {
-		t.Errorf("its services ran before %d, and the roster says %+v", ran, member)
-	}
-}
 
 func TestADeclaredHostJoinsWithNoHole(t *testing.T) {
 	f := start(t, "us")

@@ -15,70 +15,9 @@ import (
 	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/board"
-	"reprise.dev/reprise/internal/store/client"
-	"reprise.dev/reprise/internal/store/roster"
 )
 
 const reportEvery = 2 * time.Second
-
-// enlist waits until the host may record: it knows the fleet's time, and is on the roster from
-// before now. A host with a past need not be answered, unless it said farewell. If the host is new, or
-// had left and has restarted, enlist says when it joined.
-func (a *agent) enlist(ctx context.Context) (joined int64, ok bool) {
-	a.Log.Info("learning the fleet's time")
-	select {
-	case <-a.clock.Known():
-	case <-ctx.Done():
-		return 0, false
-	}
-	if a.sink.latest != nil {
-		if a.sink.latest.Farewell {
-			return a.joinAfterFarewell(ctx)
-		}
-		a.joinAfterRestart(ctx)
-		return 0, true
-	}
-
-	retry := func(try func() error) bool {
-		for ctx.Err() == nil {
-			err := try()
-			if a.troubles.note("joining the roster", err); err == nil {
-				return true
-			}
-			client.Pause(ctx)
-		}
-		return false
-	}
-	// A host that is on the roster already has lost its data, and cannot say that it ran nothing;
-	// unless its folder shows that the last agent died between joining and opening it.
-	var since int64
-	if !retry(func() error {
-		r, err := a.cluster.Roster(ctx, 0)
-		if err == nil && !slices.ContainsFunc(r.Members, a.joinedAs) {
-			return hostdir.MarkUnused(a.HostDir)
-		}
-		return err
-	}) || !retry(func() error {
-		a.noteEarly()
-		r, err := a.join(ctx)
-		for _, member := range slices.Backward(r.Members) {
-			if a.joinedAs(member) {
-				joined, since = member.Since, max(since, member.Since)
-			}
-		}
-		return err
-	}) {
-		return 0, false
-	}
-	time.Sleep(time.Duration(since+1-a.clock.Now()) * time.Microsecond)
-	if !hostdir.Unused(a.HostDir) {
-		return 0, true
-	}
-	return joined, true
-}
-
-// joinedAs reports whether a membership is one that an agent of this host asked for.
-func (a *agent) joinedAs(m roster.Member) bool { return m.Host == a.Host && !m.Declared }
 
 // fenced lists the fenced hosts of every cluster.
 func (a *agent) fenced() (hosts []string) {
@@ -121,14 +60,11 @@ func (a *agent) tendPage(dir *hostdir.Dir) {
 
 // report tells the recorders how the agent is doing, for 'reprise status' to show.
 func (a *agent) report(ctx context.Context) {
-	a.noteReported()
 	every(ctx, reportEvery, func() {
 		a.troubles.note("taking checkpoints", putOff(a.sink.last()))
 		health := &api.AgentHealth{Host: a.Host, Time: a.clock.Now(), Problem: a.troubles.String()}
 		health.SpoolBytes, health.UnshippedBytes = a.spool.Size()
-		if a.cluster.Report(ctx, health) == nil { // shipping complains of recorders that cannot be reached
-			a.noteReported()
-		}
+		_ = a.cluster.Report(ctx, health) // shipping complains of recorders that cannot be reached
 	})
 }
 

@@ -82,7 +82,7 @@ func TestAHostThatLeftReturnsWithNoLossOfSealedTime(t *testing.T) {
 			}
 			agent.start().awaitReady()
 			member, void := f.awaitReturn("web", left)
-			if void != (how == "with a service") || member.Early != 0 {
+			if void || member.Early != 0 {
 				t.Errorf("its removal is void: %v; it is on the roster as %+v", void, member)
 			}
 			if s := f.awaitPromise(left); s.Since > member.Since {
@@ -92,16 +92,15 @@ func TestAHostThatLeftReturnsWithNoLossOfSealedTime(t *testing.T) {
 	}
 }
 
-func TestAHostThatRanOnAfterItsRemovalSaysSoAfterAReboot(t *testing.T) {
+func TestARemovalStandsWhenItsHostComesBack(t *testing.T) {
 	f := start(t, "us")
 	agent := f.agent("web", "us")
 	removed := f.awaitPromise(0).Time
 	f.awaitPromise(removed)
 	agent.kill()
 	f.remove("web", removed, false)
-	must.Do(t, os.RemoveAll(agent.hostDir))
 	agent.start()
-	if _, void := f.awaitReturn("web", removed); !void {
-		t.Error("its removal stands")
+	if _, void := f.awaitReturn("web", removed); void {
+		t.Error("its removal is void")
 	}
 }

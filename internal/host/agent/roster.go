@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,32 +15,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/store/board"
-	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/roster"
 )
 
 // rejoinEvery is how often a host makes sure that it is on the roster, unprompted.
 const rejoinEvery = time.Minute
-
-// join puts the host and its incarnation on the roster.
-func (a *agent) join(ctx context.Context) (roster.Roster, error) {
-	r, err := a.cluster.Apply(ctx, roster.Applicant{
-		Host: a.Host, Incarnation: a.incarnation, Asked: a.clock.Now(), Peers: a.readPeers(), Early: a.early, Idle: a.idle(), Ran: a.ran,
-		Succeeds: a.succeeds, Claimed: a.addresses(), Forgotten: a.witness.forgotten, ForgottenSince: a.witness.since,
-	})
-	if err == nil && !slices.Contains(r.Present(), roster.Key(a.Host, a.incarnation)) {
-		err = errors.New("another agent has just joined under this host's name")
-	}
-	if err == nil {
-		a.early, a.ran = 0, 0
-		a.hasJoined.Store(true)
-		a.dropEarlyNote()
-		a.dropStartNotice()
-	}
-	return r, err
-}
 
 // ownAddresses lists the machine's addresses.
 func (a *agent) ownAddresses() []netip.Addr {
@@ -62,72 +41,8 @@ func (a *agent) addresses() (list []string) {
 	return list
 }
 
-// idle reports whether the host's last summary is a farewell, and no service has come to its folder since.
-func (a *agent) idle() bool {
-	last := a.sink.last()
-	return last != nil && last.Farewell && !hostdir.HasServices(a.HostDir)
-}
-
-// noteEarly has the next join say since when the host's services have run, if they began without a
-// recorder. The fleet's time must be known.
-func (a *agent) noteEarly() {
-	since, err := hostdir.RunningSince(a.HostDir, a.ServiceUsers...)
-	a.troubles.note("looking for services that began before the host joined", err)
-	if since != 0 {
-		a.early = since + a.clock.Offset()
-	}
-	if noted := a.readEarlyNote(since != 0); noted != 0 {
-		a.early = min(cmp.Or(a.early, noted), noted)
-	}
-}
-
-// joinAfterRestart puts a new incarnation on the roster before its services can record, since its host
-// may have left or been removed. If no recorder answers soon, stayOnRoster goes on trying.
-func (a *agent) joinAfterRestart(ctx context.Context) {
-	if a.sink.latest.Incarnation == a.incarnation {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, memberPatience/2)
-	defer cancel()
-	a.noteEarly()
-	if r, err := a.join(ctx); err == nil {
-		member, _ := r.Latest(a.Host)
-		client.Sleep(ctx, time.Duration(member.Since+1-a.clock.Now())*time.Microsecond)
-	}
-}
-
-// joinAfterFarewell is enlist for a host that may have left. A summary that came before its join would
-// disprove its removal, and take back the time that was sealed meanwhile. So it waits for the join,
-// unless services are already running in the folder that it left.
-func (a *agent) joinAfterFarewell(ctx context.Context) (joined int64, ok bool) {
-	last := a.sink.latest
-	sameFolder := last.Incarnation == a.incarnation
-	for ; ctx.Err() == nil; client.Pause(ctx) {
-		if sameFolder && !a.idle() {
-			a.ran = last.Time // in case the roster has forgotten the host
-			return 0, true
-		}
-		a.noteEarly()
-		r, err := a.join(ctx)
-		if a.troubles.note("joining the roster", err); err != nil {
-			continue
-		}
-		member, _ := r.Latest(a.Host)
-		client.Sleep(ctx, time.Duration(member.Since+1-a.clock.Now())*time.Microsecond)
-		switch {
-		case member.Since <= last.Time: // it had not left yet
-		case sameFolder && !a.idle(): // a service began during the join, which stayOnRoster repeats
-			a.ran = member.Since
-		case slices.Contains(r.Incarnations, roster.Incarnation{Host: a.Host, ID: a.incarnation, Since: member.Since}):
-			joined = member.Since // no other folder has been in use since then
-		}
-		return joined, ctx.Err() == nil
-	}
-	return 0, false
-}
-
-// stayOnRoster joins again whenever the roster lacks this incarnation: it was fenced, removed or
-// presumed replaced, or the recorders have all lost their disks.
+// stayOnRoster joins again whenever the roster lacks this incarnation: it was fenced or removed,
+// or the recorders have all lost their disks.
 func (a *agent) stayOnRoster(ctx context.Context) {
 	var joined time.Time
 	var remembered []string
@@ -136,21 +51,18 @@ func (a *agent) stayOnRoster(ctx context.Context) {
 		notice := string(a.board.Read(board.Present)[a.Cluster])
 		present := strings.Split(notice, "\n")[1:]
 		listed := slices.Contains(present, own)
-		if listed && !slices.Equal(present, remembered) && a.checkForgotten(ctx, present) && a.writePeers(present) == nil {
+		if listed && !slices.Equal(present, remembered) && a.writePeers(present) == nil {
 			remembered = present
-		}
-		if listed && slices.Equal(present, remembered) {
-			a.witness.looked = a.clock.Now()
 		}
 		var twin error
 		if listed && slices.ContainsFunc(present, func(key string) bool { return key != own && hostOf(key) == a.Host }) {
-			twin = errors.New("another machine runs an agent under this name; give each its own --host")
+			twin = errors.New("another machine is enrolled under this name; give each its own --host, or if the other is dead, run `reprise hosts remove`")
 		}
 		a.troubles.note("keeping the host's name unique", twin)
 		if time.Since(joined) < rejoinEvery && (listed || notice == "") {
 			return
 		}
-		_, err := a.join(ctx)
+		_, err := a.join(ctx, 0)
 		if ctx.Err() == nil {
 			a.troubles.note("joining the roster", err)
 		}

@@ -1,14 +1,17 @@
 package agent_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"reprise.dev/reprise/internal/must"
+	"reprise.dev/reprise/internal/store/roster"
 )
 
 func TestTwoMachinesOfOneNameAreBothOnTheRoster(t *testing.T) {
@@ -50,4 +53,40 @@ func TestEmptiedRecordersWaitForAHostThatHasYetToReturn(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func (f *fleet) wantIncarnations(want int) {
+	f.t.Helper()
+	var r roster.Roster
+	must.Eventually(f.t, "the roster", func() (err error) { r, err = f.us.Roster(f.t.Context(), 0); return err })
+	if len(r.Present()) != want {
+		f.t.Errorf("the roster has %+v, want %d that are awaited", r.Incarnations, want)
+	}
+}
+
+func TestAMachineThatRestartsEndsItsEarlierIncarnation(t *testing.T) {
+	f := start(t, "us")
+	agent := f.agent("web", "us")
+	for range 2 { // it may not have made a summary
+		must.Do(t, os.RemoveAll(agent.kill().hostDir))
+		agent.start().awaitReady()
+	}
+	f.wantIncarnations(1)
+
+	// With no data folder, nothing says that it is the same machine.
+	must.Do(t, errors.Join(os.RemoveAll(agent.kill().hostDir), os.RemoveAll(agent.dir)))
+	agent.start().awaitReady()
+	f.wantIncarnations(2)
+}
+
+func TestASilentMachineIsNotReplacedByACopyOfItsDisk(t *testing.T) {
+	f := start(t, "us")
+	original := f.agent("web", "us")
+	f.awaitPromise(0)
+	original.signal(syscall.SIGSTOP)
+	must.Eventually(t, "copying the disk", func() error {
+		return errors.Join(os.RemoveAll(f.Dir("copy")), os.CopyFS(f.Dir("copy"), os.DirFS(original.dir)))
+	})
+	f.node("copy", "agent", "--host", "web", "--cluster", "us", "--host-dir", f.Dir("copy.host")).start().awaitReady()
+	f.wantIncarnations(2)
 }

@@ -16,7 +16,7 @@ type bookmark struct {
 	Flushed  bool   // the sink has committed something
 	Lost     string // for the next summary
 	LostCode format.Code
-	Orphan   string           // if not empty, why nothing can be promised; see disown
+	Orphan   string           // if not empty, the next summary's Unrecorded; see reportOrphan
 	Sighting hostdir.Sighting // the latest that Orphan allows for
 	Strays   []int64          `json:",omitempty"` // see hostdir.Dir.MetStrays
 

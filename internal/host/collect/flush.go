@@ -253,7 +253,7 @@ func (f *flush) commit(ctx context.Context, s *format.Summary) error {
 	}
 	f.coverUnknownStamps(s)
 	s.Unconfirmed, s.Unfollowed = f.doubted != 0, f.unfollowed
-	orphan := f.disown(s)
+	orphan := f.reportOrphan(s)
 	s.Farewell = f.mayLeave(s)
 	if err := f.sink.Commit(ctx, s); err != nil {
 		return err

@@ -19,7 +19,7 @@ func TestKnownIssueAStrayThatHasNotAnsweredIsMissed(t *testing.T) {
 				h.restartAgent()
 			}
 			p.Add(write)
-			if s := h.flush(); s.Lost == "" {
+			if s := h.flush(); s.Unrecorded == "" {
 				t.Errorf("the host says %+v", s)
 			}
 		})

@@ -13,8 +13,8 @@ import (
 	"reprise.dev/reprise/internal/host/hostdir"
 )
 
-// While a process runs that has no ring, the host cannot say what happened on it. So its summaries
-// hand over the other processes' events, and give up their promises.
+// A process that was told to record and has no ring is missing. Each summary of its time says so, and still promises
+// the events of the other processes.
 
 // watch checks for unrecorded processes until ctx ends, so that one which comes and goes between two
 // flushes is seen too. It does not wait for the sink, as a flush may.
@@ -88,14 +88,14 @@ func (c *Collector) orphanCause(latest, before hostdir.Sighting) string {
 	return who + " could not use the host folder, had its ring deleted, or took over from a recorded parent, and must be restarted"
 }
 
-// disown takes back the promise of s if an orphan may have lived during it. It returns the next
+// reportOrphan marks s if an orphan may have lived during its promise. It returns the next
 // bookmark's Orphan, which is empty once a promise has passed the last one's death.
-func (f *flush) disown(s *format.Summary) string {
+func (f *flush) reportOrphan(s *format.Summary) string {
 	cause := cmp.Or(f.orphan, f.saved.Orphan)
 	if cause == "" {
 		return ""
 	}
-	s.Since, s.Lost = s.Time, cause
+	s.Unrecorded = cause
 	if s.Time < f.time {
 		return cause
 	}

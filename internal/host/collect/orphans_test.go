@@ -16,7 +16,7 @@ import (
 
 // promised reports whether any summary vouches for an instant.
 func (h *host) promised(at int64) bool {
-	return slices.ContainsFunc(h.summaries, func(s *format.Summary) bool { return s.Since < at && at <= s.Time })
+	return slices.ContainsFunc(h.summaries, func(s *format.Summary) bool { return s.Since < at && at <= s.Time && s.Unrecorded == "" })
 }
 
 func TestNothingIsPromisedWhileAProcessOutlivesItsRing(t *testing.T) {
@@ -45,7 +45,7 @@ func TestNothingIsPromisedWhileAProcessOutlivesItsRing(t *testing.T) {
 				h.restart(h.last())
 				for range 2 {
 					work()
-					if s := h.flush(); !strings.Contains(s.Lost, "must be restarted") {
+					if s := h.flush(); !strings.Contains(s.Unrecorded, "must be restarted") {
 						t.Errorf("the host says %+v", s)
 					}
 				}

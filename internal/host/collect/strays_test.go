@@ -50,7 +50,7 @@ func TestAStrayThatIsOnlyWrittenToIsAHole(t *testing.T) {
 	write := dial(p, "tcp", at)
 	h.flush()
 	p.Add(write)
-	if s := h.flush(); s.Lost == "" {
+	if s := h.flush(); s.Unrecorded == "" {
 		t.Errorf("the host says %+v", s)
 	}
 }
@@ -64,7 +64,7 @@ func TestAnAgentThatRestartsKnowsTheStraysThatItHadMet(t *testing.T) {
 	for range 2 {
 		h.restartAgent()
 		for range 3 {
-			if s := h.flush(); s.Lost == "" {
+			if s := h.flush(); s.Unrecorded == "" {
 				t.Fatalf("while the stray runs, the host says %+v", s)
 			}
 		}
@@ -73,7 +73,7 @@ func TestAnAgentThatRestartsKnowsTheStraysThatItHadMet(t *testing.T) {
 	h.restartAgent()
 	h.flush()
 	h.flush()
-	if s := h.flush(); s.Lost != "" {
+	if s := h.flush(); s.Unrecorded != "" {
 		t.Errorf("once the stray has ended, the host says %+v", s)
 	}
 }
@@ -93,7 +93,7 @@ func TestAnAgentThatRestartsNoticesAStraysDatagrams(t *testing.T) {
 	claim := abi.DatagramHash(0, abi.End{IP: from.Addr().As16(), Port: from.Port()}, at.Port()).Lock(abi.ClaimTag(stray))
 	ok(t, unix.FcntlFlock(uintptr(fd), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: claim, Len: 1}))
 	p.Add(abi.Record{Kind: abi.Read, Op: unix.SYS_RECVFROM, FD: 5, Result: 1, Data: pieces("", from.String())})
-	if s := h.flush(); s.Lost == "" {
+	if s := h.flush(); s.Unrecorded == "" {
 		t.Errorf("the host says %+v", s)
 	}
 }

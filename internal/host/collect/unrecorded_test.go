@@ -35,7 +35,7 @@ func TestNothingIsPromisedWhileAnUnrecordedProcessLives(t *testing.T) {
 			end := hostdirtest.Claim(t, 7, key)
 			during, elsewhere := h.instant(), other.instant()
 			other.flush()
-			if s := h.flush(); h.promised(during) || !strings.Contains(s.Lost, "must be restarted") || !other.promised(elsewhere) {
+			if s := h.flush(); h.promised(during) || !strings.Contains(s.Unrecorded, "must be restarted") || !other.promised(elsewhere) {
 				t.Errorf("its host says %+v, and another on the machine says %+v", s, other.last())
 			}
 			last := h.instant()

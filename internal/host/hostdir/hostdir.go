@@ -147,6 +147,11 @@ func (d *Dir) open(c Config) (err error) {
 	if err := unix.Flock(int(d.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return fmt.Errorf("another agent has it; stop that one, or choose another folder: %w", err)
 	}
+	for _, notice := range []string{"start-notice", "standing-notice"} { // services built by 0.5 would wait to send these
+		if err := ignoreMissing(os.Remove(d.file(notice))); err != nil {
+			return err
+		}
+	}
 	if !c.Provisional {
 		if err := ignoreMissing(os.Remove(d.file(unusedFile))); err != nil {
 			return err

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/shim/abi"
 )
 
 const incarnationFile = "incarnation"
@@ -37,7 +39,34 @@ func Incarnation(path string) (id uint64, err error) {
 	var random [8]byte
 	_, _ = rand.Read(random[:]) // it never fails
 	id = binary.LittleEndian.Uint64(random[:]) | 1
-	// If the folder is full, the next agent chooses another, and replaces this one on the roster.
+	// If the folder is full, the next agent chooses another, and names this one as its predecessor.
 	_ = replace(file, fmt.Appendf(nil, "%s %d\n", owner, id))
 	return id, nil
+}
+
+// incarnationLock is the offset of the lock that an incarnation's agent holds, among those that abi.ClaimKey describes.
+func incarnationLock(id uint64) int64 {
+	return abi.ClaimKey(HostID(fmt.Sprint("incarnation ", id))).Watch()
+}
+
+// HoldIncarnation shows every process of this machine that an incarnation's agent runs, until release is called.
+func HoldIncarnation(id uint64) (release func(), err error) {
+	f, err := eventFile()
+	if err != nil {
+		return nil, err
+	}
+	lock := unix.Flock_t{Type: unix.F_RDLCK, Start: incarnationLock(id), Len: 1}
+	_ = unix.FcntlFlock(f.Fd(), unix.F_OFD_SETLK, &lock) // a lock that is in the way shows the same
+	return func() { _ = f.Close() }, nil                 // nothing was written
+}
+
+// IncarnationRuns reports whether an incarnation's agent runs on this machine, even if it is frozen. In doubt it does.
+func IncarnationRuns(id uint64) bool {
+	f, err := eventFile()
+	if err != nil {
+		return true
+	}
+	defer f.Close()
+	lock, err := findLock(f, incarnationLock(id), 1)
+	return lock != nil || err != nil
 }

@@ -107,9 +107,6 @@ func Decline(setup *port.Setup, why string) {
 	folder := kernel.Call3(kernel.SysOpen, setup.Host, kernel.OPath|kernel.OCloexec, 0) // this needs no rights on it
 	marked := folder >= 0 && trusted(folder) && l.mark(folder, setup, why)
 	setup.Stray = claimUnrecorded(setup.Host, folder, l.process, marked)
-	if folder >= 0 && trusted(folder) {
-		sendStartNotice(folder)
-	}
 	spareFolder(folder)
 }
 

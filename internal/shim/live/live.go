@@ -38,7 +38,6 @@ type driver struct {
 	path     hostPath
 	alive    claim
 	unseen   unseen
-	standing standingCalls
 	ancestry bool        // it is stored in a limit, where every descendant finds it
 	binary   kernel.Text // the name of the binary's copy
 	born     int64       // when the log began, by the monotonic clock
@@ -226,7 +225,6 @@ func (d *driver) ask(x *exchange) {
 	default:
 		began := d.clock.mono
 		d.watchdog.beforeCall(c)
-		d.standing.beforeCall(c)
 		d.beforeChange(c)
 		d.beforeOpen(c)
 		d.syscallOnItsThread(x)

@@ -90,7 +90,6 @@ func (d *driver) move(from int64) bool {
 	p.epoll, p.signals, d.writers.group = renumber(p.epoll), renumber(p.signals), renumber(d.writers.group)
 	port.TheControl().Epoll = p.epoll
 	d.writers.opens.fd = renumber(d.writers.opens.fd)
-	d.standing.fd = renumber(d.standing.fd)
 	tracker.Renumber(renumber(faults), renumber(pagemap))
 	for n := range int32(d.sockets.count) {
 		s := socketAt(n + 1)

@@ -44,7 +44,6 @@ func (d *driver) open(setup *port.Setup) int64 {
 	case !d.createRing():
 		why = "no ring can be made there"
 	default:
-		d.openStandingCalls()
 		d.nameBinary()
 		d.checkpoints.open(setup)
 		d.keepTracker()

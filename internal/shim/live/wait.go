@@ -157,14 +157,13 @@ func (d *driver) wait(x *exchange) {
 		d.release()
 		d.resend()
 		d.warn()
-		d.keepStandingCalls()
 	}
 	d.clock.startSlice()
 }
 
 // untilDue is how long the driver may sleep, in a wait that ends at a monotonic time, in µs.
 func (d *driver) untilDue(end int64) int64 {
-	return min(d.untilBusy(end), d.untilCheckpoint(), d.untilResend(), d.untilWarning(), d.untilFirstThread(), d.untilStandingCall())
+	return min(d.untilBusy(end), d.untilCheckpoint(), d.untilResend(), d.untilWarning(), d.untilFirstThread())
 }
 
 // untilBusy is how long a wait that ends at a monotonic time will last if no input comes, in µs.

@@ -1014,20 +1014,15 @@ type RosterRequest struct {
 	//	*RosterRequest_WithdrawPeerName
 	Change isRosterRequest_Change `protobuf_oneof:"change"`
 	// These go with join.
-	Incarnation uint64   `protobuf:"fixed64,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Asked       int64    `protobuf:"varint,7,opt,name=asked,proto3" json:"asked,omitempty"`         // when the request was made
-	Peers       []string `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty"`          // the hosts that the agent last saw on the roster
-	Early       int64    `protobuf:"varint,9,opt,name=early,proto3" json:"early,omitempty"`         // if not 0, the host's services have been running since this time
-	Idle        bool     `protobuf:"varint,10,opt,name=idle,proto3" json:"idle,omitempty"`          // no service has begun on the host since its farewell
-	Ran         int64    `protobuf:"varint,11,opt,name=ran,proto3" json:"ran,omitempty"`            // if not 0, the host was running at this time
-	Succeeds    uint64   `protobuf:"fixed64,13,opt,name=succeeds,proto3" json:"succeeds,omitempty"` // the incarnation that last used the agent's data folder
-	Addresses   []string `protobuf:"bytes,14,rep,name=addresses,proto3" json:"addresses,omitempty"` // with declare, IP addresses or CIDR ranges; with join, those of the machine
-	Release     bool     `protobuf:"varint,15,opt,name=release,proto3" json:"release,omitempty"`    // with remove: the host's addresses now belong to other machines
-	// With join: hosts that were on the roster and are no longer known to it, and a time before they joined.
-	Forgotten      []string `protobuf:"bytes,16,rep,name=forgotten,proto3" json:"forgotten,omitempty"`
-	ForgottenSince int64    `protobuf:"varint,17,opt,name=forgotten_since,json=forgottenSince,proto3" json:"forgotten_since,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Incarnation   uint64   `protobuf:"fixed64,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Asked         int64    `protobuf:"varint,7,opt,name=asked,proto3" json:"asked,omitempty"`                        // when the request was made
+	Peers         []string `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty"`                         // the hosts that the agent last saw on the roster
+	Succeeds      uint64   `protobuf:"fixed64,13,opt,name=succeeds,proto3" json:"succeeds,omitempty"`                // 0.5's agents give their one predecessor here
+	Predecessors  []uint64 `protobuf:"fixed64,20,rep,packed,name=predecessors,proto3" json:"predecessors,omitempty"` // the earlier incarnations of the agent's machine, which have ended
+	Farewell      int64    `protobuf:"varint,21,opt,name=farewell,proto3" json:"farewell,omitempty"`                 // if not 0, the agent's last summary was a farewell at this time
+	Addresses     []string `protobuf:"bytes,14,rep,name=addresses,proto3" json:"addresses,omitempty"`                // with declare, IP addresses or CIDR ranges; with join, those of the machine
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RosterRequest) Reset() {
@@ -1160,30 +1155,23 @@ func (x *RosterRequest) GetPeers() []string {
 	return nil
 }
 
-func (x *RosterRequest) GetEarly() int64 {
-	if x != nil {
-		return x.Early
-	}
-	return 0
-}
-
-func (x *RosterRequest) GetIdle() bool {
-	if x != nil {
-		return x.Idle
-	}
-	return false
-}
-
-func (x *RosterRequest) GetRan() int64 {
-	if x != nil {
-		return x.Ran
-	}
-	return 0
-}
-
 func (x *RosterRequest) GetSucceeds() uint64 {
 	if x != nil {
 		return x.Succeeds
+	}
+	return 0
+}
+
+func (x *RosterRequest) GetPredecessors() []uint64 {
+	if x != nil {
+		return x.Predecessors
+	}
+	return nil
+}
+
+func (x *RosterRequest) GetFarewell() int64 {
+	if x != nil {
+		return x.Farewell
 	}
 	return 0
 }
@@ -1193,27 +1181,6 @@ func (x *RosterRequest) GetAddresses() []string {
 		return x.Addresses
 	}
 	return nil
-}
-
-func (x *RosterRequest) GetRelease() bool {
-	if x != nil {
-		return x.Release
-	}
-	return false
-}
-
-func (x *RosterRequest) GetForgotten() []string {
-	if x != nil {
-		return x.Forgotten
-	}
-	return nil
-}
-
-func (x *RosterRequest) GetForgottenSince() int64 {
-	if x != nil {
-		return x.ForgottenSince
-	}
-	return 0
 }
 
 type isRosterRequest_Change interface {
@@ -2353,7 +2320,7 @@ const file_recorder_proto_rawDesc = "" +
 	"\x06labels\x18\x02 \x03(\v2\x1a.reprise.recorder.v1.LabelR\x06labels\x12/\n" +
 	"\x04next\x18\x03 \x01(\v2\x1b.reprise.recorder.v1.CursorR\x04next\x12\x12\n" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12\x12\n" +
-	"\x04lost\x18\x05 \x01(\bR\x04lost\"\xf4\x05\n" +
+	"\x04lost\x18\x05 \x01(\bR\x04lost\"\xbb\x05\n" +
 	"\rRosterRequest\x12\x14\n" +
 	"\x04join\x18\x01 \x01(\tH\x00R\x04join\x12%\n" +
 	"\rclose_through\x18\x02 \x01(\x03H\x00R\fcloseThrough\x12@\n" +
@@ -2365,23 +2332,20 @@ const file_recorder_proto_rawDesc = "" +
 	"\x12withdraw_peer_name\x18\x13 \x01(\tH\x00R\x10withdrawPeerName\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05asked\x18\a \x01(\x03R\x05asked\x12\x14\n" +
-	"\x05peers\x18\b \x03(\tR\x05peers\x12\x14\n" +
-	"\x05early\x18\t \x01(\x03R\x05early\x12\x12\n" +
-	"\x04idle\x18\n" +
-	" \x01(\bR\x04idle\x12\x10\n" +
-	"\x03ran\x18\v \x01(\x03R\x03ran\x12\x1a\n" +
-	"\bsucceeds\x18\r \x01(\x06R\bsucceeds\x12\x1c\n" +
-	"\taddresses\x18\x0e \x03(\tR\taddresses\x12\x18\n" +
-	"\arelease\x18\x0f \x01(\bR\arelease\x12\x1c\n" +
-	"\tforgotten\x18\x10 \x03(\tR\tforgotten\x12'\n" +
-	"\x0fforgotten_since\x18\x11 \x01(\x03R\x0eforgottenSince\x1a8\n" +
+	"\x05peers\x18\b \x03(\tR\x05peers\x12\x1a\n" +
+	"\bsucceeds\x18\r \x01(\x06R\bsucceeds\x12\"\n" +
+	"\fpredecessors\x18\x14 \x03(\x06R\fpredecessors\x12\x1a\n" +
+	"\bfarewell\x18\x15 \x01(\x03R\bfarewell\x12\x1c\n" +
+	"\taddresses\x18\x0e \x03(\tR\taddresses\x1a8\n" +
 	"\bPeerName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x1a1\n" +
 	"\x05Fence\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05afterB\b\n" +
-	"\x06change\"(\n" +
+	"\x06changeJ\x04\b\t\x10\n" +
+	"J\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\fJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"(\n" +
 	"\x0eRosterResponse\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\"1\n" +
 	"\vSealRequest\x12\x12\n" +

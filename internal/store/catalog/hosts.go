@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"reprise.dev/reprise/internal/fleettime"
@@ -33,12 +32,11 @@ func (p *publisher) noteIncarnation(s *format.Summary) {
 	}
 }
 
-// noteChains puts in the manifest how far each incarnation has come, where a host has had several.
-// One that has an address may come to have a twin while it is silent, and so is noted from the start.
+// noteChains puts in the manifest how far each incarnation has come. Any may come to have a twin while it is silent.
 func (p *publisher) noteChains() {
 	for _, in := range p.manifest.Roster.Incarnations {
 		key := roster.Key(in.Host, in.ID)
-		if p.promised[key] != 0 && (len(p.manifest.Roster.IncarnationsOf(in.Host)) > 1 || len(p.manifest.Roster.AddressesOf(in)) > 0) {
+		if p.promised[key] != 0 {
 			p.manifest.Chains[key] = max(p.manifest.Chains[key], p.promised[key])
 		}
 	}
@@ -58,7 +56,8 @@ func (p *publisher) leaving(host string) bool {
 	}
 	farewell := p.farewells[roster.Key(host, own[0].ID)]
 	used := func(r roster.Removal) bool { return r.Host == host && r.Left && r.After >= farewell }
-	return farewell >= max(1, p.manifest.Stored[host]) && !slices.ContainsFunc(p.manifest.Roster.Removals, used)
+	return farewell >= max(1, p.manifest.Stored[host]) && !slices.ContainsFunc(p.manifest.Roster.Removals, used) &&
+		!p.manifest.Roster.JoinedAfter(host, farewell)
 }
 
 // silentFor reports whether this recorder has heard nothing from a host or an incarnation for some time.
@@ -66,32 +65,10 @@ func (p *publisher) silentFor(d time.Duration, key string, promise, now int64) b
 	return now-promise > d.Microseconds() && min(time.Since(p.heard[key]), time.Since(p.steady)) > min(d, p.settings.FenceAfter)
 }
 
-// expired reports whether a host or an incarnation has been silent for remove_after. That may be shorter than
-// the time between two notices that it runs.
-func (p *publisher) expired(key string, promise, notice, now int64) bool {
-	return p.settings.RemoveAfter > 0 && p.silentFor(p.settings.RemoveAfter, key, max(promise, notice), now) &&
-		now-notice >= client.NoticeLife(p.settings.CheckpointEvery).Microseconds()
-}
-
-// unreported reports whether some recorder has answered, and none has had a report from a host's agent for
-// remove_after. An agent that cannot ship still reports.
-func (p *publisher) unreported(health []client.Health, host string, now int64) (answered bool) {
-	for _, h := range health {
-		answered = answered || h.HealthResponse != nil
-		for _, agent := range h.GetAgents() {
-			if agent.GetHost() == host && now-agent.GetTime() <= max(p.settings.RemoveAfter, client.DeadAfter).Microseconds() {
-				return false
-			}
-		}
-	}
-	return answered
-}
-
-// removeHosts removes the hosts that said farewell, and those that have been silent for remove_after.
+// removeHosts removes the hosts that said farewell. Silence removes none.
 func (p *publisher) removeHosts(ctx context.Context, now int64) error {
 	before := p.manifest.Roster
 	decided := p.markClones(before)
-	health := sync.OnceValue(func() []client.Health { return p.cluster.Health(ctx) })
 	for i, m := range before.Members {
 		latest := i+1 == len(before.Members) || before.Members[i+1].Host != m.Host
 		if !latest || p.manifest.Removal(m).After != 0 {
@@ -101,15 +78,9 @@ func (p *publisher) removeHosts(ctx context.Context, now int64) error {
 		case p.leaving(m.Host) && p.silentFor(leaveAfter, m.Host, last, now):
 			p.log.Info("a host has left", "host", m.Host)
 			decided = decided.Remove(m.Host, last, true)
-		case m.Until != 0 && p.expired(m.Host, last, before.LastRunning(m.Host), now) && !before.IsDeclared(m.Host) && p.unreported(health(), m.Host, now):
-			p.log.Warn("removing a silent host", "host", m.Host, "last_heard", time.UnixMicro(last).UTC())
-			decided = decided.Remove(m.Host, now, false)
 		case m.Until == 0:
 			decided = p.endTwin(decided, m.Host, now)
 		}
-	}
-	if hold := p.settings.RemoveAfter.Microseconds(); hold > 0 {
-		decided = decided.ReleaseDeparted(now-hold, now)
 	}
 	if decided.Height() == before.Height() {
 		return nil
@@ -118,7 +89,7 @@ func (p *publisher) removeHosts(ctx context.Context, now int64) error {
 	return err
 }
 
-// endTwin fences or ends one of the incarnations that run under a host's name, if it has fallen silent.
+// endTwin ends one of the incarnations that run under a host's name if it said farewell, or fences it if it fell silent.
 func (p *publisher) endTwin(r roster.Roster, host string, now int64) roster.Roster {
 	twins, declared := p.unended(host), r.IsDeclared(host)
 	if len(twins) < 2 {
@@ -127,10 +98,8 @@ func (p *publisher) endTwin(r roster.Roster, host string, now int64) roster.Rost
 	for _, in := range twins {
 		key := roster.Key(host, in.ID)
 		switch last := max(in.Since, p.manifest.Chains[key]); {
-		case !declared && p.farewells[key] >= max(last, in.Back, in.Running) && p.silentFor(leaveAfter, key, last, now):
+		case !declared && p.farewells[key] >= max(last, in.Back, in.Resumed) && p.silentFor(leaveAfter, key, last, now):
 			in.Until = last
-		case !declared && in.Fenced != 0 && p.expired(key, last, in.Running, now):
-			in.Until = now
 		case in.Fenced == 0 && p.overdue(last, now, p.heard[key]):
 			in.Fenced = last
 		default:
@@ -149,7 +118,9 @@ type Host struct {
 	// Declared says that it stays on the roster until an operator removes it.
 	Declared  bool     `json:"declared"`
 	Addresses []string `json:"addresses"` // traffic from these is the host's
-	Heard     int64    `json:"-"`         // how far it has accounted for itself
+	// Machines counts those that are enrolled under its name. One that lost its data folder is still among them.
+	Machines int   `json:"machines"`
+	Heard    int64 `json:"-"` // how far it has accounted for itself
 }
 
 // Hosts lists every host that is on a roster, or has been.
@@ -168,6 +139,11 @@ func (c *Catalog) Hosts(ctx context.Context) ([]Host, error) {
 		for _, member := range m.Roster.Members {
 			h := Host{Name: member.Host, Cluster: m.Cluster, State: "active", Heard: m.Heard(member)}
 			h.Declared, h.Addresses = m.Roster.IsDeclared(h.Name), m.Roster.Held(h.Name)
+			for _, in := range m.Roster.IncarnationsOf(h.Name) {
+				if in.Until == 0 && m.Removal(member).After == 0 {
+					h.Machines++
+				}
+			}
 			switch removal := m.Removal(member); {
 			case removal.Left:
 				h.State = "left"
@@ -230,11 +206,10 @@ func awaitManifest(ctx context.Context, cluster *client.Cluster, r roster.Roster
 	}
 }
 
-// RemoveHost drops a dead host from its roster, and returns once a manifest says so. With release, traffic
-// from its addresses no longer counts as the host's.
-func (c *Catalog) RemoveHost(ctx context.Context, name string, release bool) error {
+// RemoveHost drops a dead host from its roster, and returns once a manifest says so.
+func (c *Catalog) RemoveHost(ctx context.Context, name string) error {
 	began := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, time.Minute+client.NoticeLife(c.settings.CheckpointEvery))
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	// A host that has only just died is refused until it has been silent for long enough.
 	patience := began.Add(client.DeadAfter + 2*time.Second)
@@ -250,23 +225,19 @@ func (c *Catalog) RemoveHost(ctx context.Context, name string, release bool) err
 			return fmt.Errorf("no roster has a host %q; `reprise hosts` lists them", name)
 		}
 		i := slices.IndexFunc(hosts, func(h Host) bool {
-			return h.State != "left" && h.State != "removed" || release && len(h.Addresses) > 0
+			return h.State != "left" && h.State != "removed"
 		})
 		if i < 0 {
 			return nil
 		}
-		if state := hosts[i].State; state != "left" && state != "removed" && time.Now().Before(pastItsStamps) {
+		if time.Now().Before(pastItsStamps) {
 			if !client.Sleep(ctx, time.Until(pastItsStamps)) {
 				return ctx.Err()
 			}
 		}
 		if cluster := c.fleet.Cluster(hosts[i].Cluster); !asked[cluster.Name] {
-			remove := cluster.Remove
-			if release {
-				remove = cluster.Release
-			}
-			changed, err := remove(ctx, name)
-			if err != nil && (!errors.Is(err, client.ErrRefused) || time.Now().After(patience) && !c.awaitsNotice(ctx, cluster, name, began)) {
+			changed, err := cluster.Remove(ctx, name)
+			if err != nil && (!errors.Is(err, client.ErrRefused) || time.Now().After(patience)) {
 				return err
 			}
 			if latest, known := changed.Latest(name); known && latest.Until == 0 { // only silent machines of its name were removed
@@ -291,17 +262,4 @@ func withArchived(live, archived seal.Manifest) seal.Manifest {
 		}
 	}
 	return merged
-}
-
-// awaitsNotice reports whether it is too soon to tell if a host's services have ended: their last notice is from
-// before a command began, and the next may yet come.
-func (c *Catalog) awaitsNotice(ctx context.Context, cluster *client.Cluster, host string, began time.Time) bool {
-	r, err := cluster.AwaitRoster(ctx)
-	if err != nil {
-		return false
-	}
-	waited := time.Since(began)
-	now, err := cluster.Now(ctx)
-	age := now - r.LastRunning(host)
-	return err == nil && waited.Microseconds() < age && age < (client.NoticeLife(c.settings.CheckpointEvery)+client.DeadAfter).Microseconds()
 }

@@ -25,7 +25,7 @@ func TestHostsLeaveAndAreRemoved(t *testing.T) {
 		manifest: seal.Manifest{Cluster: "us"}.Merge(seal.Manifest{}),
 	}
 	now := time.Now().UnixMicro()
-	for host, silence := range map[string]int64{"active": 0, "left": minute, "fenced": 5 * minute, "removed": 61 * minute, "dropped": 0} {
+	for host, silence := range map[string]int64{"active": 0, "left": minute, "fenced": 5 * minute, "silent": 61 * minute, "dropped": 0} {
 		p.manifest.Roster = p.manifest.Roster.Admit(roster.Applicant{Host: host, Incarnation: 1}, long.UnixMicro())
 		p.manifest.Stored[host] = now - silence
 		p.noteIncarnation(&format.Summary{Host: host, Incarnation: 1, Time: now - silence, Farewell: host == "left"})
@@ -49,7 +49,7 @@ func TestHostsLeaveAndAreRemoved(t *testing.T) {
 	for _, h := range hosts {
 		got = append(got, h.Name+" is "+h.State)
 	}
-	if want := []string{"active is active", "dropped is removed", "fenced is fenced", "left is left", "removed is removed"}; !slices.Equal(got, want) {
+	if want := []string{"active is active", "dropped is removed", "fenced is fenced", "left is left", "silent is fenced"}; !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }

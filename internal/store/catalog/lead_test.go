@@ -35,7 +35,7 @@ func TestARemovalComesAfterAnyStampOfAHostThatHasJustDied(t *testing.T) {
 	defer func() { cancel(); <-ended }()
 	go func() { // no manifest ever shows the removal, so this does not return by itself
 		defer close(ended)
-		for c.RemoveHost(ctx, "dead", false) != nil {
+		for c.RemoveHost(ctx, "dead") != nil {
 			if !client.Sleep(ctx, poll) {
 				return
 			}

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"fmt"
-	"log/slog"
 	"testing"
 	"time"
 
@@ -15,31 +14,6 @@ import (
 	"reprise.dev/reprise/internal/store/recorder/recordertest"
 	"reprise.dev/reprise/internal/store/roster"
 )
-
-func TestAHostWhoseAgentReportsIsNotRemovedAsSilent(t *testing.T) {
-	f := recordertest.Start(t, "us")
-	us := f.Dial(config.RoleRecorder).Cluster("us")
-	p := &publisher{cluster: us, settings: config.DefaultRecording(), log: slog.New(slog.DiscardHandler)}
-	now := time.Now().UnixMicro()
-	for host, reported := range map[string]int64{"stuck": now - 59*minute, "dead": now - 61*minute} {
-		p.manifest.Roster = p.manifest.Roster.Admit(roster.Applicant{Host: host, Incarnation: 1}, now-100*minute).Fence(host, now-90*minute)
-		agent := must.Get(client.DialAgent(f.Config, host, "us"))
-		t.Cleanup(agent.Close)
-		for _, r := range agent.Cluster("us").Recorders {
-			must.Eventually(t, "reporting", func() error {
-				_, err := r.Report(t.Context(), &api.ReportRequest{Agent: &api.AgentHealth{Host: host, Time: reported}})
-				return err
-			})
-		}
-	}
-	var r roster.Roster
-	must.Eventually(t, "the roster", func() (err error) { _, err = us.Amend(t.Context(), p.manifest.Roster); return err })
-	must.Eventually(t, "removing", func() error { return p.removeHosts(t.Context(), now) })
-	must.Eventually(t, "the roster", func() (err error) { r, err = us.Roster(t.Context(), 0); return err })
-	if !r.Awaits("stuck") || r.Awaits("dead") {
-		t.Errorf("the removals are %+v, want only the dead host's", r.Removals)
-	}
-}
 
 func TestAReportFromAClockThatIsAheadDoesNotOutliveItsHost(t *testing.T) {
 	f := recordertest.Start(t, "us")
@@ -57,9 +31,10 @@ func TestAReportFromAClockThatIsAheadDoesNotOutliveItsHost(t *testing.T) {
 			return err
 		})
 	}
-	p := &publisher{settings: config.DefaultRecording()}
-	if health := us.Health(t.Context()); p.unreported(health, "ahead", now) || !p.unreported(health, "ahead", now+120*minute) {
-		t.Error("the host must count as reporting now, and as silent two hours later")
+	for _, h := range us.Health(t.Context()) {
+		if reported := h.GetAgents()[0].GetTime(); reported < now || reported > now+120*minute {
+			t.Errorf("the report is dated %d µs from now, and would keep the host from being removed", reported-now)
+		}
 	}
 }
 

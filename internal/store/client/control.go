@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/roster"
 )
@@ -32,27 +31,16 @@ func (c *Cluster) Join(ctx context.Context, host string) (roster.Roster, error) 
 func (c *Cluster) Apply(ctx context.Context, a roster.Applicant) (roster.Roster, error) {
 	return c.changeRoster(ctx, &api.RosterRequest{
 		Change: &api.RosterRequest_Join{Join: a.Host}, Incarnation: a.Incarnation, Asked: a.Asked, Peers: a.Peers,
-		Early: a.Early, Idle: a.Idle, Ran: a.Ran, Succeeds: a.Succeeds, Addresses: a.Claimed,
-		Forgotten: a.Forgotten, ForgottenSince: a.ForgottenSince,
+		Predecessors: a.Predecessors, Farewell: a.Farewell, Addresses: a.Addresses,
 	})
 }
 
 // DeadAfter is how long a host's agent must have been silent before the host can be removed.
 const DeadAfter = 5 * time.Second
 
-// NoticeLife is how long a notice that a host's services run stands for them, since the next may take that long.
-func NoticeLife(epoch time.Duration) time.Duration {
-	return min(epoch, abi.StandingNoticeEvery*time.Microsecond) + epoch + DeadAfter
-}
-
 // Remove decides that time from now on is sealed without a host. It is refused while its agent runs.
 func (c *Cluster) Remove(ctx context.Context, host string) (roster.Roster, error) {
 	return c.changeRosterPatiently(ctx, &api.RosterRequest{Change: &api.RosterRequest_Remove{Remove: host}})
-}
-
-// Release is Remove for a host whose addresses now belong to other machines.
-func (c *Cluster) Release(ctx context.Context, host string) (roster.Roster, error) {
-	return c.changeRosterPatiently(ctx, &api.RosterRequest{Change: &api.RosterRequest_Remove{Remove: host}, Release: true})
 }
 
 // Declare decides that no time is sealed without a host, from now until an operator removes it.

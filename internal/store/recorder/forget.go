@@ -2,8 +2,11 @@ package recorder
 
 import (
 	"context"
+	"math"
 
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/api"
+	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/retention"
 	"reprise.dev/reprise/internal/store/roster"
 )
@@ -43,4 +46,13 @@ func firstKept(horizon int64, pins []retention.Pin) int64 {
 		}
 	}
 	return horizon
+}
+
+// lastManifest returns the last manifest on this disk, or an empty one.
+func (r *recorder) lastManifest() (m seal.Manifest) {
+	last, err := r.disk.List(&api.ListRequest{Topic: client.TopicManifests, To: math.MaxInt64, Last: 1})
+	if err == nil && len(last.Labels) > 0 {
+		m, _ = seal.ParseManifest(last.Labels[0].Summary)
+	}
+	return m
 }

@@ -93,7 +93,6 @@ type recorder struct {
 	repaired atomic.Int64
 	followed sync.Map // by peer, a time at which it held nothing that this disk has not fetched or wanted
 	agents   sync.Map // by host, the latest *api.AgentHealth
-	running  sync.Map // by host, the last client.Notice that noteRunning stored
 
 	listening time.Time // since when agents could report
 }
@@ -166,16 +165,12 @@ func runOnce(ctx context.Context, o Options, counter generationCounter) (err err
 		r.kv = func() (clientv3.KV, error) { return operators, nil }
 	}
 	if r.Listen == nil {
-		secret, err := o.Config.Keys.Secret()
-		if err != nil {
-			return err
-		}
 		listener, err := net.Listen("tcp", self.Address)
 		if err != nil {
 			return err
 		}
 		r.Listen = func(ctx context.Context, calls http.Handler) error {
-			return r.listen(ctx, tls.NewListener(connlimit.New(listener, maxConnections), r.withStartNotices(secure, secret)), calls)
+			return r.listen(ctx, tls.NewListener(connlimit.New(listener, maxConnections), secure), calls)
 		}
 	}
 	o.Log.Info("listening", "address", self.Address, "disk", r.disk.ID(), "stored_bytes", r.disk.Bytes())

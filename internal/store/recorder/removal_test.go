@@ -10,7 +10,6 @@ import (
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/recorder/recordertest"
-	"reprise.dev/reprise/internal/store/roster"
 )
 
 func TestAHostThatReportsToOneRecorderIsNotRemoved(t *testing.T) {
@@ -43,28 +42,4 @@ func TestARecorderRemovesNoHostBeforeItsAgentCouldReport(t *testing.T) {
 	if took := time.Since(began); took < client.DeadAfter {
 		t.Errorf("a recorder that had run for %v took the host for dead", took)
 	}
-}
-
-func TestAHostIsNotRemovedBetweenTwoNotices(t *testing.T) {
-	t.Parallel()
-	f := recordertest.NewSmall(t, "us")
-	f.Config.CheckpointEvery = time.Hour // so that a notice stays recent however slowly the test runs
-	f.StartAll()
-	operator, r, now := f.Dial(config.RoleClient).Cluster("us"), roster.Roster{}, time.Now()
-	for host, age := range map[string]time.Duration{"runs": 20 * time.Second, "ran": 2 * time.Hour} {
-		began := now.UnixMicro() - day
-		r = r.Admit(roster.Applicant{Host: host, Incarnation: 1}, began).StillRuns(host, 1, began, now.Add(-age).UnixMicro(), now.UnixMicro())
-	}
-	insider := f.DialInsider().Cluster("us")
-	must.Eventually(t, "the notices", func() error { _, err := insider.Amend(t.Context(), r); return err })
-	must.Eventually(t, "removing", func() error { _, err := operator.Remove(t.Context(), "ran"); return err })
-	must.Eventually(t, "a refusal", func() error {
-		r, err := operator.Remove(t.Context(), "runs")
-		if err == nil {
-			t.Fatalf("the host was removed while its service ran: %+v", r.Removals)
-		} else if errors.Is(err, client.ErrRefused) {
-			return nil
-		}
-		return err
-	})
 }

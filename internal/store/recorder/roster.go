@@ -68,19 +68,15 @@ func (r *recorder) Roster(ctx context.Context, request *api.RosterRequest) (*api
 			return nil, unavailable(err)
 		}
 	}
-	if len(request.Forgotten) > 0 {
-		r.Log.Warn("a host says that the recorders have forgotten others", "host", request.GetJoin(), "others", fmt.Sprintf("%.500s", strings.Join(request.Forgotten, " ")))
-	}
 	apply := func(ro roster.Roster) roster.Roster {
 		switch change := request.Change.(type) {
 		case *api.RosterRequest_Join:
 			return ro.Admit(roster.Applicant{
 				Host: change.Join, Incarnation: request.Incarnation, Asked: cmp.Or(request.Asked, math.MaxInt64), Peers: request.Peers,
-				Early: request.Early, Idle: request.Idle, Ran: request.Ran, Succeeds: request.Succeeds, Address: addressOf(ctx), Claimed: request.Addresses,
-				Forgotten: request.Forgotten, ForgottenSince: request.ForgottenSince,
+				Predecessors: append(request.Predecessors, request.Succeeds), Farewell: request.Farewell, Addresses: request.Addresses,
 			}, now)
 		case *api.RosterRequest_Remove:
-			ro, refusal = r.remove(ro, change.Remove, now, running, request.Release)
+			ro, refusal = r.remove(ro, change.Remove, now, running)
 			return ro
 		case *api.RosterRequest_Declare:
 			return ro.Declare(change.Declare, addresses, now)
@@ -200,16 +196,10 @@ func checkDeclaration(request *api.RosterRequest) (addresses []netip.Prefix, err
 
 // remove carries out an operator's removal. While an agent runs under the host's name, only the silent
 // machines of that name can be removed.
-func (r *recorder) remove(ro roster.Roster, host string, now int64, running, release bool) (roster.Roster, error) {
-	if now-ro.LastRunning(host) < client.NoticeLife(r.Config.CheckpointEvery).Microseconds() {
-		return ro, connect.Errorf(connect.CodeInvalidArgument, "services still run on a machine named %s, whose agent is down or cannot reach the recorders; start or reconnect that agent, or stop them", host)
-	}
+func (r *recorder) remove(ro roster.Roster, host string, now int64, running bool) (roster.Roster, error) {
 	changed := ro.Dismiss(host, now)
 	if running {
-		changed = ro.EndFenced(host, now)
-	}
-	if release {
-		changed = changed.Release(host, now)
+		changed = ro.EndSilent(host, r.lastManifest().Chains, client.DeadAfter.Microseconds(), now)
 	}
 	if running && changed.Height() == ro.Height() {
 		return ro, connect.Errorf(connect.CodeInvalidArgument, "the agent of host %s is running; stop its services and then the agent, and the host leaves by itself unless it was declared", host)

@@ -4,21 +4,20 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"math"
 	"net/netip"
 	"slices"
 )
 
-// An Address is where a host's machine is on the network. It outlasts the host's membership, so that
-// traffic can show that a machine which is no longer awaited still runs.
+// An Address is where a host's machine is on the network. A peer there is the host's while that machine is enrolled,
+// even when it is silent.
 type Address struct {
 	Host string
 	// Incarnation is the one whose machine has the address, or 0 if an operator declared it.
 	Incarnation uint64
 	Prefix      netip.Prefix
 	Since       int64
-	Until       int64 // if not 0, it was released at this time
-	// Claimed says that only the agent's word shows the address to be its machine's.
+	Until       int64 // if not 0, 0.5 released it at this time
+	// Claimed says that its agent listed it. Any other was declared, or was one that an agent called 0.5's recorders from.
 	Claimed bool
 }
 
@@ -93,7 +92,7 @@ func (r Roster) AddressesOf(in Incarnation) []Address {
 	return slices.DeleteFunc(slices.Clone(r.addressesOfHost(in.Host)), func(a Address) bool { return a.Incarnation != in.ID })
 }
 
-// Held lists the addresses of a host that have not been released. It is never nil.
+// Held lists the addresses of a host's machines that have not ended, and those that were declared. It is never nil.
 func (r Roster) Held(host string) []string {
 	held := []string{}
 	for _, a := range r.addressesOfHost(host) {
@@ -101,7 +100,7 @@ func (r Roster) Held(host string) []string {
 		if a.Prefix.IsSingleIP() {
 			text = a.Prefix.Addr().String()
 		}
-		if a.Until == 0 && !slices.Contains(held, text) {
+		if in, _ := r.incarnation(host, a.Incarnation); a.Until == 0 && in.Until == 0 && !slices.Contains(held, text) {
 			held = append(held, text)
 		}
 	}
@@ -111,11 +110,11 @@ func (r Roster) Held(host string) []string {
 // MostAddresses bounds those that are noted for one incarnation.
 const MostAddresses = 8
 
-// addAddresses notes where an applicant's request came from, and the other addresses that it claims.
+// addAddresses notes the addresses of an applicant's machine.
 func (r Roster) addAddresses(a Applicant, now int64) Roster {
-	for i, text := range slices.Concat([]string{a.Address}, a.Claimed[:min(len(a.Claimed), MostAddresses)]) {
+	for _, text := range a.Addresses[:min(len(a.Addresses), MostAddresses)] {
 		if prefix, err := ParseAddress(text); err == nil && prefix.IsSingleIP() && a.Incarnation != 0 {
-			r = r.addAddress(Address{Host: a.Host, Incarnation: a.Incarnation, Prefix: prefix, Claimed: i > 0}, now)
+			r = r.addAddress(Address{Host: a.Host, Incarnation: a.Incarnation, Prefix: prefix, Claimed: true}, now)
 		}
 	}
 	return r
@@ -129,69 +128,6 @@ func (r Roster) addAddress(next Address, now int64) Roster {
 	next.Since = max(now, r.Through) + 1
 	r.Addresses = mergeAddresses(r.Addresses, []Address{next})
 	return r
-}
-
-// Release gives up the addresses of a host's machines that are no longer awaited.
-func (r Roster) Release(host string, now int64) Roster {
-	latest, _ := r.Latest(host)
-	var released []Address
-	for _, a := range r.addressesOfHost(host) {
-		ended := slices.ContainsFunc(r.IncarnationsOf(host), func(in Incarnation) bool { return in.ID == a.Incarnation && in.Until != 0 })
-		if a.Until == 0 && (ended || len(r.RemovalsOf(latest)) > 0) {
-			a.Until = max(now, r.Through, a.Since)
-			released = append(released, a)
-		}
-	}
-	return r.Merge(Roster{Addresses: released})
-}
-
-// ReleaseDeparted gives up the addresses of the machines that left of their own accord before a time.
-// A network gives such addresses to other machines, which may not be recorded.
-func (r Roster) ReleaseDeparted(before, now int64) Roster {
-	var released []Address
-	for _, in := range r.Incarnations {
-		held := slices.DeleteFunc(r.AddressesOf(in), func(a Address) bool { return a.Until != 0 })
-		if len(held) == 0 {
-			continue
-		}
-		left := r.departure(in)
-		if left == 0 || left >= before {
-			continue
-		}
-		for _, a := range r.addressesOfHost(in.Host) {
-			// The machine's earlier boots had the same addresses.
-			own := a.Incarnation == in.ID || slices.ContainsFunc(r.IncarnationsOf(in.Host), func(earlier Incarnation) bool {
-				return earlier.ID == a.Incarnation && earlier.Until != 0 && earlier.Until <= left
-			})
-			if own && a.Until == 0 && slices.ContainsFunc(held, func(h Address) bool { return h.Prefix == a.Prefix }) {
-				a.Until = max(now, r.Through, a.Since)
-				released = append(released, a)
-			}
-		}
-	}
-	if len(released) == 0 {
-		return r
-	}
-	return r.Merge(Roster{Addresses: released})
-}
-
-// departure returns when an incarnation left on its agent's farewell, or 0 if it did not, or if its
-// agent or a service has started there since.
-func (r Roster) departure(in Incarnation) int64 {
-	replaced := slices.ContainsFunc(r.IncarnationsOf(in.Host), func(next Incarnation) bool { return next.Since == in.Until })
-	if in.Until != 0 && in.Fenced == 0 && !replaced {
-		return in.Until // another machine of its name ran on, so the host did not leave
-	}
-	end, _ := slices.BinarySearchFunc(r.Members, Member{Host: in.Host, Since: cmp.Or(in.Until, math.MaxInt64)}, compareMembers)
-	if end == 0 || r.Members[end-1].Host != in.Host {
-		return 0
-	}
-	for _, removal := range r.RemovalsOf(r.Members[end-1]) {
-		if removal.Left && !removal.Void && removal.After >= in.Since && (in.Until == 0 || removal.After < in.Until) {
-			return removal.After
-		}
-	}
-	return 0
 }
 
 func mergeAddresses(a, b []Address) []Address {

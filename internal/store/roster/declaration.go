@@ -7,7 +7,7 @@ import (
 )
 
 // A Declaration is an operator's statement that a host may run services, whether or not it has an agent.
-// While it stands, the host neither leaves nor is removed for its silence.
+// While it stands, the host does not leave when its agent stops.
 type Declaration struct {
 	Host  string `json:"host"`
 	Since int64  `json:"since"`
@@ -49,9 +49,11 @@ func (r Roster) Dismiss(host string, now int64) Roster {
 	return r.Merge(Roster{Declarations: ended}).Remove(host, max(now, r.Through), false)
 }
 
-// Amend merges in a recorder's decisions, but for the removals of hosts that were declared meanwhile.
+// Amend merges in a recorder's decisions, but for the removals of hosts that were declared, or came back, meanwhile.
 func (r Roster) Amend(decisions Roster) Roster {
-	decisions.Removals = slices.DeleteFunc(slices.Clone(decisions.Removals), func(removal Removal) bool { return r.IsDeclared(removal.Host) })
+	decisions.Removals = slices.DeleteFunc(slices.Clone(decisions.Removals), func(removal Removal) bool {
+		return r.IsDeclared(removal.Host) || removal.Left && r.JoinedAfter(removal.Host, removal.After)
+	})
 	return r.Merge(decisions)
 }
 

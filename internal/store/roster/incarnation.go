@@ -10,26 +10,26 @@ import (
 // has two if a machine is cloned, or is replaced while it still runs, and each must then account
 // for its own time.
 //
-// A new incarnation is presumed to replace those of its host whose data folder or address it has. One
-// that is still running sees that, and joins again, which undoes the replacement.
+// An incarnation ends only by a statement: its own farewell, an operator's removal, or the enrolment of a later boot
+// of its machine that names it. Silence, a name or an address ends nothing.
 type Incarnation struct {
 	Host  string `json:"host"`
 	ID    uint64 `json:"id,string"`
 	Since int64  `json:"since"`
 	// Fenced, if not 0, says that it fell silent while another ran on, and is absent after this time.
 	Fenced int64 `json:"fenced,omitempty"`
-	// Until, if not 0, says that it was replaced or removed. Nothing is expected of it after this time.
+	// Until, if not 0, says that it has ended. Nothing is expected of it after this time.
 	Until int64 `json:"until,omitempty"`
-	// Returns counts the times that it joined again, each of which cleared Fenced and Until, and those that it set Running.
+	// Returns counts the times that it joined again, each of which cleared Fenced and Until.
 	Returns int64 `json:"returns,omitempty"`
-	// Missed and Back, if not 0, are its first Until and the latest return that cleared one. Time between
-	// them may have been sealed without it.
+	// Missed and Back, if not 0, are the latest Until that a return cleared, and the time of that return. It was
+	// not enrolled between them.
 	Missed int64 `json:"missed,omitempty"`
 	Back   int64 `json:"back,omitempty"`
+	// Resumed, if not 0, is when it last joined after a farewell. That farewell no longer lets its host leave.
+	Resumed int64 `json:"resumed,omitempty"`
 	// Cloned, if not 0, says that two machines have run as this incarnation since this time.
 	Cloned int64 `json:"cloned,omitempty"`
-	// Running, if not 0, is the latest time at which it is known from a notice to have run services.
-	Running int64 `json:"running,omitempty"`
 }
 
 // Key names an incarnation of a host.
@@ -41,90 +41,92 @@ type Applicant struct {
 	Incarnation uint64
 	Asked       int64    // when it made the request
 	Peers       []string // the hosts that it last saw on the roster
-	Early       int64    // if not 0, its services have been running since this time
-	Idle        bool     // no service has begun on it since its farewell
-	Ran         int64    // if not 0, it was running at this time
-	Succeeds    uint64   // the incarnation that last used its data folder
-	Address     string   // the IP address that the request came from, if that is known
-	Claimed     []string // the addresses that it says its machine has
-
-	// Forgotten are hosts that it saw join after ForgottenSince, and that the recorders no longer know.
-	Forgotten      []string
-	ForgottenSince int64
+	Addresses   []string // those of its machine
+	Farewell    int64    // if not 0, its last summary was a farewell at this time
+	// Predecessors are the earlier incarnations of its machine, which it states to have ended.
+	Predecessors []uint64
 }
 
-// Admit joins an agent's host and its incarnation.
+// Admit enrols an agent's host and its incarnation, from a time after the roster's cut. It changes no earlier time.
 func (r Roster) Admit(a Applicant, now int64) Roster {
-	r = r.recall(a)
 	own := r.IncarnationsOf(a.Host)
 	if slices.ContainsFunc(own, func(in Incarnation) bool { return in.ID != a.Incarnation && in.Since >= a.Asked }) {
-		return r // the request was delayed, and its sender may have been replaced since
+		return r // the request was delayed, and its sender may have ended since
 	}
-	_, known := r.Latest(a.Host)
-	i := slices.IndexFunc(own, func(in Incarnation) bool { return in.ID == a.Incarnation })
-	news := Roster{Removals: r.voidedAt(a.Host, a.Ran)}
-	for _, removal := range r.removalsSinceJoin(a.Host) {
-		if removal.Left && i >= 0 && a.Asked <= removal.After {
-			return r // the request was delayed, and its sender has said farewell since
-		}
-		removal.Void = i >= 0 && !a.Idle
-		news.Removals = append(news.Removals, removal)
+	_, enrolled := r.incarnation(a.Host, a.Incarnation)
+	removals := r.removalsSinceJoin(a.Host)
+	if enrolled && slices.ContainsFunc(removals, func(removal Removal) bool { return removal.Left && a.Asked <= removal.After }) {
+		return r // the request was delayed, and its sender has said farewell since
 	}
-	switch since := max(now, r.Through) + 1; {
-	case a.Incarnation == 0: // the agent is of version 0.1
-	case i < 0:
-		news.Incarnations = []Incarnation{{Host: a.Host, ID: a.Incarnation, Since: since}}
-		for _, in := range own {
-			if in.Until == 0 && r.replaces(a, in) {
-				in.Until = since
-				news.Incarnations = append(news.Incarnations, in)
-			}
+	since := max(now, r.Through) + 1
+	var news Roster
+	if a.Incarnation != 0 { // an agent of 0.1 has none
+		news.Incarnations = []Incarnation{r.enrol(a, since)}
+	}
+	removed := slices.ContainsFunc(removals, func(removal Removal) bool { return !removal.Void })
+	for _, in := range own {
+		if in.ID != a.Incarnation && in.Until == 0 && (removed || slices.Contains(a.Predecessors, in.ID)) {
+			in.Until = since
+			news.Incarnations = append(news.Incarnations, in)
 		}
-	case !own[i].Current():
-		back := Incarnation{Host: a.Host, ID: a.Incarnation, Since: own[i].Since, Returns: own[i].Returns + 1}
-		if own[i].Until != 0 {
-			back.Missed, back.Back = own[i].Until, since
-		}
-		news.Incarnations = []Incarnation{back}
 	}
 	// An agent remembers a roster that lacks it only if every recorder has lost its disk, or beyond
 	// the horizon. In the first case the other hosts may still be running, and must be awaited.
+	_, known := r.Latest(a.Host)
 	allowed := r.allowanceOf(a.Host)
 	for _, peer := range a.Peers {
-		if !known && r.Horizon == 0 && peer != a.Host && !r.Knows(peer) && allowed.take(peer, false) {
-			news.Members = append(news.Members, Member{Host: peer, Since: max(now, r.Through) + 1, NamedBy: a.Host})
+		if !known && r.Horizon == 0 && peer != a.Host && !r.Knows(peer) && allowed.take(peer) {
+			news.Members = append(news.Members, Member{Host: peer, Since: since, NamedBy: a.Host})
 		}
 	}
-	for _, peer := range a.Forgotten {
-		if own, listed := r.Latest(a.Host); listed && !r.Knows(peer) && allowed.take(peer, true) {
-			since := max(now, r.Through) + 1
-			news.Members = append(news.Members, Member{Host: peer, Since: since, Early: min(max(a.ForgottenSince, own.Since), since), NamedBy: a.Host})
-		}
-	}
-	r = r.Merge(news).Join(a.Host, now).addAddresses(a, now)
-	if joined, _ := r.Latest(a.Host); a.Early > 0 && a.Early <= joined.Since && joined.Early == 0 {
-		joined.Early = a.Early
-		r = r.Merge(Roster{Members: []Member{joined}})
-	}
-	return r
+	return r.Merge(news).Join(a.Host, now).addAddresses(a, now)
 }
 
-// replaces reports whether a new incarnation is taken to be the successor of an older one. One with
-// another data folder and another address is another machine, and the older one may still be running.
-func (r Roster) replaces(a Applicant, older Incarnation) bool {
-	prefix, err := ParseAddress(a.Address)
-	if err != nil || a.Succeeds == older.ID || slices.ContainsFunc(r.removalsSinceJoin(a.Host), func(r Removal) bool { return !r.Void }) {
-		return true
+// enrol returns an applicant's incarnation as it is once it has joined.
+func (r Roster) enrol(a Applicant, since int64) Incarnation {
+	in, enrolled := r.incarnation(a.Host, a.Incarnation)
+	if !enrolled {
+		return Incarnation{Host: a.Host, ID: a.Incarnation, Since: since}
 	}
-	own := r.AddressesOf(older)
-	return len(own) == 0 || slices.ContainsFunc(own, func(known Address) bool { return known.Prefix == prefix })
+	resumes := a.Farewell != 0 && in.Resumed <= a.Farewell
+	if in.Current() && !resumes {
+		return in
+	}
+	if resumes {
+		in.Resumed = max(since, a.Farewell+1)
+	}
+	if in.Until != 0 {
+		in.Missed, in.Back = in.Until, since
+	}
+	in.Returns++
+	in.Fenced, in.Until = 0, 0
+	return in
 }
 
-// EndFenced ends the incarnations of a host that fell silent while another ran on.
-func (r Roster) EndFenced(host string, now int64) Roster {
+// JoinedAfter reports whether an incarnation of a host has enrolled, or come back from a farewell, after a time.
+func (r Roster) JoinedAfter(host string, t int64) bool {
+	return slices.ContainsFunc(r.IncarnationsOf(host), func(in Incarnation) bool { return max(in.Since, in.Resumed) > t })
+}
+
+func (r Roster) incarnation(host string, id uint64) (Incarnation, bool) {
+	own := r.IncarnationsOf(host)
+	if i := slices.IndexFunc(own, func(in Incarnation) bool { return in.ID == id }); i >= 0 {
+		return own[i], true
+	}
+	return Incarnation{}, false
+}
+
+// EndSilent ends the incarnations of a host that fell silent while another ran on: those that were fenced, and those
+// whose promises are more than lag behind another's. Promised has each one's last promise, by its Key.
+func (r Roster) EndSilent(host string, promised map[string]int64, lag, now int64) Roster {
 	var ended []Incarnation
+	var latest int64
 	for _, in := range r.IncarnationsOf(host) {
-		if in.Fenced != 0 && in.Until == 0 {
+		latest = max(latest, promised[Key(host, in.ID)])
+	}
+	for _, in := range r.IncarnationsOf(host) {
+		behind := max(in.Since, in.Back, promised[Key(host, in.ID)]) < latest-lag
+		if (in.Fenced != 0 || behind) && in.Until == 0 {
 			in.Until = max(now, r.Through)
 			ended = append(ended, in)
 		}
@@ -193,8 +195,9 @@ func mergeIncarnations(a, b []Incarnation) (merged []Incarnation) {
 			continue
 		}
 		last := &merged[n-1]
-		last.Since, last.Back, last.Running = min(last.Since, next.Since), max(last.Back, next.Back), max(last.Running, next.Running)
-		last.Missed = min(cmp.Or(last.Missed, next.Missed), cmp.Or(next.Missed, last.Missed))
+		last.Since = min(last.Since, next.Since)
+		last.Resumed = max(last.Resumed, next.Resumed)
+		last.Missed, last.Back = max(last.Missed, next.Missed), max(last.Back, next.Back)
 		last.Cloned = min(cmp.Or(last.Cloned, next.Cloned), cmp.Or(next.Cloned, last.Cloned))
 		if last.Returns == next.Returns {
 			last.Fenced, last.Until = max(last.Fenced, next.Fenced), max(last.Until, next.Until)

@@ -11,7 +11,6 @@ import (
 const (
 	maxName        = 255       // a host's name is part of a file's
 	maxNamedBytes  = 128 << 10 // for the hosts that one agent names: about 1,000
-	maxForgotten   = 64        // of those, the ones that make earlier time partial; other agents name the rest
 	maxHostEntries = 8192
 	// MaxForClients is the encoded size beyond which a client may add nothing but a member's first removal.
 	MaxForClients = 1 << 20
@@ -24,30 +23,27 @@ func IsName(host string) bool {
 
 // An allowance is how many more hosts an agent may name.
 type allowance struct {
-	by               string
-	bytes, forgotten int
+	by    string
+	bytes int
 }
 
 func (r Roster) allowanceOf(host string) *allowance {
-	a := &allowance{by: host, bytes: maxNamedBytes, forgotten: maxForgotten}
+	a := &allowance{by: host, bytes: maxNamedBytes}
 	for _, m := range r.Members {
 		if m.NamedBy == host {
-			a.take(m.Host, m.Early != 0)
+			a.take(m.Host)
 		}
 	}
 	return a
 }
 
 // take counts a host against the allowance, and reports whether it fitted.
-func (a *allowance) take(host string, forgotten bool) bool {
-	if !IsName(host) || a.bytes <= 0 || forgotten && a.forgotten <= 0 {
+func (a *allowance) take(host string) bool {
+	if !IsName(host) || a.bytes <= 0 {
 		return false
 	}
 	entry, _ := json.Marshal(Member{Host: host, Since: 1 << 50, Until: 1 << 50, NamedBy: a.by}) // strings and integers always encode
 	a.bytes -= len(entry)
-	if forgotten {
-		a.forgotten--
-	}
 	return true
 }
 

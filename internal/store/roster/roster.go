@@ -33,8 +33,6 @@ type Roster struct {
 	// Horizon, if not 0, says that hosts which left before this time may have been dropped; see Forget.
 	Horizon int64 `json:"horizon,omitempty"`
 	Dropped int64 `json:"dropped,omitempty"` // what that has taken from Height
-	// Tombstones stand for the dropped incarnations that may still run.
-	Tombstones Tombstones `json:"tombstones,omitempty"`
 	// Archived says that a recorder has had an archive in its config. That keeps every window, so no host may be dropped.
 	Archived bool `json:"archived,omitempty"`
 }
@@ -44,10 +42,9 @@ type Member struct {
 	Host  string `json:"host"`
 	Since int64  `json:"since"`
 	Until int64  `json:"until,omitempty"` // if not 0, the host was fenced, and is absent after this
-	// Early, if not 0, says that the host's services had been running since this time when it joined.
-	// Any of that time that was sealed lacks them.
+	// Early, if not 0, is since when the host told 0.5 that its services had run. Nothing sets it now.
 	Early int64 `json:"early,omitempty"`
-	// Declared says that an operator or a starting service added the host, and not its agent. Until is then Since.
+	// Declared says that an operator added the host, and not its agent. Until is then Since.
 	Declared bool `json:"declared,omitempty"`
 	// NamedBy is the other host on whose word this one was added, if any.
 	NamedBy string `json:"named_by,omitempty"`
@@ -116,7 +113,7 @@ func (r Roster) Merge(other Roster) Roster {
 	members = slices.CompactFunc(members, same)
 	return Roster{
 		Through: max(r.Through, other.Through), Members: members, Horizon: max(r.Horizon, other.Horizon), Dropped: max(r.Dropped, other.Dropped),
-		Archived: r.Archived || other.Archived, Tombstones: mergeTombstones(r.Tombstones, other.Tombstones),
+		Archived:     r.Archived || other.Archived,
 		Incarnations: mergeIncarnations(r.Incarnations, other.Incarnations), Removals: mergeRemovals(r.Removals, other.Removals),
 		Declarations: mergeDeclarations(r.Declarations, other.Declarations), Addresses: mergeAddresses(r.Addresses, other.Addresses),
 		PeerNames: mergePeerNames(r.PeerNames, other.PeerNames),
