@@ -31,6 +31,7 @@ Each bug has a page too, in [bugs/](bugs/).
 - [payloads.md](payloads.md): why any are kept, and order only against keeping them all.
 - [store.md](store.md): recorders whose disks may be lost, rolled back or damaged.
 - [changing-recorders.md](changing-recorders.md): adding and retiring them under load.
+- [old-formats.md](old-formats.md): test data from each release, and reading 0.1 with no migration.
 - [full-disks.md](full-disks.md): fair shares of a disk, in place of deleting early.
 - [archive.md](archive.md): a copy that outlives its cluster.
 - [operations.md](operations.md): who tells the operator, and what a container changes.

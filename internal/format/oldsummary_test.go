@@ -10,7 +10,7 @@ func TestSummariesOfTheFirstReleaseAreStillRead(t *testing.T) {
 	c := coder{old: true}
 	c.summary(&Summary{Host: "a", Lost: ClockBehind, Reports: []Report{{Next: 3, Gap: &Hole{Cause: abi.FarTag + "; and more"}}}})
 	s, err := ParseSummary(compress([]byte{Version1, oldSummaryLetter}, c.b))
-	if err != nil || s.Host != "a" || s.LostCode != CodeClockBehind || s.Reports[0].Gap.Code != CodeFarTag {
+	if err != nil || s.Host != "a" || s.LostCode != CodeClockBehind || s.Reports[0].Gap.Code != CodeFarTag || !s.Reports[0].Legacy {
 		t.Errorf("got %+v and %v", s, err)
 	}
 }

@@ -147,7 +147,9 @@ func (c *coder) report(r *Report) {
 	optional(c, &r.Gap, c.hole)
 	list(c, &r.Images, c.image)
 	list(c, &r.Pending, func(seq *uint64) { c.uints(seq) })
-	if !c.old {
+	if c.old {
+		set(c, &r.Legacy, true) // an agent of 0.1 recorded no other processes, and no later agent recorded these
+	} else {
 		c.ints(&r.Latest)
 	}
 }

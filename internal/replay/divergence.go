@@ -35,7 +35,7 @@ func newDivergence(p *window.Process, at *abi.Record, replayed string) *Divergen
 // mismatched describes a recorded event that the process did not follow.
 func mismatched(p *window.Process, at *abi.Record, m *driver.Mismatch) *Divergence {
 	if m.Question == nil {
-		return newDivergence(p, at, describeBytes(at.FD, m.Shown))
+		return newDivergence(p, at, describeBytes(p, at.FD, m.Shown))
 	}
 	return newDivergence(p, at, describeQuestion(m.Question, at))
 }
@@ -95,8 +95,8 @@ func describeQuestion(q, recorded *abi.Record) string {
 	return s
 }
 
-func describeBytes(fd int32, b []byte) string {
-	return fmt.Sprintf("a write of %d bytes to descriptor %d, with checksum %08x: %s", len(b), fd, tracee.Checksum(b), excerpt(b))
+func describeBytes(p *window.Process, fd int32, b []byte) string {
+	return fmt.Sprintf("a write of %d bytes to descriptor %d, with checksum %08x: %s", len(b), fd, p.Checksum(b), excerpt(b))
 }
 
 func excerpt(b []byte) string {

@@ -109,7 +109,21 @@ func (s *Stage) start(ctx context.Context, process *window.Process, image io.Rea
 	if err != nil {
 		return nil, err
 	}
-	return driver.New(p, question), nil
+	return driver.New(p, &process.Process, question, func(seq uint64) (*abi.Record, error) { return s.record(process, seq) }), nil
+}
+
+// record returns one of a process's events, or nil if the window lacks it.
+func (s *Stage) record(p *window.Process, seq uint64) (*abi.Record, error) {
+	segment := p.Segment(seq)
+	if segment == nil {
+		return nil, nil
+	}
+	c := s.window.RecordsFrom(segment, seq)
+	if !c.Next() {
+		return nil, c.Err()
+	}
+	c.Record.Data = slices.Clone(c.Record.Data)
+	return &c.Record, nil
 }
 
 // Binary returns a process's executable, which stays the stage's to close.

@@ -11,7 +11,6 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/replay/driver"
 	"reprise.dev/reprise/internal/replay/pool"
-	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -240,14 +239,14 @@ func (l *task) land(_ uint64, shown []byte) error {
 	if s.Kind == abi.Write {
 		l.stop.wrote(&s.Record, shown)
 		l.recorded.add(s.Seq, s.Result, s.Digest)
-		l.regenerated.add(s.Seq, int64(len(shown)), tracee.Checksum(shown))
+		l.regenerated.add(s.Seq, int64(len(shown)), l.segment.Process.Checksum(shown))
 		if s.bytes != nil && !bytes.Equal(s.bytes, shown) {
 			return errChecksumCollision
 		}
 	}
 	// No process shows the print that it died in, so the stored bytes are checked here.
-	if format.IsLastPrint(&s.Record) && (tracee.Checksum(shown) != s.Digest || int64(len(shown)) != s.Result) {
-		return l.diverged(&s.Record, describeBytes(s.FD, shown))
+	if format.IsLastPrint(&s.Record) && (l.segment.Process.Checksum(shown) != s.Digest || int64(len(shown)) != s.Result) {
+		return l.diverged(&s.Record, describeBytes(l.segment.Process, s.FD, shown))
 	}
 	if s.readers > 0 {
 		l.attempt.smallWrites.learn(shown, s.Digest)

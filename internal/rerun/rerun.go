@@ -114,6 +114,9 @@ const logMemory = 384 << 20
 
 // Run reruns w with a change, and writes the derived window in dir.
 func Run(ctx context.Context, w *window.Window, change Change, dir string, o Options) (*Report, error) {
+	if i := slices.IndexFunc(w.Processes, func(p *window.Process) bool { return p.Legacy }); i >= 0 {
+		return nil, fmt.Errorf("release 0.1 built %s, so the window can be replayed but not rerun; rerun it with 0.1", w.Processes[i].Name)
+	}
 	if err := window.Expendable(dir); err != nil {
 		return nil, err
 	}

@@ -104,11 +104,10 @@ func (w *Writer) fetch(ctx context.Context, m *Manifest, source Source) (int64, 
 	return w.store(m)
 }
 
-var errOtherVersion = errors.New("another version of Reprise recorded it, and this one cannot replay that. " +
-	"Choose a later span, or pull this one with that version's client and recorders; the stored data is unchanged")
+var errOtherVersion = errors.New("another version of Reprise recorded it, which is later than this one. Pull it with that version; the stored data is unchanged")
 
-// checkVersions refuses processes that another version recorded. Recorders keep what they stored before an
-// upgrade, and a window of that, in this version's form, could be read by neither. Damage is left for its readers.
+// checkVersions refuses processes that a later version recorded. A window of those, in this version's form,
+// might be read by neither. Damage is left for its readers.
 func (w *Writer) checkVersions(m *Manifest) error {
 	return parallel.Each(context.Background(), m.Processes, func(p *Process) error {
 		for _, s := range p.Segments {

@@ -10,8 +10,10 @@ import (
 	"reprise.dev/reprise/internal/format"
 )
 
-// Version is that of a window as a whole. Those of Reprise 0.1 are of version 1: their digests are
-// CRC-32C, and their tables count other events as leaving the fleet.
+// legacyVersion is that of the windows of Reprise 0.1, all of whose processes are Legacy.
+const legacyVersion = 1
+
+// Version is that of a window as a whole.
 const Version = 2
 
 // correctedVersion is that of a window in which some table has raises, links or pairs. Reprise 0.2 cannot read those.

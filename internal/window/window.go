@@ -106,12 +106,17 @@ func (w *Window) readManifest() error {
 		return damaged(manifestFile, "it does not have the hash in %s", hashFile)
 	}
 	switch err := json.Unmarshal(text, w.Manifest); {
-	case w.Version > 0 && (w.Version < Version || w.Version > partialVersion):
+	case w.Version > partialVersion:
 		return fmt.Errorf("window of version %d, not %d: %w", w.Version, Version, format.ErrVersion)
 	case err != nil:
 		return damaged(manifestFile, "%v", err)
 	case w.Version <= 0:
 		return damaged(manifestFile, "it has no version")
+	}
+	for _, p := range w.Processes {
+		if p != nil && w.Version == legacyVersion {
+			p.Legacy = true
+		}
 	}
 	w.blankControls()
 	return nil
@@ -180,6 +185,9 @@ func (w *Window) Contents(s *Segment) (Contents, error) {
 		return c, damagedChunk(s.table, err)
 	case !w.InPart() && c.Holding(s.Last) == len(c.Logs):
 		return Contents{}, w.lacks(s, s.Last)
+	}
+	for i := 0; s.Process.Legacy && i < len(c.Logs); i++ { // a count of 0 would let a reader pass over the part
+		c.Logs[i].Leaves, c.Logs[i].Returns = max(1, c.Logs[i].Leaves), max(1, c.Logs[i].Returns)
 	}
 	return c, nil
 }

@@ -97,6 +97,9 @@ func (sc *scan) take(s *window.Segment, r *abi.Record) error {
 	if sc.part.Add(r); r.Seq == sc.parts[0].Last {
 		// Searches go by what the table says, and decode little else.
 		got, told := sc.part, sc.parts[0]
+		if s.Process.Legacy { // no reader goes by these
+			got.Leaves, got.Returns = told.Leaves, told.Returns
+		}
 		if got.To != told.To || got.Tally != told.Tally || !slices.Equal(got.Heard, told.Heard) {
 			return wrong(s, r.Seq, "the part of the log that it ends is not as its table says")
 		}

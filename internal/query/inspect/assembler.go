@@ -94,6 +94,9 @@ type assembler struct {
 }
 
 func newAssembler(s *window.Segment, tally *tally, emit func(*utterance) error) *assembler {
+	if s.Process.Legacy {
+		tally.add(recordedByLegacy, s.Process.Event(s.First), 1)
+	}
 	return &assembler{
 		segment: s, tally: tally, emit: emit, last: abi.Record{Seq: s.First, Time: s.From, Mono: s.From},
 		latest: map[uint64]*utterance{}, heads: map[uint64]*utterance{},

@@ -36,6 +36,7 @@ const (
 	armoredData
 	protobufNumbers
 	inNoMessage
+	recordedByLegacy
 )
 
 var reasons = [...]string{
@@ -49,6 +50,7 @@ var reasons = [...]string{
 	armoredData:         "binary data in long runs of base64, base32 or hexadecimal (%d); see",
 	protobufNumbers:     "the numbers and field names of protobuf messages (%d) with no known type; their strings were searched; see",
 	inNoMessage:         "what is in no message (%d), such as a refused request, an unread body or a blocking read; the text is in the bytes of",
+	recordedByLegacy:    "metadata, trailers, compressed bodies and streams that began before the window, in the segments (%d) that release 0.1 recorded; see",
 }
 
 func (u Uncovered) String() string {

@@ -54,6 +54,9 @@ type Driver struct {
 	*tracee.Process
 	Observer Observer
 
+	checksum func([]byte) uint32
+	legacy   *legacyParts // nil unless release 0.1 built the process
+
 	pending []entry // from head on, what the process has yet to confirm, in the order of the tape
 	head    int
 	owed    int // how many of those the process will reply to
@@ -80,13 +83,19 @@ const (
 	noReply       reply = iota
 	checkedBytes        // bytes that must have the entry's size and digest
 	bodyBytes           // a message's body, which the process alone checks
+	position            // nothing of use, but it says how far the process has come; see legacyParts
 	earlyQuestion       // for Observer.Question
 	lastQuestion        // nothing follows it on the tape
 )
 
 // New drives a process that is asking the given question.
-func New(p *tracee.Process, question abi.Record) *Driver {
-	return &Driver{Process: p, question: question, asking: true}
+// For one that release 0.1 built, message returns its Send or Deliver of a number, or nil if that is not known.
+func New(p *tracee.Process, of *format.Process, question abi.Record, message func(seq uint64) (*abi.Record, error)) *Driver {
+	d := &Driver{Process: p, checksum: of.Checksum, question: question, asking: true}
+	if of.Legacy {
+		d.legacy = &legacyParts{lookUp: message, heads: map[uint64]*abi.Record{}}
+	}
+	return d
 }
 
 // Queue adds an event. One that answers no question, such as a Checkpoint, is not sent, but is observed in its turn.
@@ -107,11 +116,17 @@ func (d *Driver) Queue(e Event) {
 	}
 	sent := entry{seq: r.Seq, size: r.Result, digest: r.Digest}
 	switch {
+	case d.legacy != nil && e.Flags&(abi.Show|abi.ShowParts) == abi.ShowParts:
+		r.Flags |= abi.Show
+		sent.reply = position
 	case e.Flags&abi.Show == 0:
 	case r.Kind == abi.Send || r.Kind == abi.Deliver:
 		sent.reply = bodyBytes
 	default:
 		sent.reply = checkedBytes
+	}
+	if d.legacy != nil {
+		d.legacy.queued(&r)
 	}
 	d.expect(sent)
 	d.Process.Queue(&r)
@@ -207,9 +222,11 @@ func (d *Driver) receive(r *abi.Record) error {
 			d.Observer.Question(e.seq, new(cloned(r)))
 		}
 		return nil
+	case position:
+		return d.followed(e.seq, nil)
 	case checkedBytes:
 		// The process has checked this itself, but a verdict must not rest on its word.
-		if int64(len(r.Data)) != e.size || tracee.Checksum(r.Data) != e.digest {
+		if int64(len(r.Data)) != e.size || d.checksum(r.Data) != e.digest {
 			return &Mismatch{Seq: e.seq, Shown: slices.Clone(r.Data)}
 		}
 	}
@@ -219,6 +236,9 @@ func (d *Driver) receive(r *abi.Record) error {
 func (d *Driver) receivePart(r *abi.Record) error {
 	if d.Observer.Part == nil {
 		return errOutOfTurn
+	}
+	if d.legacy != nil {
+		return d.legacy.pass(r, d.Observer.Part)
 	}
 	if err := d.confirmBefore(r.Sent + 1); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/shim/abi"
 )
@@ -26,7 +27,7 @@ func TestWhatTheProcessSendsIsChecked(t *testing.T) {
 		"a mismatch beyond them":   {sent: abi.Record{Flags: abi.Mismatch, Seq: 4}, followed: []uint64{1, 2}, refused: true},
 	} {
 		var followed []uint64
-		d := New(new(tracee.Process), abi.Record{})
+		d := New(new(tracee.Process), new(format.Process), abi.Record{}, nil)
 		d.Observer.Followed = func(seq uint64, _ []byte) error {
 			followed = append(followed, seq)
 			return nil

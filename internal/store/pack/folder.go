@@ -19,6 +19,10 @@ import (
 // sync a success, so the folder takes no more writes until it is opened and scanned again.
 var ErrSync = errors.New("the disk failed to sync")
 
+// laterFormat is a file that a release must add to a folder before it stores there what this one cannot read.
+// This one would take such frames for damage, and in time delete them.
+const laterFormat = "format"
+
 // A Place is where a frame is.
 type Place struct {
 	Pack         uint64
@@ -42,6 +46,9 @@ type Folder struct {
 
 // Open opens a folder of packs, making it if need be.
 func Open(fsys vfs.FS, path string) (*Folder, error) {
+	if _, err := fsys.Stat(fsys.PathJoin(path, laterFormat)); err == nil {
+		return nil, fmt.Errorf("a later release of Reprise wrote %s, and this one cannot read it: run that release, or use another folder; nothing was changed", path)
+	}
 	if err := MakeFolder(fsys, path); err != nil {
 		return nil, err
 	}

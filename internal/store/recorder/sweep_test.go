@@ -1,11 +1,13 @@
 package recorder_test
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -128,6 +130,27 @@ func TestNothingGoesWithinKeepForWhenRoomIsShort(t *testing.T) {
 	if k := must.Get(retention.Read(t.Context(), p.c)); k.Horizon > p.now-7*day {
 		t.Errorf("the horizon is %v ago", time.Duration(p.now-k.Horizon)*time.Microsecond)
 	}
+}
+
+// Such a summary may need any chunk.
+func TestNothingGoesWhileASummaryOfALaterVersionIsHeld(t *testing.T) {
+	p := newPast(t, often)
+	later := client.Note(client.TopicSummaries, p.now-9*day, []byte("\xffU of a later version"))
+	must.Do(t, p.c.Put(t.Context(), later))
+	awaitWhole(t, p.c, []client.Item{later})
+	var sweeps atomic.Int64
+	p.f.Archived = func(context.Context, *client.Cluster, config.Recording) (retention.Archived, error) {
+		sweeps.Add(1)
+		return retention.Archived{Through: p.now, Sure: map[string]int64{"host": p.now}}, nil
+	}
+	p.restart(time.Hour, 0)
+	must.Eventually(t, "several sweeps", func() error {
+		if n := sweeps.Load(); n < 15 {
+			return fmt.Errorf("%d so far", n)
+		}
+		return nil
+	})
+	awaitWhole(t, p.c, append(slices.Concat(p.days[:]...), later, p.binary))
 }
 
 // A recorder may first read a summary after a peer has moved the horizon past it. Here all of them
