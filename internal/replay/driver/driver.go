@@ -62,9 +62,8 @@ type Driver struct {
 	owed    int // how many of those the process will reply to
 
 	question abi.Record
-	asking   bool      // question is what the process is asking now
-	offering bool      // a mismatch is expected, and is kept in refused
-	refused  *Mismatch // while set, the process skips the tape up to the next request for its question
+	asking   bool    // question is what the process is asking now
+	offered  []Event // during Offer, the events that the process has not refused
 	scratch  []byte
 }
 
@@ -163,18 +162,11 @@ func (d *Driver) Offer(ctx context.Context, events []Event) (taken int, question
 	for _, e := range events {
 		d.Queue(e)
 	}
-	d.offering = true
+	d.offered = events
 	question, err = d.Question(ctx)
-	refused := d.refused
-	d.offering, d.refused = false, nil
-	if err != nil || refused == nil {
-		return len(events), question, err
-	}
-	taken = slices.IndexFunc(events, func(e Event) bool { return e.Record.Seq == refused.Seq })
-	if taken < 0 {
-		return 0, nil, refused
-	}
-	return taken, question, nil
+	taken = len(d.offered)
+	d.offered = nil
+	return taken, question, err
 }
 
 func (d *Driver) ask(e entry) {
@@ -184,7 +176,7 @@ func (d *Driver) ask(e entry) {
 
 func (d *Driver) expect(e entry) {
 	if d.head > len(d.pending)/2 {
-		d.pending = slices.Delete(d.pending, 0, d.head)
+		d.pending = append(d.pending[:0], d.pending[d.head:]...)
 		d.head = 0
 	}
 	d.pending = append(d.pending, e)
@@ -256,12 +248,13 @@ func (d *Driver) receiveMismatch(r *abi.Record) error {
 	if d.head == len(d.pending) || d.pending[d.head].seq != r.Seq || d.pending[d.head].reply >= earlyQuestion {
 		return errOutOfTurn
 	}
-	m := &Mismatch{Seq: r.Seq, Question: new(cloned(r))}
-	if !d.offering {
-		return m
+	taken := slices.IndexFunc(d.offered, func(e Event) bool { return e.Record.Seq == r.Seq })
+	if taken < 0 {
+		return &Mismatch{Seq: r.Seq, Question: new(cloned(r))}
 	}
-	// Only the last entry, which asks for the question, will have a reply.
-	d.refused, d.head, d.owed = m, len(d.pending)-1, 1
+	// The process skips the rest of the tape, up to the last entry, which asks for its question.
+	d.offered = d.offered[:taken]
+	d.head, d.owed = len(d.pending)-1, 1
 	return nil
 }
 

@@ -8,6 +8,7 @@ package pool
 import (
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -181,23 +182,25 @@ func (w *Worker) pop(newest bool) Task {
 	if len(w.queue) == 0 {
 		return nil
 	}
-	at, rest := 0, w.queue[1:]
+	at := 0
 	if newest {
 		at = len(w.queue) - 1
-		rest = w.queue[:at]
 	}
 	task := w.queue[at]
-	w.queue[at] = nil
-	w.queue = rest
-	w.queued.Store(int32(len(rest)))
+	w.queue = slices.Delete(w.queue, at, at+1)
+	w.queued.Store(int32(len(w.queue)))
 	return task
 }
 
-// lock spins, since parking a locked thread costs a hundred times the wait.
+// lock spins first, since parking a locked thread costs a hundred times the usual wait. It must not spin
+// for long: the holder may have been preempted, and be waiting for this goroutine's P.
 func (w *Worker) lock() {
-	for !w.mu.TryLock() {
-		yield()
+	for range 2000 {
+		if w.mu.TryLock() {
+			return
+		}
 	}
+	w.mu.Lock()
 }
 
 func (w *Worker) wait(done func() bool) {
