@@ -21,3 +21,14 @@ yet made, so both would have needed a way round it.
 Which worker gets which process stays with each caller, since one deals in waves and the other follows a message to its reader.
 
 **Checked.** On a window of the demo, the commits before and after gave the same digests for every process, in the replay and in a rerun with a delay of 150 ms.
+
+**What it cost.** A window of 60 Larkspur processes for 20 s, on 8 cores of a quiet machine, by turns with the commit before. Every run gave the same digests.
+
+| Seconds | Before | First try | Before | Second try |
+|---|---|---|---|---|
+| Replay | 2.9 to 3.4 | 3.1 to 3.3, and once 16.9 | 3.3 to 3.5 | 3.0 to 3.9 |
+| A rerun of 8 s | 7.7 to 8.5 | 8.7 to 9.2 | 9.2 to 10.8 | 9.5 to 11.6 |
+
+The first try gave every worker the rerun's spinning lock. That is safe when a few workers spin, but replay has one for each P. The likely cause of the run of 16.9 s, which spent 20 s in the kernel, is that a
+holder was preempted while the others kept every P busy. The lock now parks after a short spin. The first try also allocated for each answer that a process refused, which in a rerun is most offers.
+The second pair of columns is of another window and a noisier machine, and its candidate had some unrelated commits too. Its replay was about 8% slower at the median; a second checksum of each write was then removed, which was not timed.
