@@ -95,6 +95,8 @@ func explain(err error) *failure {
 		f.Kind = "damaged"
 	} else if _, ok := errors.AsType[*window.Broken](err); ok {
 		f.Kind = "broken"
+	} else if absent, ok := errors.AsType[*absentWindow](err); ok {
+		f.Kind, f.Detail = "absent", absent
 	} else if errors.Is(err, inspect.ErrCrowded) {
 		f.Kind = "crowded"
 	}

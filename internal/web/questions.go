@@ -80,14 +80,18 @@ func about[A any](s *Server, answer func(*asking, context.Context) (A, error)) h
 }
 
 type shelfAnswer struct {
-	Windows []string `json:"windows"`
-	Live    bool     `json:"live"`
+	Windows []string          `json:"windows"`
+	Given   map[string]string `json:"given"` // the addresses of those from the command line, by name
+	Live    bool              `json:"live"`
 }
 
 func (s *Server) listShelf(context.Context, *meter, struct{}) (shelfAnswer, error) {
-	a := shelfAnswer{Windows: []string{}, Live: s.fleet != nil}
+	a := shelfAnswer{Windows: []string{}, Given: map[string]string{}, Live: s.fleet != nil}
 	for _, v := range s.shelf.list() {
-		a.Windows = append(a.Windows, v.name)
+		a.Windows = append(a.Windows, v.address())
+		if v.wasGiven {
+			a.Given[v.name] = v.address()
+		}
 	}
 	return a, nil
 }

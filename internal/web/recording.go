@@ -17,6 +17,7 @@ import (
 	"reprise.dev/reprise/internal/store/audit"
 	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/store/roster"
+	"reprise.dev/reprise/internal/window"
 )
 
 const (
@@ -119,6 +120,9 @@ func (s *Server) recording(ctx context.Context, m *meter, q struct{ Seconds int6
 	if err != nil {
 		return nil, err
 	}
+	if !anyRecorderAnswers(status) {
+		return nil, errors.New("no recorder answers, so nothing is being sealed; `reprise status` shows each of them")
+	}
 	spans, err := f.catalog.Spans(ctx, last)
 	if err != nil {
 		return nil, err
@@ -140,6 +144,17 @@ func (s *Server) recording(ctx context.Context, m *meter, q struct{ Seconds int6
 		r.Doubt = err.Error()
 	}
 	return r, nil
+}
+
+func anyRecorderAnswers(status *catalog.Status) bool {
+	for _, c := range status.Clusters {
+		for _, r := range c.Recorders {
+			if r.HealthResponse != nil {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // blame returns a span with only those of its reasons that lie in one cluster, and the state that
@@ -184,10 +199,10 @@ func (f *fleet) injections(ctx context.Context, last time.Duration) ([]injection
 
 type pullQuestion struct {
 	From, To int64
-	Absent   []string // the fenced hosts that the window may lack
+	Partial  bool // take what there is of a span that is not sealed
 }
 
-// pull fetches a window, and returns its name.
+// pull fetches a window, and returns its address.
 func (s *Server) pull(ctx context.Context, m *meter, q pullQuestion) (string, error) {
 	if s.fleet == nil {
 		return "", errNoFleet
@@ -200,21 +215,21 @@ func (s *Server) pull(ctx context.Context, m *meter, q pullQuestion) (string, er
 		return "", err
 	}
 	defer c.Close()
-	dir, err := s.shelf.place("pulled")
+	dir, err := s.shelf.place(pulledPrefix)
 	if err != nil {
 		return "", err
 	}
 	tell := m.of("Fetching the window")
 	if _, _, err = c.Pull(ctx, catalog.Request{
-		Span: func(int64) (int64, int64) { return q.From, q.To }, Wait: pullWait, AcceptAbsent: q.Absent, Dir: dir,
+		Span: func(int64) (int64, int64) { return q.From, q.To }, Wait: pullWait, Partial: q.Partial, Dir: dir,
 		Waiting: func(s seal.Span) { m.of("Not sealed yet: " + strings.Join(catalog.Report(s).Reasons(1), "; ")) },
 		Fetched: func(chunks, of int, _ int64) { tell(uint64(chunks), uint64(of)) },
 	}); err != nil {
 		return "", errors.Join(err, os.RemoveAll(dir))
 	}
-	v, err := s.shelf.add(dir)
+	w, err := window.Open(dir)
 	if err != nil {
 		return "", err
 	}
-	return v.name, nil
+	return s.shelf.add(w, false).address(), nil
 }

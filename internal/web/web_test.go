@@ -27,8 +27,10 @@ import (
 
 func TestMain(m *testing.M) { replaytest.Main(m) }
 
-func serve(t *testing.T, dir string) *Server {
-	s, err := Listen(Options{Windows: []string{dir}})
+func serve(t *testing.T, dir string) *Server { return serveWith(t, Options{Windows: []string{dir}}) }
+
+func serveWith(t *testing.T, o Options) *Server {
+	s, err := Listen(o)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -15,9 +15,11 @@ export function banners(outline, r) {
   ];
 }
 
+// lackedIn says what a gap takes from a window.
+export const lackedIn = gap => gap.process ? `${gap.level === 'messages' ? 'the memory' : 'events'} of ${gap.process}` : `whatever ran on ${gap.host || gap.cluster}`;
+
 // lacks names the first few things that a partial window lacks.
 function lacks({absent, missing}) {
-  const whose = gap => gap.process ? `${gap.level === 'messages' ? 'the memory' : 'events'} of ${gap.process}` : `whatever ran on ${gap.host || gap.cluster}`;
-  const all = [...new Set([...(absent ?? []).map(host => whose({host})), ...(missing ?? []).map(whose)])];
+  const all = [...new Set([...(absent ?? []).map(host => lackedIn({host})), ...(missing ?? []).map(lackedIn)])];
   return all.slice(0, 6).join(', ') + (all.length > 6 ? `, and ${all.length - 6} more` : '');
 }

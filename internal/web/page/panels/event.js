@@ -8,6 +8,7 @@ import {line} from './findings.js';
 import {insidePanel} from './inside.js';
 import {button, load} from './notice.js';
 
+const shortestDelay = 0.001, longestDelay = 864e5; // ms
 const links = {sent_at: 'Its send', delivered_at: 'Its delivery', replied_at: 'The reply', requested_at: 'The request', begun_at: 'Its start'};
 
 export function eventPanel(e, r, signal, {step, races = []}) {
@@ -52,12 +53,16 @@ function bodyOf(e, r, signal) {
 
 function delayForm(e, races) {
   const flip = races.find(race => race.first.id === (e.delivered_at ?? e.id))?.flip_ns;
-  const by = h('input', {type: 'number', min: 0, step: 'any', required: true, value: flip ? flip / 1e6 : 200, ariaLabel: 'Delay in milliseconds'});
+  const by = h('input', {type: 'number', min: 0, step: 'any', value: flip ? flip / 1e6 : 200, ariaLabel: 'Delay in milliseconds'});
+  const complaint = h('span.complaint', {role: 'alert'});
   const onsubmit = submit => {
     submit.preventDefault();
-    location.hash = rerunAddress(e.delivered_at ?? e.id, `${by.valueAsNumber}ms`);
+    const ms = by.valueAsNumber, valid = ms === 0 || ms >= shortestDelay && ms <= longestDelay;
+    fill(complaint, !valid && `Give a delay from ${shortestDelay} ms to a day.`);
+    if (valid) location.hash = rerunAddress(e.delivered_at ?? e.id, `${ms}ms`);
   };
-  return h('section', h('h3', 'What if it came later?'), h('form.actions', {onsubmit}, 'Delay it by', by, h('span.grow', 'ms'), h('button.primary', 'Rerun')));
+  return h('section', h('h3', 'What if it came later?'),
+    h('form.actions', {onsubmit, noValidate: true}, 'Delay it by', by, h('span.grow', 'ms'), h('button.primary', 'Rerun'), complaint));
 }
 
 // whyPanel says how two events stand to each other.
