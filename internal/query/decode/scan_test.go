@@ -183,3 +183,12 @@ func FuzzScan(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkScanOfALogLine(b *testing.B) {
+	line := []byte(strings.Repeat(`{"time":"2027-01-08T11:56:08.837Z","msg":"booked the shipment for a customer","order":"ORD-062577-00000026-B"}`+"\n", 8))
+	scanner := NewScanner("SHP-062577-00000026")
+	b.SetBytes(int64(len(line)))
+	for b.Loop() {
+		scanner.Scan(line)
+	}
+}

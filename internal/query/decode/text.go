@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"html"
+	"iter"
 	"regexp"
 	"strconv"
 	"unicode/utf16"
@@ -171,31 +172,40 @@ func decodeBase64(plain, run []byte) ([]byte, error) {
 var decodeBase32 = base32.StdEncoding.WithPadding(base32.NoPadding).AppendDecode
 
 func (s *scan) examineRuns(text []byte) {
-	const minLine = 60 // of a run that is wrapped, as in PEM and in mail
 	shortest := min(max(8, 4*len(s.text)/3), 24)
-	for i := range armors {
-		a := &armors[i]
-		for at := 0; at < len(text) && !s.done(); at++ {
-			var run []byte
-			for wrapped := true; wrapped; {
-				start := at
-				for at < len(text) && a.letters[text[at]] {
+	for outer := range runs(text, armors[0].letters, shortest) { // base64 has the letters of all the others
+		for i := range armors {
+			for run := range runs(outer, armors[i].letters, shortest) {
+				s.examineRun(&armors[i], run)
+			}
+		}
+	}
+}
+
+// runs yields each run of letters of at least some length. One that is wrapped, as in PEM and in mail, is joined.
+func runs(text []byte, letters *alphabet, shortest int) iter.Seq[[]byte] {
+	const minLine = 60
+	return func(yield func([]byte) bool) {
+		var wrapped []byte
+		for at := 0; at <= len(text); at++ {
+			start := at
+			for at < len(text) && letters[text[at]] {
+				at++
+			}
+			run := text[start:at]
+			if len(run) >= minLine && at < len(text) && (text[at] == '\r' || text[at] == '\n') {
+				wrapped = append(wrapped, run...)
+				if bytes.HasPrefix(text[at:], []byte("\r\n")) {
 					at++
 				}
-				if run == nil {
-					run = text[start:at:at]
-				} else {
-					run = append(run, text[start:at]...)
-				}
-				lineBreak := 0
-				if at-start >= minLine {
-					lineBreak = len(text[at:]) - len(bytes.TrimLeft(text[at:], "\r\n"))
-				}
-				at += lineBreak
-				wrapped = lineBreak > 0
+				continue
 			}
-			if len(run) >= shortest {
-				s.examineRun(a, run)
+			if wrapped != nil {
+				run = append(wrapped, run...)
+				wrapped = nil
+			}
+			if len(run) >= shortest && !yield(run) {
+				return
 			}
 		}
 	}
