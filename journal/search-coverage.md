@@ -21,6 +21,14 @@ so no caller can get the one without the other. The old detectors remain only to
 - **An encoded text may be cut in two.** The last bytes of each stream are kept, across checkpoints too, and scanned with the first bytes of the next piece.
 - **Escapes must stop at binary.** Undoing backslashes in what URL escapes had revealed corrupted a gzip stream.
 
+## What was tried
+
+One id was sent in 13 ways by a recorded program. It was found through fasthttp with gzip, deflate, zstd and chunks, through gorilla's compressed WebSocket, in a bare Snappy body, a JWT, a JSON `[]byte`, an escaped query and a gzip datagram.
+It was missed, and the bytes were named, with Brotli (over fasthttp and over net/http) and as runes in gob. Two runs with no such id named nothing, and nor did a search of the demo's window.
+
+The scanner reads a JSON log at about 260 MB/s on one core (`BenchmarkScanOfALogLine`, on a loaded machine). It began at 76 MB/s, with a pass for each alphabet; base64's runs hold all the others.
+In that slower form, a `find` in the demo's window of 1,223 messages took 1.7 to 1.9 CPU-seconds against 1.5 to 1.7 before (three runs each). It was not measured at a fleet's full size.
+
 ## Not done
 
 TLS on a connection with no hooks, and x/net's own HTTP/2, are named and not decoded. A decoder for PostgreSQL's messages would let most of its traffic count as covered, but values in its binary format must stay named.
