@@ -37,6 +37,7 @@ Each bug has a page too, in [bugs/](bugs/).
 - [operations.md](operations.md): who tells the operator, and what a container changes.
 - [rights.md](rights.md): who may write, read and inject; the audit log; signed cuts.
 - [cut.md](cut.md): how a window is known to be whole.
+- [verdicts.md](verdicts.md): a verdict for each process, partial windows, and seals that are final.
 - [membership.md](membership.md): which hosts and peers a seal accounts for.
 - [wild-clocks.md](wild-clocks.md): a whole host that is far ahead of the fleet's time, or behind it.
 - [deleted-folder.md](deleted-folder.md): a service that outlives its ring, and the seal that left it out.

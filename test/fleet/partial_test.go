@@ -147,3 +147,59 @@ func TestALostHostCostsOnlyThoseThatNeedIt(t *testing.T) {
 	}
 	f.exits(3, "history", fmt.Sprint("never ", around), "--around", around, "--within", "1s", "-o", f.path("never"))
 }
+
+func TestQuestionsCrossAProcessAtTheMessagesLevel(t *testing.T) {
+	t.Parallel()
+	f := larkspur(t, 12, "outgrow_after: 0s")
+	f.ok("mode", "set", "messages", "--service", "booking")
+	for _, n := range f.nodes("booking-") {
+		f.awaitLevel(n.Name, "messages")
+	}
+	race := f.collide()
+	s, path := span{From: race.First.Sent.Add(-blur), To: time.Now().Add(blur)}, f.path("window")
+	w := one[partialWindow](f, f.ok(s.pull(path, "--partial", "--wait", patience.String())...))
+	stray := slices.ContainsFunc(w.Missing, func(l lack) bool { return !strings.HasPrefix(l.Process, "booking-") || l.Level != "messages" })
+	if len(w.Missing) == 0 || stray || slices.Contains(f.states(span{From: race.First.Sent, To: race.First.Answered}), "sealed") {
+		t.Errorf("the window is %+v", w)
+	}
+	if r, a := f.refused(s); len(r.Holes) == 0 {
+		t.Errorf("want the bookings to be named by %v", a)
+	}
+	f.refused(s, "--process", "booking-*")
+	f.ok(s.pull(f.path("ledgers"), "--process", "ledger-*")...)
+	story := one[struct {
+		Events     []message
+		Missing    []lack
+		Unfinished []string
+	}](f, f.ok("history", race.Shipment, "--around", race.First.Sent.Format(time.RFC3339Nano), "--gap", "1s", "-o", f.path("story")))
+	f.down()
+	f.replaysExactly(window{w.span, path}, f.services())
+
+	// The order passes from a gateway through a booking to a ledger.
+	first := func(process, kind, peer string) message {
+		i := slices.IndexFunc(story.Events, func(e message) bool {
+			return strings.HasPrefix(e.Process, process) && e.Kind == kind && strings.HasPrefix(e.Peer, peer) && strings.Contains(e.Body, race.Shipment)
+		})
+		if i < 0 {
+			t.Fatalf("the history has no %s of a %s with a %s: %+v", kind, process, peer, story)
+		}
+		return story.Events[i]
+	}
+	sent, taken, passed, arrived := first("gateway", "send", "booking"), first("booking", "deliver", "gateway"), first("booking", "send", "ledger"), first("ledger", "deliver", "booking")
+	if len(story.Missing) == 0 || passed.Body != arrived.Body {
+		t.Errorf("%+v was delivered as %+v, and the history lacks %+v", passed, arrived, story.Missing)
+	}
+	if why := one[struct{ Relation string }](f, f.ok("why", path, sent.ID, arrived.ID)); why.Relation != "before" {
+		t.Errorf("%s is %s %s", sent.ID, why.Relation, arrived.ID)
+	}
+	found := list[message](f, f.ok("find", path, race.Shipment, "--process", "booking-*"))
+	if !slices.ContainsFunc(found, func(e message) bool { return e.ID == taken.ID && e.Body == taken.Body }) {
+		t.Errorf("find lacks %+v", taken)
+	}
+	f.ok("state", path, arrived.ID)
+	for _, command := range []string{"state", "step", "debug"} {
+		if a := f.run(command, path, taken.ID); a.code != 1 || !strings.Contains(a.stderr, "messages level") {
+			t.Errorf("want a refusal from %v", a)
+		}
+	}
+}
