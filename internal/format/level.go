@@ -44,3 +44,12 @@ func (c *coder) levels(s *Summary) {
 		}
 	}
 }
+
+// latestLevels codes the level at which each report leaves its process.
+func (c *coder) latestLevels(s *Summary) {
+	for i := range s.Reports {
+		report := &s.Reports[i]
+		set(c, &report.Level, Level(c.uint(uint64(report.Level))))
+		c.strings(&report.Cause)
+	}
+}

@@ -10,6 +10,7 @@ import "fmt"
 var sections = []section{
 	{1, (*coder).clocksAndEnds},
 	{2, (*coder).levels},
+	{3, (*coder).latestLevels},
 	{4, (*coder).membership},
 }
 

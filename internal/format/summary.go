@@ -113,6 +113,10 @@ type Report struct {
 	Exited bool   // event Next-1 is the process's Exit
 	Gap    *Hole  // events from Next on are being lost; Last and To are not known yet
 
+	// Level and Cause are those of event Next-1, as in a Run. They still apply while the process is idle.
+	Level Level
+	Cause string
+
 	Images  []Image  // the checkpoints whose fate has just become known
 	Pending []uint64 // the checkpoints below Next whose fate is still to be reported
 

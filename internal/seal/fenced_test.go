@@ -26,3 +26,20 @@ func TestASenderThatMayBeOnAFencedHostIsAwaited(t *testing.T) {
 		}
 	}
 }
+
+// The host's first summaries were on recorders that have lost every disk, and so was its later checkpoints' base.
+func TestAFencedHostsUnreplayableLogKeepsNothingOpen(t *testing.T) {
+	f := newFleet("a", "b")
+	f.say("a", 1, 900, born(7, "a", 400, 410))
+	survivor := born(8, "b", 400, 410)
+	survivor.Images, survivor.Runs = nil, []format.Run{{First: 5, Last: 9, From: 400, To: 410, Segment: 1, Epoch: 1}}
+	f.say("b", 300, 900, survivor)
+	f.Roster = f.Roster.Fence("b", 1).Join("b", 800)
+	v := f.judge(0)
+	if span := v.Span(400, 410); span.State != seal.Partial || len(span.Absent) != 1 || span.Absent[0] != "b" {
+		t.Errorf("got %+v", span)
+	}
+	if closure := v.Closure(400, 410); !closure.Holds(7, 1) || closure.Holds(8, 1) {
+		t.Errorf("the window holds %v", closure)
+	}
+}

@@ -153,6 +153,7 @@ func Judge(e Evidence) *Verdict {
 	v.blockUnknownPeers(e.Manifests)
 	v.blockUnrecorded()
 	v.spoil()
+	v.blockMessages()
 	v.excuseUnenrolled()
 	v.gatherPlaces(e.Manifests)
 	return v

@@ -110,7 +110,6 @@ func (v *Verdict) spoil() {
 	}
 	for _, s := range v.segments {
 		v.blockSpoiled(s)
-		v.blockMessages(s)
 		v.checkRemoved(s)
 	}
 }

@@ -102,17 +102,6 @@ func (s *segment) stretches(since int64) (stretches []format.Hole) {
 	return stretches
 }
 
-// blockMessages blocks the time for which a segment ran at the messages level.
-func (v *Verdict) blockMessages(s *segment) {
-	if s.level != format.LevelMessages {
-		return
-	}
-	for _, h := range s.stretches(forever) {
-		h.Cause = s.runs[0].Cause
-		v.block(h.From, min(h.To, s.spoiled[awaited].since-1), obstacle{state: Partial, of: s.log, hole: Hole{Process: s.log.Process, Hole: h, Messages: true}})
-	}
-}
-
 // blockSpoiled blocks the time for which a segment ran and is spoiled, each instant by its worst grade.
 func (v *Verdict) blockSpoiled(s *segment) {
 	until := int64(never)

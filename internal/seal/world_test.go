@@ -217,8 +217,12 @@ func (w *world) flush(h *host, through int64) {
 		}
 		s.Reports = append(s.Reports, format.Report{
 			Process: p.Process, Runs: p.runs, Next: p.position.Next, Exited: p.dead, Gap: p.gap,
+			Level: p.position.Level, Cause: p.position.Cause,
 			Images: p.images, Pending: slices.Clone(p.pending),
 		})
+		if p.position.Level == format.LevelMessages { // the others are as 0.1 made them, with no Latest
+			s.Reports[len(s.Reports)-1].Latest = p.position.Time
+		}
 		p.runs, p.images = nil, nil
 		p.gone = p.dead && len(p.pending) == 0 && p.position.Time <= through
 	}

@@ -212,6 +212,8 @@ func (w *Window) Locate(id format.EventID) (found *Segment, err error) {
 	switch {
 	case w.lives[id.Life] == nil:
 		return nil, fmt.Errorf("the window has no process %s: `reprise events` lists what it holds", id.Life)
+	case found == nil && w.Lacks(w.lives[id.Life][0], w.From, w.To):
+		return nil, fmt.Errorf("the window does not hold event %v, and is partial: some events of that process are missing", id)
 	case found == nil:
 		return nil, fmt.Errorf("the window does not hold event %v: `reprise events --process` lists those that it does", id)
 	}

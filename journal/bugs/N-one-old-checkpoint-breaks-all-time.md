@@ -6,4 +6,4 @@ State: partly fixed
 **Cause.** A run-up was limited to 15 minutes, since retention keeps no more, and one segment that could not be replayed blocked the time for all.
 **Fix.** Its cluster publishes a longer run-up, which verdicts and retention already followed. A window holds only what it needs of the old epoch.
 **Left.** The run-up has [a limit](../../docs/storage.md#checkpoints) that falls with the size of the fleet. Beyond it that process is missing, and the others need `pull --partial` or `--process`. That is a refusal, and no wrong answer. [verdicts.md](../verdicts.md) has the options.
-**Test.** `TestAProcessWithNoRecentCheckpointStaysExact` and `TestBeyondTheLongestRunUpOnlyThatProcessIsMissing` in `internal/seal`.
+**Test.** `TestAProcessWithNoRecentCheckpointStaysExact` and `TestBeyondTheLongestRunUpOnlyThatProcessIsMissing` in `internal/seal`; for what is left, `TestKnownIssueALargeFleetCannotKeepAnOldCheckpointExact` there.

@@ -278,7 +278,7 @@ func (f *flush) report(id format.ProcessID) format.Report {
 	m, v := f.marks[id], f.views[id]
 	r := format.Report{
 		Process: m.Process, Runs: f.runs[id], Next: m.Next, Latest: m.Time, Exited: m.Exited, Gap: m.Gap,
-		Vitals: v.Vitals,
+		Level: m.Level, Cause: m.Cause, Vitals: v.Vitals,
 	}
 	r.Host, r.Cluster = f.config.Host, f.config.Cluster // the mark may be from an agent with another name
 	if len(r.Runs) > 0 && v.TagBytes >= m.TagBytes && v.TaggedWrites >= m.TaggedWrites {
