@@ -48,7 +48,7 @@ var planted = map[string]bug{
 		{"query/inspect/order.go", "{ return stamp(k.segment, &k.Record) }", "{\ns := stamp(k.segment, &k.Record)\nif k.Wall != 0 { s.Time = k.Mono + k.Wall }\nreturn s\n}"},
 	}},
 	"a window is cut by wall clock": {"", []edit{
-		{"window/cut.go", "c.Record.Time <= m.To; {", "c.Record.Time <= m.To && c.Record.Mono+c.Record.Wall <= m.To; {"},
+		{"window/cut.go", "c.Record.Time <= to; {", "c.Record.Time <= to && c.Record.Mono+c.Record.Wall <= to; {"},
 	}},
 	"a window lacks the senders that it needs": {"no replay of its epoch", []edit{
 		{"seal/segment.go", "\t\t\tif h.LastNeeded == 0 {\n", "\t\t\tif true {\n"},
