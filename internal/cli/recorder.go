@@ -12,6 +12,7 @@ import (
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/publisher"
 	"reprise.dev/reprise/internal/store/recorder"
 )
 
@@ -53,7 +54,7 @@ was rolled back, and has no say in the roster until it has heard from both of it
 					var copying sync.WaitGroup
 					defer copying.Wait()
 					copying.Go(func() { catalog.Copy(ctx, cluster, place, o.Config.Recording, log) })
-					catalog.Publish(ctx, fleet, cluster, place, o.Config.Recording, log)
+					publisher.Run(ctx, fleet, cluster, place, o.Config.Recording, log)
 				}
 				return a.followConfig(cmd.Context(), log, inTurn(o.Name), func(ctx context.Context, cfg *config.Config) error {
 					o.Config, o.Archived = cfg, nil

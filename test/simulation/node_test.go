@@ -21,6 +21,7 @@ import (
 	"reprise.dev/reprise/internal/host/agent"
 	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/publisher"
 	"reprise.dev/reprise/internal/store/recorder"
 )
 
@@ -89,7 +90,7 @@ func (w *world) newRecorder(name string, c *cluster) *node {
 			},
 			Judge: catalog.Judge,
 			Serve: func(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int) {
-				catalog.Publish(ctx, fleet, cluster, place, cfg.Recording, log)
+				publisher.Run(ctx, fleet, cluster, place, cfg.Recording, log)
 			},
 		})
 	}

@@ -13,6 +13,7 @@ import (
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/archive"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/manifests"
 	"reprise.dev/reprise/internal/store/retention"
 )
 
@@ -40,7 +41,7 @@ func Copy(ctx context.Context, cluster *client.Cluster, place int, settings conf
 		kept, err := retention.Read(ctx, cluster)
 		return expired(kept, 1), err
 	}
-	(&archive.Copier{Archive: a, Place: place, Every: cutsPerCopy * settings.CutEvery, Log: log, Latest: latestManifest, Expired: expiredIn}).Run(ctx)
+	(&archive.Copier{Archive: a, Place: place, Every: cutsPerCopy * settings.CutEvery, Log: log, Latest: manifests.Latest, Expired: expiredIn}).Run(ctx)
 }
 
 // Archived returns how much of a cluster is in its archive.

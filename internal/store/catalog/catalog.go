@@ -1,5 +1,5 @@
-// Package catalog is the I/O around sealing. Recorders publish each cluster's manifests; a
-// Catalog reads them, has package seal judge them, and pulls the windows that it allows.
+// Package catalog is the I/O around sealing. A Catalog reads the manifests and summaries that a fleet
+// has stored, has package seal judge them, and pulls the windows that it allows.
 package catalog
 
 import (
@@ -15,6 +15,7 @@ import (
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/archive"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/manifests"
 	"reprise.dev/reprise/internal/store/retention"
 )
 
@@ -110,7 +111,7 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 		seals.Go(func() { sealed[i], unread = storedSeals(reach, cluster) })
 		wg.Go(func() { kept[i], _ = retention.Read(reach, cluster) }) // failing that, what has expired shows as awaited
 		copied := c.consult(ctx, i)
-		v.manifests[i], v.failures[i] = latestManifest(reach, cluster)
+		v.manifests[i], v.failures[i] = manifests.Latest(reach, cluster)
 		if seals.Wait(); v.failures[i] == nil && unread != nil {
 			v.manifests[i], v.failures[i] = seal.Manifest{Cluster: cluster.Name}, unread
 		}

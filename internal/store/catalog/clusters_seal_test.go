@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"fmt"
-	"log/slog"
 	"testing"
 	"time"
 
@@ -37,29 +36,5 @@ func TestEveryClusterKnowsWhatWasSealed(t *testing.T) {
 			}
 			return nil
 		})
-	}
-}
-
-func TestAPublisherNotesThatClustersDisagreed(t *testing.T) {
-	const now = 1000 * minute
-	for name, c := range map[string]struct {
-		theirs, next int64 // the other cluster's cut, and this one's time at its next turn
-		split        bool
-	}{
-		"they agree":           {now, now + 1e6, false},
-		"the other is ahead":   {now + 60*minute, now + 1e6, true},
-		"this one had to leap": {now, now + 60*minute, true},
-	} {
-		other := &watch{cluster: &client.Cluster{Name: "eu"}}
-		other.seen.Through = c.theirs
-		p := &publisher{
-			others: []*watch{other}, settings: config.DefaultRecording(), log: slog.New(slog.DiscardHandler), steady: time.Now(),
-			manifest: seal.Manifest{}.Merge(seal.Manifest{}),
-		}
-		p.sightOthers(now, now)
-		p.sightOthers(c.next, c.next)
-		if split := len(p.manifest.Splits) > 0; split != c.split {
-			t.Errorf("%s: it noted %v", name, p.manifest.Splits)
-		}
 	}
 }

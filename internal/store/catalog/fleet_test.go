@@ -8,6 +8,7 @@ import (
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/manifests"
 	"reprise.dev/reprise/internal/store/recorder/recordertest"
 	"reprise.dev/reprise/internal/store/retention"
 	"reprise.dev/reprise/internal/store/roster"
@@ -44,7 +45,7 @@ func TestAClusterThatOnlyTheManifestsKnowIsNotLeftOut(t *testing.T) {
 func TestAnotherClustersManifestIsNotMerged(t *testing.T) {
 	_, fleet := smallFleet(t, "us")
 	storeManifest(t, fleet.Cluster("us"), 1, seal.Manifest{Cluster: "eu", Roster: hostSince(1)})
-	if m, err := latestManifest(t.Context(), fleet.Cluster("us")); err == nil || len(m.Roster.Members) > 0 {
+	if m, err := manifests.Latest(t.Context(), fleet.Cluster("us")); err == nil || len(m.Roster.Members) > 0 {
 		t.Errorf("got %+v, %v", m, err)
 	}
 }

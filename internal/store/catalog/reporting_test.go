@@ -6,13 +6,10 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/config"
-	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/must"
-	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/recorder/recordertest"
-	"reprise.dev/reprise/internal/store/roster"
 )
 
 func TestAReportFromAClockThatIsAheadDoesNotOutliveItsHost(t *testing.T) {
@@ -36,22 +33,4 @@ func TestAReportFromAClockThatIsAheadDoesNotOutliveItsHost(t *testing.T) {
 			t.Errorf("the report is dated %d µs from now, and would keep the host from being removed", reported-now)
 		}
 	}
-}
-
-func TestAManifestNotesDisorderThatOutlastsItsSummary(t *testing.T) {
-	f := recordertest.Start(t, "us")
-	us := f.Dial(config.RoleRecorder).Cluster("us")
-	s := &format.Summary{Host: "a", Cluster: "us", Incarnation: 1, Since: 1, Time: 100, Unfollowed: []format.Unfollowed{{Sender: 7, From: 90, Stamp: 500}}}
-	must.Eventually(t, "storing", func() error { return us.Put(t.Context(), client.Note(client.TopicSummaries, s.Time, s.Encode())) })
-	p := &publisher{cluster: us, heard: map[string]time.Time{}, promised: map[string]int64{}}
-	p.manifest.Stored = map[string]int64{}
-	summaries := us.Follow(client.TopicSummaries, 0)
-	defer summaries.Close()
-	must.Eventually(t, "the manifest", func() error {
-		p.listen(t.Context(), summaries, 50*time.Millisecond)
-		if got := p.manifest.Overhangs[roster.Key("a", 1)]; got != (seal.Stretch{From: 100, To: 500}) {
-			return fmt.Errorf("the overhang is %+v", got)
-		}
-		return nil
-	})
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/manifests"
 )
 
 // noteUnlisted deals with the clusters that the manifests know hosts of, and that the config lacks. It
@@ -17,7 +18,7 @@ func (c *Catalog) noteUnlisted(v *view) error {
 	v.unlisted = map[string]seal.Stretch{}
 	for i, m := range v.manifests {
 		// Each of the cluster's recorders has had several turns within this time.
-		rounds := 3*int64(len(c.fleet.Clusters[i].Recorders))*c.settings.CutEvery.Microseconds() + turnTimeout.Microseconds()
+		rounds := 3*int64(len(c.fleet.Clusters[i].Recorders))*c.settings.CutEvery.Microseconds() + manifests.TurnTimeout.Microseconds()
 		for _, name := range slices.Sorted(maps.Keys(m.Others)) {
 			seen := m.Others[name]
 			if len(seen.Members) == 0 || c.fleet.Cluster(name) != nil {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/must"
@@ -17,17 +16,17 @@ import (
 // Cluster eu had a host from minute 10, was last seen at minute 20, and left the config at minute 60.
 func TestAClusterCanBeTakenOutOfTheConfig(t *testing.T) {
 	c, fleet := smallFleet(t, "us")
-	p := &publisher{manifest: seal.Manifest{Cluster: "us"}.Merge(seal.Manifest{}), settings: c.settings, steady: time.Now()}
-	p.others = []*watch{{cluster: &client.Cluster{Name: "eu"}, seen: seal.Sighting{Roster: roster.Roster{}.Join("h", 10*minute).Close(20 * minute)}}}
-	p.sightOthers(60*minute, 60*minute)
-	p.manifest.Roster = roster.Roster{}.Join("a", 1).Close(60 * minute)
-	storeManifest(t, fleet.Cluster("us"), 1, p.manifest)
+	m := seal.Manifest{Cluster: "us", Others: map[string]seal.Sighting{
+		"eu": {Roster: roster.Roster{}.Join("h", 10*minute).Close(20 * minute), Listed: 60 * minute},
+	}}
+	m.Roster = roster.Roster{}.Join("a", 1).Close(60 * minute)
+	storeManifest(t, fleet.Cluster("us"), 1, m)
 	if _, err := c.look(t.Context()); err == nil || !strings.Contains(err.Error(), "cluster eu") {
 		t.Errorf("while the recorders list it: %v", err)
 	}
 
-	p.manifest.Roster = p.manifest.Roster.Close(70 * minute)
-	storeManifest(t, fleet.Cluster("us"), 2, p.manifest)
+	m.Roster = m.Roster.Close(70 * minute)
+	storeManifest(t, fleet.Cluster("us"), 2, m)
 	v, err := c.look(t.Context())
 	must.Do(t, err)
 	must.Do(t, v.checkKept(1*minute, 9*minute))

@@ -1,4 +1,4 @@
-package catalog
+package publisher
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/board"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/manifests"
 	"reprise.dev/reprise/internal/store/roster"
 )
 
@@ -19,6 +20,9 @@ import (
 
 // watchEvery is how often a recorder looks at each other cluster, at least.
 const watchEvery = 10 * time.Second
+
+// watchTimeout is how long another cluster may take to show its manifest.
+const watchTimeout = 4 * time.Second
 
 // overdue reports whether a promise that has stood at one time is too old. The fleet's time alone
 // cannot say, since the recorders may have been away, and an old promise may be a backlog's.
@@ -87,7 +91,7 @@ func (p *publisher) announceFences(ctx context.Context, now int64) error {
 		if seen.IsFenced() {
 			notices = append(notices, &api.Notice{
 				Key: board.Fenced + name + "/by/" + p.cluster.Name, Value: []byte(strings.Join(seen.Hosts(), "\n")),
-				Posted: now, Expires: now + (10*p.settings.CutEvery + turnTimeout).Microseconds(),
+				Posted: now, Expires: now + (10*p.settings.CutEvery + manifests.TurnTimeout).Microseconds(),
 			})
 		}
 	}
@@ -108,8 +112,8 @@ type watch struct {
 
 func (w *watch) run(ctx context.Context, every time.Duration) {
 	for ctx.Err() == nil {
-		reach, cancel := context.WithTimeout(ctx, reachTimeout)
-		m, _ := latestManifest(reach, w.cluster) // a failure is the silence that is watched for
+		reach, cancel := context.WithTimeout(ctx, watchTimeout)
+		m, _ := manifests.Latest(reach, w.cluster) // a failure is the silence that is watched for
 		cancel()
 		w.mu.Lock()
 		w.seen, w.leaps = w.seen.Merge(m.Sighting()), w.leaps.With(m.Leaps...)

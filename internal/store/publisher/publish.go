@@ -1,11 +1,11 @@
-package catalog
+// Package publisher is a recorder's part in publishing its cluster's manifests. It also fences the hosts and
+// clusters that fall silent, and removes the hosts that have said farewell.
+package publisher
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"math"
 	"sync"
 	"time"
 
@@ -13,10 +13,8 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/manifests"
 )
-
-// turnTimeout bounds the publishing of one manifest. The next turn says all that it would have.
-const turnTimeout = 10 * time.Second
 
 // A publisher is one recorder's part in publishing its cluster's manifests.
 //
@@ -45,9 +43,9 @@ type publisher struct {
 	ages      seal.Ages
 }
 
-// Publish takes a recorder's turns at publishing its cluster's manifests, until ctx ends. Place is
+// Run takes a recorder's turns at publishing its cluster's manifests, until ctx ends. Place is
 // the recorder's place in the cluster. No turn waits for another cluster.
-func Publish(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int, settings config.Recording, log *slog.Logger) {
+func Run(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int, settings config.Recording, log *slog.Logger) {
 	p := &publisher{cluster: cluster, settings: settings, place: place, log: log, heard: map[string]time.Time{}}
 	p.farewells, p.promised = map[string]int64{}, map[string]int64{}
 	p.ages = seal.Ages{Epoch: settings.CheckpointEvery.Microseconds(), RunUp: settings.RunUp().Microseconds()}
@@ -62,7 +60,7 @@ func Publish(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, 
 	}
 	for {
 		var err error
-		if p.manifest, err = latestManifest(ctx, cluster); err == nil {
+		if p.manifest, err = manifests.Latest(ctx, cluster); err == nil {
 			break
 		}
 		if client.Pause(ctx); ctx.Err() != nil {
@@ -122,7 +120,7 @@ func (p *publisher) listen(ctx context.Context, summaries *client.Follower, whil
 // publish closes the roster through the present and stores a manifest. It notes in offset how far
 // the fleet's time is ahead of this machine's.
 func (p *publisher) publish(ctx context.Context, offset *time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, turnTimeout)
+	ctx, cancel := context.WithTimeout(ctx, manifests.TurnTimeout)
 	defer cancel()
 	now, err := p.cluster.AgreedNow(ctx)
 	if err != nil {
@@ -131,7 +129,7 @@ func (p *publisher) publish(ctx context.Context, offset *time.Duration) error {
 	*offset = time.Until(time.UnixMicro(now))
 
 	// The others may have heard from a host that has since died.
-	others, err := latestManifest(ctx, p.cluster)
+	others, err := manifests.Latest(ctx, p.cluster)
 	if err != nil {
 		return err
 	}
@@ -153,24 +151,4 @@ func (p *publisher) publish(ctx context.Context, offset *time.Duration) error {
 		return err
 	}
 	return errors.Join(p.fenceHosts(ctx, now), p.removeHosts(ctx, now), p.announceFences(ctx, now))
-}
-
-// latestManifest returns all that a cluster has published, which may be nothing yet.
-func latestManifest(ctx context.Context, c *client.Cluster) (seal.Manifest, error) {
-	m := seal.Manifest{Cluster: c.Name, Stored: map[string]int64{}}
-	listing, err := c.Last(ctx, client.TopicManifests, math.MaxInt64, len(c.Recorders))
-	if err != nil {
-		return m, err
-	}
-	for _, e := range listing.Entries {
-		published, err := seal.ParseManifest(e.Summary)
-		if err != nil {
-			return m, err
-		}
-		if published.Cluster != c.Name {
-			return m, fmt.Errorf("the recorders of cluster %s hold a manifest of cluster %s; start the one that runs on its disk on an empty folder", c.Name, published.Cluster)
-		}
-		m = m.Merge(published)
-	}
-	return m, nil
 }
