@@ -18,6 +18,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
 	"sync"
 	"time"
@@ -48,8 +49,14 @@ type Archive struct {
 }
 
 // Open returns a cluster's archive. It connects when first used.
-func Open(url string, cluster *client.Cluster) (*Archive, error) {
-	bucket, err := blob.OpenBucket(context.Background(), url)
+func Open(address string, cluster *client.Cluster) (*Archive, error) {
+	// The SDK logs each response that has no checksum, as that to a range never has. Every item is verified here.
+	const validation = "response_checksum_validation"
+	if u, err := url.Parse(address); err == nil && u.Scheme == "s3" && !u.Query().Has(validation) {
+		u.RawQuery += "&" + validation + "=when_required"
+		address = u.String()
+	}
+	bucket, err := blob.OpenBucket(context.Background(), address)
 	if err != nil {
 		return nil, fmt.Errorf("the archive in the config: %w", err)
 	}

@@ -155,6 +155,9 @@ func (a *Archive) readPacked(ctx context.Context, places ...location) ([]*api.It
 	if err != nil {
 		return nil, err
 	}
+	if int64(len(b)) > end-first { // HTTP lets a server ignore the range, and send the whole object
+		first = 0
+	}
 	for i, at := range places {
 		it, from, to := new(api.Item), at.Offset-first, at.Offset+at.Size-first
 		if to <= int64(len(b)) && proto.Unmarshal(b[from:to], it) == nil && a.cluster.Verify(it) == nil && digest(it.Label) == at.Digest {

@@ -2,7 +2,10 @@ package archive
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 
 	"gocloud.dev/blob"
@@ -65,5 +68,22 @@ func TestAChunkOfAnEarlierReleaseIsRead(t *testing.T) {
 	must.Do(t, h.copier.write(t.Context(), fmt.Sprintf("chunks/%x", id[:]), must.Get(h.copier.cluster.Stored(t.Context(), id))))
 	if log := must.Get(h.reader.Chunks(began, began+minute).Get(t.Context(), id)); string(log) != "log 0" {
 		t.Errorf("the log is %q", log)
+	}
+}
+
+func TestAServerThatIgnoresRangesIsRead(t *testing.T) {
+	h := newHistory(t)
+	h.promise("a", 1, 1, 1)
+	h.copyUntil(func(m Mark) bool { return m.Sure["a"] == h.live.Stored["a"] })
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = w.Write(must.Get(h.copier.bucket.ReadAll(r.Context(), strings.TrimPrefix(r.URL.Path, "/bucket/us/"))))
+	}))
+	defer server.Close()
+	a := must.Get(Open("s3://bucket?region=none&anonymous=true&use_path_style=true&endpoint="+server.URL, h.reader.cluster))
+	defer a.Close()
+	for _, s := range h.summaries {
+		if at := h.copier.known[s.Log]; must.Get(a.readPacked(t.Context(), at))[0] == nil {
+			t.Errorf("the chunk at %d cannot be read", at.Offset)
+		}
 	}
 }
