@@ -124,7 +124,8 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 	if o.For > 0 {
 		until = min(until, change.At+o.For.Microseconds())
 	}
-	lives, err := study(w, change.At, until)
+	absent := absentees(baseline.Absent(w, change.At, until))
+	lives, err := study(ctx, w, change, absent, until)
 	if err != nil {
 		return nil, err
 	}
@@ -163,13 +164,16 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 	}
 	fork := &fork{at: change.At, draft: writer.Scratch()}
 	defer os.RemoveAll(fork.draft)
-	outcome, err := simulate(ctx, w, actors, change, until, fork, o.Progress)
+	outcome, err := simulate(ctx, w, actors, change, absent.ids(w, change.At, until), until, fork, o.Progress)
 	if err != nil {
 		return nil, err
 	}
 
 	m, err := derive(w, actors, outcome.Until)
 	if err != nil {
+		return nil, err
+	}
+	if err := absent.leaveOut(ctx, w, m, writer, change.At); err != nil {
 		return nil, err
 	}
 	m.Derived = fmt.Sprintf("%s, in window %.12s", change.Label, w.Hash)
@@ -197,6 +201,8 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 	report.UntrustedFrom = FirstGuess(m)
 	if len(outcome.Departures) > 0 {
 		report.FirstDifference = &outcome.Departures[0].Event
+	}
+	if len(outcome.Departures) > 0 && len(absent) == 0 {
 		_ = fork.keep(ctx, w, dir) // diff does without
 	}
 	return report, nil
@@ -224,12 +230,13 @@ func FirstGuess(windows ...*window.Manifest) (first *window.Doubt) {
 }
 
 // study returns the lives that must run, unless the window or the machine will not do.
-func study(w *window.Window, at, until int64) ([]*baseline.Life, error) {
-	if err := w.Whole(); err != nil {
+func study(ctx context.Context, w *window.Window, change Change, absent absentees, until int64) ([]*baseline.Life, error) {
+	at := change.At
+	if err := cmp.Or(w.Whole(), absent.refuse(w, change, until)); err != nil {
 		return nil, err
 	}
 	for _, h := range w.Holes {
-		if h.To.UnixMicro() >= at {
+		if h.To.UnixMicro() >= at && !slices.Contains(absent, w.Process(h.ID)) {
 			return nil, fmt.Errorf("the change is in the run-up, before a hole: %v; choose a later event", h)
 		}
 	}
@@ -244,12 +251,15 @@ func study(w *window.Window, at, until int64) ([]*baseline.Life, error) {
 	if _, err := replay.Afford(w, segments, lifeMemory, sandbox.FreeMemory()); err != nil {
 		return nil, err
 	}
+	if err := absent.supply(ctx, w, lives, until); err != nil {
+		return nil, err
+	}
 	w.CacheLogs(logMemory)
 	return lives, baseline.Study(w, lives, at, until)
 }
 
 // simulate brings the actors to the change, takes the fork, and follows the change until a time.
-func simulate(ctx context.Context, w *window.Window, actors []*actor, change Change, until int64, f *fork, tell func(done, total int64)) (*simkernel.Outcome, error) {
+func simulate(ctx context.Context, w *window.Window, actors []*actor, change Change, absent []format.ProcessID, until int64, f *fork, tell func(done, total int64)) (*simkernel.Outcome, error) {
 	var lives []*baseline.Life
 	var cast []simkernel.Actor
 	start := change.At
@@ -272,7 +282,8 @@ func simulate(ctx context.Context, w *window.Window, actors []*actor, change Cha
 
 	simulation := simkernel.New(lives, cast, change.Delays)
 	simulation.Options = simkernel.Options{
-		Alternative: change.Alternative, Departures: change.Departures, Tolerance: change.tolerance().Microseconds(), Prepared: preparedStatements(w),
+		Alternative: change.Alternative, Departures: change.Departures, Absent: absent,
+		Tolerance: change.tolerance().Microseconds(), Prepared: preparedStatements(w),
 	}
 	simulation.Inject(change.Faults, w.Processes)
 	crew := hire(actors)

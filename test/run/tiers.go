@@ -65,7 +65,7 @@ func asRoot() string {
 
 // check leaves out the packages whose tests build services, or run nodes for many seconds.
 func check() []lane {
-	const slow = `/test/deploy$|/larkspur|/bench|/internal/(cli|web|instrument|replay|query/(inspect|export)|host/agent|store/(catalog|recorder))$`
+	const slow = `/test/(deploy|verdicts)$|/larkspur|/bench|/internal/(cli|web|instrument|replay|query/(inspect|export)|host/agent|store/(catalog|recorder))$`
 	return []lane{
 		{allCores, []step{vet}},
 		{allCores, []step{{"short", unitTests(slow)}}},

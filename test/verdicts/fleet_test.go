@@ -237,6 +237,39 @@ func (f *fleet) redis() string {
 	return f.at(6379)
 }
 
+// nginx starts a proxy with some configuration inside its http block. HOST there stands for the fleet's address.
+func (f *fleet) nginx(port int, http string) {
+	dir := f.folder()
+	var config strings.Builder
+	config.WriteString("daemon off; pid nginx.pid; error_log error.log; events {} http { access_log off;\n")
+	for _, temporary := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
+		fmt.Fprintf(&config, "%s_temp_path %s;\n", temporary, temporary)
+	}
+	config.WriteString(strings.ReplaceAll(http, "HOST", f.host) + "}\n")
+	f.must(os.WriteFile(dir+"/nginx.conf", []byte(config.String()), 0o644))
+	f.serve(dir, "/usr/sbin/nginx", "-p", dir, "-e", "error.log", "-c", "nginx.conf")
+	f.awaitListener(port)
+}
+
+// forward passes the bytes of each connection to one port on to another, as address translation does.
+func (f *fleet) forward(from, to int) {
+	listener, err := net.Listen("tcp", f.at(from))
+	f.must(err)
+	f.Cleanup(func() { listener.Close() })
+	pass := func(to, from net.Conn) {
+		_, _ = io.Copy(to, from) // either end may reset it
+		to.Close()
+	}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			if server, err := net.Dial("tcp", f.at(to)); err == nil {
+				go pass(client, server)
+				go pass(server, client)
+			}
+		}
+	}()
+}
+
 type event struct {
 	ID, Process, Kind, Body string
 	Reply                   bool

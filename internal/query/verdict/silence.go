@@ -117,7 +117,7 @@ func (s *silence) storyEnd() (end int64) {
 
 func (s *silence) objection() *objection {
 	if s.report.FirstDifference == nil && s.end == s.recorded.in.To {
-		return s.ambiguity()
+		return cmp.Or(s.alarmGone(), s.ambiguity())
 	}
 	check, missed := s.findCheck()
 	// A request that hung for want of a recorded answer is best explained by that.
@@ -211,6 +211,14 @@ func (s *silence) unfinished() *objection {
 
 // alarmGone objects if a process on the way to the alarm has ended only in the rerun, and so may have lost what it knew.
 func (s *silence) alarmGone() *objection {
+	for _, found := range s.recorded.symptoms {
+		if s.changed.in.Lacks(found.Segment.Process, s.change.At, s.end) {
+			return &objection{
+				why:    fmt.Sprintf("The alarm never ran: %s raised it, and is not recorded exactly, so it cannot be rerun", found.Process),
+				remedy: "rerun an occurrence from a time in which that process is exact",
+			}
+		}
+	}
 	for _, a := range s.alarm {
 		at, ended := s.is.ended[a.process.ID]
 		if _, endedLive := s.was.ended[a.process.ID]; ended && !endedLive && at <= s.horizon {

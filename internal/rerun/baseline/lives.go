@@ -4,36 +4,54 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
 
-// Lives returns those that a rerun from one time to another must run. They begin with the
-// epoch in which the earliest of them then is, since those segments need nothing older.
-// None may have a gap, for nothing says what became of its connections there.
-func Lives(w *window.Window, from, until int64) ([]*Life, error) {
-	first := firstEpoch(w, from)
-	var lives []*Life
+// Absent returns the processes that a rerun from one time to another cannot run: those that are missing, or at the messages level, for any of that time.
+func Absent(w *window.Window, from, until int64) (absent []*window.Process) {
+	gaps := w.Gaps(from, until)
 	for _, p := range w.Processes {
-		var life *Life
+		inexact := func(s *window.Segment) bool { return !s.IsExact() && s.To >= from && s.From <= until }
+		if slices.ContainsFunc(gaps, func(g window.Gap) bool { return g.Of(p.Process) }) || slices.ContainsFunc(p.Segments, inexact) {
+			absent = append(absent, p)
+		}
+	}
+	return absent
+}
+
+// Lives returns those that such a rerun must run. They begin with the epoch in which the earliest of them then is, since those
+// segments need nothing older. None may have a gap that the window does not list, for nothing says what became of its connections there.
+func Lives(w *window.Window, from, until int64) (lives []*Life, err error) {
+	first, absent := firstEpoch(w, from), Absent(w, from, until)
+	for _, p := range w.Processes {
+		if slices.Contains(absent, p) {
+			continue
+		}
+		var segments []*window.Segment
 		for _, s := range p.Segments {
 			if s.Epoch < first || s.From > until {
 				continue
 			}
-			if vanishes(s, from) || life != nil && life.Segments[len(life.Segments)-1].Next != s {
+			if n := len(segments); !s.IsExact() || n > 0 && segments[n-1].Next != s && s.From <= from && w.Lacks(p, segments[n-1].To, s.From) {
+				segments = nil // it begins again after the gap
+			}
+			if n := len(segments); vanishes(s, from) || n > 0 && segments[n-1].Next != s {
 				return nil, fmt.Errorf("the change is too soon after a hole: some events of %s are lost; choose an event an epoch later", p.Name)
 			}
 			if vanishes(s, until) {
 				return nil, fmt.Errorf("nothing is known of %s from %v after the change, when %s fell silent; end the rerun before then with --for, or choose an event an epoch later",
 					p.Name, time.Duration(p.Vanished-from)*time.Microsecond, p.Host)
 			}
-			if life == nil {
-				life = &Life{Process: p, Salt: int64(binary.LittleEndian.Uint64(w.Hash[:]) >> 2)}
-				lives = append(lives, life)
+			if s.IsExact() {
+				segments = append(segments, s)
 			}
-			life.Segments = append(life.Segments, s)
+		}
+		if len(segments) > 0 {
+			lives = append(lives, &Life{Process: p, Segments: segments, Salt: int64(binary.LittleEndian.Uint64(w.Hash[:]) >> 2)})
 		}
 	}
 	return lives, nil

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise.dev/reprise/internal/links"
 	"reprise.dev/reprise/internal/rerun/sparse"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -49,6 +50,8 @@ type Life struct {
 	// PathsKnown is set unless they were wanted and could not be had.
 	PathCalls  []PathCall
 	PathsKnown bool
+	// Supplied has the bytes of the writes that it reads from processes which are not rerun, where its log does not keep them.
+	Supplied map[links.Link][]byte
 	// Said has the bytes of its writes to outside servers, by event. Only a replay can tell them.
 	Said map[uint64][]byte
 	// LastFault is the last event that is an injected fault, or 0.
@@ -61,10 +64,11 @@ type Life struct {
 	Tempo     Tempo
 	HighestFD int32
 
-	toldAt     int64                 // the time of its last answer, or 0
-	slowSlices int                   // how many of its last preemptions and waits, in a row, ended a slice of very few checks
-	readers    map[uint64][]*Opening // the other ends of its streams, by their Conn
-	lateTagged []*Opening            // those whose writes without tags may be unread at the change
+	paired     map[uint64]window.Pair // by its own numbers, the connections with no tags that a rerun carries
+	toldAt     int64                  // the time of its last answer, or 0
+	slowSlices int                    // how many of its last preemptions and waits, in a row, ended a slice of very few checks
+	readers    map[uint64][]*Opening  // the other ends of its streams, by their Conn
+	lateTagged []*Opening             // those whose writes without tags may be unread at the change
 	answers    map[question][]abi.Record
 	durations  map[abi.Op][]int64
 	immediate  map[abi.Op]int // how many calls returned at once
@@ -182,12 +186,8 @@ type Request struct {
 	Seq    uint64
 	Method string
 	Place  Place
-}
-
-func (o *Opening) noteRequest(r *abi.Record) {
-	if r.Flags&abi.Tagged == 0 && uint32(r.Stream) == 0 {
-		o.Requests = append(o.Requests, Request{r.Seq, string(r.Data), PlaceOf(r, o)})
-	}
+	// Sender, of a Deliver, is its Send, if a tag in its header names that. It has then come through a proxy.
+	Sender links.Link
 }
 
 // An Input is what one read brought. A Result of 0 or less is the end of the stream.
@@ -281,6 +281,7 @@ func (o *Opening) Drained(write uint64) bool {
 
 // MayBeInFlight reports whether a write of the run-up may not have been read by the change.
 func (l *Life) MayBeInFlight(write *abi.Record) bool {
+	write = l.AsLinked(write)
 	if write.Flags&abi.Tagged == 0 {
 		return slices.ContainsFunc(l.lateTagged, func(o *Opening) bool { return o.WroteBeforeTags(write.Seq) })
 	}

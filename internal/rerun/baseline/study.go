@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/links"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -26,11 +27,14 @@ const quiet = 100_000
 
 // Study fills in those lives.
 func Study(w *window.Window, lives []*Life, from, until int64) error {
-	c := &course{change: from, from: from - margin, until: until + margin, lives: map[uint64]*Life{}}
+	c := &course{change: from, from: from - margin, until: until + margin, lives: map[uint64]*Life{}, links: links.New(w)}
 	for _, l := range lives {
 		if c.lives[uint64(l.Process.ID)] = l; l.Segments[0].First > 0 {
 			c.begun = max(c.begun, l.Segments[0].From)
 		}
+	}
+	if err := c.pairConnections(w, lives); err != nil {
+		return err
 	}
 	var g errgroup.Group
 	g.SetLimit(runtime.GOMAXPROCS(0))
@@ -53,6 +57,7 @@ type course struct {
 	begun       int64            // the last checkpoint from which a life resumes
 	from, until int64            // with their margins
 	lives       map[uint64]*Life // by process
+	links       *links.Table
 }
 
 // resent reports whether a rerun makes the write that a read names, or would if it went on.
@@ -65,6 +70,8 @@ func (c *course) resent(read *abi.Record) bool {
 type student struct {
 	*Life
 	*course
+	segment  *window.Segment
+	carried  map[uint64]bool // see carries
 	open     map[int32]*Opening
 	closedAt map[int32]uint64
 	pending  map[int64]abi.Record
@@ -81,11 +88,11 @@ func (l *Life) study(w *window.Window, course *course) error {
 	st := student{Life: l, course: course, open: map[int32]*Opening{}, closedAt: map[int32]uint64{}, pending: map[int64]abi.Record{}}
 	for _, s := range l.Segments {
 		c := w.Records(s)
-		for c.Next() {
+		for st.segment = s; c.Next(); {
 			if format.IsLastPrint(&c.Record) { // it has the time of the exit, and says nothing of the process's pace
 				continue
 			}
-			st.read(&c.Record)
+			st.read(l.AsLinked(&c.Record))
 			if st.last = c.Record; c.Record.Time < st.change {
 				l.Resumes = c.Record.Seq + 1
 			}
@@ -174,7 +181,7 @@ func (st *student) read(r *abi.Record) {
 			st.opening(r).HTTP1 = true
 		}
 		if r.FD >= 0 && r.Flags&abi.Reply == 0 {
-			st.opening(r).noteRequest(r)
+			st.noteRequest(r)
 		}
 	case abi.Output:
 		if r.Offset != 0 {
@@ -194,6 +201,9 @@ func (st *student) inherit(checkpoint *abi.Record) {
 		d, local, remote, rest, ok := abi.NextDescriptor(data)
 		if data = rest; !ok {
 			return
+		}
+		if pair, ok := st.paired[d.Conn]; ok && d.Type == abi.Stream {
+			d.Conn, d.Peer, d.Traits, d.Wrote = pair.ClientConn, uint64(pair.Peer), d.Traits|abi.IsTagged, 0
 		}
 		at, named := keyOf(&d, local, remote)
 		if o := sockets[at]; named && o != nil {
@@ -347,6 +357,7 @@ func (st *student) syscall(r *abi.Record) {
 		case r.Flags&abi.Unlinked != 0:
 			o.unlinked = append(o.unlinked, r.Time)
 			o.read(r)
+			st.receivePaired(o, r)
 		case r.Kind == abi.Read && st.resent(r):
 			st.receive(o, r)
 		case r.Kind != abi.Read || !o.serves(r) || r.Time >= st.from && r.Time <= st.until:
@@ -465,6 +476,9 @@ func (st *student) receive(o *Opening, r *abi.Record) {
 
 func (o *Opening) read(r *abi.Record) {
 	in := inputOf(r)
+	if r.Kind == abi.Read && len(in.Payload) == 0 {
+		in.Payload = o.Life.suppliedFor(r)
+	}
 	switch {
 	case r.Result == -int64(unix.EAGAIN):
 	case o.Type != abi.File:

@@ -14,9 +14,13 @@ type flight struct {
 	method string
 	reply  []byte
 	over   bool
+
+	// For a request that came through a proxy: the client's connection, or nil if that is not to be told, and the recorded hop that it is like.
+	client *talk
+	like   *hop
 }
 
-// launch makes a new connection to the listener that accepted a recorded one, with a request on it. The place is that of the
+// launch makes a new connection to a recorded listener, or to the one that accepted a recorded connection, with a request on it. The place is that of the
 // recorded request that it stands for, or nil. It returns nil if nothing listens there now. It must be called between waves.
 func (w *World) launch(like *baseline.Opening, request []byte, place *baseline.Place, at int64) *flight {
 	recorded := w.network.sockets[like]
@@ -36,9 +40,12 @@ func (w *World) launch(like *baseline.Opening, request []byte, place *baseline.P
 	s.talk = &talk{socket: s, script: &baseline.Opening{}, flight: f}
 	s.inbox = []*frame{{at: at, bytes: request, epoch: -1}}
 	listener.ring(call{at, s}, false)
-	w.floor = min(w.floor, w.agenda[s.owner.index].due)
+	w.wake(s.owner)
 	return f
 }
+
+// wake lowers the floor for a process that an errand of another's has given something to do.
+func (w *World) wake(p *process) { w.floor = min(w.floor, w.agenda[p.index].due) }
 
 // hear takes a write of the server's.
 func (f *flight) hear(b []byte, now int64) {
@@ -51,14 +58,21 @@ func (f *flight) hear(b []byte, now int64) {
 
 // hearEnd notes that the server has closed the connection.
 func (f *flight) hearEnd() {
-	if !f.over {
+	if !f.over && f.socket.owner.world.changed {
 		reply, _ := httpwire.ParseReply(f.reply, f.method, true)
 		f.finish(reply, f.socket.owner.last.Time)
 	}
 }
 
 // finish takes the whole reply, or nil if there will be none.
-func (f *flight) finish(_ *httpwire.Message, _ int64) { f.over = true }
+func (f *flight) finish(reply *httpwire.Message, now int64) {
+	f.over = true
+	f.socket.owner.errand(now, func() {
+		if f.client != nil {
+			f.client.relayReply(reply, f.like, now)
+		}
+	})
+}
 
 // asks reports whether an outside client's turn brought any bytes.
 func asks(x *baseline.Exchange) bool { return len(x.Answers) > 0 && x.Answers[0].Result > 0 }

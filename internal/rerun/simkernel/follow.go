@@ -13,7 +13,7 @@ import (
 // follow makes a recorded event happen again, if the world still bears it out. If not, the
 // process leaves its log there.
 func (p *process) follow(recorded *abi.Record) error {
-	r := *recorded
+	r := *p.AsLinked(recorded)
 	var q *Question
 	if NeedsQuestion(&r) {
 		var err error
@@ -97,6 +97,9 @@ func (p *process) objection(r *abi.Record, q *Question) string {
 	case r.Kind == abi.Read:
 		if s.lacks(r) {
 			return "a message that it had read did not come"
+		}
+		if s.outside() && r.Flags&abi.Kept == 0 && p.world.changed {
+			return "it read from a process that is not rerun"
 		}
 	case baseline.IsRead(r.Op):
 		// The end of a stream has no tag, so it may be stamped before the close that caused it.
@@ -199,8 +202,10 @@ func (s *socket) follow(r *abi.Record, q *Question) []byte {
 	case r.Kind == abi.Write:
 		if x := p.Asks[r.Seq]; x != nil && s.talk != nil && s.talk.with != nil {
 			server := s.talk.with
-			s.talk.noteRecordedRequest(x)
-			p.errand(r.Time, func() { server.asked(x) })
+			if s.talk.proxied = server.proxy.carries(x); !s.talk.proxied {
+				s.talk.noteRecordedRequest(x)
+				p.errand(r.Time, func() { server.asked(x) })
+			}
 		}
 	case s.outside() && r.Kind == abi.Read:
 		s.talk.heard(r.Time)

@@ -25,6 +25,7 @@ type outsider struct {
 	openings  []*baseline.Opening
 	taken     map[*baseline.Opening]bool
 	store
+	proxy *proxy // if it is one
 }
 
 // An ask is a recorded write to an outsider.
@@ -53,8 +54,10 @@ type talk struct {
 	counted          int
 
 	requests []*request // to a server, in step or not
-	flight   *flight    // the one request of a client's connection that the model has made
-	redials  *bool      // what canRedial has found
+	flight   *flight    // the request that a proxy, or the model in a client's place, has made on it
+	wire
+	strayed int64 // when it was first sent something other than in the recording, or at another time; or 0
+	redials *bool // what canRedial has found
 }
 
 func (w *World) meetOutsiders() {
@@ -114,6 +117,9 @@ func (t *talk) heard(recordedAt int64) {
 	p := t.socket.owner
 	t.doubtUntagged()
 	if seq, now := p.seq, p.last.Time; t.with != nil {
+		if t.proxied {
+			return
+		}
 		t.noteRead(seq, now, recordedAt)
 		p.errand(now, func() {
 			if !t.with.disturbed && t.with.lacks(min(now, recordedAt)) {
@@ -123,7 +129,7 @@ func (t *talk) heard(recordedAt int64) {
 				p.list(seq, t.with.address, "it answered as in the recording, though it had been asked something else, or in another order")
 			}
 		})
-	} else if t.differs {
+	} else if t.differs && !t.upstream {
 		p.approximate("clients of "+baseline.Address(t.socket.local), "they went on as in the recording, though they had been answered differently")
 	}
 }
@@ -162,6 +168,9 @@ func (t *talk) excusePings() bool {
 func (t *talk) resume(seq uint64) {
 	t.reached = seq - min(seq, 1)
 	t.randoms = slices.DeleteFunc(t.randoms, func(in baseline.Input) bool { return in.Seq < seq })
+	if t.resumeWired(seq) {
+		return
+	}
 	for _, x := range t.script.Exchanges {
 		made := 0
 		for made < len(x.Asks) && x.Asks[made].Seq < seq {
@@ -188,6 +197,9 @@ func (t *talk) resume(seq uint64) {
 
 // begin starts the talk on a connection that the model has just accepted or made.
 func (t *talk) begin(now int64) {
+	if t.upstream {
+		return
+	}
 	if x := t.script.Exchanges; len(x) > 0 && len(x[0].Asks) == 0 {
 		t.next++
 		t.answer(x[0], t.script.OpenedAt, now)
@@ -250,8 +262,9 @@ const blameless = "a rerun can fall behind like this whatever the change"
 
 // abandon notes the requests of a client that the rerun ends before.
 func (t *talk) abandon() {
+	t.doubtLongWait(t.socket.owner.world.until)
 	for _, x := range t.script.Exchanges[t.next:] {
-		if t.with == nil && len(x.Answers) > 0 && x.Answers[0].Result > 0 {
+		if t.with == nil && !t.upstream && len(x.Answers) > 0 && x.Answers[0].Result > 0 {
 			t.hold(x.Answers[0].Time, never)
 		}
 	}
@@ -270,11 +283,16 @@ func (t *talk) say(b []byte, write *abi.Record) {
 	size, sum, seq, now := len(b), abi.Checksum(b), write.Seq, write.Time
 	same := func(ask *abi.Record) bool { return ask.Result == int64(size) && ask.Digest == sum }
 	t.got += int64(size)
-	if t.said++; t.flight != nil {
+	t.said++
+	t.noteStraying(same, now)
+	switch {
+	case t.flight != nil:
 		t.flight.hear(b, now)
-	} else if t.with == nil {
+	case t.upstream:
+	case t.with == nil:
 		t.reply(same, now)
-	} else {
+	case t.sayToProxy(b, write):
+	default:
 		r, b := t.noteWrite(b, write), slices.Clone(b)
 		t.socket.owner.errand(now, func() { t.ask(r, b, seq, now) })
 	}
@@ -321,7 +339,7 @@ func (t *talk) reply(same func(*abi.Record) bool, now int64) {
 // finishRequest is told that the process has read a lone byte. While a handler runs, package http reads one byte of a pipelined
 // request. The rest was read after the reply, but the client did not wait for that, and the rerun may have written it already.
 func (t *talk) finishRequest(now int64) {
-	if x := t.script.Exchanges; t.with == nil && t.script.HTTP1 && t.next < len(x) && len(x[t.next].Asks) > 0 {
+	if x := t.script.Exchanges; t.with == nil && !t.upstream && t.script.HTTP1 && t.next < len(x) && len(x[t.next].Asks) > 0 {
 		t.next++
 		t.answer(x[t.next-1], x[t.next-1].Asks[0].Time, now)
 	}
@@ -372,6 +390,8 @@ func (t *talk) hangUp() {
 	p, x := t.socket.owner, t.script.Exchanges
 	if t.flight != nil {
 		t.flight.hearEnd()
+	}
+	if t.hangUpOnProxy(); t.flight != nil || t.upstream {
 		return
 	}
 	more := slices.ContainsFunc(t.socket.inbox, func(f *frame) bool { return !f.end }) ||

@@ -33,7 +33,9 @@ type process struct {
 	doubts    []*Doubt
 	doubted   map[doubtKey]*Doubt
 	times     []eventTime
-	varies    bool // see Outcome.Varies
+	proxies   []*proxy // that it calls, or is called through
+	rewired   bool     // one of those is being modelled
+	varies    bool     // see Outcome.Varies
 	turnEnd
 
 	left       bool
@@ -193,7 +195,7 @@ func (p *process) step() error {
 		p.leave(now, "its last life had not yet ended")
 	case looks && p.noticed(now):
 	case p.mustLeaveAt() <= now && (looks || format.IsAnswer(r)):
-		p.leave(now, "it is modelled from here on, as a control")
+		p.leave(now, "it is modelled from here on, for a control run or for a proxy that it uses")
 	case looks && p.news <= now:
 		p.leave(now, "something arrived that had not, or not then")
 	case r != nil && r.Time <= now: // or else a fault was due, and did not fire
@@ -202,8 +204,11 @@ func (p *process) step() error {
 	return nil
 }
 
-// mustLeaveAt is when a control run takes the process off its log, or never. One with a delay to come leaves there.
+// mustLeaveAt is when a proxy or a control run takes the process off its log, or never. One with a delay to come leaves there.
 func (p *process) mustLeaveAt() int64 {
+	if p.rewired {
+		return 0
+	}
 	if at, ok := p.world.Departures[p.Process.ID]; ok && p.world.changed && len(p.delays) == 0 {
 		return at
 	}
@@ -244,6 +249,7 @@ func (p *process) leave(now int64, why string) {
 	p.errand(now, func() {
 		p.world.network.withdraw(p, now)
 		p.world.network.withdrawDials(p)
+		p.world.rewire(p, now)
 	})
 	// The wait that it is in began before now, but nothing may come of it any earlier.
 	p.pace = p.Tempo.Pace(now)

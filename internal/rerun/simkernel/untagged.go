@@ -29,7 +29,7 @@ func (w *World) findUntagged() {
 	for _, p := range w.processes {
 		for _, o := range p.Openings {
 			s := w.network.sockets[o]
-			if s == nil || s.talk == nil || o.Type != abi.Stream || !o.Dialled() {
+			if s == nil || s.talk == nil || o.Type != abi.Stream || !o.Dialled() || s.talk.isWired() {
 				continue
 			}
 			listeners, matched := s.candidates(o.Remote, abi.Listening), false
@@ -96,7 +96,7 @@ func (t *talk) doubtUntagged() {
 	p.errand(now, func() {
 		for _, peer := range t.peers {
 			if peer.left && peer.departure.Time.UnixMicro() <= now {
-				p.doubt(seq, peer.Process.Name, "their connection had no tags, so it was read as in the recording, whatever that process wrote in the rerun, and whenever")
+				p.doubt(seq, peer.Process.Name, "their connection had no tags, or passed through a proxy that is not modelled, so it was read as in the recording, whatever that process wrote in the rerun, and whenever")
 			}
 		}
 	})

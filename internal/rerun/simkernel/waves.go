@@ -223,12 +223,14 @@ func (p *process) needs() (need, error) {
 		return free, err
 	}
 	needs := free
-	switch {
+	switch r = p.AsLinked(r); {
 	case p.last.Kind == 0 && p.before != nil:
 		return punctual, nil
 	case r.Kind == abi.Read:
 		if s, ok := p.descriptors[r.FD].(*socket); ok && s.lacks(r) {
 			return lacking, nil
+		} else if ok && p.world.changed && s.talk.isWired() {
+			needs = punctual
 		}
 	case r.Kind != abi.Syscall:
 	case p.trusts(r) && p.world.changed:

@@ -118,6 +118,8 @@ type Options struct {
 	Alternative bool
 	// Departures makes processes leave their logs at these times, if they have not by then. A control run uses it to see what the model does by itself.
 	Departures map[format.ProcessID]int64
+	// Absent are the processes that are not rerun, since they are missing or at the messages level. A 0 stands for those whose ids are not known.
+	Absent []format.ProcessID
 	// Tolerance is how far two requests to an outside server may move, in µs, and still be taken to be in their recorded order.
 	Tolerance int64
 	// Prepared returns a statement that a life prepared before its checkpoint. It may be nil.
@@ -154,7 +156,9 @@ func New(lives []*baseline.Life, actors []Actor, delays []Delay) *World {
 	}
 	w.buildNetwork()
 	w.meetOutsiders()
+	w.findProxies()
 	w.findUntagged()
+	w.findRelays()
 	return w
 }
 
@@ -163,6 +167,7 @@ func (w *World) conclude() *Outcome {
 	o := &w.outcome
 	var doubts []*Doubt
 	w.doubtAnswers()
+	w.doubtAbsentPeers()
 	w.doubtAliases()
 	w.doubtMadeNames()
 	for _, p := range w.processes {
