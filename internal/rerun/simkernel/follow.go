@@ -98,7 +98,7 @@ func (p *process) objection(r *abi.Record, q *Question) string {
 		if s.lacks(r) {
 			return "a message that it had read did not come"
 		}
-		if s.outside() && r.Flags&abi.Kept == 0 && p.world.changed {
+		if s.outside() && r.Flags&(abi.Tagged|abi.Kept) == abi.Tagged && p.world.changed {
 			return "it read from a process that is not rerun"
 		}
 	case baseline.IsRead(r.Op):
