@@ -54,6 +54,7 @@ func (s *Server) questions() map[string]http.Handler {
 		"recording": call(s.recording),
 		"pull":      call(s.pull),
 		"diff":      call(s.diff),
+		"verdict":   call(s.verdict),
 		"outline":   about(s, (*asking).outline),
 		"tile":      about(s, (*asking).tile),
 		"slice":     about(s, (*asking).slice),

@@ -126,24 +126,33 @@ func (s *Server) resolve(ctx context.Context, m *meter, r ref) (v *volume, err e
 // key names a question about the window.
 func (v *volume) key(question ...any) string { return fmt.Sprintf("%v %q", v.Hash, question) }
 
-func (s *shelf) rerun(ctx context.Context, m *meter, from *volume, delay string) (*volume, error) {
+// delaying reads EVENT=DURATION, and returns that change and how long to follow it.
+func (v *volume) delaying(delay string) (change rerun.Change, followed time.Duration, err error) {
 	id, by, err := rerun.ParseDelay(delay)
 	if err != nil {
-		return nil, err
+		return change, 0, err
 	}
-	delivery, err := from.Delivery(id)
+	delivery, err := v.Delivery(id)
+	if err != nil {
+		return change, 0, err
+	}
+	change.At = v.To
+	change.AddDelay(delivery.Segment.Process, &delivery.Record, by)
+	return change, by + follow, nil
+}
+
+func (s *shelf) rerun(ctx context.Context, m *meter, from *volume, delay string) (*volume, error) {
+	change, followed, err := from.delaying(delay)
 	if err != nil {
 		return nil, err
 	}
-	change := rerun.Change{At: from.To}
-	change.AddDelay(delivery.Segment.Process, &delivery.Record, by)
 	dir, err := s.place("what-if")
 	if err != nil {
 		return nil, err
 	}
 	tell := m.of("Running the real processes again")
 	report, err := rerun.Run(ctx, from.Window, change, dir, rerun.Options{
-		For: by + follow, Progress: func(done, total int64) { tell(uint64(done), uint64(total)) },
+		For: followed, Progress: func(done, total int64) { tell(uint64(done), uint64(total)) },
 	})
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(dir))

@@ -143,10 +143,10 @@ func (f *fleet) printed(text string) bool {
 }
 
 // pull fetches the time from one instant until a while after another.
-func (f *fleet) pull(name string, from, to time.Time) string {
+func (f *fleet) pull(name string, from, to time.Time, flags ...string) string {
 	f.Helper()
 	time.Sleep(time.Until(to))
-	f.ok("pull", "--from", from.UTC().Format(time.RFC3339Nano), "--to", to.UTC().Format(time.RFC3339Nano), "--wait", "3m", "-o", name)
+	f.ok(append([]string{"pull", "--from", from.UTC().Format(time.RFC3339Nano), "--to", to.UTC().Format(time.RFC3339Nano), "--wait", "3m", "-o", name}, flags...)...)
 	return name
 }
 

@@ -167,3 +167,42 @@ func TestStoresAreTrustedOnlyWhereNoWriteHasChangedSides(t *testing.T) {
 		}
 	}
 }
+
+// A race that a stall of microseconds decided can go either way in a rerun. Here the symptom is one reading of the clock, which any rerun moves.
+func TestWhatTheModelLosesByItselfIsNotCured(t *testing.T) {
+	f := newFleet(t)
+	f.add("desk", desk, nil)
+	f.up(desk)
+	began := time.Now()
+	f.call("POST", desk, "/clock")
+	window := f.pull("window", began, time.Now().Add(time.Second))
+	reading := strings.TrimSpace(list[event](f, "find", window, "the time is")[0].Body)
+	f.expect(window, f.delivery(window, "desk", "/clock"), "100ms", reading, "", "inconclusive", "The controls disagree")
+}
+
+func TestAProcessAtTheMessagesLevelIsAnOutsidePeer(t *testing.T) {
+	f := newFleet(t)
+	f.add("desk", desk, nil)
+	f.add("till", till, map[string]string{"LEDGER": "http://" + f.at(ledger)})
+	f.add("ledger", ledger, nil)
+	f.up(desk, till, ledger)
+	defer f.background(func(n int) { f.call("POST", till, fmt.Sprint("/pay?order=other-", n)) })()
+	began := time.Now()
+	early := f.stage(race{path: "/memory", ports: [2]int{desk, desk}, gap: 40 * time.Millisecond}, true)
+	f.ok("mode", "set", "messages", "--service", "ledger")
+	f.eventually("the ledger has fallen back", func() bool {
+		stdout, _, _ := f.run("windows", "--process", "ledger")
+		return strings.Contains(stdout, "messages") || strings.Contains(stdout, "partial")
+	})
+	seat := f.stage(race{path: "/memory", ports: [2]int{desk, desk}, gap: 40 * time.Millisecond}, true)
+	order := f.pay("order", "", false)
+	window := f.pull("window", began, time.Now().Add(2*time.Second), "--partial")
+
+	// The ledger has no part in these stories, whether it falls back before the change or after it.
+	f.expect(window, f.delivery(window, "desk", "second-"+early), "300ms", doubleBooking, early, "cured", "")
+	f.expect(window, f.delivery(window, "desk", "second-"+seat), "300ms", doubleBooking, seat, "cured", "")
+	f.expect(window, f.delivery(window, "till", "order="+order), "300ms", doubleCharge, order, "inconclusive", "guess")
+	if _, stderr, code := f.run("rerun", window, "--delay", f.delivery(window, "ledger", "order="+order).ID+"=1s", "-o", "never"); code != 1 || !strings.Contains(stderr, "not recorded exactly") {
+		t.Errorf("a delay in the ledger itself exits %d: %s", code, stderr)
+	}
+}

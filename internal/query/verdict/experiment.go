@@ -143,7 +143,15 @@ func (e *experiment) explain(o *Outcome) string {
 	if o.FirstDifference == nil {
 		return reason + " The change had no effect at all."
 	}
-	return reason + fmt.Sprintf(" No guess bears on that, and %s.", map[bool]string{true: "the control agrees", false: fmt.Sprint(len(o.Controls), " controls agree")}[len(o.Controls) == 1])
+	if len(o.Controls) == 1 {
+		reason += " No guess bears on that, and the control agrees."
+	} else {
+		reason += fmt.Sprintf(" No guess bears on that, and %d controls agree.", len(o.Controls))
+	}
+	if len(o.Premises) > 0 {
+		reason += " It holds if " + strings.Join(o.Premises, ", and ") + "."
+	}
+	return reason
 }
 
 func quote(s symptom) string {

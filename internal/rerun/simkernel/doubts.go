@@ -1,6 +1,7 @@
 package simkernel
 
 import (
+	"slices"
 	"sort"
 
 	"reprise.dev/reprise/internal/format"
@@ -54,6 +55,13 @@ func (p *process) list(seq uint64, peer, why string) *Doubt {
 	}
 	d.Count++
 	return d
+}
+
+// presume notes a premise of the whole run. It must be called between waves.
+func (w *World) presume(premise string) {
+	if !slices.Contains(w.outcome.Premises, premise) {
+		w.outcome.Premises = append(w.outcome.Premises, premise)
+	}
 }
 
 // An eventTime is when a process had come to an event.

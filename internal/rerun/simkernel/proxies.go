@@ -27,6 +27,7 @@ type proxy struct {
 	members  []*process
 	upstream []*talk // its recorded connections to the servers
 	patience int64   // the longest that it is taken to wait for a reply, in µs
+	waited   int64   // and the longest that it did
 	wired    bool    // the model is passing its messages
 	diverted bool    // it has been sent a request that the recording lacks
 }
@@ -175,6 +176,8 @@ func (x *proxy) settle() {
 		passed[c], o.used[h.client] = true, true
 		if h.retried && asks(h.client) {
 			x.patience = min(x.patience, h.client.Answers[0].Time-h.sentAt())
+		} else if asks(h.client) {
+			x.waited = max(x.waited, h.client.Answers[0].Time-h.sentAt())
 		}
 	}
 	for _, t := range o.talks {

@@ -181,7 +181,6 @@ func (t *talk) relayReply(reply *httpwire.Message, like *hop, now int64) {
 
 // doubtLongWait lists a request that the proxy may have given up on by a time.
 func (t *talk) doubtLongWait(now int64) {
-	const long = 10 * longWait
 	if t.askedAt == 0 {
 		return
 	}
@@ -189,8 +188,9 @@ func (t *talk) doubtLongWait(now int64) {
 	if now-t.askedAt > patience {
 		d := p.doubt(p.last.Seq, t.with.address, fmt.Sprintf("it was taken to wait over %v for a reply, where it may have timed out or tried again", time.Duration(patience)*time.Microsecond))
 		d.Time, d.Remedy = cmp.Or(d.Time, window.Time(t.askedAt+patience)), proxyRemedy
-	} else if now-t.askedAt > long {
-		p.list(p.last.Seq, t.with.address, "it was taken to wait for a reply for over a second, with no timeout of its own")
+	} else if now-t.askedAt > t.with.proxy.waited+modelError {
+		p.list(p.last.Seq, t.with.address, "it was taken to wait for a reply for longer than it ever had to in the recording, with no timeout of its own")
+		p.world.presume(fmt.Sprintf("the proxy at %s has no timeout that is shorter than its client's wait", t.with.address))
 	}
 }
 

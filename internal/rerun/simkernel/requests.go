@@ -194,6 +194,11 @@ func (w *World) doubtAnswers() {
 		if !reached {
 			continue
 		}
+		if slices.ContainsFunc(rerun, func(c *stores.Call) bool {
+			return c.Twin != nil && len(c.Reads) > 0 && c.Sent-c.Twin.Sent > w.Tolerance
+		}) {
+			w.presume(fmt.Sprintf("nothing that is not recorded changed the answers of %s while requests to it were late", address))
+		}
 		for _, g := range o.Check(rerun, w.changedAt, w.Tolerance) {
 			w.processes[g.Process].doubt(g.Seq, address, g.Why).Remedy = o.remedy()
 		}

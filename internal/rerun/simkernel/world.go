@@ -93,6 +93,8 @@ type Outcome struct {
 	Waves      int64       `json:"waves"`
 
 	Holds []Hold `json:"-"`
+	// Premises are what no recording can show, and every verdict on this run takes for granted.
+	Premises []string `json:"premises,omitempty"`
 	// Guesses are the decisive doubts of each life, in no order.
 	Guesses []Guess `json:"-"`
 	// Neighbours are groups of processes that may affect each other through an outside server.

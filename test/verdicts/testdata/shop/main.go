@@ -94,6 +94,10 @@ func desk() {
 		}
 		return "audited"
 	})
+	handle("/clock", func(r *http.Request) string {
+		fmt.Println("the time is", time.Now().UnixMicro())
+		return "told"
+	})
 	book("/swept", func(seat string) int { return audited.add(seat, 0) }, func(seat string) int { return min(audited.add(seat, 1), 1) })
 	if os.Getenv("SWEEP") != "" {
 		go sweep(&audited)
