@@ -54,6 +54,8 @@ Each bug has a page too, in [bugs/](bugs/).
 - [search-coverage.md](search-coverage.md): a search names whatever it cannot show to be plain.
 - [reading-files.md](reading-files.md): reading YAML and flags so that no value is dropped or changed.
 - [rerun.md](rerun.md): what answers a process once its log is no longer true.
+- [rerun-verdicts.md](rerun-verdicts.md): which guesses matter, why silence is no cure, and when a database's recorded answer holds.
+- [rerun-proxies.md](rerun-proxies.md): carrying a rerun's messages across proxies and NAT.
 - [rerun-speed.md](rerun-speed.md): a simulation on all cores that gives the same bytes on one.
 - [rerun-measures.md](rerun-measures.md): how often a delay of 1 µs removes an incident, and whether restarts invent one.
 - [rerun-overload.md](rerun-overload.md): what a rerun can copy of a fleet with too few cores, and how it owns up to the rest.

@@ -2,6 +2,7 @@ package stores
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -51,9 +52,11 @@ type comparison struct {
 	*Server
 	tolerance int64
 	twins     map[*op]*op // from the rerun's to the recording's
+	recorded  []*write    // those of the run-up too
 	all       []*write
-	disturbed []*write // those that have moved, or are altered
-	byShape   map[string][]*Call
+	disturbed []*write           // those that have moved, or are altered
+	byShape   map[string][]*Call // the recorded reads
+	derived   map[string]bool    // by table; see isDerived
 }
 
 // Check returns the guesses among the answers to a rerun's calls, from the time of the change on. Two calls that have
@@ -150,7 +153,8 @@ func (c *comparison) pairWrites(rerun []*Call, change int64) {
 			}
 		}
 	}
-	c.all = slices.DeleteFunc(c.all, func(w *write) bool { return w.expires == 0 && max(w.held[0].to, w.held[1].to) < change })
+	c.recorded = c.all
+	c.all = slices.DeleteFunc(slices.Clone(c.all), func(w *write) bool { return w.expires == 0 && max(w.held[0].to, w.held[1].to) < change })
 }
 
 // measureShift returns how far the write's start or its commit has moved, whichever is further.
@@ -232,6 +236,9 @@ func (c *comparison) doubt(call *Call, i int) string {
 		if moved && o.readsClock {
 			return fmt.Sprintf("%s depends on the time, and got its recorded answer at another time", o.text)
 		}
+		if len(c.disturbed) > 0 && c.isDerived(twin) {
+			o.scope = scope{}
+		}
 		suspects := c.disturbed
 		if moved {
 			suspects = c.all
@@ -293,24 +300,47 @@ func (c *comparison) affects(w *write, o *op) bool {
 	return w.deletes && o.scope.overlaps(w.scope)
 }
 
+// differUnexplained reports whether two recorded reads, which are the same, had different answers with no write to their data in between.
+func (c *comparison) differUnexplained(a, b *Call) bool {
+	between := span{min(a.Sent, b.Sent), max(a.Reads[0].Time, b.Reads[0].Time)}
+	return !bytes.Equal(a.Answer, b.Answer) &&
+		!slices.ContainsFunc(c.recorded, func(w *write) bool { return w.visible[0].side(between) == 0 && a.ops[0].scope.overlaps(w.scope) })
+}
+
+// isDerived reports whether a recorded read may be of a view, or of a table that a trigger writes: somewhere in the recording,
+// the answer to a read of its tables changes with no write to them.
+func (c *comparison) isDerived(read *op) bool {
+	if c.derived == nil {
+		c.derived = map[string]bool{}
+		for _, same := range c.byShape {
+			slices.SortFunc(same, func(a, b *Call) int { return cmp.Compare(a.Sent, b.Sent) })
+			o := same[0].ops[0]
+			for i := 1; i < len(same) && c.Protocol == Postgres && !o.readsClock; i++ {
+				if c.differUnexplained(same[i-1], same[i]) {
+					for _, table := range o.scope.tables {
+						c.derived[table] = true
+					}
+					break
+				}
+			}
+		}
+	}
+	return slices.ContainsFunc(read.scope.tables, func(table string) bool { return c.derived[table] })
+}
+
 // changedUnseen reports whether the recording has the same read with another answer, between its recorded time and its new one,
 // or next beyond that. No recorded write has come between, so an unrecorded program or an expiry may have.
 func (c *comparison) changedUnseen(twin *op, seen span) bool {
 	was := twin.call.Sent
-	unexplained := func(other *Call) bool {
-		between := span{min(was, other.Sent), max(twin.call.Reads[0].Time, other.Reads[0].Time)}
-		return !bytes.Equal(other.Answer, twin.call.Answer) &&
-			!slices.ContainsFunc(c.all, func(w *write) bool { return w.visible[0].side(between) == 0 && twin.scope.overlaps(w.scope) })
-	}
 	var next *Call // the nearest beyond the new time
 	for _, other := range c.byShape[twin.shape] {
 		switch beyond := (other.Sent > seen.from) == (seen.from > was); {
 		case (other.Sent > was) != (seen.from > was):
-		case !beyond && unexplained(other):
+		case !beyond && c.differUnexplained(twin.call, other):
 			return true
 		case beyond && (next == nil || distance(other.Sent, was) < distance(next.Sent, was)):
 			next = other
 		}
 	}
-	return next != nil && unexplained(next)
+	return next != nil && c.differUnexplained(twin.call, next)
 }

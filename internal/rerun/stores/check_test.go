@@ -108,19 +108,20 @@ func TestWhatElseMakesAGuess(t *testing.T) {
 		askings []asking
 		words   string
 	}{
-		"nothing has moved":         {[]asking{{0, read, 10, 10, ""}, {1, write, 10, 10, ""}}, ""},
-		"both have moved alike":     {[]asking{{0, read, 10, 50, ""}, {1, write, 10, 50, ""}}, ""},
-		"it stays on its side":      {[]asking{{0, read, 10, 40, ""}, {1, write, 50, 50, ""}}, ""},
-		"the write is gone":         {[]asking{{1, write, 10, gone, ""}, {0, read, 20, 20, ""}}, "not in the rerun"},
-		"a later write is gone":     {[]asking{{0, read, 10, 10, ""}, {1, write, 20, gone, ""}}, ""},
-		"it passes only the write":  {[]asking{{1, "begin", 5, 5, ""}, {1, write, 20, 20, ""}, {1, "commit", 50, 50, ""}, {0, read, 10, 30, ""}}, ""},
-		"it passes the commit":      {[]asking{{1, "begin", 1, 1, ""}, {1, write, 5, 5, ""}, {1, "commit", 20, 20, ""}, {0, read, 10, 30, ""}}, "before it"},
-		"two writes change places":  {[]asking{{0, "SET a 1", 10, 30, ""}, {1, "SET a 2", 20, 20, ""}, {2, "GET a", 900, 900, ""}}, "changed places"},
-		"it passes an expiry":       {[]asking{{1, "SET a 1 PX 50", 0, 0, ""}, {0, "GET a", 40, 60, ""}}, "expiry"},
-		"it is still before that":   {[]asking{{1, "SET a 1 PX 50", 0, 0, ""}, {0, "GET a", 20, 40, ""}}, ""},
-		"a stored time has changed": {[]asking{{1, "update a set n = now() where k = 1", 10, 30, ""}, {0, read, 50, 50, ""}}, "another time"},
-		"an unrecorded writer":      {[]asking{{0, read, 10, 30, "1"}, {1, read, 40, 40, "2"}}, "not recorded"},
-		"no sign of one":            {[]asking{{0, read, 10, 30, "1"}, {1, read, 40, 40, "1"}}, ""},
+		"nothing has moved":             {[]asking{{0, read, 10, 10, ""}, {1, write, 10, 10, ""}}, ""},
+		"both have moved alike":         {[]asking{{0, read, 10, 50, ""}, {1, write, 10, 50, ""}}, ""},
+		"it stays on its side":          {[]asking{{0, read, 10, 40, ""}, {1, write, 50, 50, ""}}, ""},
+		"the write is gone":             {[]asking{{1, write, 10, gone, ""}, {0, read, 20, 20, ""}}, "not in the rerun"},
+		"a later write is gone":         {[]asking{{0, read, 10, 10, ""}, {1, write, 20, gone, ""}}, ""},
+		"it passes only the write":      {[]asking{{1, "begin", 5, 5, ""}, {1, write, 20, 20, ""}, {1, "commit", 50, 50, ""}, {0, read, 10, 30, ""}}, ""},
+		"it passes the commit":          {[]asking{{1, "begin", 1, 1, ""}, {1, write, 5, 5, ""}, {1, "commit", 20, 20, ""}, {0, read, 10, 30, ""}}, "before it"},
+		"two writes change places":      {[]asking{{0, "SET a 1", 10, 30, ""}, {1, "SET a 2", 20, 20, ""}, {2, "GET a", 900, 900, ""}}, "changed places"},
+		"it passes an expiry":           {[]asking{{1, "SET a 1 PX 50", 0, 0, ""}, {0, "GET a", 40, 60, ""}}, "expiry"},
+		"it is still before that":       {[]asking{{1, "SET a 1 PX 50", 0, 0, ""}, {0, "GET a", 20, 40, ""}}, ""},
+		"a stored time has changed":     {[]asking{{1, "update a set n = now() where k = 1", 10, 30, ""}, {0, read, 50, 50, ""}}, "another time"},
+		"an unrecorded writer":          {[]asking{{0, read, 10, 30, "1"}, {1, read, 40, 40, "2"}}, "not recorded"},
+		"a view that is seen to change": {[]asking{{0, "select n from v", 5, 5, "1"}, {1, write, 10, 30, ""}, {0, "select n from v", 20, 20, "2"}}, "comes after"},
+		"no sign of one":                {[]asking{{0, read, 10, 30, "1"}, {1, read, 40, 40, "1"}}, ""},
 	} {
 		found := guesses(c.askings...)
 		if (len(found) > 0) != (c.words != "") || len(found) > 0 && !strings.Contains(found[0].Why, c.words) {
