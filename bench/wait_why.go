@@ -104,7 +104,7 @@ func checkWhy(in *inspect.Inspector, first, second, relation string) error {
 				return
 			}
 		}
-	}, ends[0].ID, ends[1].ID)
+	}, ends[0].ID, ends[1].ID, nil)
 	if apart := relation == "concurrent" || relation == "unknown"; scan.Err == nil && (leads && relation != ordered || !leads && !apart) {
 		return fmt.Errorf("%s is said to be %s %s, and a chain between them is %v", first, relation, second, leads)
 	}

@@ -23,6 +23,7 @@ Each bug has a page too, in [bugs/](bugs/).
 
 - [agreeing-on-tags.md](agreeing-on-tags.md): how two processes agree to use tags, with no round trip.
 - [clock.md](clock.md): order, cuts and happened-before, without vector clocks.
+- [clock-bounds.md](clock-bounds.md): ordering what passed outside the record by measured clocks, and closing a cut without them.
 - [clock-sync.md](clock-sync.md): keeping the fleet's time when wall clocks are wrong.
 - [collecting.md](collecting.md): from rings to chunks, with promises that survive a crash.
 - [simulation.md](simulation.md): whole fleets in virtual time, one run to a seed, and the five bugs that they showed.

@@ -149,7 +149,7 @@ func (s *story) pull(ctx context.Context) error {
 	if err := s.stopFleet(ctx); err != nil {
 		return err
 	}
-	return s.show(ctx, holding("causal order", "deliveries"), "check", original)
+	return s.show(ctx, holding("intact", "deliveries"), "check", original)
 }
 
 func (s *story) replay(ctx context.Context) error {

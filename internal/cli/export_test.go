@@ -72,7 +72,7 @@ func TestAQuestionThatTheWindowCannotAnswerIsBadUsage(t *testing.T) {
 		"find W small --from " + late, "find W small --to " + early, "events W --from " + late, "events W --from " + late + " --to " + early,
 		"export W --format otlp -o " + t.TempDir() + "/out --to " + early,
 		"events W --to 0001-01-01T00:00:00Z",
-		"why W " + event + " " + event + " --uncertainty -1s", "why W nonsense " + event, "state W nonsense",
+		"why W nonsense " + event, "state W nonsense",
 	} {
 		args := strings.Fields(line)
 		args[1] = w.Dir()

@@ -94,7 +94,7 @@ func (n *orderNote) see(e *inspect.Event) { n.needed = n.needed || e.OrderUncert
 
 func (n *orderNote) print(a *app) {
 	if n.needed && !a.json {
-		fmt.Fprintf(a.stderr, "~ A cause that passed outside the record, as through a client or a database, may be listed up to %v later, or more if a clock was wrong or a process stopped. `reprise why` tells.\n", inspect.DefaultUncertainty)
+		fmt.Fprintln(a.stderr, "~ This event's place is estimated, not proved. A cause that passed outside the record, as through a client or a database, may be listed later. `reprise why` tells.")
 	}
 }
 

@@ -12,6 +12,7 @@ var sections = []section{
 	{2, (*coder).levels},
 	{3, (*coder).latestLevels},
 	{4, (*coder).membership},
+	{5, (*coder).clocks},
 }
 
 type section struct {

@@ -9,11 +9,9 @@ import (
 func TestSummariesOfTheFifthReleaseAreStillRead(t *testing.T) {
 	want := Summary{Host: "h", Cluster: "us", Since: 1, Time: 2, Peers: []Peer{{Address: "10.0.0.1"}}}
 	want.ClockError = -5
-	want.Kernel = KernelSample{Clock: 1, Before: 2, After: 3, Switches: 4}
 	var annex, body coder
-	annex.ints(&want.ClockError, &want.Kernel.Before, &want.Kernel.After)
-	annex.uints(&want.Kernel.Clock, &want.Kernel.Switches)
-	for _, n := range []uint64{1, 0, 1, 6} { // one list of connections, of the first peer, with one hash
+	annex.ints(&want.ClockError)
+	for _, n := range []uint64{4, 6, 1, 4, 1, 0, 1, 6} { // a sample of the kernel, and one list of connections, of the first peer, with one hash
 		annex.uint(n)
 	}
 	body.summary(&want)

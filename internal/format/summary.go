@@ -3,6 +3,7 @@ package format
 import (
 	"strings"
 
+	"reprise.dev/reprise/internal/clockbounds"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
@@ -54,10 +55,11 @@ type Summary struct {
 	// Unrecorded, if not empty, says that a process which was told to record here ran unrecorded after Since, and why.
 	Unrecorded string
 
-	// ClockError is how far the host's stamps are known to be ahead of its recorders' time, in µs, or behind if it is
-	// negative. It is 0 unless the clock is faulty.
+	// Clocks relates the host's monotonic clock to the recorders'.
+	Clocks clockbounds.Report
+	// ClockError is set only by agents of 0.5. It is how far the host's stamps were known to be ahead of its
+	// recorders' time, in µs, or behind if it is negative.
 	ClockError int64
-	Kernel     KernelSample
 
 	Log     Hash     // the chunk that holds every run here; zero if there are none
 	Reports []Report // in order of process id

@@ -116,8 +116,10 @@ func (c *coder) tail(s *Summary) {
 
 // clocksAndEnds codes the fields that 0.5 added.
 func (c *coder) clocksAndEnds(s *Summary) {
-	c.ints(&s.ClockError, &s.Kernel.Before, &s.Kernel.After)
-	c.uints(&s.Kernel.Clock, &s.Kernel.Switches)
+	c.ints(&s.ClockError)
+	for range 4 { // a count of the kernel's context switches, which is no longer used
+		c.uint(0)
+	}
 	var ends [][]uint64 // 0.5's hashes of connections, by a peer's place. They are read and dropped.
 	list(c, &ends, func(hashes *[]uint64) {
 		c.uint(0)

@@ -7,8 +7,8 @@
 //
 // A message that had a tag in its header is linked by that tag, whatever proxies it passed.
 //
-// Processes that read one monotonic clock are also ordered by that clock wherever a cause may have passed
-// between them outside the record.
+// Wherever a cause may have passed between processes outside the record, they are also ordered by their
+// monotonic clocks, as package clockbounds has measured those against each other.
 //
 // Stamps only rise, just as if a tag had arrived. An event whose cause is after the cut rises past the cut,
 // along with all that it led to, so the cut stays closed.
@@ -23,19 +23,15 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-const (
-	// MaxSkew is the most that two hosts' stamps differ in sealed time, in µs: fleettime.MaxAhead.
-	MaxSkew = 5_000_000
-	// UsualSkew bounds that when no clock is faulty.
-	UsualSkew = 250_000
-)
+// MaxSkew is the most that two hosts' stamps differ in sealed time, in µs: fleettime.MaxAhead.
+const MaxSkew = 5_000_000
 
 // A Log is the events of one process.
 type Log struct {
 	Process uint64
 	Host    string
-	// Clone says that the host shares its clock with no other, whatever their boot ids are.
-	Clone bool
+	// Clock, if set, says what is known of the clock that a checkpoint of this log identifies.
+	Clock func(kernel uint64) Clock
 	// Whole says that the process had no more events up to the cut.
 	Whole bool
 	// Absent, if set, reports whether a peer may be on a host that the window lacks. Causes pass through
@@ -52,6 +48,8 @@ type Findings struct {
 	Pairs  []Pair
 	// Enters is the first event that was stamped before the window's start and has risen to it, or 0.
 	Enters uint64
+	// Rise is the most by which any stamp has risen.
+	Rise int64
 
 	Remotes Remotes
 }
@@ -81,6 +79,7 @@ type process struct {
 	ends      []*end
 	datagrams []datagram // those that it read with no tag
 	spliced   bool       // it moved bytes to descriptors that its log does not name
+	timeline  timeline
 	crossings crossings
 	remotes   Remotes
 	headed    headed
@@ -92,8 +91,13 @@ func Find(logs []Log, start, cut int64) []Findings {
 	parallel.For(len(logs), func(i int) {
 		all[i] = &process{Log: logs[i], remotes: Remotes{}}
 		for r := range logs[i].Records {
-			all[i].begins = stampOf(r)
-			break
+			if all[i].begins == (stamp{}) {
+				all[i].begins = stampOf(r)
+			}
+			if r.Kind != abi.Start {
+				all[i].identifyClock(r)
+				break
+			}
 		}
 	})
 	begun := &beginnings{map[uint64]stamp{}, start}
@@ -101,13 +105,6 @@ func Find(logs []Log, start, cut int64) []Findings {
 		begun.first[p.Process] = p.begins
 	}
 	parallel.For(len(all), func(i int) { all[i].survey(begun) })
-	clocks := make([]Clock, len(all))
-	for i, p := range all {
-		clocks[i] = p.crossings.first
-	}
-	for i, clock := range SharedClocks(clocks) {
-		all[i].clock = clock
-	}
 	connections := connect(all)
 	for _, c := range connections {
 		c.addEdges(cut)
@@ -123,6 +120,7 @@ func Find(logs []Log, start, cut int64) []Findings {
 		found[p], findings[i].Remotes = &findings[i], p.remotes
 		for _, r := range p.raises {
 			findings[i].Raises = append(findings[i].Raises, r.Raise)
+			findings[i].Rise = max(findings[i].Rise, r.Time-r.recorded)
 			if findings[i].Enters == 0 && r.recorded < start && start <= r.Time {
 				findings[i].Enters = r.Seq
 			}

@@ -102,7 +102,7 @@ func (f *fork) keep(ctx context.Context, original *window.Window, dir string) er
 
 // write makes the excerpt of a window, with a writer that has the images.
 func (f *fork) write(ctx context.Context, writer *window.Writer, until int64, w *window.Window) error {
-	m := &window.Manifest{From: min(f.at, until), To: until, Derived: w.Derived, Ordered: true}
+	m := &window.Manifest{From: min(f.at, until), To: until, Derived: w.Derived, Ordered: true, Clocks: w.Clocks}
 	for _, p := range w.Processes {
 		m.Processes = append(m.Processes, &window.Process{Process: p.Process, Executable: p.Executable})
 	}

@@ -138,6 +138,7 @@ type Verdict struct {
 	selection      Selection
 	places         map[place]*residents
 	awaited        Stretches // the time that some host or cluster is yet to account for
+	unclosed       []Stretch // the time that awaits a watermark
 	fenced         []Stretch // the time that a fenced host may yet account for
 	unread         obstacle  // of the events reported before the horizon, those that may be stamped latest
 	peers          peerIndex
@@ -148,6 +149,7 @@ func Judge(e Evidence) *Verdict {
 	v := &Verdict{Began: never, horizon: e.Horizon, runUp: e.RunUp, firstRemoval: never, unread: obstacle{to: forever}}
 	v.gatherHosts(e)
 	v.gatherLogs()
+	v.blockUnclosed()
 	v.blockOverhangs(e.Manifests)
 	v.blockUnfollowed()
 	v.blockUnknownPeers(e.Manifests)

@@ -196,13 +196,20 @@ func (a *asking) cones(ctx context.Context) (*inspect.Cones, error) {
 	return a.in.Cones(ctx, e, max(a.From, e.Time.Add(-coneReach).UnixMicro()), min(a.To, e.Time.Add(coneReach).UnixMicro()))
 }
 
-func (a *asking) why(context.Context) (*inspect.Explanation, error) {
+func (a *asking) why(ctx context.Context) (*inspect.Explanation, error) {
 	first, err := a.in.Event(a.Event)
 	second, other := a.in.Event(a.Other)
 	if err = errors.Join(err, other); err != nil {
 		return nil, err
 	}
-	return a.in.Why(first, second, inspect.DefaultUncertainty)
+	if a.Text == "" {
+		return a.in.Why(first, second)
+	}
+	story, err := a.history(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return a.in.Why(first, second, story.Events...)
 }
 
 // diff compares a rerun with what it is a rerun of.

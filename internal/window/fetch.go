@@ -77,7 +77,7 @@ func (w *Writer) fetch(ctx context.Context, m *Manifest, source Source) (int64, 
 		err = m.trim(fetched)
 	}
 	if err == nil && m.needsOrder() {
-		_ = w.fetchNew(ctx, source, m.eachAhead) // they are not sealed, so the window may not depend on them
+		err = w.fetchNew(ctx, source, m.eachAhead)
 	}
 	if err == nil {
 		m.order(fetched)

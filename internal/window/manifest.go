@@ -7,6 +7,7 @@ import (
 	"sort"
 	"time"
 
+	"reprise.dev/reprise/internal/clockbounds"
 	"reprise.dev/reprise/internal/format"
 )
 
@@ -42,10 +43,7 @@ type Manifest struct {
 	Hosts   []string `json:"hosts,omitempty"`
 	Outside []string `json:"outside_peers,omitempty"`
 
-	// Skew is how far apart two hosts' stamps may be, in µs, by the errors that their agents reported. It is 0 unless a clock was faulty.
-	Skew int64 `json:"skew,omitempty"`
-	// Clones are the hosts that have the boot id of another, and may not share its kernel.
-	Clones []string `json:"clones,omitempty"`
+	Clocks Clocks `json:"clocks,omitzero"`
 
 	// For a rerun: the answers that were guessed, and the questions that had none. They include those of the window that it was made from.
 	Assumed    []Doubt `json:"assumed,omitempty"`
@@ -63,7 +61,10 @@ type Manifest struct {
 	TagBytes     uint64 `json:"tag_bytes"`
 	TaggedWrites uint64 `json:"tagged_writes"`
 
-	earlier *Manifest // see LookBack
+	// These are set only while a window is being written.
+	earlier  *Manifest // see LookBack
+	end      End
+	estimate *clockbounds.Estimate
 }
 
 // A Doubt is a run of answers in a rerun that the real world might not have given.

@@ -42,10 +42,15 @@ func (m *Manifest) order(chunk func(format.Hash) ([]byte, error)) {
 	found := m.find(chunk, m.isOrdered)
 	if m.earlier != nil && m.disagreesAtStart(found, chunk) {
 		m.Processes, m.Holes, m.TagBytes, m.TaggedWrites = m.earlier.Processes, m.earlier.Holes, m.earlier.TagBytes, m.earlier.TaggedWrites
-		m.Missing = m.earlier.Missing
+		m.Missing, m.Clocks = m.earlier.Missing, m.earlier.Clocks
 		found = m.find(chunk, m.isOrdered)
 	}
 	m.Ordered, m.earlier = !m.InPart(), nil
+	var rise int64
+	for _, f := range found {
+		rise = max(rise, f.Rise)
+	}
+	m.Clocks.allowForRaises(rise)
 	m.dropPairedPeers(found)
 	for _, p := range m.Processes {
 		if m.InPart() {
@@ -73,7 +78,7 @@ func (m *Manifest) find(chunk func(format.Hash) ([]byte, error), chosen func(*Se
 	for i, p := range processes {
 		last := p.Segments[len(p.Segments)-1]
 		whole := p.Vanished == 0 && !slices.Contains(m.Absent, p.Host) && chosen(last)
-		logs[i] = pairing.Log{Process: uint64(p.ID), Host: p.Host, Clone: slices.Contains(m.Clones, p.Host), Whole: whole, Absent: absent, Records: func(yield func(*abi.Record) bool) {
+		logs[i] = pairing.Log{Process: uint64(p.ID), Host: p.Host, Clock: m.clockOn(p.Host), Whole: whole, Absent: absent, Records: func(yield func(*abi.Record) bool) {
 			for _, s := range p.Segments {
 				if !chosen(s) {
 					continue

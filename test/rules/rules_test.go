@@ -19,7 +19,7 @@ const internal = "reprise.dev/reprise/internal/"
 // A part is a folder of internal/, with everything below it that is not a part itself.
 // It may import only the parts of earlier layers.
 var layers = [][]string{
-	{"connlimit", "quantity"},
+	{"clockbounds", "connlimit", "quantity"},
 	{"shim/abi", "yamlfile", "causal", "fleettime", "metrics", "parallel"},
 	{"shim", "format", "fault", "mode", "config"},
 	{"pairing", "store/roster"},
@@ -48,7 +48,7 @@ var (
 
 // Pure packages decide, and leave acting to their callers.
 var (
-	pure   = []string{"causal", "format", "pairing", "seal", "fault"}
+	pure   = []string{"causal", "clockbounds", "format", "pairing", "seal", "fault"}
 	acting = []string{"os", "os/exec", "net", "net/http", "syscall", "math/rand", "math/rand/v2", "golang.org/x/sys/unix"}
 )
 

@@ -54,7 +54,7 @@ func TestTheFleetChanges(t *testing.T) {
 
 // changeOf returns a seed's change, or nil.
 func changeOf(seed uint64) *change {
-	if seed < firstChange {
+	if seed < firstChange || seed >= firstOutside {
 		return nil
 	}
 	return &changes[seed%uint64(len(changes))]

@@ -81,7 +81,7 @@ func (w *world) newRecorder(name string, c *cluster) *node {
 		cfg, log := l.config(), l.log()
 		return recorder.Run(l.ctx, recorder.Options{
 			Config: cfg, Name: name, Dir: n.dir(), WallSkew: n.skew, Log: log,
-			FS: l.fs, Monotonic: n.clock(l.boot), Etcd: etcdClient{from: l},
+			FS: l.fs, Monotonic: n.clock(l.boot), Kernel: n.kernel(l.boot), Etcd: etcdClient{from: l},
 			Listen: func(ctx context.Context, calls http.Handler) error {
 				w.locked(func() { l.calls, l.serving = calls, ctx })
 				<-ctx.Done()
@@ -109,7 +109,7 @@ func (w *world) newHost(name string, c *cluster) *host {
 	h.run = func(l *life) error {
 		return agent.Run(l.ctx, agent.Options{
 			Config: l.config(), Host: name, Cluster: c.name, Dir: h.dir(), HostDir: h.folder(l.boot), WallSkew: h.skew, Log: l.log(),
-			FS: l.fs, Monotonic: h.clock(l.boot),
+			FS: l.fs, Monotonic: h.clock(l.boot), Kernel: h.kernel(l.boot),
 			Ready: func() { w.locked(func() { h.opened = l.boot + 1 }) },
 		})
 	}

@@ -200,6 +200,9 @@ func (o *operator) pullAll() error {
 		}
 		o.locked(func() { o.counts["sealed seconds"] += int((s.To - s.From + 5e5) / 1e6) })
 	}
+	if o.measured() {
+		return o.verifyHalves(around)
+	}
 	return nil
 }
 

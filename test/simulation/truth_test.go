@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -21,6 +22,12 @@ import (
 type event struct {
 	process format.ProcessID
 	seq     uint64
+}
+
+// A stored event is one as a window has it.
+type stored struct {
+	*window.Segment
+	abi.Record
 }
 
 // eachEvent visits all that really happened from one time through another, lost events too. A Start
@@ -73,10 +80,6 @@ func (w *world) verify(dir string) error {
 	if err != nil {
 		return err
 	}
-	type stored struct {
-		*window.Segment
-		abi.Record
-	}
 	var all []stored
 	var segments []*window.Segment
 	for _, p := range pulled.Processes {
@@ -126,15 +129,24 @@ func (w *world) verify(dir string) error {
 		}
 		return fmt.Errorf("a false story: event %d of %s (%v), at %s, %s", e.Seq, p.name, p.ID, w.show(e.Time), problem)
 	}
+	if w.measured() {
+		if err := cmp.Or(w.verifyWatermarks(pulled, all), w.verifyOutside(pulled, held)); err != nil {
+			return fmt.Errorf("a false story: %w", err)
+		}
+	}
 	return w.eachEvent(pulled.From, pulled.To, func(p *process, r abi.Record, _ bool) error {
 		if _, ok := held[event{p.ID, r.Seq}]; ok {
 			return nil
 		}
 		who := format.Process{ID: p.ID, Name: p.name, Host: p.host.name, Cluster: p.host.cluster.name}
-		if !slices.ContainsFunc(pulled.Gaps(r.Time, r.Time), func(g window.Gap) bool { return g.Level == format.LevelMissing && g.Of(who) }) {
+		switch {
+		case slices.ContainsFunc(pulled.Gaps(r.Time, r.Time), func(g window.Gap) bool { return g.Level == format.LevelMissing && g.Of(who) }):
+			w.counts["events that a gap listed"]++
+		case w.mayHaveRisenPast(pulled.To, p, r.Seq):
+			w.counts["events left to the next window"]++
+		default:
 			return fmt.Errorf("is not in the window, and no gap lists it: a false seal. The gaps are %v", pulled.Missing)
 		}
-		w.counts["events that a gap listed"]++
 		return nil
 	})
 }
@@ -148,6 +160,9 @@ func (p *process) did(r abi.Record) bool {
 	logged := p.Logged[i]
 	same := bytes.Equal(logged.Data, r.Data)
 	logged.Data, r.Data = nil, nil
+	if p.host.world.measured() { // its stamp may have been raised
+		logged.Time = max(logged.Time, r.Time)
+	}
 	return same && reflect.DeepEqual(logged, r)
 }
 

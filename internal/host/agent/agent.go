@@ -57,6 +57,7 @@ type Options struct {
 	// Only a simulation sets these, in place of the machine's disk and its monotonic clock in µs.
 	FS        vfs.FS
 	Monotonic func() int64
+	Kernel    uint64 // identifies that clock
 }
 
 type agent struct {
@@ -121,6 +122,9 @@ func Run(ctx context.Context, o Options) (err error) {
 	defer o.Metrics.Show(a.figures)()
 
 	clock := fleettime.Config{WallSkew: o.WallSkew, File: filepath.Join(o.Dir, "clock"), Monotonic: o.Monotonic}
+	if clock.Name, clock.Kernel = o.Host, o.Kernel; o.Monotonic == nil {
+		clock.Kernel = hostdir.KernelClock(o.Config.Keys)
+	}
 	for _, r := range a.cluster.Recorders {
 		clock.Sources = append(clock.Sources, r.ReadClock)
 	}
@@ -215,7 +219,7 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 		c, err := collect.New(dir, a.sink, collect.Config{
 			Host: a.Host, Cluster: a.Cluster, Incarnation: a.incarnation,
 			Every: a.Config.CutEvery, Last: a.sink.last(), Joined: joined, Heard: a.clock.Heard,
-			ClockError: a.clock.Ahead, Kernel: a.sampleKernel, Untagged: untagged, Addresses: a.ownAddresses,
+			Clocks: a.clock.Report, Monotonic: a.clock.Monotonic, Untagged: untagged, Addresses: a.ownAddresses,
 		})
 		if err != nil {
 			return err

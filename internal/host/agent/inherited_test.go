@@ -13,7 +13,7 @@ func TestASpoolThatAnEarlierBootStampedFarAheadIsNotShipped(t *testing.T) {
 	const now, minute = 1_800_000_000_000_000, 60_000_000
 	for lastPromise, want := range map[int64]int64{now - minute: 0, now + minute: now + minute} {
 		synctest.Test(t, func(t *testing.T) {
-			recorder := func(context.Context) (int64, int64, bool, error) { return now, now, false, nil }
+			recorder := func(context.Context) (fleettime.Reading, error) { return fleettime.Reading{Fleet: now, Wall: now}, nil }
 			clock := fleettime.New(fleettime.Config{Sources: []fleettime.Source{recorder}, File: t.TempDir() + "/clock", Monotonic: func() int64 { return 1 }})
 			defer together(t.Context(), clock.Run)()
 			time.Sleep(time.Second)

@@ -24,6 +24,7 @@ import (
 	"sync"
 	"time"
 
+	"reprise.dev/reprise/internal/clockbounds"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/host/hostdir"
 )
@@ -49,10 +50,9 @@ type Config struct {
 
 	// Heard returns the time that the recorders last told, or 0. It is nil if the host is the whole fleet.
 	Heard func() int64
-	// ClockError, if not nil, returns a summary's ClockError.
-	ClockError func() int64
-	// Kernel, if not nil, returns a summary's Kernel.
-	Kernel func() format.KernelSample
+	// Clocks, if not nil, returns the exchanges for a summary's Clocks, and Monotonic then reads the host's clock.
+	Clocks    func() clockbounds.Report
+	Monotonic func() int64
 	// Untagged, if not nil, is told of the streams without tags that each summary covers, or that are still open.
 	Untagged func(Untagged)
 	// Addresses, if not nil, returns those of the machine.

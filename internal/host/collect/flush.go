@@ -33,6 +33,7 @@ type flush struct {
 	runs map[format.ProcessID][]format.Run
 
 	traffic traffic
+	clocks  readings
 }
 
 // A view is a ring as it was once its floor had been raised.
@@ -58,6 +59,7 @@ func (f *flush) run(ctx context.Context) error {
 	if err := f.images.work(ctx, f.marks); err != nil {
 		return err
 	}
+	f.clocks.drained = f.clocks.began
 	return f.commit(ctx, f.promise())
 }
 
@@ -66,6 +68,7 @@ func (f *flush) look() error {
 	if err := f.believe(f.time); err != nil {
 		return err
 	}
+	f.beginDraining()
 	f.dir.RaiseFloor(f.time)
 	if err := f.openRings(); err != nil {
 		return err
@@ -133,6 +136,7 @@ func (f *flush) add(m *mark, r *abi.Record) (err error) {
 	}
 	f.log.Append(id, r)
 	f.noteTraffic(m, r)
+	f.noteReading(m, r)
 	m.Mono, m.Wall, m.Gap = r.Mono, r.Wall, nil
 	if r.Kind == abi.Checkpoint {
 		m.Pending = append(slices.Clip(m.Pending), r.Seq)
@@ -245,12 +249,7 @@ func (f *flush) commit(ctx context.Context, s *format.Summary) error {
 		return err
 	}
 	s.Peers, s.Addresses, s.ListsAddresses = f.listPeers(), f.listAddresses(), true
-	if f.config.ClockError != nil {
-		s.ClockError = f.config.ClockError()
-	}
-	if f.config.Kernel != nil {
-		s.Kernel = f.config.Kernel()
-	}
+	f.reportClocks(s)
 	f.coverUnknownStamps(s)
 	s.Unconfirmed, s.Unfollowed = f.doubted != 0, f.unfollowed
 	orphan := f.reportOrphan(s)

@@ -5,7 +5,9 @@
 //   - the tables say of each part of a log just what is in it;
 //   - the window is closed: each read has its payload, or a write in the same epoch to regenerate it,
 //     and no read names a write that comes after the window's end;
-//   - the order is causal: each read is stamped after its write, and each delivery after its send.
+//   - each read is stamped after its write, and each delivery after its send.
+//
+// It cannot verify the order of a cause that passed outside the record, and reports what that rests on.
 //
 // It goes through the window a few seconds at a time, with the processes in parallel. Since a cause
 // is stamped before its effect, only the last two such slices need be remembered, and its memory
@@ -42,6 +44,7 @@ type Report struct {
 	Processes int `json:"processes"`
 	Epochs    int `json:"epochs"`
 	Counts
+	Order
 
 	TagBytes     uint64 `json:"tag_bytes"`
 	TaggedWrites uint64 `json:"tagged_writes"`
@@ -57,6 +60,8 @@ type Counts struct {
 	Paired uint64 `json:"paired_deliveries"`
 	// Inversions counts those of them that the two wall clocks put before their send.
 	Inversions uint64 `json:"wall_clock_inversions"`
+	// Inputs counts the events by which a cause may have come from outside the record.
+	Inputs uint64 `json:"outside_inputs"`
 }
 
 func (c *Counts) add(d Counts) {
@@ -64,6 +69,7 @@ func (c *Counts) add(d Counts) {
 	c.Deliveries += d.Deliveries
 	c.Paired += d.Paired
 	c.Inversions += d.Inversions
+	c.Inputs += d.Inputs
 }
 
 const (
@@ -96,7 +102,7 @@ func Window(ctx context.Context, w *window.Window, progress func(done, events ui
 	}
 	report := &Report{
 		From: window.Time(w.From), To: window.Time(w.To), Derived: w.Derived, Absent: w.Absent, Missing: w.Missing, Hosts: w.Hosts, Outside: w.Outside,
-		Processes: len(c.scans), Epochs: len(w.Share(w.Held)), Counts: counts,
+		Processes: len(c.scans), Epochs: len(w.Share(w.Held)), Counts: counts, Order: orderOf(w),
 		TagBytes: w.TagBytes, TaggedWrites: w.TaggedWrites, Sizes: sizes,
 	}
 	if w.InPart() {

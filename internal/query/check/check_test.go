@@ -58,7 +58,7 @@ func TestCounts(t *testing.T) {
 		t.Fatal(err)
 	}
 	// All that a sent arrives before it left, by the wall clocks; b's answer does not.
-	want := check.Counts{Events: 23, Deliveries: 6, Paired: 5, Inversions: 4}
+	want := check.Counts{Events: 23, Deliveries: 6, Paired: 5, Inversions: 4, Inputs: 1}
 	if report.Counts != want || report.Processes != 2 || report.Epochs != 3 {
 		t.Errorf("got %+v, want %+v in 2 processes and 3 epochs", report, want)
 	}

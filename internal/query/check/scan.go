@@ -93,6 +93,8 @@ func (sc *scan) take(s *window.Segment, r *abi.Record) error {
 		sc.now = append(sc.now, writeOf(r))
 	} else if from, linked := sc.links.Sender(s, r); linked {
 		sc.addRead(r, from)
+	} else if _, returns := format.Outside(r); returns {
+		sc.counts.Inputs++
 	}
 	if sc.part.Add(r); r.Seq == sc.parts[0].Last {
 		// Searches go by what the table says, and decode little else.

@@ -133,7 +133,7 @@ func (w stored) wantStrangers(write, read occurrence) {
 	w.t.Helper()
 	w.wantNoLink(read)
 	got := w.event(read)
-	if x := must.Get(w.Why(w.event(write), got, inspect.DefaultUncertainty)); x.Relation != causal.Unknown || got.Peer != inspect.Outside {
+	if x := must.Get(w.Why(w.event(write), got)); x.Relation != causal.Unknown || got.Peer != inspect.Outside {
 		w.t.Errorf("why says %s, and %v is said to be from %s", x.Relation, got.ID, got.Peer)
 	}
 }

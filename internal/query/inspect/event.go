@@ -102,16 +102,18 @@ func ParseKind(name string) (Kind, error) {
 // An Inspector answers questions about one window. It is safe for concurrent use.
 type Inspector struct {
 	*window.Window
-	links     *links.Table
-	clocks    func() []uint64
-	schemas   sync.Map // for each binary, a function that scans it once
-	uncertain sync.Map // for each slice of time, a function that finds its uncertainSpans once
+	links  *links.Table
+	clocks func() []uint64
+
+	processClocks func() []window.Clock
+	schemas       sync.Map // for each binary, a function that scans it once
+	uncertain     sync.Map // for each slice of time, a function that finds its uncertainSpans once
 }
 
 // New returns an Inspector.
 func New(w *window.Window) *Inspector {
 	in := &Inspector{Window: w, links: links.New(w)}
-	in.clocks = sync.OnceValue(in.readClocks)
+	in.clocks, in.processClocks = sync.OnceValue(in.readClocks), sync.OnceValue(in.ProcessClocks)
 	return in
 }
 

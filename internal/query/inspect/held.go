@@ -21,7 +21,7 @@ type heldCall struct {
 	beganMono    int64
 }
 
-// leastHeld is the shortest time for which a call counts as held, in µs. DefaultUncertainty has room for less.
+// leastHeld is the shortest time for which a call counts as held, in µs. Every uncertainty has room for less.
 const leastHeld = 50_000
 
 // mayCause reports whether a call may have led to another process's return from the outside, though it is stamped

@@ -7,7 +7,6 @@ import (
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/must"
-	"reprise.dev/reprise/internal/pairing"
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/shim/abi"
 )
@@ -71,9 +70,9 @@ func (m *model) verify(w stored) {
 		case holdsCause && m.isDecidable(f, events) && !follows(f, f.cause) && !excused:
 			m.t.Fatalf("%v is stored before its cause, %v, by %+v", f, f.cause, f.link)
 		case !inWindow:
-		case f.cause != nil && !slices.Contains(m.absent, f.cause.Host) && f.cause.Time > w.To && m.isDecidable(f, events) && m.maxAhead < pairing.UsualSkew && !holdsCause:
+		case f.cause != nil && !slices.Contains(m.absent, f.cause.Host) && f.cause.Time > w.To && m.isDecidable(f, events) && (m.measured || m.maxAhead < 250_000) && !holdsCause:
 			m.t.Fatalf("%v is in the window, and its cause, %v, is after the cut", f, f.cause)
-		case !follows(f, latest[f]) && (m.machines == 1 && !excused && !m.stops || !e.OrderUncertain):
+		case !follows(f, latest[f]) && ((m.machines == 1 || m.measured) && !excused && !m.stops || !e.OrderUncertain):
 			m.t.Fatalf("%v is stored before a cause, %v; on %d machines, marked: %v", f, latest[f], m.machines, e.OrderUncertain)
 		}
 		if f.Kind == abi.Read && f.Flags&abi.Tagged == 0 {
@@ -82,7 +81,7 @@ func (m *model) verify(w stored) {
 			}
 		}
 		if holdsCause && f.cause.actor != f.actor && m.IntN(8) == 0 {
-			if x := must.Get(w.Why(events[f.cause], e, inspect.DefaultUncertainty)); x.Relation != causal.Before && x.Relation != causal.Unknown {
+			if x := must.Get(w.Why(events[f.cause], e)); x.Relation != causal.Before && x.Relation != causal.Unknown {
 				m.t.Fatalf("why says %s of %v and its effect, %v", x.Relation, f.cause, f)
 			}
 		}

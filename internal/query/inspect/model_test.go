@@ -90,10 +90,11 @@ type packet struct {
 func newModel(t *testing.T, seed uint64) *model {
 	m := &model{skewed: newSkewed(t), Rand: rand.New(rand.NewPCG(seed, 1))}
 	m.machines, m.maxAhead = 1+m.IntN(3), oneOf[int64](m, 3000, 100_000, 2*second)
-	m.lookalikes, m.stops = m.IntN(2) == 0, m.IntN(3) == 0
+	m.lookalikes, m.stops, m.measured = m.IntN(2) == 0, m.IntN(3) == 0, seed%4 != 3
 	for i := range 2 + m.IntN(4) {
 		a := &actor{machine: i % m.machines, ip: fmt.Sprint("10.0.0.", i+1)}
 		a.member = &member{Process: m.Born(fmt.Sprint("p", i)), fleet: m.skewed, ahead: m.Int64N(m.maxAhead), fds: 100}
+		a.Uptime = -int64(a.machine) * 1000 * second
 		a.Host, m.actors = a.Name, append(m.actors, a)
 	}
 	for _, a := range m.actors {
@@ -111,8 +112,7 @@ func oneOf[T any](m *model, all ...T) T { return all[m.IntN(len(all))] }
 // log adds an event. r.Time is the least stamp that a tag demands.
 func (m *model) log(a *actor, r abi.Record) *fact {
 	m.now += 20
-	boot := int64(a.machine) * 1000 * second
-	r.Time, r.Mono, r.Wall = max(r.Time, a.lastTime, m.now+a.ahead), m.now-boot, boot
+	r.Time, r.Mono, r.Wall = max(r.Time, a.lastTime, m.now+a.ahead), m.now+a.Uptime, -a.Uptime
 	if r.Kind == abi.Checkpoint {
 		r = a.CheckpointWith(a.epoch, r)
 	} else {

@@ -1,12 +1,8 @@
 package inspect
 
 import (
-	"slices"
-
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/links"
-	"reprise.dev/reprise/internal/pairing"
-	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -31,19 +27,4 @@ func (in *Inspector) peer(s *window.Segment, r *abi.Record) string {
 		return "unknown"
 	}
 	return id.String()
-}
-
-// readClocks returns, for each process, a number that is equal in those which read one monotonic clock, or 0.
-func (in *Inspector) readClocks() []uint64 {
-	if in.Derived != "" { // a rerun simulates each process's clock
-		return make([]uint64, len(in.Processes))
-	}
-	clocks := make([]pairing.Clock, len(in.Processes))
-	parallel.For(len(clocks), func(i int) {
-		s := in.Processes[i].Segments[0]
-		if c := in.RecordsFrom(s, s.Checkpoint); c.Next() {
-			clocks[i] = pairing.ClockOf(s.Process.Host, slices.Contains(in.Clones, s.Process.Host), &c.Record)
-		}
-	})
-	return pairing.SharedClocks(clocks)
 }

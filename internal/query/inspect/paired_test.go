@@ -2,6 +2,7 @@ package inspect_test
 
 import (
 	"encoding/binary"
+	"fmt"
 	"net/netip"
 	"slices"
 	"syscall"
@@ -27,13 +28,19 @@ type skewed struct {
 	holds  func(format.ProcessID, uint64) bool
 	absent []string
 
-	clockError int64             // what the summaries say
-	more       []*format.Summary // other hosts'
+	measured   bool  // the summaries have exchanges, and each kernel's monotonic clock has an origin of its own
+	clockError int64 // what they say otherwise
 }
 
 func newSkewed(t *testing.T) *skewed {
 	b := windowtest.New(t)
 	return &skewed{Builder: b, t: t, now: b.Now + 1000, from: b.Now}
+}
+
+func newMeasured(t *testing.T) *skewed {
+	f := newSkewed(t)
+	f.measured = true
+	return f
 }
 
 type member struct {
@@ -52,7 +59,10 @@ func (f *skewed) start(name string, ahead int64, checkpoint ...abi.Record) *memb
 	m.Host, f.now = name, f.Now
 	r := append(checkpoint, abi.Record{})[0]
 	f.now += 100
-	r.Time, r.Mono = f.now+ahead, f.now
+	if f.measured {
+		m.Uptime = -int64(r.Stream) * 1000 * second
+	}
+	r.Time, r.Mono = f.now+ahead, f.now+m.Uptime
 	m.CheckpointWith(1, r)
 	return m
 }
@@ -65,7 +75,7 @@ type occurrence struct {
 
 func (m *member) do(r abi.Record) occurrence {
 	m.fleet.now += 100
-	r.Time, r.Mono = m.fleet.now+m.ahead, m.fleet.now
+	r.Time, r.Mono = m.fleet.now+m.ahead, m.fleet.now+m.Uptime
 	return occurrence{m, m.Add(r)}
 }
 
@@ -140,7 +150,10 @@ func (f *skewed) through(to int64) stored {
 	f.Now = max(f.Now, to)
 	summaries := f.Summaries()
 	summaries[len(summaries)-1].ClockError = f.clockError
-	w := f.Finish(window.Plan(append(summaries, f.more...), window.Span{From: f.from, To: to, Holds: f.holds, Absent: f.absent}))
+	if f.measured {
+		summaries = append(summaries, f.Measurements(max(f.now, to)+3*second)...)
+	}
+	w := f.Finish(window.Plan(summaries, window.Span{From: f.from, To: to, Holds: f.holds, Absent: f.absent}))
 	if _, err := check.Window(f.t.Context(), w, nil); err != nil {
 		f.t.Fatal(err)
 	}
@@ -168,7 +181,7 @@ func (w stored) wantLink(write, read occurrence) {
 	w.t.Helper()
 	w.wantOrder(write, read)
 	sent, got := w.event(write), w.event(read)
-	if x := must.Get(w.Why(sent, got, inspect.DefaultUncertainty)); x.Relation != causal.Before {
+	if x := must.Get(w.Why(sent, got)); x.Relation != causal.Before {
 		w.t.Errorf("why says %s of %v and its read", x.Relation, sent.ID)
 	}
 	if l := must.Get(w.Link([]inspect.Event{got}))[0]; got.Peer != write.Name || l.SentAt == nil || *l.SentAt != sent.ID {
@@ -426,9 +439,9 @@ func askInTurn(f *skewed, clocks [2]uint64) (steps []occurrence) {
 
 func TestProcessesThatShareAClockAreOrderedThroughTheOutside(t *testing.T) {
 	for _, bystanders := range []int{0, 70} {
-		f := newSkewed(t)
-		for range bystanders {
-			f.start("bystander", 0, abi.Record{Stream: 7})
+		f := newMeasured(t)
+		for i := range bystanders {
+			f.start(fmt.Sprint("bystander-", i), 0, abi.Record{Stream: 7})
 		}
 		steps := askInTurn(f, [2]uint64{7, 7})
 		w := f.whole()
@@ -440,7 +453,7 @@ func TestProcessesThatShareAClockAreOrderedThroughTheOutside(t *testing.T) {
 		}
 	}
 
-	f := newSkewed(t)
+	f := newMeasured(t)
 	steps := askInTurn(f, [2]uint64{7, 8})
 	if e := f.whole().event(steps[1]); !e.OrderUncertain {
 		t.Errorf("%v is not marked, though its cause is on another machine", e.ID)

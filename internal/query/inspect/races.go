@@ -71,32 +71,30 @@ func (l *logs) mayCauseOutside(r *Race) (bool, error) {
 	if earlier, err := l.settledBefore(sent, r.First); earlier || err != nil {
 		return false, err
 	}
-	x, err := l.in.Why(r.First, sent, DefaultUncertainty)
+	x, err := l.in.Why(r.First, sent)
 	if err != nil || x.Relation != causal.Unknown {
 		return false, err
 	}
 	// From the earlier stamp to the later is tried first. If the send is the earlier, a way back from the first delivery may remain.
-	if x.Left == nil || sent.Time.Before(r.First.Time) {
+	if x.detour == nil || x.detour.Left == nil || sent.Time.Before(r.First.Time) {
 		return true, nil
 	}
-	return x.Left.ID == r.First.ID || causal.History{Logs: l}.Precedes(r.First.Stamp(), x.Left.Stamp()), l.failure()
+	left := x.detour.Left.Stamp
+	return left.ID == r.First.Stamp().ID || causal.History{Logs: l}.Precedes(r.First.Stamp(), left), l.failure()
 }
 
 // settledBefore reports whether a send, or else all that its recorded past had learned from the outside, came before
 // a delivery by a monotonic clock that their processes share. The delivery then cannot have caused it through the outside.
 func (l *logs) settledBefore(sent, delivery Event) (bool, error) {
 	in := l.in
-	clockOf := func(p *window.Process) uint64 { return in.clocks()[slices.Index(in.Processes, p)] }
-	clock := clockOf(delivery.Segment.Process)
-	earlier := func(e Event) bool { return clockOf(e.Segment.Process) == clock && e.Record.Mono < delivery.Record.Mono }
-	if clock == 0 || earlier(sent) {
-		return clock != 0, nil
+	earlier := func(e Event) bool { return in.shareAClock(&e, &delivery) && e.Record.Mono < delivery.Record.Mono }
+	if !in.shareAClock(&delivery, &delivery) { // its clock is unknown
+		return false, nil
 	}
-	uncertainty, err := in.uncertaintyIn(delivery.Record.Time, delivery.Record.Time)
-	if err != nil {
-		return false, err
+	if earlier(sent) {
+		return true, nil
 	}
-	since := delivery.Record.Time - uncertainty
+	since := delivery.Record.Time - in.uncertaintyIn(delivery.Record.Time, delivery.Record.Time)
 	if since < in.From || in.Partial() || in.Whole() != nil { // then the window may lack part of that past
 		return false, nil //nolint:nilerr // a share of a window is no failure
 	}
@@ -206,7 +204,7 @@ func (l *logs) causes(first, second *Message, before []Message) (bool, error) {
 		}
 		return r.Kind == abi.Read
 	}}
-	_, chained := causal.Chain(l.in.hearings(scan.Records(first.Record.Time, sent.Record.Time)), first.Stamp().ID, sent.Stamp().ID)
+	_, chained := causal.Chain(l.in.hearings(scan.Records(first.Record.Time, sent.Record.Time)), first.Stamp().ID, sent.Stamp().ID, nil)
 	return chained, cmp.Or(l.failure(), scan.Err)
 }
 

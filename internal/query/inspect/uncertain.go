@@ -1,21 +1,24 @@
 package inspect
 
 import (
+	"math"
 	"sort"
 	"sync"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/pairing"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
 
-// A cause that passes outside the record carries no tag, so it can be stamped up to
-// DefaultUncertainty later than the event at which it returns. An event that follows on the return
-// may be stored before one of its causes if it is stamped no later than a way out that such a cause may have taken.
+// A cause that passes outside the record carries no tag, so it can be stamped later than the event at which it returns,
+// by as much as uncertaintyIn says. An event that follows on the return may be stored before one of its causes
+// if it is stamped no later than a way out that such a cause may have taken.
 
 // uncertainSlice is how much of a window is read at a time to find those events, in µs.
 const uncertainSlice = 4_000_000
+
+// widestTraced is the greatest uncertainty, in µs, for which those events are sought. Beyond it, all are marked.
+const widestTraced = 10_000_000
 
 // An uncertainSpan is a process's events from number first on that are stamped before until.
 type uncertainSpan struct {
@@ -54,14 +57,14 @@ func (in *Inspector) MarkOrder(e *Event) error {
 func (in *Inspector) findUncertain(from, through int64) (uncertainSpans, error) {
 	// Spans end on a multiple of grain, so that a busy process has few.
 	const grain = 10_000
-	uncertainty, err := in.uncertaintyIn(from, through)
-	if err != nil {
-		return nil, err
+	uncertainty, spans := in.uncertaintyIn(from, through), uncertainSpans{}
+	if uncertainty > widestTraced {
+		for _, p := range in.Processes {
+			spans[p.ID] = []uncertainSpan{{until: math.MaxInt64}}
+		}
+		return spans, nil
 	}
 	since := from - uncertainty - grain
-	if in.Partial() {
-		since = from - pairing.MaxSkew - grain
-	}
 	held, err := in.heldCalls(from, through+uncertainty)
 	if err != nil {
 		return nil, err
@@ -87,13 +90,10 @@ func (in *Inspector) findUncertain(from, through int64) (uncertainSpans, error) 
 		},
 		Skip: func(p *window.Part) bool { return p.Returns == 0 && len(p.Heard) == 0 },
 	}
-	spans := uncertainSpans{}
 	for s, r := range scan.Records(since, through) {
 		until := (r.Time+uncertainty)/grain*grain + grain
 		switch write, known := in.writeOf(s, r); {
-		case known && in.isAbsent(write.Process):
-			// That host's clock may have been too far behind for its stamps to follow those of its causes.
-			until = (r.Time+pairing.MaxSkew)/grain*grain + grain
+		case known && in.isAbsent(write.Process): // what led to that write is as unknown as the outside
 		case known:
 			until = spans.until(format.ProcessID(write.Process), write.Seq)
 		default:

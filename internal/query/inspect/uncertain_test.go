@@ -27,7 +27,7 @@ func TestEventsThatMayBeStoredBeforeACauseAreMarked(t *testing.T) {
 	earlier.Read()
 	timer(bystander, false)
 	bystander.Add(abi.Record{Kind: abi.Output, FD: 1, Result: 1})
-	b.Now += 2 * inspect.DefaultUncertainty.Microseconds()
+	b.Now += 2 * int64(inspect.CallAllowance)
 	timer(front, false)
 	timer(back, false)
 
@@ -42,7 +42,7 @@ func TestEventsThatMayBeStoredBeforeACauseAreMarked(t *testing.T) {
 }
 
 func TestOrderIsCertainWhereNoCauseCanBeListedLater(t *testing.T) {
-	output, doubt := abi.Record{Kind: abi.Output, FD: 1, Result: 1}, inspect.DefaultUncertainty.Microseconds()
+	output, doubt := abi.Record{Kind: abi.Output, FD: 1, Result: 1}, int64(inspect.CallAllowance)
 	for name, want := range map[string]bool{
 		"no other output": false, "output before the event": false, "output beyond the doubt": false, "output that follows": false,
 		"output within the doubt": true, "an exit": true, "a lost tag": true, "the window's end": true,

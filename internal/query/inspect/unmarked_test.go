@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"reprise.dev/reprise/internal/causal"
-	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/query/check"
 	"reprise.dev/reprise/internal/query/inspect"
@@ -20,7 +19,7 @@ func (w stored) wantDoubt(cause, effect occurrence) {
 	if !w.event(effect).OrderUncertain {
 		w.wantOrder(cause, effect)
 	}
-	if x := must.Get(w.Why(w.event(cause), w.event(effect), inspect.DefaultUncertainty)); x.Relation != causal.Unknown {
+	if x := must.Get(w.Why(w.event(cause), w.event(effect))); x.Relation != causal.Unknown {
 		w.t.Errorf("why says %s of a cause and its effect", x.Relation)
 	}
 }
@@ -46,41 +45,9 @@ func TestACauseThroughAnAbsentHostIsOrderedOrMarked(t *testing.T) {
 	f.whole().wantDoubt(cause, effect)
 }
 
-// askClones has a client ask two machines with one boot id in turn. The first's monotonic clock is some
-// µs ahead of the second's, and its stamps 3 ms.
-func askClones(t *testing.T, apart int64, settings [2]uint64, switches ...uint64) {
-	f := newSkewed(t)
-	for i, count := range switches { // the two agents count by turns
-		sample := format.KernelSample{Clock: 7, Before: int64(i) * second, After: int64(i) * second, Switches: count}
-		f.more = append(f.more, &format.Summary{Host: []string{"a", "b"}[i%2], Since: f.now, Time: f.now + 1, Kernel: sample})
-	}
-	f.now += apart
-	a := f.start("a", 3000-apart, abi.Record{Stream: 7, Sent: settings[0]})
-	first := a.accept(serverAddress, "10.7.7.7:1")
-	f.Now, f.now = f.now-apart, f.now-apart
-	b := f.start("b", 0, abi.Record{Stream: 7, Sent: settings[1]})
-	next := b.accept("10.0.0.3:80", "10.7.7.7:2")
-	f.now += apart
-	first.read("step")
-	cause := a.print()
-	first.write("done")
-	f.now -= apart
-	next.read("step")
-	effect := b.print()
-	f.whole().wantDoubt(cause, effect)
-}
-
-func TestClonesWhoseKernelsCountApartDoNotShareAClock(t *testing.T) {
-	askClones(t, 3000, [2]uint64{5, 5}, 1000, 5000, 2000, 6000)
-}
-
-func TestClonesWhoseWallClocksWereSetDoNotShareAClock(t *testing.T) {
-	askClones(t, 3000, [2]uint64{5, 6})
-}
-
 // A process is stopped as it releases a lock, and that call is recorded only when it continues.
 func TestAnEffectOfACallThatWasStoppedIsMarked(t *testing.T) {
-	f := newSkewed(t)
+	f := newMeasured(t)
 	a, b := f.start("a", 0, abi.Record{Stream: 7}), f.start("b", 0, abi.Record{Stream: 7})
 	flock := abi.Record{Kind: abi.Syscall, Op: syscall.SYS_FLOCK, FD: 5}
 	before := a.do(abi.Record{Kind: abi.Clock})
@@ -266,39 +233,4 @@ func TestAReadThatPassesAShortWriteIsLinkedThoughNoneWasRefused(t *testing.T) {
 		Kind: abi.Read, Flags: abi.Tagged | abi.Kept, FD: s.fd, Conn: c.conn, Peer: uint64(client.ID), Sent: short.Seq, Result: 5, Data: pieces([]byte("hello")),
 	})
 	f.whole().wantLink(rest, read)
-}
-
-func TestAHostWhoseAgentReportsItsClockAheadIsMarked(t *testing.T) {
-	passFromAHostThatIsAhead(t, second)
-}
-
-// passFromAHostThatIsAhead has a cause leave a host whose stamps and wall clock are both a second ahead.
-func passFromAHostThatIsAhead(t *testing.T, reported int64) {
-	f := newSkewed(t)
-	f.clockError = reported
-	a, b := f.start("a", second, abi.Record{Stream: 7, Wall: second}), f.start("b", 0, abi.Record{Stream: 8})
-	flock := abi.Record{Kind: abi.Syscall, Op: syscall.SYS_FLOCK, FD: 5, Wall: second}
-	released := a.do(flock)
-	flock.Wall = 0
-	b.do(flock)
-	effect := b.print()
-	f.whole().wantDoubt(released, effect)
-}
-
-func TestADialFarAfterTheCutIsSeenIfItsAgentReportsTheClock(t *testing.T) {
-	dialFarAfterTheCut(t, second)
-}
-
-func dialFarAfterTheCut(t *testing.T, reported int64) {
-	f := newSkewed(t)
-	f.clockError = reported
-	client, server := f.start("client", second), f.start("server", 0)
-	f.Flush()
-	f.now += 2 * second
-	cut := f.now + 5000
-	client.dial(clientAddress, serverAddress).write("ping")
-	early := server.accept(serverAddress, clientAddress).read("ping")
-	if lists(f.through(cut).Window, early) {
-		t.Error("the window has a read, and not its write")
-	}
 }

@@ -1,21 +1,11 @@
 package inspect
 
 import (
-	"iter"
 	"math"
-	"slices"
-	"time"
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/shim/abi"
-	"reprise.dev/reprise/internal/window"
 )
-
-// DefaultUncertainty is how far apart two hosts' readings of the fleet's time are taken to be, at
-// most. Agents keep them much closer, but too small a bound could deny a cause, while too large a
-// one only says unknown more often. It is widened where the logs show clocks that disagree by more.
-const DefaultUncertainty = 250 * time.Millisecond
 
 // An Explanation says how one event stands to another, and shows why.
 type Explanation struct {
@@ -24,34 +14,43 @@ type Explanation struct {
 	// the delivery of each message on the way. It is empty unless one happened before the other.
 	Chain []Event `json:"chain"`
 
-	// If the relation is unknown, a cause may have left the record at one event and returned at
-	// another. Either is nil where it cannot be named.
+	// Others are the events of Chain that carry some other story than the one that was asked about.
+	Others []format.EventID `json:"other_story,omitempty"`
+
+	// If the relation is unknown, a cause may have left the record at one event and returned at a later
+	// one. Both are nil if no such path is known, and Left alone if the window may lack it.
 	Left     *Event `json:"left,omitempty"`
 	Returned *Event `json:"returned,omitempty"`
+
+	// Intervals are those of the two events.
+	Intervals [2]Interval `json:"intervals"`
+
+	detour *causal.Detour
 }
 
-// Why says how a stands to b.
-func (in *Inspector) Why(a, b Event, uncertainty time.Duration) (*Explanation, error) {
+// Why says how a stands to b. If it is given the events of a story, its chain keeps to those where it can.
+func (in *Inspector) Why(a, b Event, story ...Message) (*Explanation, error) {
+	return in.why(a, b, in.uncertaintyIn, story)
+}
+
+func (in *Inspector) why(a, b Event, uncertaintyIn func(from, through int64) int64, story []Message) (*Explanation, error) {
 	l := &logs{in: in, whole: in.From}
 	if in.Partial() || in.Whole() != nil { // then no time is known completely
 		l.whole = math.MaxInt64
 	}
-	history := causal.History{Logs: l, From: l.whole, Through: in.To, Uncertainty: uncertainty.Microseconds()}
+	first, last := min(a.Record.Time, b.Record.Time), max(a.Record.Time, b.Record.Time)
+	history := causal.History{Logs: l, From: l.whole, Through: in.To, Uncertainty: uncertaintyIn(first, last)}
 	answer := history.Relate(a.Stamp(), b.Stamp())
-	if answer.Relation == causal.Concurrent && uncertainty == DefaultUncertainty {
+	if answer.Relation == causal.Concurrent {
 		var lasted int64 // if either is a call that was held
 		for _, e := range []*Event{&a, &b} {
-			t := e.Record.Time
-			wider, err := in.uncertaintyIn(t, t)
-			l.fail(err)
-			history.Uncertainty = max(history.Uncertainty, wider)
-			held, err := in.heldCallsOf(e.Segment.Process, t, t-1)
+			held, err := in.heldCallsOf(e.Segment.Process, e.Record.Time, e.Record.Time-1)
 			if l.fail(err); len(held) > 0 {
 				lasted = max(lasted, held[0].ended-held[0].began)
 			}
 		}
-		history.Uncertainty += lasted
-		if history.Uncertainty > uncertainty.Microseconds() {
+		if lasted > 0 {
+			history.Uncertainty = uncertaintyIn(first-lasted, last) + lasted
 			answer = history.Relate(a.Stamp(), b.Stamp())
 		}
 	}
@@ -59,24 +58,45 @@ func (in *Inspector) Why(a, b Event, uncertainty time.Duration) (*Explanation, e
 		return nil, err
 	}
 
-	x := &Explanation{Relation: answer.Relation, Chain: []Event{}}
+	x := &Explanation{Relation: answer.Relation, Chain: []Event{}, Intervals: [2]Interval{in.intervalOf(&a), in.intervalOf(&b)}, detour: answer.Detour}
 	var err error
 	switch answer.Relation {
 	case causal.Before:
-		x.Chain, err = in.chain(a, b, answer.Chain)
+		err = in.chain(x, a, b, answer.Chain, newPlot(story))
 	case causal.After:
-		x.Chain, err = in.chain(b, a, answer.Chain)
+		err = in.chain(x, b, a, answer.Chain, newPlot(story))
 	case causal.Unknown:
-		x.Returned, err = in.at(answer.Detour.Returned.ID)
-		if left := answer.Detour.Left; left != nil && err == nil {
-			x.Left, err = in.at(left.ID)
-		}
+		err = in.showDetour(x, first)
 	case causal.Concurrent:
-		if a.Process == b.Process { // two lives: whatever began the one may have seen the other end
+		// Of two lives, whatever began the one may have seen the other end. And a process at
+		// the messages level may have passed a cause on by shared memory, which its log does not show.
+		if a.Process == b.Process || len(in.Gaps(first-history.Uncertainty, last+history.Uncertainty)) > 0 {
 			x.Relation = causal.Unknown
 		}
 	}
 	return x, err
+}
+
+// showDetour names the ends of x's detour, if all that is known of the clocks puts them in a possible order.
+// since is the stamp of the earlier of the two events.
+func (in *Inspector) showDetour(x *Explanation, since int64) error {
+	d := x.detour
+	if d.Returned.Time < since || d.Left != nil && d.Left.Time >= d.Returned.Time {
+		return nil
+	}
+	returned, err := in.at(d.Returned.ID)
+	if err != nil || d.Left == nil {
+		x.Returned = returned
+		return err
+	}
+	left, err := in.at(d.Left.ID)
+	if err != nil {
+		return err
+	}
+	if !in.shareAClock(left, returned) || left.Record.Mono <= returned.Record.Mono {
+		x.Left, x.Returned = left, returned
+	}
+	return nil
 }
 
 func (in *Inspector) holds(id causal.ID) bool {
@@ -87,56 +107,4 @@ func (in *Inspector) holds(id causal.ID) bool {
 func (in *Inspector) at(id causal.ID) (*Event, error) {
 	e, err := in.Event(in.Process(format.ProcessID(id.Process)).Event(id.Seq))
 	return &e, err
-}
-
-// A chain of whole messages is sought among all processes for the first of these times after a
-// cause, and among those of the proof for the second.
-const widely, narrowly = 500 * time.Millisecond, 20 * time.Second
-
-// chain returns the events by which a reaches b. The proof is in reads and writes, but one of
-// those may be a ping, or hold ten RPCs; so a chain of whole messages is shown if one is near.
-func (in *Inspector) chain(a, b Event, proof []causal.Step) ([]Event, error) {
-	scan := &Scan{Window: in.Window, Processes: []*window.Process{a.Segment.Process}, Keep: func(_ *window.Segment, r *abi.Record) bool {
-		return format.IsDelivery(r)
-	}}
-	for _, hop := range proof {
-		if p := in.Process(format.ProcessID(hop.Process)); !slices.Contains(scan.Processes, p) {
-			scan.Processes = append(scan.Processes, p)
-		}
-	}
-	for _, within := range []time.Duration{narrowly, widely} {
-		until := min(b.Record.Time, a.Record.Time+within.Microseconds())
-		if hops, ok := causal.Chain(in.hearings(scan.Records(a.Record.Time, until)), a.Stamp().ID, b.Stamp().ID); ok {
-			proof = hops
-			break
-		}
-		scan.Processes = in.Processes
-	}
-	chain := []Event{a}
-	for _, hop := range proof {
-		for _, id := range []causal.ID{hop.From, hop.ID} {
-			if id == a.Stamp().ID || id == b.Stamp().ID || !in.holds(id) {
-				continue
-			}
-			e, err := in.at(id)
-			if err != nil {
-				return nil, err
-			}
-			chain = append(chain, *e)
-		}
-	}
-	return append(chain, b), scan.Err
-}
-
-// hearings turns deliveries into steps that hear their sends.
-func (in *Inspector) hearings(records iter.Seq2[*window.Segment, *abi.Record]) iter.Seq[causal.Step] {
-	return func(yield func(causal.Step) bool) {
-		for s, r := range records {
-			send, known := in.links.Sender(s, r)
-			step := causal.Step{Stamp: stamp(s, r), Kind: causal.Hear, From: idOf(send)}
-			if known && !yield(step) {
-				return
-			}
-		}
-	}
 }

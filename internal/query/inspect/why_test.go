@@ -88,7 +88,7 @@ func TestOrderAndWhyAgreeWithVectorClocks(t *testing.T) {
 			if want == causal.Before && i > j || want == causal.After && i < j {
 				t.Fatalf("seed %d: %v happened %s %v, and is listed the other way", seed, a.ID, want, b.ID)
 			}
-			x, err := in.Why(a, b, inspect.DefaultUncertainty)
+			x, err := in.Why(a, b)
 			if err != nil || x.Relation != want {
 				t.Fatalf("seed %d: %v to %v is %+v, %v; want %s", seed, a.ID, b.ID, x, err, want)
 			}
@@ -125,7 +125,7 @@ func TestUnknownIsJustWhatTheOutsideCouldHaveJoined(t *testing.T) {
 			if want != truth.Relate(a.Stamp().ID, b.Stamp().ID) {
 				want = causal.Unknown
 			}
-			x, err := in.Why(a, b, 0)
+			x, err := in.WhyByExactClocks(a, b)
 			if err != nil || x.Relation != want || want == causal.Unknown && (x.Left == nil || x.Returned == nil) {
 				t.Fatalf("seed %d: %v to %v is %+v, %v; want %s", seed, a.ID, b.ID, x, err, want)
 			}
@@ -149,7 +149,7 @@ func why(t *testing.T, w *window.Window, p *windowtest.Process, a abi.Record, q 
 	if err != nil {
 		t.Fatal(err)
 	}
-	x, err := in.Why(first, second, inspect.DefaultUncertainty)
+	x, err := in.Why(first, second)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1457,6 +1457,7 @@ func (x *AdmitResponse) GetMembers() []string {
 
 type ClockRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stores        bool                   `protobuf:"varint,1,opt,name=stores,proto3" json:"stores,omitempty"` // the caller is an agent that stores the answer's exchanges
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1491,11 +1492,22 @@ func (*ClockRequest) Descriptor() ([]byte, []int) {
 	return file_recorder_proto_rawDescGZIP(), []int{21}
 }
 
+func (x *ClockRequest) GetStores() bool {
+	if x != nil {
+		return x.Stores
+	}
+	return false
+}
+
 type ClockResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Fleet         int64                  `protobuf:"varint,1,opt,name=fleet,proto3" json:"fleet,omitempty"` // 0 until the recorder knows the fleet's time
-	Wall          int64                  `protobuf:"varint,2,opt,name=wall,proto3" json:"wall,omitempty"`   // its own wall clock
-	Guess         bool                   `protobuf:"varint,3,opt,name=guess,proto3" json:"guess,omitempty"` // the fleet's time comes of a minority's wall clocks, which the others may yet outvote
+	Fleet         int64                  `protobuf:"varint,1,opt,name=fleet,proto3" json:"fleet,omitempty"`    // 0 until the recorder knows the fleet's time
+	Wall          int64                  `protobuf:"varint,2,opt,name=wall,proto3" json:"wall,omitempty"`      // its own wall clock
+	Guess         bool                   `protobuf:"varint,3,opt,name=guess,proto3" json:"guess,omitempty"`    // the fleet's time comes of a minority's wall clocks, which the others may yet outvote
+	Clock         uint64                 `protobuf:"fixed64,4,opt,name=clock,proto3" json:"clock,omitempty"`   // names its monotonic clock
+	Kernel        uint64                 `protobuf:"fixed64,5,opt,name=kernel,proto3" json:"kernel,omitempty"` // identifies its machine's boot and time namespace
+	Monotonic     int64                  `protobuf:"varint,6,opt,name=monotonic,proto3" json:"monotonic,omitempty"`
+	Exchanges     []*ClockExchange       `protobuf:"bytes,7,rep,name=exchanges,proto3" json:"exchanges,omitempty"` // its own with other recorders, which it has handed to no other caller
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1551,6 +1563,111 @@ func (x *ClockResponse) GetGuess() bool {
 	return false
 }
 
+func (x *ClockResponse) GetClock() uint64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *ClockResponse) GetKernel() uint64 {
+	if x != nil {
+		return x.Kernel
+	}
+	return 0
+}
+
+func (x *ClockResponse) GetMonotonic() int64 {
+	if x != nil {
+		return x.Monotonic
+	}
+	return 0
+}
+
+func (x *ClockResponse) GetExchanges() []*ClockExchange {
+	if x != nil {
+		return x.Exchanges
+	}
+	return nil
+}
+
+// A ClockExchange is one Clock call that a recorder made. Its times are readings of monotonic clocks.
+type ClockExchange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Peer          uint64                 `protobuf:"fixed64,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	Asked         int64                  `protobuf:"varint,2,opt,name=asked,proto3" json:"asked,omitempty"`
+	Answered      int64                  `protobuf:"varint,3,opt,name=answered,proto3" json:"answered,omitempty"`
+	Read          int64                  `protobuf:"varint,4,opt,name=read,proto3" json:"read,omitempty"`   // by the peer's clock
+	Local         bool                   `protobuf:"varint,5,opt,name=local,proto3" json:"local,omitempty"` // both read one clock
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockExchange) Reset() {
+	*x = ClockExchange{}
+	mi := &file_recorder_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockExchange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockExchange) ProtoMessage() {}
+
+func (x *ClockExchange) ProtoReflect() protoreflect.Message {
+	mi := &file_recorder_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockExchange.ProtoReflect.Descriptor instead.
+func (*ClockExchange) Descriptor() ([]byte, []int) {
+	return file_recorder_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ClockExchange) GetPeer() uint64 {
+	if x != nil {
+		return x.Peer
+	}
+	return 0
+}
+
+func (x *ClockExchange) GetAsked() int64 {
+	if x != nil {
+		return x.Asked
+	}
+	return 0
+}
+
+func (x *ClockExchange) GetAnswered() int64 {
+	if x != nil {
+		return x.Answered
+	}
+	return 0
+}
+
+func (x *ClockExchange) GetRead() int64 {
+	if x != nil {
+		return x.Read
+	}
+	return 0
+}
+
+func (x *ClockExchange) GetLocal() bool {
+	if x != nil {
+		return x.Local
+	}
+	return false
+}
+
 // A Notice is a small fact that everyone should hear, and that its author repeats.
 type Notice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1565,7 +1682,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_recorder_proto_msgTypes[23]
+	mi := &file_recorder_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1694,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[23]
+	mi := &file_recorder_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1707,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{23}
+	return file_recorder_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Notice) GetKey() string {
@@ -1637,7 +1754,7 @@ type PostRequest struct {
 
 func (x *PostRequest) Reset() {
 	*x = PostRequest{}
-	mi := &file_recorder_proto_msgTypes[24]
+	mi := &file_recorder_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1766,7 @@ func (x *PostRequest) String() string {
 func (*PostRequest) ProtoMessage() {}
 
 func (x *PostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[24]
+	mi := &file_recorder_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1779,7 @@ func (x *PostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostRequest.ProtoReflect.Descriptor instead.
 func (*PostRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{24}
+	return file_recorder_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PostRequest) GetNotices() []*Notice {
@@ -1680,7 +1797,7 @@ type PostResponse struct {
 
 func (x *PostResponse) Reset() {
 	*x = PostResponse{}
-	mi := &file_recorder_proto_msgTypes[25]
+	mi := &file_recorder_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1809,7 @@ func (x *PostResponse) String() string {
 func (*PostResponse) ProtoMessage() {}
 
 func (x *PostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[25]
+	mi := &file_recorder_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1822,7 @@ func (x *PostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostResponse.ProtoReflect.Descriptor instead.
 func (*PostResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{25}
+	return file_recorder_proto_rawDescGZIP(), []int{26}
 }
 
 type WatchRequest struct {
@@ -1718,7 +1835,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_recorder_proto_msgTypes[26]
+	mi := &file_recorder_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1847,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[26]
+	mi := &file_recorder_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1860,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{26}
+	return file_recorder_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WatchRequest) GetBoard() uint64 {
@@ -1771,7 +1888,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_recorder_proto_msgTypes[27]
+	mi := &file_recorder_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1900,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[27]
+	mi := &file_recorder_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1913,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{27}
+	return file_recorder_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WatchResponse) GetBoard() uint64 {
@@ -1829,7 +1946,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_recorder_proto_msgTypes[28]
+	mi := &file_recorder_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1958,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[28]
+	mi := &file_recorder_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1971,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{28}
+	return file_recorder_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReportRequest) GetAgent() *AgentHealth {
@@ -1872,7 +1989,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_recorder_proto_msgTypes[29]
+	mi := &file_recorder_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +2001,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[29]
+	mi := &file_recorder_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2014,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{29}
+	return file_recorder_proto_rawDescGZIP(), []int{30}
 }
 
 type AgentHealth struct {
@@ -1914,7 +2031,7 @@ type AgentHealth struct {
 
 func (x *AgentHealth) Reset() {
 	*x = AgentHealth{}
-	mi := &file_recorder_proto_msgTypes[30]
+	mi := &file_recorder_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2043,7 @@ func (x *AgentHealth) String() string {
 func (*AgentHealth) ProtoMessage() {}
 
 func (x *AgentHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[30]
+	mi := &file_recorder_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2056,7 @@ func (x *AgentHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentHealth.ProtoReflect.Descriptor instead.
 func (*AgentHealth) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{30}
+	return file_recorder_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AgentHealth) GetHost() string {
@@ -1992,7 +2109,7 @@ type HealthRequest struct {
 
 func (x *HealthRequest) Reset() {
 	*x = HealthRequest{}
-	mi := &file_recorder_proto_msgTypes[31]
+	mi := &file_recorder_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2121,7 @@ func (x *HealthRequest) String() string {
 func (*HealthRequest) ProtoMessage() {}
 
 func (x *HealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[31]
+	mi := &file_recorder_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2134,7 @@ func (x *HealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthRequest.ProtoReflect.Descriptor instead.
 func (*HealthRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{31}
+	return file_recorder_proto_rawDescGZIP(), []int{32}
 }
 
 type HealthResponse struct {
@@ -2042,7 +2159,7 @@ type HealthResponse struct {
 
 func (x *HealthResponse) Reset() {
 	*x = HealthResponse{}
-	mi := &file_recorder_proto_msgTypes[32]
+	mi := &file_recorder_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2171,7 @@ func (x *HealthResponse) String() string {
 func (*HealthResponse) ProtoMessage() {}
 
 func (x *HealthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[32]
+	mi := &file_recorder_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2184,7 @@ func (x *HealthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthResponse.ProtoReflect.Descriptor instead.
 func (*HealthResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{32}
+	return file_recorder_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *HealthResponse) GetDisk() string {
@@ -2157,7 +2274,7 @@ type RosterRequest_PeerName struct {
 
 func (x *RosterRequest_PeerName) Reset() {
 	*x = RosterRequest_PeerName{}
-	mi := &file_recorder_proto_msgTypes[33]
+	mi := &file_recorder_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2286,7 @@ func (x *RosterRequest_PeerName) String() string {
 func (*RosterRequest_PeerName) ProtoMessage() {}
 
 func (x *RosterRequest_PeerName) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[33]
+	mi := &file_recorder_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2326,7 @@ type RosterRequest_Fence struct {
 
 func (x *RosterRequest_Fence) Reset() {
 	*x = RosterRequest_Fence{}
-	mi := &file_recorder_proto_msgTypes[34]
+	mi := &file_recorder_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2338,7 @@ func (x *RosterRequest_Fence) String() string {
 func (*RosterRequest_Fence) ProtoMessage() {}
 
 func (x *RosterRequest_Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[34]
+	mi := &file_recorder_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,12 +2472,23 @@ const file_recorder_proto_rawDesc = "" +
 	"\fAdmitRequest\x12\x1a\n" +
 	"\brecorder\x18\x01 \x01(\tR\brecorder\")\n" +
 	"\rAdmitResponse\x12\x18\n" +
-	"\amembers\x18\x01 \x03(\tR\amembers\"\x0e\n" +
-	"\fClockRequest\"O\n" +
+	"\amembers\x18\x01 \x03(\tR\amembers\"&\n" +
+	"\fClockRequest\x12\x16\n" +
+	"\x06stores\x18\x01 \x01(\bR\x06stores\"\xdd\x01\n" +
 	"\rClockResponse\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\x03R\x05fleet\x12\x12\n" +
 	"\x04wall\x18\x02 \x01(\x03R\x04wall\x12\x14\n" +
-	"\x05guess\x18\x03 \x01(\bR\x05guess\"v\n" +
+	"\x05guess\x18\x03 \x01(\bR\x05guess\x12\x14\n" +
+	"\x05clock\x18\x04 \x01(\x06R\x05clock\x12\x16\n" +
+	"\x06kernel\x18\x05 \x01(\x06R\x06kernel\x12\x1c\n" +
+	"\tmonotonic\x18\x06 \x01(\x03R\tmonotonic\x12@\n" +
+	"\texchanges\x18\a \x03(\v2\".reprise.recorder.v1.ClockExchangeR\texchanges\"\x7f\n" +
+	"\rClockExchange\x12\x12\n" +
+	"\x04peer\x18\x01 \x01(\x06R\x04peer\x12\x14\n" +
+	"\x05asked\x18\x02 \x01(\x03R\x05asked\x12\x1a\n" +
+	"\banswered\x18\x03 \x01(\x03R\banswered\x12\x12\n" +
+	"\x04read\x18\x04 \x01(\x03R\x04read\x12\x14\n" +
+	"\x05local\x18\x05 \x01(\bR\x05local\"v\n" +
 	"\x06Notice\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
@@ -2441,7 +2569,7 @@ func file_recorder_proto_rawDescGZIP() []byte {
 }
 
 var file_recorder_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_recorder_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_recorder_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_recorder_proto_goTypes = []any{
 	(EtcdState)(0),                 // 0: reprise.recorder.v1.EtcdState
 	(*Label)(nil),                  // 1: reprise.recorder.v1.Label
@@ -2467,19 +2595,20 @@ var file_recorder_proto_goTypes = []any{
 	(*AdmitResponse)(nil),          // 21: reprise.recorder.v1.AdmitResponse
 	(*ClockRequest)(nil),           // 22: reprise.recorder.v1.ClockRequest
 	(*ClockResponse)(nil),          // 23: reprise.recorder.v1.ClockResponse
-	(*Notice)(nil),                 // 24: reprise.recorder.v1.Notice
-	(*PostRequest)(nil),            // 25: reprise.recorder.v1.PostRequest
-	(*PostResponse)(nil),           // 26: reprise.recorder.v1.PostResponse
-	(*WatchRequest)(nil),           // 27: reprise.recorder.v1.WatchRequest
-	(*WatchResponse)(nil),          // 28: reprise.recorder.v1.WatchResponse
-	(*ReportRequest)(nil),          // 29: reprise.recorder.v1.ReportRequest
-	(*ReportResponse)(nil),         // 30: reprise.recorder.v1.ReportResponse
-	(*AgentHealth)(nil),            // 31: reprise.recorder.v1.AgentHealth
-	(*HealthRequest)(nil),          // 32: reprise.recorder.v1.HealthRequest
-	(*HealthResponse)(nil),         // 33: reprise.recorder.v1.HealthResponse
-	(*RosterRequest_PeerName)(nil), // 34: reprise.recorder.v1.RosterRequest.PeerName
-	(*RosterRequest_Fence)(nil),    // 35: reprise.recorder.v1.RosterRequest.Fence
-	nil,                            // 36: reprise.recorder.v1.HealthResponse.FollowedEntry
+	(*ClockExchange)(nil),          // 24: reprise.recorder.v1.ClockExchange
+	(*Notice)(nil),                 // 25: reprise.recorder.v1.Notice
+	(*PostRequest)(nil),            // 26: reprise.recorder.v1.PostRequest
+	(*PostResponse)(nil),           // 27: reprise.recorder.v1.PostResponse
+	(*WatchRequest)(nil),           // 28: reprise.recorder.v1.WatchRequest
+	(*WatchResponse)(nil),          // 29: reprise.recorder.v1.WatchResponse
+	(*ReportRequest)(nil),          // 30: reprise.recorder.v1.ReportRequest
+	(*ReportResponse)(nil),         // 31: reprise.recorder.v1.ReportResponse
+	(*AgentHealth)(nil),            // 32: reprise.recorder.v1.AgentHealth
+	(*HealthRequest)(nil),          // 33: reprise.recorder.v1.HealthRequest
+	(*HealthResponse)(nil),         // 34: reprise.recorder.v1.HealthResponse
+	(*RosterRequest_PeerName)(nil), // 35: reprise.recorder.v1.RosterRequest.PeerName
+	(*RosterRequest_Fence)(nil),    // 36: reprise.recorder.v1.RosterRequest.Fence
+	nil,                            // 37: reprise.recorder.v1.HealthResponse.FollowedEntry
 }
 var file_recorder_proto_depIdxs = []int32{
 	1,  // 0: reprise.recorder.v1.Item.label:type_name -> reprise.recorder.v1.Label
@@ -2491,47 +2620,48 @@ var file_recorder_proto_depIdxs = []int32{
 	3,  // 6: reprise.recorder.v1.FeedRequest.after:type_name -> reprise.recorder.v1.Cursor
 	1,  // 7: reprise.recorder.v1.FeedResponse.labels:type_name -> reprise.recorder.v1.Label
 	3,  // 8: reprise.recorder.v1.FeedResponse.next:type_name -> reprise.recorder.v1.Cursor
-	35, // 9: reprise.recorder.v1.RosterRequest.fence:type_name -> reprise.recorder.v1.RosterRequest.Fence
-	34, // 10: reprise.recorder.v1.RosterRequest.name_peer:type_name -> reprise.recorder.v1.RosterRequest.PeerName
-	24, // 11: reprise.recorder.v1.PostRequest.notices:type_name -> reprise.recorder.v1.Notice
-	24, // 12: reprise.recorder.v1.WatchResponse.notices:type_name -> reprise.recorder.v1.Notice
-	31, // 13: reprise.recorder.v1.ReportRequest.agent:type_name -> reprise.recorder.v1.AgentHealth
-	0,  // 14: reprise.recorder.v1.HealthResponse.etcd:type_name -> reprise.recorder.v1.EtcdState
-	31, // 15: reprise.recorder.v1.HealthResponse.agents:type_name -> reprise.recorder.v1.AgentHealth
-	36, // 16: reprise.recorder.v1.HealthResponse.followed:type_name -> reprise.recorder.v1.HealthResponse.FollowedEntry
-	4,  // 17: reprise.recorder.v1.Recorder.Put:input_type -> reprise.recorder.v1.PutRequest
-	6,  // 18: reprise.recorder.v1.Recorder.Get:input_type -> reprise.recorder.v1.GetRequest
-	8,  // 19: reprise.recorder.v1.Recorder.Fetch:input_type -> reprise.recorder.v1.FetchRequest
-	10, // 20: reprise.recorder.v1.Recorder.Has:input_type -> reprise.recorder.v1.HasRequest
-	12, // 21: reprise.recorder.v1.Recorder.List:input_type -> reprise.recorder.v1.ListRequest
-	14, // 22: reprise.recorder.v1.Recorder.Feed:input_type -> reprise.recorder.v1.FeedRequest
-	16, // 23: reprise.recorder.v1.Recorder.Roster:input_type -> reprise.recorder.v1.RosterRequest
-	18, // 24: reprise.recorder.v1.Recorder.Seal:input_type -> reprise.recorder.v1.SealRequest
-	20, // 25: reprise.recorder.v1.Recorder.Admit:input_type -> reprise.recorder.v1.AdmitRequest
-	22, // 26: reprise.recorder.v1.Recorder.Clock:input_type -> reprise.recorder.v1.ClockRequest
-	25, // 27: reprise.recorder.v1.Recorder.Post:input_type -> reprise.recorder.v1.PostRequest
-	27, // 28: reprise.recorder.v1.Recorder.Watch:input_type -> reprise.recorder.v1.WatchRequest
-	29, // 29: reprise.recorder.v1.Recorder.Report:input_type -> reprise.recorder.v1.ReportRequest
-	32, // 30: reprise.recorder.v1.Recorder.Health:input_type -> reprise.recorder.v1.HealthRequest
-	5,  // 31: reprise.recorder.v1.Recorder.Put:output_type -> reprise.recorder.v1.PutResponse
-	7,  // 32: reprise.recorder.v1.Recorder.Get:output_type -> reprise.recorder.v1.GetResponse
-	9,  // 33: reprise.recorder.v1.Recorder.Fetch:output_type -> reprise.recorder.v1.FetchResponse
-	11, // 34: reprise.recorder.v1.Recorder.Has:output_type -> reprise.recorder.v1.HasResponse
-	13, // 35: reprise.recorder.v1.Recorder.List:output_type -> reprise.recorder.v1.ListResponse
-	15, // 36: reprise.recorder.v1.Recorder.Feed:output_type -> reprise.recorder.v1.FeedResponse
-	17, // 37: reprise.recorder.v1.Recorder.Roster:output_type -> reprise.recorder.v1.RosterResponse
-	19, // 38: reprise.recorder.v1.Recorder.Seal:output_type -> reprise.recorder.v1.SealResponse
-	21, // 39: reprise.recorder.v1.Recorder.Admit:output_type -> reprise.recorder.v1.AdmitResponse
-	23, // 40: reprise.recorder.v1.Recorder.Clock:output_type -> reprise.recorder.v1.ClockResponse
-	26, // 41: reprise.recorder.v1.Recorder.Post:output_type -> reprise.recorder.v1.PostResponse
-	28, // 42: reprise.recorder.v1.Recorder.Watch:output_type -> reprise.recorder.v1.WatchResponse
-	30, // 43: reprise.recorder.v1.Recorder.Report:output_type -> reprise.recorder.v1.ReportResponse
-	33, // 44: reprise.recorder.v1.Recorder.Health:output_type -> reprise.recorder.v1.HealthResponse
-	31, // [31:45] is the sub-list for method output_type
-	17, // [17:31] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	36, // 9: reprise.recorder.v1.RosterRequest.fence:type_name -> reprise.recorder.v1.RosterRequest.Fence
+	35, // 10: reprise.recorder.v1.RosterRequest.name_peer:type_name -> reprise.recorder.v1.RosterRequest.PeerName
+	24, // 11: reprise.recorder.v1.ClockResponse.exchanges:type_name -> reprise.recorder.v1.ClockExchange
+	25, // 12: reprise.recorder.v1.PostRequest.notices:type_name -> reprise.recorder.v1.Notice
+	25, // 13: reprise.recorder.v1.WatchResponse.notices:type_name -> reprise.recorder.v1.Notice
+	32, // 14: reprise.recorder.v1.ReportRequest.agent:type_name -> reprise.recorder.v1.AgentHealth
+	0,  // 15: reprise.recorder.v1.HealthResponse.etcd:type_name -> reprise.recorder.v1.EtcdState
+	32, // 16: reprise.recorder.v1.HealthResponse.agents:type_name -> reprise.recorder.v1.AgentHealth
+	37, // 17: reprise.recorder.v1.HealthResponse.followed:type_name -> reprise.recorder.v1.HealthResponse.FollowedEntry
+	4,  // 18: reprise.recorder.v1.Recorder.Put:input_type -> reprise.recorder.v1.PutRequest
+	6,  // 19: reprise.recorder.v1.Recorder.Get:input_type -> reprise.recorder.v1.GetRequest
+	8,  // 20: reprise.recorder.v1.Recorder.Fetch:input_type -> reprise.recorder.v1.FetchRequest
+	10, // 21: reprise.recorder.v1.Recorder.Has:input_type -> reprise.recorder.v1.HasRequest
+	12, // 22: reprise.recorder.v1.Recorder.List:input_type -> reprise.recorder.v1.ListRequest
+	14, // 23: reprise.recorder.v1.Recorder.Feed:input_type -> reprise.recorder.v1.FeedRequest
+	16, // 24: reprise.recorder.v1.Recorder.Roster:input_type -> reprise.recorder.v1.RosterRequest
+	18, // 25: reprise.recorder.v1.Recorder.Seal:input_type -> reprise.recorder.v1.SealRequest
+	20, // 26: reprise.recorder.v1.Recorder.Admit:input_type -> reprise.recorder.v1.AdmitRequest
+	22, // 27: reprise.recorder.v1.Recorder.Clock:input_type -> reprise.recorder.v1.ClockRequest
+	26, // 28: reprise.recorder.v1.Recorder.Post:input_type -> reprise.recorder.v1.PostRequest
+	28, // 29: reprise.recorder.v1.Recorder.Watch:input_type -> reprise.recorder.v1.WatchRequest
+	30, // 30: reprise.recorder.v1.Recorder.Report:input_type -> reprise.recorder.v1.ReportRequest
+	33, // 31: reprise.recorder.v1.Recorder.Health:input_type -> reprise.recorder.v1.HealthRequest
+	5,  // 32: reprise.recorder.v1.Recorder.Put:output_type -> reprise.recorder.v1.PutResponse
+	7,  // 33: reprise.recorder.v1.Recorder.Get:output_type -> reprise.recorder.v1.GetResponse
+	9,  // 34: reprise.recorder.v1.Recorder.Fetch:output_type -> reprise.recorder.v1.FetchResponse
+	11, // 35: reprise.recorder.v1.Recorder.Has:output_type -> reprise.recorder.v1.HasResponse
+	13, // 36: reprise.recorder.v1.Recorder.List:output_type -> reprise.recorder.v1.ListResponse
+	15, // 37: reprise.recorder.v1.Recorder.Feed:output_type -> reprise.recorder.v1.FeedResponse
+	17, // 38: reprise.recorder.v1.Recorder.Roster:output_type -> reprise.recorder.v1.RosterResponse
+	19, // 39: reprise.recorder.v1.Recorder.Seal:output_type -> reprise.recorder.v1.SealResponse
+	21, // 40: reprise.recorder.v1.Recorder.Admit:output_type -> reprise.recorder.v1.AdmitResponse
+	23, // 41: reprise.recorder.v1.Recorder.Clock:output_type -> reprise.recorder.v1.ClockResponse
+	27, // 42: reprise.recorder.v1.Recorder.Post:output_type -> reprise.recorder.v1.PostResponse
+	29, // 43: reprise.recorder.v1.Recorder.Watch:output_type -> reprise.recorder.v1.WatchResponse
+	31, // 44: reprise.recorder.v1.Recorder.Report:output_type -> reprise.recorder.v1.ReportResponse
+	34, // 45: reprise.recorder.v1.Recorder.Health:output_type -> reprise.recorder.v1.HealthResponse
+	32, // [32:46] is the sub-list for method output_type
+	18, // [18:32] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_recorder_proto_init() }
@@ -2555,7 +2685,7 @@ func file_recorder_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recorder_proto_rawDesc), len(file_recorder_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"reprise.dev/reprise/internal/clockbounds"
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/seal"
@@ -275,12 +276,13 @@ func (v *view) lackingHosts(verdict *seal.Verdict, s seal.Span, runUp int64) map
 	for _, summary := range verdict.Summaries() {
 		promised[summary.Host] = max(promised[summary.Host], summary.Time)
 	}
-	unnamed := verdict.WantsLater(s.From, s.To)
+	unnamed, unclosed := verdict.WantsLater(s.From, s.To), verdict.AwaitsClosure(s.From, s.To)
 	for _, m := range v.manifests {
 		for host, stored := range m.Stored {
 			awaited := unnamed || slices.ContainsFunc(s.Waits, func(w seal.Wait) bool { return w.Host == host || w.Host == "" })
 			absent := slices.Contains(s.Absent, host)
-			if awaited && promised[host] <= s.To+runUp || absent && promised[host] <= s.To {
+			closes := unclosed && promised[host] <= s.To+clockbounds.LongestClosure
+			if closes || awaited && promised[host] <= s.To+runUp || absent && promised[host] <= s.To {
 				hosts[host] = max(hosts[host], stored)
 			}
 		}

@@ -17,10 +17,6 @@ import (
 // poll is how often a span that is awaited is judged again.
 const poll = 500 * time.Millisecond
 
-// endPatience is for how long after its end a sealed span waits for the logs that follow it. They may hold causes
-// of its last events, so without them another pull of the span could give another window.
-const endPatience = 6 * time.Second
-
 // A Request asks for a window.
 type Request struct {
 	// Span chooses the window's times, given the fleet's time now. A start before the recording
@@ -92,7 +88,7 @@ func (c *Catalog) plan(ctx context.Context, r Request) (*window.Manifest, *origi
 	if err != nil {
 		return nil, nil, err
 	}
-	m := s.plan(s.closure)
+	m := s.planned
 	// Planning walks the logs in its own way, and so is a second opinion.
 	if err := cmp.Or(m.Whole(), m.Ended()); err != nil {
 		return nil, nil, err
@@ -180,6 +176,11 @@ func (c *Catalog) await(ctx context.Context, r Request) (*view, *survey, error) 
 				return nil, nil, ctx.Err()
 			}
 			continue
+		case r.accepts(s.Span) && len(s.unclosed) > 0 && !(r.Partial && r.outOfTime):
+			if s.Span = s.unclosedSpan(); !mayWait(s.Span) {
+				return nil, nil, c.refuse(ctx, v, s.Span)
+			}
+			s.wanting = &s.Span
 		case r.accepts(s.Span):
 			// A window holds its own evidence, so it is not withheld from a fleet that cannot store its seal.
 			if len(r.Only) == 0 {

@@ -20,8 +20,8 @@ func TestAReportFromAClockThatIsAheadDoesNotOutliveItsHost(t *testing.T) {
 	now := time.Now().UnixMicro()
 	for _, r := range agent.Cluster("us").Recorders {
 		must.Eventually(t, "reporting", func() error {
-			fleet, _, _, err := r.ReadClock(t.Context())
-			if err != nil || fleet == 0 {
+			reading, err := r.ReadClock(t.Context())
+			if err != nil || reading.Fleet == 0 {
 				return fmt.Errorf("it does not know the time: %v", err)
 			}
 			_, err = r.Report(t.Context(), &api.ReportRequest{Agent: &api.AgentHealth{Host: "ahead", Time: now + 600_000*minute}})

@@ -23,11 +23,15 @@ type survey struct {
 	digest  *window.Digest
 	closure seal.Closure
 	earlier seal.Closure // the segments of the sealed time just before the span, whose events may be restamped into it
-	endOpen bool         // the logs of the time just after the span are still awaited
 	lacks   []string
 	gaps    []seal.Gap
 	only    seal.Selection
 	chunks  map[string][]format.Hash // those that each cluster's summaries name
+
+	// These are set once every page is accepted.
+	planned  *window.Manifest
+	unclosed []seal.Wait // what the cut awaits, without which the pull is refused
+	endOpen  bool        // those, or else logs after the end that only an older agent's word says are needed
 }
 
 // survey judges the time from through to. An instant's state does not depend on the span that it is judged in,
@@ -67,9 +71,11 @@ func (c *Catalog) survey(ctx context.Context, v *view, r Request, from, to int64
 		}
 		summaries = slices.DeleteFunc(summaries, func(summary *format.Summary) bool { return before[summary] })
 		s.digest.Add(summaries)
-		s.endOpen = verdict.Span(to+1, to+s.digest.LookAhead()).State == seal.Open
 		for _, summary := range summaries {
 			s.chunks[summary.Cluster] = append(s.chunks[summary.Cluster], summary.Chunks()...)
+		}
+		if done {
+			s.planEnd(verdict)
 		}
 	}
 	return s, nil

@@ -61,6 +61,8 @@ type Recorder struct {
 	slow     atomic.Bool // it outlasted our patience and has not answered since, so nobody waits for it
 	inFlight atomic.Int64
 	calls    chan struct{} // if not nil, it bounds the calls that ask has under way
+	forAgent bool
+	loopback bool // it is called at a loopback address
 }
 
 // agentCalls is how many calls an agent leaves unanswered by one recorder before it goes on without
@@ -115,6 +117,7 @@ func dialAs(cfg *config.Config, role config.Role, tlsConfig *tls.Config, from st
 			envelope.Cluster, envelope.Recorder = cluster, r.Name
 			transport := connecthttp.NewTransport(addressed{caller, envelope}, "https://"+r.AddressFrom(from), Options()...)
 			recorder := &Recorder{Name: r.Name, RecorderClient: api.NewRecorderClient(connect.NewClient(transport))}
+			recorder.forAgent, recorder.loopback = role == config.RoleAgent, isLoopback(r.AddressFrom(from))
 			if role == config.RoleAgent {
 				recorder.calls = make(chan struct{}, agentCalls)
 			}
@@ -130,6 +133,11 @@ func dialAs(cfg *config.Config, role config.Role, tlsConfig *tls.Config, from st
 		f.Clusters = append(f.Clusters, &Cluster{Name: cluster.Name, Recorders: dial(cluster.Name, cluster.Recorders), Retiring: dial(cluster.Name, cluster.Retiring), keys: keys})
 	}
 	return f, nil
+}
+
+func isLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address) // a bad address is not a loopback one
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
 // Options are those of both ends of a call. Bodies are encrypted, so nothing is compressed.

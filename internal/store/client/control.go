@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"reprise.dev/reprise/internal/fleettime"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/roster"
 )
@@ -188,9 +189,14 @@ func (c *Cluster) Health(ctx context.Context) []Health {
 }
 
 // ReadClock reads the recorder's clocks. It is a fleettime.Source.
-func (r *Recorder) ReadClock(ctx context.Context) (fleet, wall int64, guess bool, err error) {
-	answer, err := r.Clock(ctx, &api.ClockRequest{})
-	return answer.GetFleet(), answer.GetWall(), answer.GetGuess(), err
+func (r *Recorder) ReadClock(ctx context.Context) (fleettime.Reading, error) {
+	answer, err := r.Clock(ctx, &api.ClockRequest{Stores: r.forAgent})
+	if err != nil {
+		return fleettime.Reading{}, err
+	}
+	reading := answer.Reading()
+	reading.Loopback = r.loopback
+	return reading, nil
 }
 
 // Post pins notices to the board of every recorder that it can reach, which must be one at least.

@@ -173,8 +173,8 @@ func (r *recorder) Feed(ctx context.Context, request *api.FeedRequest) (*api.Fee
 	}
 }
 
-func (r *recorder) Clock(context.Context, *api.ClockRequest) (*api.ClockResponse, error) {
-	return &api.ClockResponse{Fleet: r.clock.Now(), Wall: r.clock.Wall(), Guess: r.clock.Guessed()}, nil
+func (r *recorder) Clock(ctx context.Context, request *api.ClockRequest) (*api.ClockResponse, error) {
+	return api.NewClockResponse(r.clock.Read(request.Stores && callerOf(ctx).Role == config.RoleAgent)), nil
 }
 
 func (r *recorder) Post(ctx context.Context, request *api.PostRequest) (*api.PostResponse, error) {

@@ -30,6 +30,7 @@ import (
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/connlimit"
 	"reprise.dev/reprise/internal/fleettime"
+	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/metrics"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/audit"
@@ -62,6 +63,7 @@ type Options struct {
 	// port, and etcd. Listen passes calls to a handler until ctx ends.
 	FS        vfs.FS
 	Monotonic func() int64
+	Kernel    uint64 // identifies that clock
 	Listen    func(ctx context.Context, calls http.Handler) error
 	Etcd      clientv3.KV
 }
@@ -223,6 +225,9 @@ func (r *recorder) sources() []*client.Recorder { return slices.Concat(r.peers, 
 // meet sets up what depends on the other recorders, and returns those of all clusters.
 func (r *recorder) meet(fleet *client.Fleet) (others []*client.Recorder) {
 	clock := fleettime.Config{Recorder: true, WallSkew: r.WallSkew, File: filepath.Join(r.Dir, "clock"), Monotonic: r.Monotonic, Log: r.Log}
+	if clock.Name, clock.Kernel = "recorder "+r.Name, r.Kernel; r.Monotonic == nil {
+		clock.Kernel = hostdir.KernelClock(r.Config.Keys)
+	}
 	for _, cluster := range fleet.Clusters {
 		if len(fleet.Clusters) > 1 {
 			clock.Alike = max(clock.Alike, len(cluster.Recorders))

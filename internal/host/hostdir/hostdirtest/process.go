@@ -26,6 +26,7 @@ type Process struct {
 	ID     format.ProcessID
 	Header *abi.Ring    // shared with the agent; a test may damage it
 	Logged []abi.Record // every record that it has committed
+	Kernel uint64       // identifies its clock, in its checkpoints
 
 	t    testing.TB
 	dir  string
@@ -177,6 +178,9 @@ func (p *Process) HearFar(until int64) {
 // Follow moves the process's clock past a tag's time, as a read does even when it is lost.
 func (p *Process) Follow(tag int64) { p.time = max(p.time, tag+1) }
 
+// Rewinding reports whether Rewind has something to do.
+func (p *Process) Rewinding() bool { return atomic.LoadInt64(&p.host.SetBack) != p.Header.SetBack }
+
 // Rewind opens a gap and lets stamps fall, if the host's clock has been set back since it last did.
 func (p *Process) Rewind() (did bool) {
 	setBack := atomic.LoadInt64(&p.host.SetBack)
@@ -218,7 +222,7 @@ type Image struct {
 // BeginCheckpoint commits a Checkpoint, and leaves its image unfinished.
 func (p *Process) BeginCheckpoint() *Image {
 	p.t.Helper()
-	s := p.Stamp(abi.Record{Kind: abi.Checkpoint})
+	s := p.Stamp(abi.Record{Kind: abi.Checkpoint, Stream: p.Kernel, Offset: abi.StampsFollowReadings})
 	s.Result = s.Time / atomic.LoadInt64(&p.host.Epoch)
 	pages := map[uint64][]byte{abi.HeapBase: fmt.Append(nil, p.ID, s.Seq), abi.OffHeapBase: []byte("never changes")}
 	image := &Image{p: p, Stream: windowtest.Image(abi.Image{Process: uint64(p.ID), Seq: s.Seq}, pages)}

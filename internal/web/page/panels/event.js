@@ -66,20 +66,21 @@ function delayForm(e, races) {
 }
 
 // whyPanel says how two events stand to each other.
-export function whyPanel(a, b, {relation, chain, left, returned}) {
+export function whyPanel(a, b, {relation, chain, left, returned, other_story: others = []}) {
   const ordered = (x, y) => [`“${x.title}” happened before “${y.title}”`, 'By these messages, the one could have caused the other.'];
   const [title, text] = {
     same: ['They are the same event', 'Choose another.'],
     before: ordered(a, b),
     after: ordered(b, a),
-    concurrent: ['Concurrent', 'No chain of messages leads from either to the other. Nor could a cause have passed outside the record, but for the bare opening or closing of a connection.'],
+    concurrent: ['Concurrent', 'No chain of messages leads from either to the other. Nor could a cause have passed outside the record.'],
     unknown: ['No recorded message joins them', 'They may be concurrent. But a cause may have passed through something that is not recorded, such as a client or a file, so it is unknown.'],
   }[relation];
   const link = (e, tone) => line({...e, title: `${e.title} ${direction(e)}`}, tone, here({e: e.id, b: null}));
   const known = e => [a, b].find(chosen => chosen.id === e.id) ?? toEvent(e);
+  const hop = e => others.includes(e.id) ? link({...known(e), title: `Another story: ${known(e).title}`}) : link(known(e), 'past');
   return [
     h('section.chosen', h('.actions', h('span.chip', 'two events'), h('span.grow'), close({b: null})), h('h2', title), h('p.soft', text)),
-    h('section.chain', chain.length ? chain.map(e => link(known(e), 'past')) : [link(a), link(b)]),
+    h('section.chain', chain.length ? chain.map(hop) : [link(a), link(b)]),
     (left || returned) && h('section', h('h3', 'One way out, and back in'), [left, returned].map(e => e && link(toEvent(e)))),
   ];
 }

@@ -1,0 +1,54 @@
+# Bounding the clocks by measurement
+
+## The problem
+
+A cause that passes through a client or a database carries no tag, so only clocks can order it. 0.5 ordered the processes of one kernel by its monotonic clock, and left
+the rest to the fleet's time, which agents steer to within a millisecond or so. A client's turn between two hosts takes 0.1 ms.
+
+`TestStepsThroughAClientAreStoredInOrderAcrossMachines` has two network and time namespaces, no fault, and 3,000 steps. Before this change, three runs stored 104, 37 and 5 steps
+before their cause, and `check` said "in causal order". Doubt was a constant, 250 ms, widened by three detectors of faulty clocks and clones, each of which had a known issue. The end of a window was closed by the same constant.
+
+## What was built
+
+| Question | Answer | Assumes |
+|---|---|---|
+| What is the best order? | Offsets that satisfy every measured bound (`Estimate`) | Steady clocks over 4 s |
+| What is proved? | Chains of exchanges (`Watermarks`) | No clock runs backwards |
+| Is the cut closed? | The watermark at the cut, in the seal and again in `pull` | The same, with the two exceptions below |
+
+**Exchanges** are the `Clock` calls that agents and recorders already made, so there is no new port. They are now made four times a second in bursts of three, of which the fastest is logged; once a second between nodes of one kernel.
+Recorders write no summaries, so each hands its own exchanges to the next agent that calls. Each is so stored once, and losing some only widens a bound.
+
+**The estimate** is solved twice a second from the 4 s that end half a second earlier. Bellman-Ford from one recorder gives the greatest and the least solution; their mean is a solution too, and is then centred.
+`pairing` orders each return from the outside after every way out that this timeline puts earlier, as it did for one kernel. The same three runs now store 0, 0 and 0 steps early. The least gap between steps was 95 to 113 µs, and the worst-case resolution that `check` reported was 0.8 to 1.6 ms, on a machine with a load of 100.
+
+**A watermark** is found around a pivot, an instant on a recorder's clock. Messages lead backwards from it to a last reading on each host, and forwards to a first one. Each summary gives the range of its events' readings and stamps, which turns those into two stamps.
+In the model in `clockbounds_test.go` (three clusters 20 to 50 ms apart), a cause can be stamped 0.42 to 0.52 s after its effect for all that is proved. That is twice the old constant, so there are more marks between machines, not fewer.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| UDP probes between neighbouring hosts, as Huygens has | They bounded a virtual link to ±9 µs, but need an open port and a directory of hosts. Calls to recorders gave no inversion in the test. They remain the way to a finer resolution. |
+| Steer the fleet's time better | A stamp that a tag has raised can still overtake an outside effect, and nothing would be proved. |
+| Replace every stamp by the corrected clock | It would list unrelated events alike in every subset of processes, which raising does not. But stamps may only rise, since the seal goes by them, so every event would move to the fastest clock, and reruns, parts and `diff` all read stamps. Not built. |
+| Store the offsets in the seal | They are a function of the summaries, which are stored. The window keeps only what queries need: watermarks, and which hosts share a kernel. |
+| Prove order by offsets and a limit on drift | Intervals of 1 ms in place of 500. A paused virtual machine breaks any such limit, and that was the known issue. |
+| A floor that recorders announce once every host has passed it | One silent host stops it for all, which undoes a verdict for each process. The graph gives a watermark for any set of hosts. |
+| Prove that two hosts share a kernel by boot id and detectors of clones | Deleted. Equal kernels count only if one node reached the other over loopback, and the readings agree. |
+
+## Wrong guesses
+
+- **A fixed margin in the seal, and the proof only in `pull`.** Then `windows` could call time sealed that `pull` refuses for good. The seal now runs the same proof.
+- **One set of hosts for the whole verdict.** Seed 9000013 took back a seal: a host joined later, and the closure of earlier time then wanted its logs. The seal now proves each stretch for the clocks that had begun by then.
+- **Waiting for a watermark without limit.** A pull in a long outage would have to read all of it, and seed 9000019 stopped reading too soon. After 2 minutes of later logs, a cut counts as closed. Its events stay marked.
+- **Dating an exchange by the agent's clock,** and then **dating a recorder's by when it was handed over.** Either can misplace the two sides of a partition against each other. Neither was shown to be the cause of a failure: seeds 9000030 and 9000050, which prompted them, were a mistake in the new oracle and the spreading of a jump.
+- **Bounding stamps by the leads alone.** A clock that jumped an hour within one summary gave intervals of two hours. A summary also gives its least and greatest stamp now.
+
+## What is left
+
+- Two assumptions. An absent host's stamps, and those after a host's last exchange ever, are taken to be at most 5 s behind. And 2 minutes of later logs close a cut.
+- A clock that jumps has no estimate for 4 s, and the jump is spread over that time. So is a gap in which a host was cut off, which depends on the first exchanges after it: two pulls just as it heals could differ by an event at the cut.
+- The first `Judge` of a large fleet sorts all its exchanges, and `pull` searches the graph ten times a second for each recorder. Neither was measured beyond six hosts. A recorder answers 12 calls a second for each agent, in place of one.
+- `shim/tag/relay.go` and the estimates in `shim/live/lost.go` still order what agents from before 0.6 record. Delete them with the UDP tags.
+- Tagged messages bound the offsets too, and more tightly than calls to a recorder do. They are not used.
