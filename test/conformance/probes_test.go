@@ -29,6 +29,7 @@ type probe struct {
 	lasting  bool     // that stretch lasts to its end
 	env      string   // one more variable
 	anyHoles bool     // it may or may not have holes, and such stretches
+	unseen   bool     // another process changes its memory, and Reprise may not notice until a replay diverges
 	flags    []string // for reprise record
 	dump     string   // something that it must write to standard error
 }
@@ -74,29 +75,27 @@ func TestMappingsAreTheKernels(t *testing.T) {
 
 func TestACopyBehavesAsAMappingOfItsFile(t *testing.T) {
 	tryProbes(t,
-		probe{name: "mapped-past-end", fallback: "mapping", lasting: true},
-		probe{name: "mapped-shrunk", fallback: "mapping", lasting: true},
+		probe{name: "mapped-past-end", fallback: "past the end"},
+		probe{name: "mapped-shrunk", fallback: "past the end"},
 		probe{name: "mapped-reverted", fallback: "mapping", lasting: true},
 		probe{name: "mapped-unmappable", fallback: "mapping"},
 		probe{name: "mapped-growing"},
 		probe{name: "mapped-private"},
 		probe{name: "mapped-two-writers"},
 		probe{name: "mapped-earlier"},
+		probe{name: "mapped-raced"},
 	)
 }
 
 func TestAMappingShowsStoresThatIgnoreTheLock(t *testing.T) {
 	all := []probe{
 		{name: "mapped-stored", fallback: "mapping", lasting: true},
-		{name: "mapped-stored-in-memory", fallback: "mapping", lasting: true},
-		{name: "mapped-opened-in-memory", fallback: "mapping", lasting: true},
 		{name: "mapped-unpolled", fallback: "mapping", lasting: true},
+		{name: "mapped-stored-in-memory", unseen: true},
+		{name: "mapped-stored-beside-an-open", unseen: true},
+		{name: "mapped-opened-in-memory", unseen: true},
+		{name: "mapped-inherited-in-memory", unseen: true},
 		{name: "mapped-read-in-memory"},
-		{name: "mapped-inherited-in-memory", fallback: "mapping", lasting: true},
-		{name: "mapped-sent-in-memory", fallback: "mapping", lasting: true},
-		{name: "mapped-given-in-memory", fallback: "mapping", lasting: true},
-		{name: "mapped-duplicate-in-memory", fallback: "mapping", lasting: true},
-		{name: "mapped-handed-down-in-memory", fallback: "mapping", lasting: true},
 		{name: "mapped-inherited-outgrown", fallback: "outgrew", flags: []string{"--outgrow-after=-500ms"}},
 	}
 	if hasDisk() {
@@ -111,31 +110,16 @@ func hasDisk() bool {
 }
 
 func TestADatabaseOnTmpfsIsExact(t *testing.T) {
-	tryProbes(t, probe{name: "mapped-alone-in-memory"}, probe{name: "mapped-twice-in-memory"})
+	tryProbes(t, probe{name: "mapped-alone-in-memory"}, probe{name: "mapped-twice-in-memory"},
+		probe{name: "mapped-reopened-in-memory"}, probe{name: "mapped-copied-in-memory"})
 }
 
 func TestADatabaseOnTmpfsIsExactWhereFanotifyIsForbidden(t *testing.T) {
 	tryWithoutFanotify(t, probe{name: "mapped-alone-in-memory"})
 }
 
-func TestAServicesOwnOpensOfItsDatabaseMakeNoHoleWhereFanotifyIsForbidden(t *testing.T) {
-	tryWithoutFanotify(t, probe{name: "mapped-reopened-in-memory"})
-}
-
 func TestAMappingOnTmpfsShowsStoresWhereFanotifyIsForbidden(t *testing.T) {
-	tryWithoutFanotify(t, probe{name: "mapped-opened-in-memory", fallback: "mapping", lasting: true})
-}
-
-func TestAMappingOnTmpfsIsRealWhereInotifyIsForbiddenToo(t *testing.T) {
-	t.Parallel()
-	probes.build(t)
-	forbid(t, unix.SYS_FANOTIFY_INIT, unix.SECCOMP_RET_ERRNO|uint32(unix.EPERM))
-	forbid(t, unix.SYS_INOTIFY_INIT1, unix.SECCOMP_RET_ERRNO|uint32(unix.EMFILE))
-	probe{name: "mapped-opened-in-memory", fallback: "mapping", lasting: true}.try(t, probes.stock.path(t), probes.shimmed.path(t))
-}
-
-func TestNoLeaseFollowsAReaderOfADatabaseOnTmpfs(t *testing.T) {
-	tryProbes(t, probe{name: "mapped-copied-in-memory", anyHoles: true})
+	tryWithoutFanotify(t, probe{name: "mapped-opened-in-memory", unseen: true})
 }
 
 func TestAMappingShowsAWriterWhereFanotifyIsForbidden(t *testing.T) {
@@ -143,7 +127,7 @@ func TestAMappingShowsAWriterWhereFanotifyIsForbidden(t *testing.T) {
 }
 
 func TestAMappingOnTmpfsShowsAnEarlierWriterWhereFanotifyIsForbidden(t *testing.T) {
-	tryWithoutFanotify(t, probe{name: "mapped-stored-in-memory", fallback: "mapping", lasting: true})
+	tryWithoutFanotify(t, probe{name: "mapped-stored-beside-an-open", unseen: true})
 }
 
 func tryWithoutFanotify(t *testing.T, p probe) {
@@ -276,6 +260,13 @@ func (p probe) run(t *testing.T, env []string, path string, ready func() bool) s
 func (p probe) judge(r *recording, w *window.Window, printed string) {
 	t := r.t
 	t.Helper()
+	if p.unseen && len(w.Missing) == 0 {
+		reprise(t, "replay", w.Dir()).expect(t, 4)
+		return
+	}
+	if p.unseen {
+		p.fallback = "mapping"
+	}
 	if p.hole == "" && !p.anyHoles {
 		if again := replayAtAnyLevel(t, w.Dir()); len(again) != 1 || again[0].stdout != printed {
 			t.Errorf("it printed\n%s\nand its replay\n%v", printed, again)

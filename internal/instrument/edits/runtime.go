@@ -167,8 +167,6 @@ var memory = []Edit{
 	divert(sysLinux, "TEXT runtime·madvise(SB),NOSPLIT,$0", "repriseMadvise", "it would fail for locked pages, which a replay does not have"),
 	countRemap("sysMmap"), countRemap("sysMunmap"), countRemap("madvise"),
 	after(signalUnix, "func sigpanic() {", "repriseFaulted(getg());", "an image does not say which of the runtime's pages fault"),
-	after(signalUnix, "func sighandler(sig uint32, info *siginfo, ctxt unsafe.Pointer, gp *g) {", "if repriseRetries(sig, &sigctxt{info, ctxt}) { return };",
-		"only a file's real mapping can say what lies past its end"),
 	{File: "runtime/malloc.go", Why: "the heap stays within its part of the address space",
 		Old: "\t\t\tcase randomizeHeapBase:", New: "\t\t\tcase randomizeHeapBase && !repriseOn:"},
 }

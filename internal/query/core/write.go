@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"io"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -74,6 +75,12 @@ func write(f *os.File, p Process) error {
 			})
 			end += size
 		}
+	}
+	// A mapped file is seen through a view of its copy.
+	if i := slices.IndexFunc(programs, func(load elf.Prog64) bool { return load.Vaddr == abi.MappingsBase }); i >= 0 {
+		view := programs[i]
+		view.Vaddr += abi.ViewOffset
+		programs = append(programs, view)
 	}
 	head := make([]byte, abi.PageSize)
 	put := func(at int, v any) { _ = binary.Write(bytes.NewBuffer(head[at:at]), binary.LittleEndian, v) } // all have fixed sizes

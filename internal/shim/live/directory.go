@@ -235,7 +235,6 @@ func (d *driver) handOver(control []byte) {
 			if s := d.socketOf(fd); s != nil {
 				d.share(s)
 			}
-			d.give(uintptr(fd))
 		}
 		control = control[min((h.size+7)&^7, uint64(len(control))):]
 	}

@@ -26,7 +26,7 @@ const (
 	workersAt = abi.DriverBase + 1<<40
 	flowsAt   = abi.DriverBase + 2<<40
 	socketsAt = flowsAt + 1<<32
-	asideAt   = abi.DriverBase + 8<<40 // the real mappings of which the service has copies
+	stashAt   = abi.DriverBase + 24<<40 // above the views of mapped files
 )
 
 type driver struct {
@@ -52,6 +52,7 @@ type driver struct {
 	workers      workers
 	threads      privateThreads
 	writers      writers
+	frozen       frozenPages
 	longCalls    longCalls
 	standby      standby
 	watchdog     watchdog
@@ -139,9 +140,6 @@ func Answer(c *port.Call) {
 	case c.Op == port.OpFreeJob:
 		d.workers.collect(int64(c.Args[0]))
 		return
-	case c.Op == port.OpGive:
-		d.give(c.Args[0])
-		return
 	case c.Op == port.OpSuspend:
 		d.suspend()
 		return
@@ -154,8 +152,11 @@ func Answer(c *port.Call) {
 	case c.Op == port.OpDropMirror:
 		d.dropMirror(c.Args[0], c.Args[1])
 		return
-	case c.Op == port.OpReplaceMirror:
-		c.Result = d.replaceMirror(c.Args[0], c.Args[1])
+	case c.Op == port.OpUpdateView:
+		d.frozen.update(c.Args[0], c.Args[1])
+		return
+	case c.Op == port.OpLeaveMirror:
+		d.leaveMirror(c.Args[0], c.Args[1])
 		return
 	case c.Op == port.OpFallBack:
 		var cause kernel.Text
@@ -226,10 +227,8 @@ func (d *driver) ask(x *exchange) {
 		began := d.clock.mono
 		d.watchdog.beforeCall(c)
 		d.beforeChange(c)
-		d.beforeOpen(c)
 		d.syscallOnItsThread(x)
-		d.afterChange(c, r.Kind == abi.Pending)
-		d.afterOpen(x)
+		d.afterChange(x)
 		d.afterInput(x)
 		d.overran(abi.ByCall, began)
 		if r.Kind == abi.Read {

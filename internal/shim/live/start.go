@@ -182,7 +182,6 @@ func (d *driver) fork(x *exchange) {
 			d.share(s)
 		}
 	}
-	d.giveToChild()
 	if result, ok := d.lendMemory(kernel.SysClone, d.stage.Args[0], &d.stage.Args, 0); ok {
 		d.took(x, &d.stage, result)
 	} else {

@@ -10,19 +10,17 @@ const maxFiles = 1 << 20
 
 // A file is what the driver has learnt about one descriptor.
 type file struct {
-	socket     int32 // its number among the sockets, or 0
-	open       bool
-	watched    bool // it is a socket's, and the process waits on it
-	own        bool // it is the driver's; see keep
-	manner     manner
-	whence     whence
-	compared   bool  // standard is known
-	standard   uint8 // 1 or 2, if this is another descriptor for stdout or stderr
-	described  bool  // the driver's description of it is from after the last call on it
-	private    bool  // this process opened it; no other has had it, or has opened its mapped file on tmpfs
-	duplicated bool  // it is a duplicate, or has had one
-	mapped     mapped
-	changing   uint16 // how many calls that change its file have yet to be collected
+	socket    int32 // its number among the sockets, or 0
+	open      bool
+	watched   bool // it is a socket's, and the process waits on it
+	own       bool // it is the driver's; see keep
+	manner    manner
+	whence    whence
+	compared  bool  // standard is known
+	standard  uint8 // 1 or 2, if this is another descriptor for stdout or stderr
+	described bool  // the driver's description of it is from after the last call on it
+	mapped    mapped
+	changing  uint16 // how many calls that change its file have yet to be collected
 }
 
 // A manner says whether reading or writing a descriptor may take long.
@@ -277,11 +275,6 @@ func (d *driver) noteDescriptor(x *exchange) {
 	case op == kernel.SysOpenat, op == kernel.SysOpen:
 		d.opened(x.record.Result)
 		describeOpened(&x.record)
-		fallthrough
-	case op == sysMemfdCreate:
-		if fd := x.record.Result; fd < maxFiles {
-			d.files[fd].private = true
-		}
 	case x.shape.Traits&port.OnFD != 0 && op != kernel.SysClose:
 		d.opened(int64(x.record.FD))
 	}
@@ -407,7 +400,7 @@ func lasts(c *port.Call) bool {
 	return false
 }
 
-const sysShmat, sysShmdt, sysMlockall, sysIOSetup, sysMemfdCreate, sysIOUringSetup = 30, 67, 151, 206, 319, 425
+const sysShmat, sysShmdt, sysMlockall, sysIOSetup, sysIOUringSetup = 30, 67, 151, 206, 425
 
 // mayBlock reports false for the unmodelled calls that must return to the driver on the thread that made them.
 func mayBlock(op abi.Op) bool {
@@ -444,9 +437,6 @@ func (d *driver) duplicate(x *exchange) {
 		d.files[to] = file{socket: s.number}
 		s.descriptors, s.copied = s.descriptors+1, true
 		d.opened(to)
-	} else if to >= 0 && to < maxFiles && uint32(from) < maxFiles && d.files[from].private {
-		d.files[from].duplicated, d.files[to].duplicated, d.files[to].private = true, true, true
-		d.highest = max(d.highest, int32(to))
 	}
 }
 

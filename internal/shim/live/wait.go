@@ -199,7 +199,6 @@ func (d *driver) notice(e kernel.EpollEvent) {
 		d.poller.collectSignals()
 	case fromWriters:
 		d.writers.read()
-		d.readOpens()
 	case fromWorkers:
 		d.workers.rung = true
 	case fromChannel:

@@ -65,18 +65,18 @@ func (c *Call) Message() *Message { return kernel.At[Message](kernel.Addr(c)) }
 
 // The questions that only tell a driver something. They are never recorded.
 const (
-	OpOpen          abi.Op = 2048 + iota // a Setup; the result is 0 if the process can be recorded
-	OpBegin                              // the runtime is ready: record from here on
-	OpFallBack                           // a cause and its length: what the process does next cannot be replayed
-	OpRelease                            // Thread has unlocked its thread; or has ended, if the argument is not 0
-	OpMirror                             // mmap's arguments, for a copy: keep the real mapping aside, and report others' writes to the file as Overwritten
-	OpDropMirror                         // an address and a length: that part of a copy is being unmapped
-	OpReplaceMirror                      // the same: fall back, and move the real mapping there
-	OpLeaveFirst                         // the main goroutine is to have the process's first thread to itself
-	OpFreeJob                            // a print that was collected before its Wakeup was heeded: its number may be used again
-	OpSuspend                            // the watchdog has interrupted a goroutine: fall back, at least until OpResume
+	OpOpen        abi.Op = 2048 + iota // a Setup; the result is 0 if the process can be recorded
+	OpBegin                            // the runtime is ready: record from here on
+	OpFallBack                         // a cause and its length: what the process does next cannot be replayed
+	OpRelease                          // Thread has unlocked its thread; or has ended, if the argument is not 0
+	OpMirror                           // mmap's arguments, with the address of a copy: map the file at its view, and report others' writes as Overwritten
+	OpUpdateView                       // an address and a length: that part of a copy has changed
+	OpDropMirror                       // the same: it is being unmapped, with its view
+	OpLeaveMirror                      // the same: it is no longer kept true, so fall back; its view stays
+	OpLeaveFirst                       // the main goroutine is to have the process's first thread to itself
+	OpFreeJob                          // a print that was collected before its Wakeup was heeded: its number may be used again
+	OpSuspend                          // the watchdog has interrupted a goroutine: fall back, at least until OpResume
 	OpResume
-	OpGive // a descriptor that a child is about to be given
 )
 
 // Waiting is the argument of OpWait and OpPreempt that tells how many goroutines want the one

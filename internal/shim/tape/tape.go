@@ -29,7 +29,11 @@ func Answer(c *port.Call) {
 		c, d.memory = restore()
 		tidy()
 	}
-	if c.Op == port.OpRelease || c.Op == port.OpMirror || c.Op == port.OpDropMirror || c.Op == port.OpLeaveFirst || c.Op == port.OpFreeJob || c.Op == port.OpGive {
+	switch c.Op {
+	case port.OpRelease, port.OpLeaveFirst, port.OpFreeJob:
+		return
+	case port.OpMirror, port.OpUpdateView, port.OpDropMirror:
+		changeView(c)
 		return
 	}
 	if c.Op == abi.OpBody {
@@ -73,6 +77,22 @@ func Answer(c *port.Call) {
 			port.TheControl().Limit = r.Checks
 		}
 		return
+	}
+}
+
+// changeView keeps the service's view of a mapped file equal to the runtime's copy.
+func changeView(c *port.Call) {
+	start, size, ok := c.Args[0], c.Args[1], true
+	switch c.Op {
+	case port.OpMirror:
+		ok = port.MapView(start, size)
+	case port.OpUpdateView:
+		ok = port.UpdateView(start, size)
+	default:
+		kernel.Call3(kernel.SysMunmap, start+abi.ViewOffset, size, 0)
+	}
+	if !ok {
+		kernel.Exit(abi.NoMemory)
 	}
 }
 

@@ -74,6 +74,9 @@ func repriseFaulted(gp *g) {
 	if repriseOn && gp.sig == _SIGSEGV && (at >= shim.HeapBase && at < repriseMemory[shim.Heap].End || at >= shim.OffHeapBase && at < repriseMemory[shim.OffHeap].End) {
 		repriseFallBack("the process used memory that the runtime had reserved or freed")
 	}
+	if repriseOn && gp.sig == _SIGBUS && repriseOwnArea(gp.sigcode1-shim.ViewOffset, gp.sigcode1-shim.ViewOffset+1) {
+		repriseFallBack("the process read a mapping past the end of its file")
+	}
 }
 
 // repriseFallBack falls back to the messages level until the next checkpoint.

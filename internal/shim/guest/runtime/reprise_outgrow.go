@@ -6,7 +6,6 @@ import (
 	"internal/goarch"
 	"internal/runtime/atomic"
 	"internal/runtime/sys"
-	"internal/runtime/syscall/linux"
 	"unsafe"
 
 	shim "reprise.dev/reprise/internal/shim/abi"
@@ -301,17 +300,4 @@ func repriseMaskSignal(how int32, signal int) {
 	var set sigset
 	sigaddset(&set, signal)
 	sigprocmask(how, &set, nil)
-}
-
-// repriseForceStore copies bytes into read-only memory, and reports whether it could. A change of protection
-// would interrupt every core that the process is using, and wait for them all.
-func repriseForceStore(to uintptr, from unsafe.Pointer, size uintptr) bool {
-	const memory = "/proc/self/mem\x00"
-	fd := kernel.Call3(kernel.SysOpen, uintptr(unsafe.Pointer(unsafe.StringData(memory))), kernel.OWriteOnly|kernel.OCloexec, 0)
-	if fd < 0 {
-		return false
-	}
-	stored, _, _ := linux.Syscall6(kernel.SysPwrite, uintptr(fd), uintptr(from), size, to, 0, 0)
-	kernel.Close(fd)
-	return stored == size
 }
