@@ -35,6 +35,9 @@ Other processes are recorded in the same window if they are started with REPRISE
 			for _, hole := range result.Manifest.Holes {
 				fmt.Fprintln(a.stderr, "reprise: the recording has a hole:", hole)
 			}
+			if gaps := result.Manifest.Missing; len(gaps) > 0 && !o.Messages {
+				fmt.Fprintf(a.stderr, "reprise: the recording lacks %v; `reprise check` counts its gaps\n", gaps[0])
+			}
 			if result.Manifest.Whole() != nil {
 				fmt.Fprintln(a.stderr, "reprise: so it will not replay; record again with --until-hole to keep what comes before")
 			} else if result.EndedBy != nil {
@@ -60,6 +63,9 @@ Other processes are recorded in the same window if they are started with REPRISE
 	// 9.4 to 9.9. It is off here, though on in a fleet, because the process then has no state to replay. Use it
 	// for a command that serves real traffic. See journal/outgrowing.md.
 	flags.DurationVar(&o.OutgrowAfter, "outgrow-after", 0, "take all cores, at the messages level, once traffic has queued this long; if negative, by turns of this length, as a drill (default: never)")
+	// This gives the command all cores from its start. It is off because there is then no state to replay. Use it to
+	// trace the messages of a command that needs them. See journal/messages-level.md.
+	flags.BoolVar(&o.Messages, "messages", false, "record only messages and output, on all cores")
 	flags.Var(&ringSize, "ring-size", "the `size` of the events that a process may be ahead of the recording")
 	flags.StringVar(&o.HostDir, "host-dir", "", "the host `folder`, for other processes to join (default: a temporary one)")
 	flags.StringVar(&o.PidFile, "pid-file", "", "write the command's pid to this `file`")

@@ -32,6 +32,7 @@ type Options struct {
 	CheckpointEvery time.Duration
 	OutgrowAfter    time.Duration
 	RingSize        uint64
+	Messages        bool // record at the messages level throughout
 
 	// FromCheckpoint starts the window at the command's checkpoint with this number, counted from
 	// 0, or from the end if negative.
@@ -91,8 +92,12 @@ func Run(cmd *exec.Cmd, o Options) (result Result, err error) {
 	if o.HostDir, err = filepath.Abs(o.HostDir); err != nil {
 		return result, err
 	}
+	mode := abi.Automatic
+	if o.Messages {
+		mode = abi.MessagesOnly
+	}
 	dir, err := hostdir.Open(o.HostDir, hostdir.Config{
-		Name: local, Secret: rand.Uint64(), Epoch: o.CheckpointEvery, OutgrowAfter: o.OutgrowAfter, RingSize: o.RingSize, Allocates: true,
+		Name: local, Secret: rand.Uint64(), Epoch: o.CheckpointEvery, OutgrowAfter: o.OutgrowAfter, Mode: mode, RingSize: o.RingSize, Allocates: true,
 	})
 	if err != nil {
 		return result, err

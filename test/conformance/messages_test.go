@@ -47,6 +47,9 @@ func (r *recording) hasAllOutput(w *window.Window, cause string) {
 		if live := read(r.t, r.in(p.Name+".out")); p.stdout != live {
 			r.t.Errorf("%s printed %d bytes live and %d in replay, and they do not agree", p.Name, len(live), len(p.stdout))
 		}
+		if live := read(r.t, r.in(p.Name+".err")); p.stderr != live {
+			r.t.Errorf("%s said this live:\n%.1000s\nand this in replay:\n%.1000s", p.Name, live, p.stderr)
+		}
 	}
 }
 
@@ -61,6 +64,18 @@ func (r *recording) recoversFromFallback(w *window.Window, name, cause string) {
 		}
 		m.Missing = nil
 	}), []string{name}, strings.HasSuffix)
+}
+
+func TestProgramsBehaveAtTheMessagesLevel(t *testing.T) {
+	tried := []string{"timers", "collector", "files", "blocking", "stdio", "exec", "mmap", "panic", "exit", "signaled", "quit", "signals", "trace"}
+	each(t, func(p program) bool { return slices.Contains(tried, p.name) }, func(t *testing.T, p program) {
+		p.from.build(t)
+		r := record(t, usual, "--messages")
+		r.env = append(r.env, "GOMAXPROCS=4")
+		p.launch(r.stage, "")
+		r.wait(p.status)
+		r.hasAllOutput(r.finish(), abi.OrderedMessages)
+	})
 }
 
 // order sets the mode of a process, as its agent would, once it has a ring.
@@ -80,7 +95,7 @@ func (r *recording) order(name string, mode abi.Mode) {
 
 // The server is at the messages level, on all cores, from early in its life.
 func TestAPeerOfAProcessAtTheMessagesLevelStaysExact(t *testing.T) {
-	served := []string{"http1", "http2", "grpc", "grpctls", "tcp", "bulk", "udp", "unix", "crowd", "halfclose", "reset"}
+	served := []string{"http1", "http2", "grpc", "grpctls", "tcp", "bulk", "udp", "unix", "crowd", "halfclose", "reset", "cpuprofile"}
 	each(t, func(p program) bool { return slices.Contains(served, p.name) }, func(t *testing.T, p program) {
 		p.from.build(t)
 		r := record(t, usual)

@@ -60,8 +60,8 @@ var outgrowing = []Edit{
 		Old: "handoffp(releasep())\n\t// After this point", New: "if mp.p != 0 { handoffp(releasep()) }\n\t// After this point"},
 	after(signalUnix, "func minitSignalMask() {", "if repriseOn && !repriseAlone { repriseMaskSignals(); repriseMaskSignal(_SIG_UNBLOCK, sigPerThreadSyscall); return };",
 		"signals arrive as events, on any number of threads"),
-	after(signalUnix, "func sigtrampgo(sig uint32, info *siginfo, ctx unsafe.Pointer) {", "if sig == sigPreempt && repriseInPort() { return };",
-		"a driver is no goroutine, and cannot be preempted"),
+	after(signalUnix, "func sigtrampgo(sig uint32, info *siginfo, ctx unsafe.Pointer) {", "if (sig == sigPreempt || sig == _SIGPROF) && repriseInPort() { return };",
+		"a driver is no goroutine, and cannot be preempted or sampled"),
 	{File: "syscall/exec_unix.go", Why: "a child with Pdeathsig needs a parent thread that outlasts the gathering",
 		Old: "pid, err1 = forkAndExecInChild(", New: "pid, err1 = repriseForkAndExec("},
 }
@@ -183,7 +183,7 @@ var signals = []Edit{
 		"death by a signal is the last event"),
 	after(signalUnix, "func setProcessCPUProfilerTimer(hz int32) {", skip,
 		"SIGPROF lands at a place that no replay could find; the profile samples at preemption checks"),
-	after(osLinux, "func setThreadCPUProfiler(hz int32) {", skip, "as setProcessCPUProfilerTimer"),
+	after(osLinux, "func setThreadCPUProfiler(hz int32) {", "if repriseAlone { return };", "but on all cores each thread has its timer"),
 }
 
 const (

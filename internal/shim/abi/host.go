@@ -141,6 +141,9 @@ type Host struct {
 
 	// ChecksPrints is above Floor while the agent is one that checks Ring.Slow. One of 0.3 raises only Floor.
 	ChecksPrints int64
+
+	// Mode is the least for every process, whatever its Ring says.
+	Mode uint64
 }
 
 // NetworkFile stands for the network namespace of whoever looks at it.

@@ -38,8 +38,9 @@ type checkpoints struct {
 	resume   int64 // if not 0, when it goes on, by the monotonic clock
 	sizedAt  int64 // when watchGrowth last looked
 
-	swept     int32 // if not 0, the next descriptor that the sweep before a checkpoint will describe
-	sweptSize int   // the bytes of the checkpoint's record that those before it will take
+	swept       int32 // if not 0, the next descriptor that the sweep before a checkpoint will describe
+	sweepsAgain bool  // a stop was abandoned for the files that had been used since, and the copier waits for this sweep
+	sweptSize   int   // the bytes of the checkpoint's record that those before it will take
 }
 
 const (
@@ -83,6 +84,10 @@ func (d *driver) keepCheckpoints(c *port.Call, idleUntil int64) {
 	}
 	now := max(d.clock.fleet(), d.log.time)
 	d.keepFallback(now)
+	if k.sweepsAgain = k.sweepsAgain && k.copying; k.sweepsAgain {
+		k.sweepsAgain = !d.sweep(c)
+		return
+	}
 	if k.copying || k.writer != 0 || d.outgrown || now < d.nextCheckpoint() {
 		k.swept = 0
 		return
@@ -231,8 +236,12 @@ func (d *driver) imageName(seq uint64, suffix string) kernel.Text {
 
 // prepareCheckpoint makes room for a checkpoint's record, and returns its Data and its number.
 func (d *driver) prepareCheckpoint() (descriptors []byte, seq uint64, ok bool) {
-	descriptors, seq = d.descriptors(), d.log.seq
-	if d.log.lost {
+	if descriptors, ok = d.descriptors(); !ok {
+		d.checkpoints.sweepsAgain = true
+		d.putOff(abi.Restless)
+		return nil, 0, false
+	}
+	if seq = d.log.seq; d.log.lost {
 		seq++
 	}
 	return descriptors, seq, d.log.room(uint64(2*abi.MaxOverhead + len(d.log.cause) + len(descriptors)))

@@ -26,7 +26,7 @@ func (f *fallback) lasts(now int64) bool {
 
 // heedOrder takes up the mode that the agent has written in the ring.
 func (d *driver) heedOrder() {
-	mode := abi.Mode(kernel.Load(&ring().Ordered))
+	mode := abi.Mode(max(kernel.Load(&ring().Ordered), host().Mode))
 	if mode == d.fallback.ordered || !d.checkpoints.taken { // the first is a fork, which is quick only now
 		return
 	}

@@ -209,6 +209,7 @@ func repriseGather() bool {
 	netpollAdjustWaiters(-1)
 	netpollWakeSig.Store(0)
 	repriseSmallOblets = true
+	setThreadCPUProfiler(0)
 	repriseNow = max(repriseNow, nanotime())
 	repriseVforking.known, repriseChildWrites = false, port.ChildWrites{}
 	repriseAlone, repriseFuel, debug.asyncpreemptoff = true, repriseTank, 1
@@ -257,6 +258,7 @@ func repriseMayLeave(system bool) {
 		sched.nmsys--
 		unlock(&sched.lock)
 	}
+	setThreadCPUProfiler(0)
 	mexit(false)
 }
 
@@ -293,8 +295,10 @@ func repriseInPort() bool {
 	return uintptr(unsafe.Pointer(getg()))-shim.DriverBase < shim.PageSize
 }
 
-// repriseMaskSignals gives a new thread the first one's mask, but lets it be preempted.
-func repriseMaskSignals() { kernel.SetSignalMask(port.AsyncSignals &^ (1 << (sigPreempt - 1))) }
+// repriseMaskSignals gives a new thread the first one's mask, but lets it be preempted and sampled.
+func repriseMaskSignals() {
+	kernel.SetSignalMask(port.AsyncSignals &^ (1<<(sigPreempt-1) | 1<<(_SIGPROF-1)))
+}
 
 func repriseMaskSignal(how int32, signal int) {
 	var set sigset

@@ -411,7 +411,14 @@ func repriseWrite(fd uintptr, p unsafe.Pointer, n int32) int32 {
 	if fd == 1 || fd == 2 {
 		repriseCollectPrints()
 	}
-	return int32(repriseRawSyscall(kernel.SysWrite, fd, uintptr(p), uintptr(min(n, port.MaxPayload)), 0, 0, 0))
+	c := port.Call{Op: kernel.SysWrite, Direct: !repriseAlone, Asker: uintptr(unsafe.Pointer(getg()))}
+	c.Args[0], c.Args[1], c.Args[2] = fd, uintptr(p), uintptr(min(n, port.MaxPayload))
+	// As in stock Go, a slow file then holds up only this thread. It cannot end meanwhile, so the process stays spread.
+	if repriseAsk(&c) == port.OwnThread && c.Kind == shim.Pending {
+		c.Result, c.Flags = int64(write1(fd, p, int32(c.Args[2]))), shim.Collect
+		repriseAsk(&c)
+	}
+	return int32(c.Result)
 }
 
 //go:nosplit
