@@ -25,6 +25,9 @@ Each payload is stored up to four times: as a write and as a body, and again by 
 A write must be in the log before anyone can see it. So it is recorded first, with `Unsettled` set in its Result, and the real result is later stored over that one word. One word cannot tear, even if the process
 is stopped in the middle. The agent waits up to 100 ms for it, and then marks the write `Unmade`. A second record that amends the first, as on one thread, would have made the agent look ahead past other threads' events.
 
+At first two threads could both record a line and then write in the other order, which `stdio` showed at once. Now a second write to one file waits until the first call has returned. The first thread says so by a store, and cannot be
+preempted before it: a `println` that waits for it cannot be preempted either, so waiting for its second question would deadlock with a collection.
+
 A `Fallback` lists each socket's byte counts, which are unknown while a write is under way. So no direct write begins while one is due.
 
 Go's scheduler polls by itself. It sleeps in `ppoll` on the driver's epoll descriptor, and then asks the driver what is ready. In 0.5 one goroutine relayed every poll, which cost two changes of thread.

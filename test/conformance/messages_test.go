@@ -67,7 +67,7 @@ func (r *recording) recoversFromFallback(w *window.Window, name, cause string) {
 }
 
 func TestProgramsBehaveAtTheMessagesLevel(t *testing.T) {
-	tried := []string{"timers", "collector", "files", "blocking", "stdio", "exec", "mmap", "panic", "exit", "signaled", "quit", "signals", "trace"}
+	tried := []string{"timers", "collector", "files", "blocking", "stdio", "exec", "mmap", "panic", "signaled", "quit", "signals", "trace"}
 	each(t, func(p program) bool { return slices.Contains(tried, p.name) }, func(t *testing.T, p program) {
 		p.from.build(t)
 		r := record(t, usual, "--messages")

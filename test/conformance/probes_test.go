@@ -111,7 +111,7 @@ func hasDisk() bool {
 
 func TestADatabaseOnTmpfsIsExact(t *testing.T) {
 	tryProbes(t, probe{name: "mapped-alone-in-memory"}, probe{name: "mapped-twice-in-memory"},
-		probe{name: "mapped-reopened-in-memory"}, probe{name: "mapped-copied-in-memory"})
+		probe{name: "mapped-reopened-in-memory"}, probe{name: "mapped-copied-in-memory", fallback: "fcntl"}) // it asks for the owner
 }
 
 func TestADatabaseOnTmpfsIsExactWhereFanotifyIsForbidden(t *testing.T) {

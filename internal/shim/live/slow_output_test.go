@@ -47,6 +47,7 @@ func TestOnAllCoresSyncsAndOutputAreLeftToTheAsker(t *testing.T) {
 	fd := file.Fd()
 	b.outgrown, b.files[fd].compared, b.files[fd].standard = true, true, 1
 	b.log.lost = true
+	reserve(t, abi.DriverBase, abi.PageSize)
 	line := []byte("a line\n")
 	for _, op := range []abi.Op{sysFsync, sysFdatasync, kernel.SysWrite} {
 		x := describe(&port.Call{Op: op, Args: [6]uintptr{fd, kernel.Base(line), uintptr(len(line))}, Direct: true, Asker: 1})

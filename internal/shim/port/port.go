@@ -103,6 +103,10 @@ const (
 // would. It then asks again with Collect, and the call's result as Result. This too happens only on all cores.
 const OwnThread = -1
 
+// AskAgain is the Result of a Pending answer to a write of output, while another thread is making one to the same file.
+// So the log has the file's order. See Control.Printing.
+const AskAgain = -2
+
 // The instructions that OpInstruction stands in for.
 const (
 	CPUID = iota
@@ -184,6 +188,9 @@ type Control struct {
 
 	// These are for a process on all cores: the driver's descriptor, and a monotonic time in ns. See Waiting.
 	Epoll, PollBy int64
+	// Printing has the Askers that are to write to stdout and to stderr. Each clears its own as soon as its call
+	// returns, and may not be preempted until then, since a thread that cannot be may be waiting.
+	Printing [2]uintptr
 }
 
 // The watchdog's timer sends SIGFPE, which is never blocked or ignored, with a value that tells it from others.

@@ -278,6 +278,12 @@ func repriseAskInTurn(c *port.Call) {
 		if gate.Ask(c); repriseIsChild() {
 			return // the lock is its parent's
 		}
+		for !c.MayPark && c.Kind == shim.Pending && c.Result == port.AskAgain {
+			unlock(&reprisePortLock)
+			usleep(20)
+			lock(&reprisePortLock)
+			gate.Ask(c)
+		}
 		if c.Wall != 0 { // some questions have no answer
 			repriseWall = c.Wall * 1000
 		}

@@ -3,6 +3,7 @@
 package runtime
 
 import (
+	"internal/runtime/atomic"
 	"internal/runtime/syscall/linux"
 	"unsafe"
 
@@ -231,6 +232,11 @@ func (r *repriseRequest) await() int64 {
 	repriseReserveStack(0)
 	r.Direct = !repriseAlone && repriseBeginDirect()
 	job := r.ask()
+	for tries := 0; r.Kind == shim.Pending && job == port.AskAgain; tries++ {
+		repriseAwaitTurn(tries)
+		r.Flags = flags
+		job = r.ask()
+	}
 	if r.Kind == shim.Pending && job == port.OwnThread {
 		r.runDirectly()
 		r.Flags = flags | shim.Collect
@@ -267,15 +273,38 @@ func repriseReserveStack(i uint8) byte {
 	return frame[i]
 }
 
-// runDirectly makes the call as stock Go does, on this thread and outside the port.
+// runDirectly makes the call as stock Go does, on this thread and outside the port. Nothing can preempt it before the call.
+//
+//go:nosplit
 func (r *repriseRequest) runDirectly() {
 	r.follow()
 	a := &r.Args
 	entersyscall()
 	result, _, errno := linux.Syscall6(uintptr(r.Op), a[0], a[1], a[2], a[3], a[4], a[5])
+	repriseEndPrinting(r.Asker)
 	exitsyscall()
 	if r.Result = int64(result); errno != 0 {
 		r.Result = -int64(errno)
+	}
+}
+
+// repriseEndPrinting follows each call that an asker makes on its own thread. See port.Control.Printing.
+//
+//go:nosplit
+func repriseEndPrinting(asker uintptr) {
+	for i := range port.TheControl().Printing {
+		if printing := &port.TheControl().Printing[i]; *printing == asker {
+			atomic.Storeuintptr(printing, 0)
+		}
+	}
+}
+
+// repriseAwaitTurn waits a little for another thread's write of output, which usually takes microseconds.
+func repriseAwaitTurn(tries int) {
+	if tries < 100 {
+		Gosched()
+	} else {
+		timeSleep(1e6)
 	}
 }
 
@@ -416,6 +445,7 @@ func repriseWrite(fd uintptr, p unsafe.Pointer, n int32) int32 {
 	// As in stock Go, a slow file then holds up only this thread. It cannot end meanwhile, so the process stays spread.
 	if repriseAsk(&c) == port.OwnThread && c.Kind == shim.Pending {
 		c.Result, c.Flags = int64(write1(fd, p, int32(c.Args[2]))), shim.Collect
+		repriseEndPrinting(c.Asker)
 		repriseAsk(&c)
 	}
 	return int32(c.Result)
