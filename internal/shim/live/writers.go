@@ -280,7 +280,7 @@ func (d *driver) openWriters() {
 func (w *writers) read() {
 	type report struct {
 		size, _ uint32
-		events  uint64
+		_       uint64
 		_, pid  int32
 	}
 	var buffer [512]uint64
