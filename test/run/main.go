@@ -18,14 +18,12 @@ func main() {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	lanes, err := only(tiers[os.Args[1]](), os.Args[2:])
-	var results []result
-	if err == nil {
-		results, err = runLanes(ctx, lanes, os.Stdout)
-	}
-	if err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
+	runner := runner{only: os.Args[2:], out: os.Stdout}
+	runner.run(ctx, tiers[os.Args[1]]())
+	results := runner.results
+	if len(results) < len(runner.only) {
+		fmt.Fprintf(os.Stderr, "this tier does not have all of the steps %q\n", runner.only)
+		os.Exit(2)
 	}
 	fmt.Println()
 	failed := 0

@@ -6,7 +6,7 @@ import (
 	"os"
 )
 
-var tiers = map[string]func() []lane{"check": check, "test": test, "full": full, "soak": soak}
+var tiers = map[string]func() plan{"check": check, "test": test, "full": full, "soak": soak}
 
 // eachModule runs a command in every module of the project's own code. Test programs and pinned tools are not among them.
 func eachModule(command string) string {
@@ -19,7 +19,7 @@ exit $failed`
 
 // unitTests runs the tests of all packages but those that match a pattern, and those that have steps of their own.
 func unitTests(except string) string {
-	return eachModule(`packages=$(go list ./... | grep -Ev '/test/(simulation|conformance|fleet)$|/promises$|` + except + `' || true) &&
+	return eachModule(`packages=$(go list ./... | grep -Ev '/test/(simulation|conformance|fleet|verdicts|releases)$|/promises$|` + except + `' || true) &&
 		{ test -z "$packages" || go test -timeout 30m $packages; }`)
 }
 
@@ -43,15 +43,20 @@ func simulation(flags string) step {
 // The steps from here on build what they test, which Go's test cache cannot see, so they pass -count 1.
 
 func conformance(name, flags string) step {
-	return step{name, "go test -timeout 40m -count 1 -parallel $((CORES * 3 / 4 + 1)) ./test/conformance " + flags}
+	return step{name, "go test -timeout 40m -count 1 -parallel $((CORES / 2 + 2)) ./test/conformance " + flags}
 }
 
-func fleets(flags string) step {
-	return step{"fleet", "go test -timeout 60m -count 1 -parallel $((CORES / 4 + 1)) ./test/fleet " + flags}
+var (
+	releases = step{"releases", "go test -timeout 30m -count 1 ./test/releases"}
+	verdicts = step{"verdicts", "go test -timeout 30m -count 1 -parallel $((CORES / 16 + 1)) ./test/verdicts"}
+)
+
+func fleets(name, flags string) step {
+	return step{name, "go test -timeout 60m -count 1 -parallel $((CORES / 5 + 1)) ./test/fleet " + flags}
 }
 
 func promises(name, flags string) step {
-	return step{name, "go -C test/promises test -timeout 0 -count 1 -parallel $((CORES / 5 + 1)) . " + flags}
+	return step{name, "go -C test/promises test -timeout 0 -count 1 -parallel $((CORES / 8 + 1)) . " + flags}
 }
 
 // asRoot adds the tests that make namespaces or change users.
@@ -64,21 +69,19 @@ func asRoot() string {
 }
 
 // check leaves out the packages whose tests build services, or run nodes for many seconds.
-func check() []lane {
-	const slow = `/test/(deploy|verdicts)$|/larkspur|/bench|/internal/(cli|web|instrument|replay|query/(inspect|export)|host/agent|store/(catalog|recorder))$`
-	return []lane{
-		{allCores, []step{vet}},
-		{allCores, []step{{"short", unitTests(slow)}}},
-	}
+func check() plan {
+	const slow = `/test/deploy$|/larkspur|/bench|/internal/(cli|web|instrument|replay|query/(inspect|export)|host/agent|store/(catalog|recorder))$`
+	return plan{stages: []stage{{{vet}, {{"short", unitTests(slow)}}}}}
 }
 
 // test needs only Go and make.
-func test() []lane {
-	return []lane{
-		{allCores, []step{{"unit", unitTests(`/test/deploy$`)}, race}},
-		{allCores, []step{conformance("conformance", "")}},
-		{fleetCores, []step{fleets("-run '^(" + fewFleets + ")$'")}},
-		{idleCores, []step{vet, lint, simulation("")}},
+func test() plan {
+	return plan{
+		stages: []stage{
+			{{{"unit", unitTests(`/test/deploy$`)}}, {conformance("conformance", "")}, {vet, lint, race, releases}},
+			{{fleets("fleet", "-run '^("+fewFleets+")$'")}},
+		},
+		background: lane{simulation("")},
 	}
 }
 
@@ -86,27 +89,34 @@ func test() []lane {
 const fewFleets = "TestADelayDoubleBooksLiveAsInARerun|TestWhyAgreesWithTheServicesOwnVectorClocks|TestSealIsRememberedAcrossACutLink"
 
 // full has everything that test has, and what needs root or the programs that .ci/run installs.
-func full() []lane {
+func full() plan {
+	const large = "^TestLargeFleet" // it needs the machine to itself
 	useOtherPrograms()
 	root := asRoot()
-	return []lane{
-		{computeCores, []step{
-			conformance("conformance", root),
-			conformance("conformance-next", "-go go1.27.3 -grpc v1.81.1"),
-		}},
-		{computeCores, []step{{"unit", unitTests("^$")}, race}},
-		{fleetCores, []step{fleets(root)}},
-		{fleetCores, []step{promises("promises", ""), {"demo", "make -s demo ARGS=-page=false"}}},
-		{idleCores, []step{vet, lint, simulation("-seeds 2048")}},
+	return plan{
+		stages: []stage{
+			{
+				{conformance("conformance", root), conformance("conformance-next", "-go go1.27.3 -grpc v1.81.1")},
+				{{"unit", unitTests("^$")}},
+				{vet, lint, race, releases},
+			},
+			{
+				{fleets("fleet", root+" -skip "+large)},
+				{promises("promises", "")},
+				{verdicts, {"demo", "make -s demo ARGS=-page=false"}},
+			},
+			{{fleets("large-fleet", root+" -run "+large)}},
+		},
+		background: lane{simulation("-seeds 2048")},
 	}
 }
 
 // soak looks for new bugs, so its seeds are fresh. It also checks that the tests can see planted ones.
-func soak() []lane {
+func soak() plan {
 	useOtherPrograms()
 	seed := 10_000 + rand.IntN(900_000) // the simulation keeps those from a million up for its other modes
 	fmt.Println("The seeds begin at", seed)
-	return []lane{{allCores, []step{
+	return plan{stages: []stage{{{
 		simulation(fmt.Sprintf("-count 1 -first %d -seeds 3000 -astray 1000 -changing 300", seed)),
 		conformance("racy-programs", "-run TestSoak -rounds 1000"),
 		promises("storms", fmt.Sprintf("-run Storm -long 10m -seed %d", seed)),
@@ -114,7 +124,7 @@ func soak() []lane {
 		{"planted-in-simulation", "go test -timeout 0 -count 1 -tags planted -run Planted ./test/simulation"},
 		promises("planted-in-promises", "-tags planted -run Planted"),
 		{"known-issues", "go run ./test/known"},
-	}}}
+	}}}}
 }
 
 // useOtherPrograms turns on the tests that package needs would skip.

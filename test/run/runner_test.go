@@ -7,12 +7,14 @@ import (
 
 func TestAFailedStepIsReportedAndStopsNoOther(t *testing.T) {
 	var out strings.Builder
-	results, err := runLanes(t.Context(), []lane{
-		{fleetCores, []step{{"broken", "echo why; false; echo unreachable"}, {"next", `test "$CORES" -eq "$(nproc)"`}}},
-		{idleCores, []step{{"beside", "true"}}},
-	}, &out)
-	if err != nil || len(results) != 3 {
-		t.Fatalf("got %v and %v", results, err)
+	runner := runner{out: &out}
+	runner.run(t.Context(), plan{
+		stages:     []stage{{{{"broken", "echo why; false; echo unreachable"}, {"next", `test "$CORES" -gt 0`}}}, {{{"later", "true"}}}},
+		background: lane{{"beside", `test "$(nice)" -eq 19`}},
+	})
+	results := runner.results
+	if len(results) != 4 {
+		t.Fatalf("got %v", results)
 	}
 	for _, r := range results {
 		if (r.err != nil) != (r.name == "broken") {
