@@ -56,6 +56,7 @@ type Reach struct {
 	Aimed     map[uint64]int      // how many processes each order names
 	Senders   map[uint64]int      // and how many it names as a sender
 	Untagged  map[uint64][]string // the hosts on which an order may spare connections, since they have no tags to name their sender
+	Failed    map[uint64]string   // as List has them, for the orders that were cleared
 	noRoom    []uint64            // orders that some host has heard of, and not put in force
 }
 
@@ -105,10 +106,12 @@ func (c *Controller) withdraw(ctx context.Context, orders []fault.Order, now, ex
 	return errors.Join(fmt.Errorf("other faults were applied meanwhile, and there is room for %d in all, so these have been withdrawn; wait, or run 'reprise fault clear'", abi.MaxRules), err)
 }
 
-// List returns the faults that are in force, or are yet to begin.
-func (c *Controller) List(ctx context.Context) ([]fault.Order, error) {
-	now, b, _, err := c.look(ctx)
-	return unexpired(b, now), err
+// List returns the faults that are in force, or are yet to begin. With them comes, by id, why any has been found
+// to spare some of the traffic that it names.
+func (c *Controller) List(ctx context.Context) ([]fault.Order, map[uint64]string, error) {
+	now, b, receipts, err := c.look(ctx)
+	orders := unexpired(b, now)
+	return orders, failedOrders(orders, receipts), err
 }
 
 func unexpired(b fault.Bulletin, now int64) []fault.Order {
@@ -117,13 +120,18 @@ func unexpired(b fault.Bulletin, now int64) []fault.Order {
 
 // Clear ends every fault, and returns those that it knew of. It works even if faults are off.
 func (c *Controller) Clear(ctx context.Context) ([]fault.Order, *Reach, error) {
-	now, b, _, err := c.look(ctx)
+	now, b, receipts, err := c.look(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
 	expires := now + (fault.Longest + linger).Microseconds()
 	reach, err := c.spread(ctx, board.Cleared, fault.Bulletin{Cleared: now}, now, expires, func(r fault.Receipt) bool { return r.Cleared >= now })
-	return unexpired(b, now), reach, err
+	if err != nil {
+		return nil, nil, err
+	}
+	orders := unexpired(b, now)
+	reach.Failed = failedOrders(orders, receipts)
+	return orders, reach, nil
 }
 
 // look asks the first cluster that answers for the bulletins and receipts so far, and for a time after them all.

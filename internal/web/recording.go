@@ -62,7 +62,8 @@ func (f *fleet) inForce(ctx context.Context) ([]fault.Order, error) {
 	if f.faults == nil {
 		return nil, errors.New("only an injector's certificate shows which are still in force")
 	}
-	return f.faults.List(ctx)
+	orders, _, err := f.faults.List(ctx)
+	return orders, err
 }
 
 type recording struct {

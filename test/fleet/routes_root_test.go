@@ -3,6 +3,7 @@
 package fleet
 
 import (
+	"os"
 	"strings"
 	"testing"
 
@@ -44,4 +45,29 @@ func TestLinksAndFaultsCrossTranslatedAddresses(t *testing.T) {
 		t.Errorf("a public address must get requests with no tag, and got %v", passed[:min(3, len(passed))])
 	}
 	r.faultsKnowTheSender(private)
+}
+
+// No header names the sender of a line of text, so a fault that needs that is refused, or says that it has failed.
+func TestAFaultThatSparesATranslatedStreamIsRefused(t *testing.T) {
+	t.Parallel()
+	for name, ip := range map[string]string{"dnat": "10.96.0.1", "snat": "10.96.0.2"} {
+		t.Run(name, func(t *testing.T) {
+			r := translated(t).route("10.99.0.1", map[string]string{name: "tcp://" + ip + ":7003"}, spy)
+			r.eventually("the partition is refused", func() bool {
+				defer r.ok("fault", "clear")
+				a := r.run("fault", "apply", r.faultFile("{kind: partition, between: [ann, server]}"))
+				return a.code != 0 && strings.Contains(a.stderr, "would spare some connections")
+			})
+			r.ok("fault", "apply", r.faultFile("{kind: partition, between: [ann, bob], for: 1h}", "{kind: partition, between: [carol, server], for: 1h}"))
+
+			carol := r.command(program("routes"), "call", "carol", "late=tcp://"+ip+":7003")
+			carol.Env = append(os.Environ(), "REPRISE_HOST="+r.node("ann").HostDir, "REPRISE_PROCESS=carol")
+			r.must(carol.Start())
+			t.Cleanup(func() { _, _ = carol.Process.Kill(), carol.Wait() })
+			r.eventually("only the partition that carol passes has failed", func() bool {
+				listed := list[struct{ Failed string }](r.fleet, r.ok("fault", "list"))
+				return listed[0].Failed == "" && strings.Contains(listed[1].Failed, "carol")
+			})
+		})
+	}
 }

@@ -211,7 +211,7 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 			a.Ready()
 		}
 	})
-	var untagged func(collect.Untagged)
+	var untagged func(collect.Untagged, uint32, uint32)
 	if a.Config.Faults {
 		untagged = a.streams.note
 	}

@@ -54,7 +54,8 @@ type Config struct {
 	Clocks    func() clockbounds.Report
 	Monotonic func() int64
 	// Untagged, if not nil, is told of the streams without tags that each summary covers, or that are still open.
-	Untagged func(Untagged)
+	// With each come the digests of the first bytes from its client and from its server, or 0.
+	Untagged func(u Untagged, fromClient, fromServer uint32)
 	// Addresses, if not nil, returns those of the machine.
 	Addresses func() []netip.Addr
 }

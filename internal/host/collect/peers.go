@@ -41,6 +41,7 @@ type socket struct {
 	stream   bool           // it is known to be one
 	tagged   bool
 	untagged bool // it has had bytes without tags; see noteUntagged
+	began    opening
 
 	// These tell its connection from others; see noteConnection.
 	local      netip.AddrPort
@@ -146,7 +147,7 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 		if r.Result > 0 && s.remote.IsValid() {
 			f.notePeer(keyOf(s.remote), format.Peer{From: r.Time, To: r.Time, Outside: true})
 			f.notePort(keyOf(s.remote), s.portOfClient(), false)
-			f.noteUntagged(id, r.FD, s)
+			f.noteUntagged(id, r, s)
 			if s.stream {
 				f.noteConnection(id, s, s.otherEnd())
 				f.noteWritten(s.remote)
@@ -183,7 +184,7 @@ func (f *flush) noteRead(m *mark, r *abi.Record, known sockets) {
 		f.notePeer(keyOf(remote), read)
 		if read.Outside {
 			f.notePort(keyOf(remote), port, true)
-			f.noteUntagged(m.Process.ID, r.FD, s)
+			f.noteUntagged(m.Process.ID, r, s)
 		}
 		if remote.Port() != 0 && !s.stream {
 			if f.traffic.datagrams == nil {

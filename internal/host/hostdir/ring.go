@@ -300,3 +300,15 @@ func (r *Ring) Unlisted() (is bool) {
 	r.touch(func(h *abi.Ring) { is = h.Unlisted != 0 })
 	return is
 }
+
+// Unheld is as in abi.Ring.
+func (r *Ring) Unheld() (is bool) {
+	r.touch(func(h *abi.Ring) { is = h.Unheld != 0 })
+	return is
+}
+
+// MakesHeaders reports whether the process puts tags in the headers of its RPCs.
+func (r *Ring) MakesHeaders() (does bool) {
+	r.touch(func(h *abi.Ring) { does = h.Headers != 0 })
+	return does
+}

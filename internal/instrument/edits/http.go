@@ -137,8 +137,10 @@ func http2(release, server, client, writers, prefix, noBody, call string) []Edit
 			"rw.rws.reprise = sc.reprise.HTTP2(RepriseServer, rw.rws.stream.id, req.Method, req.URL); "+
 				"rw.rws.stream.reprise = rw.rws.reprise; "+
 				"rw.rws.reprise.ServerTimeouts(rw, sc.hs.ReadTimeout"+call+", sc.hs.WriteTimeout"+call+"); "+
-				"req.Body = rw.rws.reprise.DeliverRequest(req.URL, req.Host, req.Header).TeeBody(req.Body); ",
-			"deliver the request"),
+				"repriseRequest := rw.rws.reprise.DeliverRequest(req.URL, req.Host, req.Header); "+
+				"if b, ok := req.Body.(*"+prefix+"requestBody); ok && rw.rws.reprise.Refusal() != nil { b.needsContinue = false }; "+
+				"req.Body = repriseRequest.TeeBody(req.Body); ",
+			"deliver the request, and do not ask for the body of one that is lost"),
 		before(server, "sc.hpackEncoder = hpack.NewEncoder(",
 			"sc.reprise.ServeHTTP2("+idleTimeout+", sc.onIdleTimer, func() { sc.sendServeMsg((*"+prefix+"serverConn).repriseMakeRoom) }, "+
 				"func() bool { return "+prefix+"h1ServerKeepAlivesDisabled(sc.hs) }, "+

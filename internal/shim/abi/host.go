@@ -261,6 +261,11 @@ type Ring struct {
 	Spreads int64
 	// Latest is the Kind of the record that began its latest segment.
 	Latest uint64
+
+	// Headers is not 0 if the process puts tags in the headers of its RPCs, as one that 0.5 built does not.
+	Headers uint64
+	// Unheld is not 0 once the process has read from an internet socket whose input no fault can hold.
+	Unheld uint64
 }
 
 // Exact reports whether the process is recorded so that it replays, and is not in a hole.

@@ -104,6 +104,12 @@ func NeedsTags(r *abi.Rule, p *Party) bool {
 	return namesSender && (targets(r, p) || names(&r.From, p))
 }
 
+// HoldsInput reports whether a rule may have to keep bytes from a party that are no RPC's.
+func HoldsInput(r *abi.Rule, p *Party) bool {
+	var sender Party
+	return Concerns(r, p) && r.Method.Size == 0 && (applies(r, Frame, &sender) || applies(r, Datagram, &sender))
+}
+
 // Spares reports whether a rule covers what one party sends to another, but only if tags name the sender.
 func Spares(r *abi.Rule, from, to *Party) bool {
 	outside := Party{Name: abi.NameOf(Outside)}

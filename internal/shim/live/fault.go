@@ -22,6 +22,7 @@ type faults struct {
 // awaitPlans introduces the process to its judge. The bell wakes it if a plan comes as it sleeps.
 func (d *driver) awaitPlans() {
 	f := &d.faults
+	ring().Headers = 1
 	f.Process, f.Born = d.log.process, d.clock.fleet()
 	f.Self.Name, f.Self.Service = abi.NameOf(kernel.CString(d.setup.Name)), abi.NameOf(kernel.CString(d.setup.Service))
 	f.Self.Cluster = host().Clusters[host().Cluster%abi.MaxClusters]

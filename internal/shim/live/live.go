@@ -230,6 +230,7 @@ func (d *driver) ask(x *exchange) {
 		d.syscallOnItsThread(x)
 		d.afterChange(x)
 		d.afterInput(x)
+		d.noteUnheld(x)
 		d.overran(abi.ByCall, began)
 		if r.Kind == abi.Read {
 			d.load.Read(r.Result)
