@@ -21,7 +21,7 @@ func (t *Table) Peer(s *window.Segment, r *abi.Record) (id format.ProcessID, rec
 		return all[0].Process, true
 	}
 	id = t.socketPeer(s, r)
-	return id, id != 0 || r.Flags&abi.Tagged != 0
+	return id, id != 0 || r.Flags&abi.Tagged != 0 || t.Pair(s, r).Conn != 0
 }
 
 // Pair returns the other end of an event's connection or datagram, if that was found without a tag.

@@ -3,7 +3,7 @@
 // It matches the two ends of each connection, by its number, its addresses or its contents, and then
 // each untagged read with a write, by byte offsets that the writes' digests confirm. An end that has more
 // than one possible match gets none. Equal contents alone prove nothing, since strangers can send the same
-// bytes, so they raise stamps and give no link or pair.
+// bytes, so they raise stamps, and give no link and no peer.
 //
 // A message that had a tag in its header is linked by that tag, whatever proxies it passed.
 //
@@ -67,7 +67,7 @@ type Link struct{ Seq, Peer, Sent uint64 }
 // A Pair names the other end of a connection that lacked tags.
 type Pair struct {
 	Conn, ClientConn uint64 // its number at this end, and at the client's
-	Peer             uint64
+	Peer             uint64 // 0 if a recorded process has the same bytes, and there is no other evidence
 	First, Last      uint64 // the events between which it was open
 }
 
@@ -133,10 +133,15 @@ func Find(logs []Log, start, cut int64) []Findings {
 	}
 	for _, c := range connections {
 		for i, e := range c.ends {
-			if other := c.ends[1-i]; !c.refuted && c.evidence != sameContents && (e.untagged || other.untagged) {
-				f := found[e.process]
-				f.Pairs = append(f.Pairs, Pair{e.firstConn, c.ends[0].conn, other.process.Process, e.opened.seq, e.closed.seq})
+			other := c.ends[1-i]
+			if c.refuted || !e.untagged && !other.untagged {
+				continue
 			}
+			pair := Pair{e.firstConn, c.ends[0].conn, other.process.Process, e.opened.seq, e.closed.seq}
+			if c.evidence == sameContents {
+				pair.ClientConn, pair.Peer = e.firstConn, 0
+			}
+			found[e.process].Pairs = append(found[e.process].Pairs, pair)
 		}
 	}
 	for _, f := range findings {

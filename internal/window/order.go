@@ -165,8 +165,8 @@ func (p *Process) adopt(found pairing.Findings) {
 
 // A Pair names the other end of a connection that lacked tags.
 type Pair struct {
-	Conn, ClientConn uint64 // its number at this end, and at the client's
-	Peer             format.ProcessID
+	Conn, ClientConn uint64           // its number at this end, and at the client's
+	Peer             format.ProcessID // 0 if it is probably recorded, and cannot be named
 }
 
 // Corrected reports whether some table has raises, links or pairs.

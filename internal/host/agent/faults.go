@@ -24,6 +24,8 @@ type planner struct {
 	receipt  []byte
 	repeatAt time.Time // when a receipt that has Streams is posted again
 	untagged []uint64
+	// confirmAt is when other machines will know the listeners that were new as a fault that names senders began.
+	confirmAt time.Time
 }
 
 // spreadFaults keeps the host's plan up to date until ctx ends. Receipts go out by themselves,
@@ -38,7 +40,7 @@ func (a *agent) spreadFaults(ctx context.Context, dir *hostdir.Dir) {
 			p.receipt, p.repeatAt = receipt, time.Now().Add(lifetime/3)
 			now := a.clock.Now()
 			notice := &api.Notice{Key: board.Receipts + a.Host, Value: receipt, Posted: now, Expires: now + lifetime.Microseconds()}
-			go func() { _ = a.cluster.Post(ctx, notice) }() // failing that, the command says that it did not reach us
+			time.AfterFunc(time.Until(p.confirmAt), func() { _ = a.cluster.Post(ctx, notice) }) // failing that, the command says that it did not reach us
 		}
 		select {
 		case <-changed:
@@ -59,10 +61,12 @@ func (p *planner) turn(streams []fault.Stream) []byte {
 	}
 	// Processes are counted first, since a fault may be the end of them.
 	var parties []party
+	namesSender := false // a new order does
 	for _, o := range bulletin.Orders {
 		n, counted := p.aimed[o.ID]
 		senders, untagged := p.senders[o.ID], slices.Contains(p.untagged, o.ID)
 		if rule := o.Rule(o.ID, o.Applied); !counted {
+			namesSender = namesSender || faultmatch.NamesSender(&rule)
 			if parties == nil {
 				parties = p.parties()
 			}
@@ -83,14 +87,29 @@ func (p *planner) turn(streams []fault.Stream) []byte {
 	}
 	p.aimed, p.senders, p.untagged = receipt.Aimed, receipt.Senders, receipt.Untagged
 	p.troubles.note("injecting faults", p.dir.SetPlan(rules))
+	if namesSender {
+		p.awaitNewListeners()
+	}
 	encoded, _ := json.Marshal(receipt) // it holds nothing that can fail
 	return encoded
+}
+
+// awaitNewListeners puts off the receipts until other machines have heard of every listener here. Before that,
+// their raw streams to it would have no tags.
+func (p *planner) awaitNewListeners() {
+	for _, party := range p.parties() {
+		age := time.Duration(p.dir.Now()-party.listened) * time.Microsecond
+		if left := timeToSpread(p.Config) - max(age, 0); party.listened != 0 && left > time.Until(p.confirmAt) {
+			p.confirmAt = time.Now().Add(left)
+		}
+	}
 }
 
 // A party is a living process, as faults know it.
 type party struct {
 	faultmatch.Party
-	unlisted bool // it has a listener that gets no tags
+	unlisted bool  // it has a listener that gets no tags
+	listened int64 // as in abi.Ring
 }
 
 // parties lists the host's living processes. One that cannot be read is the collector's to report.
@@ -100,7 +119,7 @@ func (p *planner) parties() (parties []party) {
 		if ring, err := p.dir.OpenRing(id); err == nil {
 			if ring.Alive() {
 				names := faultmatch.Party{Name: abi.NameOf(ring.Name), Service: abi.NameOf(ring.Service), Cluster: abi.NameOf(p.Cluster)}
-				parties = append(parties, party{names, ring.Unlisted()})
+				parties = append(parties, party{names, ring.Unlisted(), ring.Listened()})
 			}
 			_ = ring.Close()
 		}

@@ -307,6 +307,12 @@ func (r *Ring) Unheld() (is bool) {
 	return is
 }
 
+// Listened is as in abi.Ring.
+func (r *Ring) Listened() (at int64) {
+	r.touch(func(h *abi.Ring) { at = h.Listened })
+	return at
+}
+
 // MakesHeaders reports whether the process puts tags in the headers of its RPCs.
 func (r *Ring) MakesHeaders() (does bool) {
 	r.touch(func(h *abi.Ring) { does = h.Headers != 0 })

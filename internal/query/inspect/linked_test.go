@@ -43,3 +43,18 @@ func TestEveryCommandHasTheSameLinksThroughATranslatedAddress(t *testing.T) {
 		t.Errorf("check pairs %d of %d deliveries, want 1 of 2", report.Paired, report.Deliveries)
 	}
 }
+
+// Only their bytes join the two ends, and a stranger could have sent those.
+func TestAStreamWithBothAddressesTranslatedIsUnlinkedAndNotOutside(t *testing.T) {
+	f := newSkewed(t)
+	client, server := f.start("client", second), f.start("server", 0)
+	write := client.dial(clientAddress, "10.96.0.1:80").write(longText)
+	read := server.accept(serverAddress, "10.9.9.9:60000").read(longText)
+
+	w := f.whole()
+	for _, o := range []occurrence{write, read} {
+		if l := w.links(o); w.event(o).Peer != "unknown" || !l.Unlinked {
+			t.Errorf("%s has the peer %s, and the links %+v", o.Name, w.event(o).Peer, l)
+		}
+	}
+}

@@ -147,6 +147,7 @@ func (p *process) fault(q *Question, r *abi.Record) bool {
 			return false
 		}
 		*r = delivery
+		r.Offset = faultmatch.Left(rule, r.Time)
 		if p.fire(r, rule, faultmatch.Verdict(rule, r.Time), false, delivery.Data); rule.Kind == abi.Reset && s != nil {
 			s.reset(r.Time)
 		}

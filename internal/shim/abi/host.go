@@ -266,6 +266,8 @@ type Ring struct {
 	Headers uint64
 	// Unheld is not 0 once the process has read from an internet socket whose input no fault can hold.
 	Unheld uint64
+	// Listened is the time at which the process last opened a port that other machines had yet to hear of.
+	Listened int64
 }
 
 // Exact reports whether the process is recorded so that it replays, and is not in a hole.

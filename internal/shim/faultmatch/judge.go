@@ -230,6 +230,9 @@ func Verdict(r *abi.Rule, now int64) int64 {
 	return 0
 }
 
+// Left is the Offset of that Fault.
+func Left(r *abi.Rule, now int64) uint64 { return uint64(max(1, r.Until-now)) }
+
 // DiskCall names what a system call does to a file: "read", "write", "sync" or nothing.
 func DiskCall(op abi.Op) string {
 	switch op {

@@ -153,6 +153,7 @@ func (d *driver) faultDelivery(x *exchange, s *socket, from *faultmatch.Party) {
 	r, now := &x.record, d.clock.fleet()
 	if rule := d.faults.Arrival(now, faultmatch.FormOf(r, false), from, x.call.Method()); rule != nil {
 		d.fire(x, rule, faultmatch.Verdict(rule, now), false, x.call.Method())
+		r.Offset = faultmatch.Left(rule, now)
 		if rule.Kind == abi.Reset && s != nil {
 			d.reset(s)
 		}

@@ -48,7 +48,8 @@ const (
 // A Message is the Call that asks OpSend or OpDeliver.
 type Message struct {
 	Call
-	Seq uint64 // of the answer
+	Seq  uint64 // of the answer
+	Left uint64 // the Offset of an answer that is a Fault
 	// These are the answer's too. They go into the next question, since a message can be
 	// delivered after its socket has closed, when the driver no longer knows them.
 	Peer, Conn uint64
@@ -326,7 +327,7 @@ func (c *Call) Accept(s *Shape, r *abi.Record, payload, pieces []byte) {
 	c.More = s.Long && r.Result == MaxPayload && r.Flags&abi.Dry == 0 && (r.Kind == abi.Syscall || r.Kind == abi.Output || r.Kind == abi.Fault)
 	if c.Op == abi.OpSend || c.Op == abi.OpDeliver {
 		m := c.Message()
-		m.Seq, m.Conn = r.Seq, r.Conn
+		m.Seq, m.Conn, m.Left = r.Seq, r.Conn, r.Offset
 		if r.Flags&(abi.Headed|abi.Tagged) != abi.Headed { // or else the Peer is the message's, and not the socket's
 			m.Peer = r.Peer
 		}

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"time"
 	_ "unsafe" // for linkname
 
 	"reprise.dev/reprise/internal/shim/abi"
@@ -75,7 +76,7 @@ func (s *Socket) tell(m message) (uint64, firing) {
 		ask(closed)
 	}
 	if q.Kind == abi.Fault {
-		return 0, firing{q.Seq, q.Result}
+		return 0, firing{q.Seq, q.Result, time.Duration(q.Left) * time.Microsecond}
 	}
 	s.peer, s.conn = q.Peer, q.Conn
 	return q.Seq, firing{}
