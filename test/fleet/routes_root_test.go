@@ -60,14 +60,19 @@ func TestAFaultThatSparesATranslatedStreamIsRefused(t *testing.T) {
 			})
 			r.ok("fault", "apply", r.faultFile("{kind: partition, between: [ann, bob], for: 1h}", "{kind: partition, between: [carol, server], for: 1h}"))
 
-			carol := r.command(program("routes"), "call", "carol", "late=tcp://"+ip+":7003")
-			carol.Env = append(os.Environ(), "REPRISE_HOST="+r.node("ann").HostDir, "REPRISE_PROCESS=carol")
-			r.must(carol.Start())
-			t.Cleanup(func() { _, _ = carol.Process.Kill(), carol.Wait() })
+			r.startBeside("ann", "carol", "call", "carol", "late=tcp://"+ip+":7003")
 			r.eventually("only the partition that carol passes has failed", func() bool {
 				listed := list[struct{ Failed string }](r.fleet, r.ok("fault", "list"))
 				return listed[0].Failed == "" && strings.Contains(listed[1].Failed, "carol")
 			})
 		})
 	}
+}
+
+// startBeside runs the program routes as a recorded process, on the host of another.
+func (f *fleet) startBeside(other, name string, args ...string) {
+	cmd := f.command(append([]string{program("routes")}, args...)...)
+	cmd.Env = append(os.Environ(), "REPRISE_HOST="+f.node(other).HostDir, "REPRISE_PROCESS="+name)
+	f.must(cmd.Start())
+	f.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
 }

@@ -129,11 +129,11 @@ func TestAStampMayRisePastAHoleInTheRunUp(t *testing.T) {
 	f.whole()
 }
 
-func (w stored) wantStrangers(write, read occurrence) {
+func (w stored) wantStrangers(write, read occurrence, peer string) {
 	w.t.Helper()
 	w.wantNoLink(read)
 	got := w.event(read)
-	if x := must.Get(w.Why(w.event(write), got)); x.Relation != causal.Unknown || got.Peer != inspect.Outside {
+	if x := must.Get(w.Why(w.event(write), got)); x.Relation != causal.Unknown || got.Peer != peer {
 		w.t.Errorf("why says %s, and %v is said to be from %s", x.Relation, got.ID, got.Peer)
 	}
 }
@@ -158,8 +158,8 @@ func TestEqualContentsGiveOrderAndNoLink(t *testing.T) {
 		w.wantOrder(ends[0], ends[1])
 		w.wantNoLink(ends[1])
 	}
-	w.wantStrangers(first, firstRead)
-	w.wantStrangers(datagram, received)
+	w.wantStrangers(first, firstRead, "unknown")
+	w.wantStrangers(datagram, received, inspect.Outside)
 }
 
 // An outside client goes on where a recorded one, which called an outside server, fell silent.
@@ -184,7 +184,7 @@ func TestADatagramFromEveryAddressIsLinkedByItsHosts(t *testing.T) {
 	other, strangers := c.write(longText+"!"), s.read(longText+"!", sockaddr("10.9.9.9:7946"))
 	w := f.whole()
 	w.wantLink(write, read)
-	w.wantStrangers(other, strangers)
+	w.wantStrangers(other, strangers, inspect.Outside)
 }
 
 // The reader rises past the cut, before the bystander takes the checkpoint at which its log in the next window begins.

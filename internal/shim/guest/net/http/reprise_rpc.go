@@ -61,8 +61,8 @@ func (w *response) repriseDeliver(h Handler) Handler {
 	w.reprise.ServerTimeouts(w, read, w.conn.server.WriteTimeout)
 	w.reprise.HostedBy((*repriseHost)(w.conn))
 	request := w.reprise.DeliverRequest(w.req.URL, w.req.Host, w.req.Header)
-	if w.reprise.Refusal() != nil {
-		w.disableWriteContinue() // the server never asks for the body of a request that it lacks
+	if refusal := w.reprise.Refusal(); refusal != nil && refusal != rpc.ErrRefused {
+		w.canWriteContinue.Store(false) // the server never asks for the body of a request that it lacks
 	}
 	if w.reprise.Unseen() {
 		w.conn.rwc.Close() // or the server would wait for the rest of the body
