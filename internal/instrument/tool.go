@@ -242,9 +242,11 @@ func hookModule(pkg string, files fileSet) (changed, guests fileSet, err error) 
 			if edited, ok := changed[name]; ok {
 				src = edited
 			}
-			changed[name], err = e.Apply(src)
+			if src, err = e.Apply(src); err == nil {
+				changed[name] = src
+			}
 		}
-		if err != nil {
+		if err != nil && !e.Optional {
 			return nil, nil, fmt.Errorf("this version of %s is not supported; use %s: %w", pkg, edits.GRPCVersions, err)
 		}
 	}

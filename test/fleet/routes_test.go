@@ -20,7 +20,8 @@ import (
 // A routed fleet has a server, and two callers that reach it by each of some routes.
 type routed struct {
 	*fleet
-	routes []string
+	routes     []string
+	atMessages bool // every process is at that level
 }
 
 // route starts one. The routes are as the program takes them, and others are more lines of processes. $IP is the server's address.
@@ -31,6 +32,7 @@ func (f *fleet) route(ip string, routes map[string]string, others ...string) rou
 	}
 	slices.Sort(args)
 	f.start(strings.NewReplacer("$ROUTES", program("routes"), "$ARGS", strings.Join(args, ", "), "$IP", ip).Replace(strings.ReplaceAll(`checkpoint_every: 4s
+outgrow_after: 0s
 clusters: [{name: us, recorders: 1}]
 hosts: [{name: us-1, cluster: us}, {name: us-2, cluster: us, clock_offset: 100ms}]
 processes:
@@ -38,7 +40,7 @@ processes:
   - {name: ann, host: us-2, command: [$ROUTES, call, ann, $ARGS]}
   - {name: bob, host: us-1, command: [$ROUTES, call, bob, $ARGS]}
   - `+strings.Join(others, "\n  - "), "$ARGS", strings.ReplaceAll(strings.Join(args, ", "), "$IP", ip))))
-	r := routed{f, slices.Sorted(maps.Keys(routes))}
+	r := routed{fleet: f, routes: slices.Sorted(maps.Keys(routes))}
 	r.succeeds("ann")
 	r.succeeds("bob")
 	return r
@@ -70,13 +72,18 @@ type linked struct {
 var uniqueText = regexp.MustCompile(`text-(\w+)-\w+-\d+;( answer-\d+;)?`)
 
 // linksTruly records a window, and demands that each delivery in it, by some routes, is linked to the one send that had its text.
-func (r routed) linksTruly(routes []string) window {
+func (r routed) linksTruly(routes []string) {
 	r.Helper()
 	heard, from := r.hear("ann"), time.Now().Add(blur)
 	r.sees("each route is used", heard, func(t testimony) bool {
 		return time.Since(from) > 2*blur && !slices.ContainsFunc(routes, func(route string) bool { return len(t.calls(succeeded).where("over", "^"+route+"$")) < 60 })
 	})
-	w := r.pull(since(from.Add(-blur)))
+	var w window
+	if r.atMessages {
+		w, _ = r.pullPartial(since(from.Add(-blur)))
+	} else {
+		w = r.pull(since(from.Add(-blur)))
+	}
 	r.ok("check", w.path)
 	r.ok("replay", w.path)
 	all, byID := list[linked](r.fleet, r.ok("find", w.path, "text-")), map[string]linked{}
@@ -119,7 +126,6 @@ func (r routed) linksTruly(routes []string) window {
 			r.Errorf("%s saw a tag: %v", process, leaks[0])
 		}
 	}
-	return w
 }
 
 // faultsKnowTheSender applies faults that name ann. By some routes, they must fail her calls, and spare bob's.
@@ -152,7 +158,7 @@ const spy = `{name: spy, host: us-1, record: false, command: [$ROUTES, proxy, "$
 func TestATagIsSmallAndCannotBeForged(t *testing.T) {
 	t.Parallel()
 	ip := loopback() + ".1"
-	r := (&fleet{T: t, dir: t.ArtifactDir()}).route(ip, map[string]string{"spied": "http://$IP:8000", "forwarded": "http://example.test?$IP:8000"}, spy)
+	r := (&fleet{T: t, dir: t.ArtifactDir()}).route(ip, map[string]string{"spied": "http://$IP:8000", "forwarded": "http://example.test?$IP:8000", "unhooked": "http2://$IP:7004"}, spy)
 	r.linksTruly([]string{"spied"})
 	passed := testimonyOf(r.read(r.node("spy").Stdout))
 	if tagged := passed.where("host", "example").where("request", "."); len(tagged) > 0 {
@@ -256,4 +262,11 @@ func TestLinksAndFaultsCrossRealProxies(t *testing.T) {
 	r.linksTruly(r.routes)
 	// A cache answers for a server that ann cannot reach.
 	r.faultsKnowTheSender(slices.DeleteFunc(slices.Clone(r.routes), func(route string) bool { return route == "cached" }))
+
+	r.ok("mode", "set", "messages")
+	for _, process := range []string{"server", "ann", "bob"} {
+		r.awaitLevel(process, "messages")
+	}
+	r.atMessages = true
+	r.linksTruly(r.routes)
 }

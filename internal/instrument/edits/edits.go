@@ -19,6 +19,9 @@ type Edit struct {
 	New  string // has as many lines as Old, so that line numbers hold
 	Only string // if set, the one release of Go that this is for, such as "go1.27"
 
+	// Optional says that a module which lacks the file or the anchor is built without the edit.
+	Optional bool
+
 	// AtEnd says that Old opens a top-level declaration and stays as it is. New goes just before the closing brace.
 	AtEnd bool
 }

@@ -10,6 +10,7 @@ var HTTP = slices.Concat(
 	http2("go1.27", "net/http/internal/http2/server.go", "net/http/internal/http2/transport.go", "net/http/internal/http2/write.go", "", "NoBody", "()"),
 	http2Faults,
 	plainBytes,
+	otherServers,
 )
 
 const (
@@ -106,6 +107,12 @@ var plainBytes = []Edit{
 	before(hpackDecoder, "if wantStr {",
 		"if !wantStr && d.RepriseShow != nil { name, _ := d.decodeString(undecodedName); value, _ := d.decodeString(undecodedValue); d.RepriseShow(false, name, value) }; ",
 		"show a field that is skipped, since the header is refused"),
+}
+
+// otherServers have no hooks, but their handlers must not see a tag. From Go 1.27 on, x/net may use net/http's server instead.
+var otherServers = []Edit{
+	{File: "golang.org/x/net/http2/server.go", Old: "handler(rw, req)\n\tdidPanic = false", Optional: true,
+		New: "http.RepriseTakeTag(req.Header); handler(rw, req)\n\tdidPanic = false", Why: "remove the tag"},
 }
 
 // http2Faults find, in each release, the last place where an HTTP/2 request's handler is a Handler.

@@ -1,6 +1,6 @@
 // Routes makes HTTP and gRPC calls by several routes, and says what it saw. Each message has a text that no other has.
 //
-//	routes serve IP                          HTTP/1 and HTTP/2 at port 7001, gRPC at 7002, and lines of text at 7003
+//	routes serve IP                          HTTP/1 and HTTP/2 at port 7001, gRPC at 7002, lines of text at 7003, and x/net's HTTP/2 at 7004
 //	routes call NAME ROUTE=PROTOCOL://HOST   PROTOCOL is http, http2, grpc, stream or tcp
 //	routes proxy ADDRESS TARGET              an HTTP proxy that prints the tags that it passes on
 package main
@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
@@ -64,16 +65,17 @@ var serial atomic.Int64
 
 func answer(request string) string { return fmt.Sprintf("%s answer-%d;", request, serial.Add(1)) }
 
-func protocols(http1, http2 bool) *http.Protocols {
+func protocols(one, two bool) *http.Protocols {
 	var p http.Protocols
-	p.SetHTTP1(http1)
-	p.SetUnencryptedHTTP2(http2)
+	p.SetHTTP1(one)
+	p.SetUnencryptedHTTP2(two)
 	return &p
 }
 
 func serve(ip string) {
 	go serveGRPC(must(net.Listen("tcp", ip+":7002")))
 	go serveLines(must(net.Listen("tcp", ip+":7003")))
+	go serveWithoutHooks(must(net.Listen("tcp", ip+":7004")))
 	var tried sync.Map
 	server := http.Server{Addr: ip + ":7001", Protocols: protocols(true, true), Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		request, _ := io.ReadAll(r.Body) // a short one shows in the answer
@@ -84,6 +86,14 @@ func serve(ip string) {
 		fmt.Fprint(w, answer(string(request)))
 	})}
 	log.Fatal(server.ListenAndServe())
+}
+
+// serveWithoutHooks serves HTTP/2 as package h2c does.
+func serveWithoutHooks(l net.Listener) {
+	handler := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { look(r.Header) })
+	for {
+		go new(http2.Server).ServeConn(must(l.Accept()), &http2.ServeConnOpts{Handler: handler}) //nolint:staticcheck // services still use it
+	}
 }
 
 func serveGRPC(l net.Listener) {
