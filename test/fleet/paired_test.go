@@ -3,19 +3,24 @@
 package fleet
 
 import (
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 )
 
-// No tag gets through, so only the pairing of the two ends can order a call and its receipt.
+// No UDP tag gets through. The header links a call and its receipt, and only the pairing of the two ends can name who wrote a read.
 func TestDeliveriesAreOrderedBehindAFirewall(t *testing.T) {
 	t.Parallel()
 	us, eu := startTwoMachines(t)
 	eu.ip("rule add to 10.99.0.11 ipproto udp blackhole")
 	w := callAfar(us, eu, 2)
-	if got := us.relationOfCall(w, "web"); got != "before, with no tag" {
+	if got := us.relationOfCall(w, "web"); got != "before" {
 		t.Errorf("why says %s of a call and its receipt", got)
+	}
+	type read struct{ Peer, Tag string }
+	if reads := list[read](us, us.ok("events", w.path, "--kind", "read", "--process", "server")); !slices.Equal(slices.Compact(reads), []read{{"web", "none"}}) {
+		t.Errorf("the server's reads are %v", reads)
 	}
 	type coverage struct {
 		Outside []string `json:"outside_peers"`

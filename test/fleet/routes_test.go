@@ -158,7 +158,7 @@ const spy = `{name: spy, host: us-1, record: false, command: [$ROUTES, proxy, "$
 func TestATagIsSmallAndCannotBeForged(t *testing.T) {
 	t.Parallel()
 	ip := loopback() + ".1"
-	r := (&fleet{T: t, dir: t.ArtifactDir()}).route(ip, map[string]string{"spied": "http://$IP:8000", "forwarded": "http://example.test?$IP:8000", "unhooked": "http2://$IP:7004"}, spy)
+	r := (&fleet{T: t, dir: t.ArtifactDir()}).route(ip, map[string]string{"spied": "http://$IP:8000", "forwarded": "http://example.test?$IP:8000"}, spy)
 	r.linksTruly([]string{"spied"})
 	passed := testimonyOf(r.read(r.node("spy").Stdout))
 	if tagged := passed.where("host", "example").where("request", "."); len(tagged) > 0 {
@@ -188,6 +188,15 @@ func TestATagIsSmallAndCannotBeForged(t *testing.T) {
 			t.Errorf("the reply to the tag %q has one", forged)
 		}
 	}
+	unhooked := http.Transport{Protocols: new(http.Protocols)}
+	unhooked.Protocols.SetUnencryptedHTTP2(true)
+	request, err := http.NewRequest(http.MethodGet, "http://"+ip+":7004", nil)
+	r.must(err)
+	request.Header.Set("Reprise-Tag", seen["request"])
+	reply, err := unhooked.RoundTrip(request)
+	r.must(err)
+	r.must(reply.Body.Close())
+
 	found := list[linked](r.fleet, r.ok("find", r.pull(span{From: from, To: time.Now().Add(blur)}).path, "forgery"))
 	if len(found) < 2*len(forgeries) {
 		t.Errorf("%d requests and their replies are %d messages", len(forgeries), len(found))
@@ -198,7 +207,7 @@ func TestATagIsSmallAndCannotBeForged(t *testing.T) {
 		}
 	}
 	if leaks := testimonyOf(r.read(r.node("server").Stdout)).where("msg", "leak"); len(leaks) > 0 {
-		t.Errorf("the server saw a forged tag: %v", leaks[0])
+		t.Errorf("the server saw a tag: %v", leaks[0])
 	}
 	r.faultsKnowTheSender([]string{"spied"})
 }
