@@ -35,6 +35,10 @@ Each index lists every chunk that its summaries name, including those in earlier
 The copier remembers where it put chunks, and asks the bucket nothing. A turn is a list and three reads for the marks, then a pack for each 8 MiB, then the index and the summaries together, then the mark.
 The index is signed and holds each chunk's digest, so a pack needs no signature. Repairs stay one object a chunk, under its name: then no index has to change.
 
+With 16 busy hosts and a mock bucket that answers in 500 ms, the archive was 83 s behind after 128 s, and falling further. With packs it was 10 s behind, after 60 PUTs in 15 turns. One run each, on a busy machine.
+
+The first reader failed on a mock that ignores `Range`, as HTTP allows. A reply that is longer than the range is now taken for the whole pack.
+
 ## Gaps
 
 We first derived gaps from each host's chain of promises. That would call the time between a host's leaving and its return a gap. Since recorders now wait for the marks, time that has expired beyond the last mark
