@@ -17,6 +17,7 @@ const (
 	spreadPeriod = 250_000 // and on all cores
 	memory       = 500_000 // the time constant of recent use
 	maxWait      = 2000
+	longestLook  = 250_000 // a busy thread that has not looked for longer was paused
 
 	// A late request adds lateCost to the debt. Each read pays off 1, and so does each lateLapse.
 	lateCost, lateForgiven, lateLapse = 100, 4, 100_000
@@ -74,9 +75,9 @@ type Gauge struct {
 	// Spread is the verdict: why the process should have all cores, or 0.
 	Spread Reason
 
-	looked int64
-	cpu    int64 // its reading as the period began, or 0 if none was taken
-	now    sample
+	looked, idle int64 // the latest look, and the idle time since
+	cpu          int64 // its reading as the period began, or 0 if none was taken
+	now          sample
 
 	// These are for one thread.
 	recent              sample // decays with time
@@ -140,7 +141,7 @@ func (g *Gauge) Connected() { g.aliveInQueue += perConnection }
 
 // Idle notes that the thread has had nothing to do for some time, which ends at the next Look.
 func (g *Gauge) Idle(micros int64) {
-	g.now.idle += micros
+	g.idle += micros
 	g.stuck, g.aliveInQueue = sample{}, g.alive
 }
 
@@ -153,9 +154,9 @@ func (g *Gauge) Look(now, waiting int64) (judge bool) {
 	if waiting > 1 {
 		waiting = max(waiting, g.alive-g.aliveInQueue)
 	}
-	g.now.elapsed += now - g.looked
-	g.now.queued += 2 * waiting * (now - g.looked)
-	g.looked = now
+	elapsed := min(now-g.looked, g.idle+longestLook)
+	g.now.add(sample{elapsed: elapsed, idle: g.idle, queued: 2 * waiting * elapsed})
+	g.looked, g.idle = now, 0
 	return g.now.elapsed >= spreadPeriod || g.Spread == 0 && g.now.elapsed >= period
 }
 
@@ -180,6 +181,9 @@ func (g *Gauge) judgeQueue(p sample, patience int64) Reason {
 	g.recent.add(p)
 	g.debt = max(g.debt-(g.looked/lateLapse-(g.looked-p.elapsed)/lateLapse), 0)
 
+	if !p.queues(shortQueue) {
+		g.aliveInQueue = g.alive
+	}
 	// One period may be without the core, or without a read, and that must not begin it all again.
 	slow, full := g.slow, g.full
 	slow.add(p)

@@ -164,3 +164,23 @@ func TestAReturnThatDoesNotLastIsTriedEverMoreSeldom(t *testing.T) {
 		t.Error("it has not returned, though the load has ended")
 	}
 }
+
+// The process is stopped with a queue, and works off its backlog when it goes on.
+func TestAPauseIsNotAQueueThatNeverEmpties(t *testing.T) {
+	p := newProcess()
+	p.run(light)
+	p.run(lasting(swamped, 10*ms))
+	p.now += 30 * second
+	if p.run(lasting(swamped, 200*ms)); p.changes > 0 {
+		t.Errorf("it took all cores, since %s", p.left)
+	}
+}
+
+// A goroutine computes for ever, so the thread is never idle; and the service has started many others since it began.
+func TestGoroutinesFromBeforeAQueueAreNotPartOfIt(t *testing.T) {
+	p := newProcess()
+	p.run(load{lasts: 10 * second, cpu: 99, waiting: 1, reads: 1000, piling: 100})
+	if p.run(load{lasts: 60 * second, cpu: 99, waiting: 2, reads: 1000}); p.changes > 0 {
+		t.Errorf("it took all cores, since %s", p.left)
+	}
+}
