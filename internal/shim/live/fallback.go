@@ -173,7 +173,7 @@ func worthLogging(r *abi.Record, traits port.Traits) bool {
 
 // recordPart answers OpBody. An exact process keeps nothing, since a replay shows the part again.
 func (d *driver) recordPart(c *port.Call) {
-	if !d.log.messages || d.log.lost || d.forked {
+	if !d.log.messages || d.log.lost {
 		return
 	}
 	m := c.Message()
