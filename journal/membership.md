@@ -38,3 +38,17 @@ Deleted with that: start, running and standing notices and their relay, early-st
 A wrong guess: clone detection looked like one more detector to delete. But two copies of a running machine ship logs with the same event numbers, so a window of that time would be false. It stays, and still withdraws a seal. It taints only that host's processes.
 
 A service that cannot record used to take back its host's promise, which made every process there missing. A summary now keeps the promise, and says `Unrecorded`.
+
+## The roster's size
+
+| Option | Why not, or why |
+|---|---|
+| A key in etcd for each host | Every cut would read them all, and etcd would again be trusted for memory. |
+| Only a hash in etcd | The roster would have to be on the disks before it was ordered, where readers merge whatever they find. |
+| In etcd, only what the disks may lack | Chosen. Rosters already merge by union, so the value is a small roster, and 0.5's recorders read it unchanged during an upgrade. |
+| Order cuts without writing | It needs a second round for every join. Writes of about 100 bytes, with compaction, were enough. |
+
+Forgetting does not pass through etcd. If a race loses it, the next sweep repeats it.
+With an archive, each mark already holds the roster of its time, so nothing new is stored: a reader finds the last mark before the horizon passed its window, by halving.
+
+Not done: the recorders' disks and the manifests still take the whole roster at each cut, and an old pin [holds the horizon back](bugs/N-roster-only-grows.md).

@@ -2,6 +2,12 @@
 
 State: partly fixed
 
+**Fix in 0.6.** A roster drops every host and boot that ended before the kept time, with no tombstone and whatever its addresses. With an archive it drops what a mark holds, and a reader of earlier time takes the hosts from the marks ([membership.md](../membership.md)).
+**Left.** An old pin holds the horizon back. Next: have `Forget` keep only the entries that overlap a pin, and list those stretches beside the horizon.
+**Test.** `TestARosterForgetsAHostThatLeft` and `TestARosterForgetsEarlierBoots` in `internal/store/roster`; `TestTheArchiveKnowsTheHostsThatARosterHasForgotten` in `internal/store/catalog`; open: `TestKnownIssueARosterForgetsNothingAfterItsOldestPin` in `internal/store/roster`.
+
+## Up to 0.5
+
 **How it showed.** Found by [filling it on purpose](N-one-certificate-fills-the-roster.md). Each host, and each restart of a machine, adds 100 to 500 bytes for good. The whole roster is stored at each cut, and once it cannot be stored, at 8 MiB, no host can join or be fenced.
 **Cause.** Copies of a roster are merged by taking their union, so an entry that is deleted comes back.
 **Fix.** A roster has a horizon, and of two copies the one with the later horizon says which earlier hosts there were. Once a roster is over 256 KiB, the recorders drop each host that left cleanly, and whose addresses were released, before every window that is kept or pinned. Time before the horizon is refused as expired. A dropped host's start notice still counts, and if it ran services meanwhile its return voids the seals since the horizon, as before.

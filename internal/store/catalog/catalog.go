@@ -87,6 +87,8 @@ type view struct {
 	sealed    seal.Stretches  // what was found sealed before
 	losses    []loss          // of that
 	expired   seal.Stretches  // what some cluster no longer keeps, which includes what follows
+	deleted   seal.Stretches  // expired, but for the horizons
+	horizons  []int64         // by cluster: its hosts up to this time are not all known
 	// unlisted has the time that may need a cluster which was taken out of the config, by its name.
 	unlisted map[string]seal.Stretch
 
@@ -134,10 +136,10 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 	v.now, v.sealed = slices.Max(nows), seal.Stretches{}.With(slices.Concat(sealed...)...)
 	for i, cluster := range c.fleet.Clusters {
 		v.noteExpired(i, cluster.Name, kept[i])
-		if horizon := seal.Sight(v.manifests, cluster.Name).Horizon; horizon != 0 { // its hosts before that are not all known
-			v.expired = v.expired.With(seal.Stretch{From: 1, To: horizon})
-		}
+		v.horizons = append(v.horizons, seal.Sight(v.manifests, cluster.Name).Horizon)
 	}
+	v.deleted = v.expired
+	v.noteHorizons()
 	for _, m := range v.manifests {
 		v.now = max(v.now, m.Roster.Through)
 		v.sealed = v.sealed.Without(m.Disproved())

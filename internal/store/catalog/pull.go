@@ -142,6 +142,9 @@ func (c *Catalog) await(ctx context.Context, r Request) (*view, *survey, error) 
 			}
 		}
 		r.outOfTime = r.outOfTime || time.Until(deadline).Microseconds() <= max(0, to-v.now)
+		if err := c.recallHosts(ctx, v, from); err != nil {
+			return nil, nil, err
+		}
 		if err := v.checkKept(from, to); err != nil {
 			if c.allowSlowArchives(v) {
 				continue

@@ -52,6 +52,9 @@ func (c *Catalog) spans(ctx context.Context, v *view, from, to int64) ([]seal.Sp
 // judgeSpans judges whatever part of a time has not been found sealed before.
 func (c *Catalog) judgeSpans(ctx context.Context, v *view, from, to int64) ([]seal.Span, error) {
 	from = max(from, v.began)
+	if err := c.recallHosts(ctx, v, from); err != nil {
+		return nil, err
+	}
 	var spans []seal.Span
 	known := v.sealed.Without(v.lost())
 	for _, s := range known.Within(from, to).Without(v.expired) {

@@ -15,7 +15,7 @@ import (
 const largeRoster = 256 << 10
 
 // forgetHosts has a large roster drop the hosts that left before every window that is kept, given the horizon
-// of retention. An archive keeps every window, so the roster says for good that there has been one.
+// of retention. An archive keeps every window, so where there has been one, only what its marks hold is dropped.
 func (r *recorder) forgetHosts(ctx context.Context, kept retention.Kept, published seal.Manifest) error {
 	known := r.lastManifest().Roster
 	if r.Config.Archive != "" && !known.Archived { // the changes so far were made by recorders whose configs lack it
@@ -29,11 +29,20 @@ func (r *recorder) forgetHosts(ctx context.Context, kept retention.Kept, publish
 	if len(known.Encode()) < largeRoster || known.Forget(firstNeeded(kept.Pins)).Horizon == known.Horizon {
 		return nil
 	}
+	copied := retention.Archived{Through: math.MaxInt64}
+	if known.Archived && r.Archived == nil {
+		return nil
+	} else if known.Archived {
+		var err error
+		if copied, err = r.Archived(ctx, r.cluster, r.Config.Recording); err != nil {
+			return err
+		}
+	}
 	pins, err := retention.Advance(ctx, r.cluster, kept.Horizon) // so that no pin can race with this
 	if err != nil {
 		return err
 	}
-	before := firstNeeded(pins)
+	before := min(firstNeeded(pins), copied.Through)
 	_, err = r.awaitChange(ctx, func(ro roster.Roster) roster.Roster { return ro.Forget(before) })
 	return err
 }

@@ -218,6 +218,7 @@ type rosterChange struct {
 // keepRoster makes changes until ctx ends. All that are waiting are made as one, so a thousand
 // hosts that join together cost a few writes and not a thousand.
 func (r *recorder) keepRoster(ctx context.Context) {
+	store := &etcd.Store{Cluster: r.cluster.Name, Log: r.Log, Read: r.readRosters}
 	var first, last int64 // the cuts that this recorder has seen
 	for {
 		var group []*rosterChange
@@ -229,7 +230,7 @@ func (r *recorder) keepRoster(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		changed, err := r.changeRoster(ctx, func(ro roster.Roster) roster.Roster {
+		changed, err := r.changeRoster(ctx, store, func(ro roster.Roster) roster.Roster {
 			for _, change := range group {
 				ro = change.apply(ro)
 			}
@@ -262,30 +263,14 @@ func (r *recorder) postRoster(prefix string, lines []string, height int64, again
 
 // changeRoster returns a changed roster only once it is on a quorum of disks. So etcd never holds
 // the only copy of one that anybody has relied on, and may be emptied without harm.
-func (r *recorder) changeRoster(ctx context.Context, change func(roster.Roster) roster.Roster) (roster.Roster, error) {
+func (r *recorder) changeRoster(ctx context.Context, store *etcd.Store, change func(roster.Roster) roster.Roster) (roster.Roster, error) {
 	kv, err := r.kv()
 	if err != nil {
 		return roster.Roster{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, rosterTimeout)
 	defer cancel()
-	listing, err := r.cluster.Last(ctx, client.TopicRosters, math.MaxInt64, 2)
-	if err != nil {
-		return roster.Roster{}, err
-	}
-	if !listing.Complete {
-		return roster.Roster{}, errors.New("too few recorders know that they have lost no roster; start all of the cluster's, on an empty folder if need be")
-	}
-	stored := roster.Roster{Archived: r.Config.Archive != ""}
-	for _, e := range listing.Entries {
-		one, err := roster.Decode(e.Summary)
-		if err != nil {
-			return roster.Roster{}, err
-		}
-		stored = stored.Merge(one)
-	}
-
-	changed, err := etcd.Update(ctx, kv, r.cluster.Name, func(ro roster.Roster) roster.Roster { return change(ro.Merge(stored)) })
+	changed, err := store.Update(ctx, kv, change)
 	if err != nil {
 		return roster.Roster{}, err
 	}
@@ -294,6 +279,29 @@ func (r *recorder) changeRoster(ctx context.Context, change func(roster.Roster) 
 		return roster.Roster{}, fmt.Errorf("storing the roster: %w", err)
 	}
 	return changed, nil
+}
+
+// readRosters returns the latest rosters on the cluster's disks. It fails unless none that was on a quorum can be missing.
+func (r *recorder) readRosters(ctx context.Context) (etcd.Stored, error) {
+	listing, err := r.cluster.Last(ctx, client.TopicRosters, math.MaxInt64, 2)
+	if err != nil {
+		return etcd.Stored{}, err
+	}
+	if !listing.Complete {
+		return etcd.Stored{}, errors.New("too few recorders know that they have lost no roster; start all of the cluster's, on an empty folder if need be")
+	}
+	stored := etcd.Stored{Latest: roster.Roster{Archived: r.Config.Archive != ""}}
+	for _, e := range listing.Entries {
+		one, err := roster.Decode(e.Summary)
+		if err != nil {
+			return etcd.Stored{}, err
+		}
+		stored.Latest = stored.Latest.Merge(one)
+		if len(e.Disks) >= r.cluster.Quorum() {
+			stored.OnQuorum = one
+		}
+	}
+	return stored, nil
 }
 
 func (r *recorder) Admit(ctx context.Context, request *api.AdmitRequest) (*api.AdmitResponse, error) {

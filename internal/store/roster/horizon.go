@@ -12,7 +12,7 @@ import (
 // No window from before that may be judged by the result. The first membership stays, since that is when the cluster's
 // recording began.
 func (r Roster) Forget(before int64) Roster {
-	if r.Archived || before <= r.Horizon || before > r.Through || len(r.Members) == 0 {
+	if before <= r.Horizon || before > r.Through || len(r.Members) == 0 {
 		return r
 	}
 	first := slices.MinFunc(r.Members, func(a, b Member) int { return cmp.Compare(a.Since, b.Since) })

@@ -33,7 +33,7 @@ type Roster struct {
 	// Horizon, if not 0, says that hosts which left before this time may have been dropped; see Forget.
 	Horizon int64 `json:"horizon,omitempty"`
 	Dropped int64 `json:"dropped,omitempty"` // what that has taken from Height
-	// Archived says that a recorder has had an archive in its config. That keeps every window, so no host may be dropped.
+	// Archived says that a recorder has had an archive in its config. A host may then be dropped only once that has it.
 	Archived bool `json:"archived,omitempty"`
 }
 

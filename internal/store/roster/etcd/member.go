@@ -165,6 +165,9 @@ func (m *Member) Run(ctx context.Context) {
 		pause := 100 * time.Millisecond
 		if now.own == serving {
 			pause = time.Second
+			if err := m.server.Load().reclaimSpace(ctx); err != nil {
+				m.Log.Warn("etcd is full, and cannot be compacted; still trying", "error", err)
+			}
 			if err := m.dismiss(ctx); err != nil {
 				m.Log.Warn("cannot take a retiring recorder out of etcd; still trying", "error", err)
 			}
@@ -295,7 +298,6 @@ func (m *Member) start(clusterState, token string, urls []string) error {
 	c.TickMs, c.ElectionMs = 150, 1500
 	c.StrictReconfigCheck = false // Admit makes its own check, which need not wait five seconds
 	c.SnapshotCount, c.SnapshotCatchUpEntries = 500, 100
-	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModeRevision, "100"
 	c.BackendBatchInterval = time.Second // the log is what is synced; fewer commits mean fewer wakings
 	c.EnableGRPCGateway = false
 

@@ -1,8 +1,9 @@
 // Package etcd puts the changes to a cluster's roster in order, with the operator's etcd or with
 // one that the recorders embed.
 //
-// It is trusted for order and not for memory. Each roster is also stored on the recorders' disks
-// before anyone hears of it, and each change begins by merging in the latest of those.
+// It is trusted for order and not for memory. Each roster is stored on a quorum of the recorders' disks before
+// anyone hears of it. etcd holds only the cut and the latest changes, which those disks may lack, so what is
+// written to it does not grow with the fleet.
 package etcd
 
 import (
@@ -10,10 +11,14 @@ import (
 	"compress/gzip"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"log/slog"
+	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
@@ -30,9 +35,37 @@ func Connect(endpoints []string, recorder *tls.Config, revoked config.Revoked) (
 	return clientv3.New(clientv3.Config{Endpoints: endpoints, TLS: secure, Logger: zap.NewNop()})
 }
 
-// Update applies a change to a cluster's roster, atomically, and returns the outcome.
-func Update(ctx context.Context, kv clientv3.KV, cluster string, change func(roster.Roster) roster.Roster) (roster.Roster, error) {
-	key := "/reprise/" + cluster + "/roster"
+// Stored is what the recorders' disks hold of a roster.
+type Stored struct {
+	Latest   roster.Roster // all that any of them has, which includes whatever was ever on a quorum
+	OnQuorum roster.Roster
+}
+
+// A Store is one recorder's way to change its cluster's roster. It is for one goroutine.
+type Store struct {
+	Cluster string
+	Log     *slog.Logger
+	// Read lists the recorders' disks.
+	Read func(context.Context) (Stored, error)
+
+	base, next roster.Roster // both were on a quorum; etcd is given the changes since base
+	nextAt     time.Time
+
+	written   int   // bytes since compactTo
+	compactTo int64 // a revision, or 0
+}
+
+const (
+	// A change stays in etcd for at least lingerFor after it is on a quorum. A recorder of 0.5 lists the disks BEFORE it
+	// reads etcd, up to four seconds before, and so would miss one that had moved in between.
+	lingerFor = 5 * time.Second
+	// Beyond this many bytes, changes do not linger.
+	mostLingering = 256 << 10
+)
+
+// Update applies a change to the roster, atomically, and returns the outcome. The caller must store that on a quorum.
+func (s *Store) Update(ctx context.Context, kv clientv3.KV, change func(roster.Roster) roster.Roster) (roster.Roster, error) {
+	key := "/reprise/" + s.Cluster + "/roster"
 	for {
 		got, err := await(ctx, func() (*clientv3.GetResponse, error) { return kv.Get(ctx, key) })
 		if err != nil {
@@ -43,20 +76,42 @@ func Update(ctx context.Context, kv clientv3.KV, cluster string, change func(ros
 		if len(got.Kvs) > 0 {
 			value, revision = got.Kvs[0].Value, got.Kvs[0].ModRevision
 		}
-		after := change(decode(value))
-		encoded := string(encode(after))
-		if encoded == string(value) {
+		// This comes second, so that it has whatever the value's writer left out.
+		stored, err := s.Read(ctx)
+		if err != nil {
+			return roster.Roster{}, err
+		}
+		after := change(decode(value).Merge(stored.Latest))
+		encoded := s.encodeChanges(after, stored.OnQuorum)
+		if bytes.Equal(encoded, value) {
 			return after, nil
 		}
 		unchanged := clientv3.Compare(clientv3.ModRevision(key), "=", revision)
-		done, err := await(ctx, kv.Txn(ctx).If(unchanged).Then(clientv3.OpPut(key, encoded)).Commit)
+		done, err := await(ctx, kv.Txn(ctx).If(unchanged).Then(clientv3.OpPut(key, string(encoded))).Commit)
+		if errors.Is(err, rpctypes.ErrNoSpace) {
+			err = fmt.Errorf("%w; if it is your own etcd, run etcdctl's compact, defrag and alarm disarm", err)
+		}
 		if err != nil {
 			return roster.Roster{}, fmt.Errorf("writing the roster to etcd: %w", err)
 		}
 		if done.Succeeded {
+			s.noteWrite(ctx, kv, len(encoded), done.Header.GetRevision())
 			return after, nil
 		}
 	}
+}
+
+// encodeChanges returns the value for etcd: what a roster adds to one that is on a quorum.
+func (s *Store) encodeChanges(r, onQuorum roster.Roster) []byte {
+	if time.Since(s.nextAt) >= lingerFor {
+		s.base, s.next, s.nextAt = s.next, onQuorum, time.Now()
+	}
+	changes := r.Changes(s.base)
+	if len(changes.Encode()) > mostLingering {
+		s.base = onQuorum
+		changes = r.Changes(s.base)
+	}
+	return encode(changes)
 }
 
 // encode puts a checksum before a roster. etcd's database has none, and rosters are merged: a
@@ -73,7 +128,7 @@ func encode(r roster.Roster) []byte {
 	return fmt.Appendf(nil, "%08x %s", crc32.ChecksumIEEE(text), text)
 }
 
-// largestPlain is just under the 1.5 MiB that etcd takes in one request. A larger roster is compressed.
+// largestPlain is just under the 1.5 MiB that etcd takes in one request. A larger value is compressed.
 const largestPlain = 1500 << 10
 
 // decode takes a damaged value for an empty one, which the stored copies then mend.
