@@ -3,7 +3,6 @@ package agent_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -12,14 +11,14 @@ import (
 	"testing"
 
 	"reprise.dev/reprise/internal/config"
-	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/host/agent"
+	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/metrics"
 	"reprise.dev/reprise/internal/must"
-	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/store/roster"
 )
 
-func TestAHostThatStartsWhileCutOffRecordsItsServices(t *testing.T) {
+func TestAHostRecordsOnlyOnceItHasEnrolled(t *testing.T) {
 	for _, host := range []string{"known", "new"} {
 		t.Run(host, func(t *testing.T) {
 			f := start(t, "us")
@@ -37,42 +36,25 @@ func TestAHostThatStartsWhileCutOffRecordsItsServices(t *testing.T) {
 				agent.hostDir = f.Dir("new.host")
 			}
 			agent.start()
-			must.Eventually(t, "making the host folder", func() error { _, err := os.Stat(filepath.Join(agent.hostDir, "host")); return err })
-			s := newService(t, agent)
-			early := s.Add(abi.Record{Kind: abi.Clock})
-
+			must.Eventually(t, "starting", func() error { _, err := os.Stat(filepath.Join(agent.hostDir, "incarnation")); return err })
+			page := filepath.Join(agent.hostDir, "host")
+			if _, err := os.Stat(page); err == nil {
+				t.Fatal("its services can record, and no recorder is up")
+			}
 			for _, r := range f.recorders {
 				r.start()
 			}
-			agent.awaitReady()
-			if !s.Rewind() {
-				t.Fatal("the service was not told to stamp afresh")
+			must.Eventually(t, "making the page", func() error { _, err := os.Stat(page); return err })
+			s := newService(t, agent)
+			var r roster.Roster
+			must.Eventually(t, "the roster", func() (err error) { r, err = f.us.Roster(t.Context(), 0); return err })
+			own := r.IncarnationsOf(host)
+			i := slices.IndexFunc(own, func(in roster.Incarnation) bool { return in.ID == must.Get(hostdir.Incarnation(agent.hostDir)) })
+			if i < 0 || own[i].Since >= s.Logged[0].Time {
+				t.Errorf("its first event is at %d, and the roster has %+v", s.Logged[0].Time, own)
 			}
-			s.Recover()
-			s.checkpoint()
-			late := s.Add(abi.Record{Kind: abi.Clock})
-			must.Eventually(t, "a promise with the service in it", func() error { return f.recovered(s, early, late) })
 		})
 	}
-}
-
-// recovered reports whether a service's late event is promised, and requires that its early one is a hole.
-func (f *fleet) recovered(s *service, early, late abi.Record) error {
-	summaries, _ := f.summaries()
-	for _, summary := range summaries {
-		i := slices.IndexFunc(summary.Reports, func(r format.Report) bool { return r.ID == s.ID })
-		if i < 0 {
-			continue
-		}
-		r := summary.Reports[i]
-		if slices.ContainsFunc(r.Runs, func(run format.Run) bool { return run.First <= early.Seq && run.Hole == nil }) {
-			f.t.Fatalf("events that were stamped by a guess are stored: %+v", r)
-		}
-		if summary.Since < summary.Time && summary.Time >= late.Time && r.Next > late.Seq && r.Gap == nil {
-			return nil
-		}
-	}
-	return fmt.Errorf("none among %d", len(summaries))
 }
 
 // The other keys are a whole fleet's, so nothing in their own folder shows that they are wrong.

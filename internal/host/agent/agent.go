@@ -138,7 +138,7 @@ func Run(ctx context.Context, o Options) (err error) {
 		func(ctx context.Context) { a.ship(ctx, spool.Pieces, "shipping checkpoints", a.sendPieces) },
 		func(ctx context.Context) { a.ship(ctx, spool.Summaries, "shipping summaries", a.sendSummaries) },
 	)()
-	if joined, ok := a.enlistOrAdmit(ctx); ok {
+	if joined, ok := a.enrol(ctx); ok {
 		return a.record(ctx, joined)
 	}
 	return nil
@@ -190,7 +190,7 @@ func (a *agent) openSpool() error {
 
 // record runs the host folder until ctx ends.
 func (a *agent) record(ctx context.Context, joined int64) error {
-	dir, err := a.openHostDir(false)
+	dir, err := a.openHostDir()
 	if err != nil {
 		return err
 	}
@@ -275,7 +275,7 @@ func (a *agent) collect(ctx context.Context, c *collect.Collector) error {
 	return nil
 }
 
-func (a *agent) openHostDir(provisional bool) (*hostdir.Dir, error) {
+func (a *agent) openHostDir() (*hostdir.Dir, error) {
 	secret, err := a.Config.Keys.Secret()
 	if err != nil {
 		return nil, err
@@ -292,7 +292,7 @@ func (a *agent) openHostDir(provisional bool) (*hostdir.Dir, error) {
 		Name: a.Host, Secret: secret, Cluster: uint64(place), Clusters: clusters, ClockOffset: a.clock.Offset(),
 		Epoch: a.Config.CheckpointEvery, Stagger: a.Config.Stagger(), MaxAhead: fleettime.MaxAhead,
 		RingSize: uint64(a.Config.RingSize), Spread: timeToSpread(a.Config), OutgrowAfter: a.Config.OutgrowAfter,
-		Monotonic: a.Monotonic, Successors: true, ServiceUsers: a.ServiceUsers, Provisional: provisional,
+		Monotonic: a.Monotonic, Successors: true, ServiceUsers: a.ServiceUsers,
 		Allocates: a.Monotonic == nil, // a simulation has no services, and cannot wait on a real socket
 		FirstPort: uint64(a.Config.CompanionPorts.First), LastPort: uint64(a.Config.CompanionPorts.Last),
 	})

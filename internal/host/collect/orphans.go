@@ -56,7 +56,7 @@ func (f *flush) readTime() error {
 func (f *flush) checkDialled() error {
 	var dialled []hostdir.Dialled
 	for key, p := range f.traffic.peers {
-		if at := netip.AddrPortFrom(key.prefix.Addr(), key.port); key.port != 0 && p.Answered && p.Outside || f.traffic.written[at] {
+		if at := netip.AddrPortFrom(key.prefix.Addr(), key.port); key.port != 0 && p.Outside {
 			dialled = append(dialled, hostdir.Dialled{AddrPort: at, Stream: !f.traffic.datagrams[at]})
 		}
 	}

@@ -56,8 +56,7 @@ type traffic struct {
 	ports     map[peerKey]map[uint16]bool // the client ports of untagged traffic, and whether each was read from
 	portCount int
 	paths     map[string]bool         // the named Unix sockets with which bytes were exchanged without tags
-	datagrams map[netip.AddrPort]bool // the peers that have answered on a socket which may not be a stream
-	written   map[netip.AddrPort]bool // the listeners that were written to without tags, on a stream that had connected
+	datagrams map[netip.AddrPort]bool // the peers that were dialled on a socket which may not be a stream
 	used      map[hostdir.Connection]bool
 	untagged  map[untaggedKey]bool
 }
@@ -150,8 +149,8 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 			f.noteUntagged(id, r, s)
 			if s.stream {
 				f.noteConnection(id, s, s.otherEnd())
-				f.noteWritten(s.remote)
 			}
+			f.noteDatagrams(s)
 		}
 		f.notePath(s, r)
 	case unix.SYS_READ, unix.SYS_READV, unix.SYS_RECVFROM, unix.SYS_RECVMSG:
@@ -186,12 +185,7 @@ func (f *flush) noteRead(m *mark, r *abi.Record, known sockets) {
 			f.notePort(keyOf(remote), port, true)
 			f.noteUntagged(m.Process.ID, r, s)
 		}
-		if remote.Port() != 0 && !s.stream {
-			if f.traffic.datagrams == nil {
-				f.traffic.datagrams = map[netip.AddrPort]bool{}
-			}
-			f.traffic.datagrams[remote] = true
-		}
+		f.noteDatagrams(s)
 	} else if r.Kind == abi.Read && !known.whole { // it may be any socket that was open when the last collector stopped
 		for _, prefix := range m.Remotes {
 			f.notePeer(peerKey{prefix: prefix, public: format.IsPublic(prefix.Addr())}, read)
@@ -225,14 +219,15 @@ func (f *flush) noteConnection(id format.ProcessID, s socket, other netip.AddrPo
 	}] = true
 }
 
-// noteWritten is told of an untagged write to a stream's remote end, which may have accepted in an earlier summary.
-func (f *flush) noteWritten(remote netip.AddrPort) {
-	if f.traffic.written == nil {
-		f.traffic.written = map[netip.AddrPort]bool{}
+// noteDatagrams is told of untagged bytes on a socket.
+func (f *flush) noteDatagrams(s socket) {
+	if s.stream || s.remote.Port() == 0 {
+		return
 	}
-	if remote.Port() != 0 {
-		f.traffic.written[remote] = true
+	if f.traffic.datagrams == nil {
+		f.traffic.datagrams = map[netip.AddrPort]bool{}
 	}
+	f.traffic.datagrams[s.remote] = true
 }
 
 // notePath is told of each untagged read and write.

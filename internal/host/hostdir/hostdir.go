@@ -62,9 +62,6 @@ type Config struct {
 	// ServiceUsers, if not nil, are the only users whose processes can be orphans. See SeesEveryProcess.
 	ServiceUsers []uint32
 
-	// Provisional says that the host is not yet on the roster, or does not know the time; see Dir.Provisional.
-	Provisional bool
-
 	// Allocates has the folder grant each abi.Allocation while it is open.
 	Allocates bool
 
@@ -153,10 +150,8 @@ func (d *Dir) open(c Config) (err error) {
 			return err
 		}
 	}
-	if !c.Provisional {
-		if err := ignoreMissing(os.Remove(d.file(unusedFile))); err != nil {
-			return err
-		}
+	if err := ignoreMissing(os.Remove(d.file(unusedFile))); err != nil {
+		return err
 	}
 	for _, folder := range []string{processesFolder, binariesFolder, listenersFolder, countsFolder} {
 		if err := d.share(folder); err != nil {
@@ -181,9 +176,6 @@ func (d *Dir) open(c Config) (err error) {
 		h := (*abi.Host)(unsafe.Pointer(&page[0]))
 		h.Magic, h.ClockOffset = abi.HostMagic, cmp.Or(c.ClockOffset, time.Now().UnixMicro()-d.monotonic())
 		configure(h, c)
-		if c.Provisional {
-			h.Provisional = uint64(max(1, d.monotonic()))
-		}
 		h.Claims, h.Successors = d.claims.recorded(), d.claims.successors
 		// A bookmark that has outlived its page would hide whatever else went with that.
 		if err := ignoreMissing(os.Remove(d.file(bookmarkFile))); err != nil {
@@ -303,7 +295,7 @@ func (d *Dir) SetClockOffset(offset int64) {
 	atomic.StoreInt64(&d.host.ClockOffset, offset)
 }
 
-// Provisional reports whether the folder was made with Config.Provisional, and has not been confirmed.
+// Provisional reports whether an agent of 0.5 made the folder before it knew the time, and it has not been confirmed.
 func (d *Dir) Provisional() bool { return atomic.LoadUint64(&d.host.Provisional) != 0 }
 
 // Confirm ends that, once the bookmark notes which processes began meanwhile.

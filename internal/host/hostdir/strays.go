@@ -47,7 +47,7 @@ type noteID struct {
 	made  int64
 }
 
-// A Dialled is an address that has answered one of the host's processes.
+// A Dialled is an address with which one of the host's processes has had traffic.
 type Dialled struct {
 	netip.AddrPort
 	Stream bool // it surely did so only over TCP

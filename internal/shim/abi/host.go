@@ -2,8 +2,8 @@ package abi
 
 // A service and its agent never talk, but for an Allocation. They share a host folder, best kept on tmpfs, which
 // outlives both; so either may start, stop or die at any instant without the other.
-// Only a folder that no agent has yet made holds a service up: it waits ten seconds for one, and
-// then says so and runs as stock Go. A process that is not recorded takes a claim (see ClaimKey), so
+// A folder has no page until its host has enrolled. A service that starts sooner begins in a hole, and makes its
+// ring later. A process that is not recorded takes a claim (see ClaimKey), so
 // that its life is a hole. If it can, it also leaves a Ring with UnrecordedMagic, no bytes, and the
 // reason in LostCause.
 //

@@ -68,7 +68,7 @@ func (k *checkpoints) open(setup *port.Setup) {
 // comes, the process has nothing to do before the monotonic time idleUntil.
 func (d *driver) keepCheckpoints(c *port.Call, idleUntil int64) {
 	k := &d.checkpoints
-	if !d.begun {
+	if !d.begun || d.early.waiting && !d.findAgent() {
 		return
 	}
 	if setBack := load(&host().SetBack); setBack != ring().SetBack {

@@ -15,7 +15,7 @@ func (d *driver) makeTag(x *exchange) {
 	s, reply := d.socketOf(r.FD), r.Flags&abi.Reply != 0
 	var h tag.Header
 	switch {
-	case s == nil:
+	case s == nil || d.early.waiting:
 		return
 	case !s.target.private() && s.family != kernel.FamilyUnix:
 		r.Result = abi.NeverTagged

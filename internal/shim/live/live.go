@@ -38,6 +38,7 @@ type driver struct {
 	path     hostPath
 	alive    claim
 	unseen   unseen
+	early    early
 	ancestry bool        // it is stored in a limit, where every descendant finds it
 	binary   kernel.Text // the name of the binary's copy
 	born     int64       // when the log began, by the monotonic clock

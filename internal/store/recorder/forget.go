@@ -30,7 +30,7 @@ func (r *recorder) forgetHosts(ctx context.Context, kept retention.Kept, publish
 		return nil
 	}
 	copied := retention.Archived{Through: math.MaxInt64}
-	if known.Archived && r.Archived == nil {
+	if known.Archived && (r.Config.Archive == "" || r.Archived == nil) {
 		return nil
 	} else if known.Archived {
 		var err error

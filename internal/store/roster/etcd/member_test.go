@@ -156,7 +156,7 @@ func TestCallsEndThoughAFailedCommitLeftEtcdLocked(t *testing.T) {
 	results := make(chan error, 2)
 	go func() { results <- s.inQuorum(ctx) }()
 	go func() {
-		_, err := Update(ctx, s.client, "us", func(r roster.Roster) roster.Roster { return r })
+		_, err := storeOf(new(roster.Roster)).Update(ctx, s.client, func(r roster.Roster) roster.Roster { return r })
 		results <- err
 	}()
 	for range cap(results) {
