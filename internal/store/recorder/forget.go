@@ -29,10 +29,8 @@ func (r *recorder) forgetHosts(ctx context.Context, kept retention.Kept, publish
 	if len(known.Encode()) < largeRoster || known.Forget(firstNeeded(kept.Pins)).Horizon == known.Horizon {
 		return nil
 	}
-	copied := retention.Archived{Through: math.MaxInt64}
-	if known.Archived && (r.Config.Archive == "" || r.Archived == nil) {
-		return nil
-	} else if known.Archived {
+	var copied retention.Archived
+	if r.Config.Archive != "" && r.Archived != nil {
 		var err error
 		if copied, err = r.Archived(ctx, r.cluster, r.Config.Recording); err != nil {
 			return err
@@ -42,8 +40,13 @@ func (r *recorder) forgetHosts(ctx context.Context, kept retention.Kept, publish
 	if err != nil {
 		return err
 	}
-	before := min(firstNeeded(pins), copied.Through)
-	_, err = r.awaitChange(ctx, func(ro roster.Roster) roster.Roster { return ro.Forget(before) })
+	before := firstNeeded(pins)
+	_, err = r.awaitChange(ctx, func(ro roster.Roster) roster.Roster {
+		if ro.Archived {
+			return ro.Forget(min(before, copied.Through))
+		}
+		return ro.Forget(before)
+	})
 	return err
 }
 
