@@ -1,6 +1,11 @@
 # N: a service with no agent is missed after an agent restarts, or if it only listens
 
-State: partly fixed
+State: fixed
+
+**Fix in 0.6.** A datagram that is sent to such a service's address counts as traffic, and a restarted agent knows its processes' sockets from its bookmark.
+**Test.** `TestAStrayThatHasNotAnsweredIsNoticed` in `internal/host/collect`.
+
+## Up to 0.5
 
 **How it showed.** Found by a review of the fix for [S4](S4-host-that-never-joined.md). A service with no agent had one long connection with a recorded process, and so was a hole. That process's agent was restarted, and time was then sealed while they went on talking. And with no fault at all, time was sealed while a recorded client wrote to such a service, if it had dialled 4 s before its first write and read nothing.
 **Cause.** An agent kept in memory alone which such services it had met, and the addresses of its processes' sockets. A server counted only if one summary had both its answer and bytes, and a connection's only answer may be its handshake.

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
@@ -34,7 +35,9 @@ func TestAServiceThatStartsBeforeItsAgentIsMissingUntilItHasARing(t *testing.T) 
 		}
 	}()
 
-	d := openHost(t, path)
+	d, err := hostdir.Open(path, hostdir.Config{Name: path})
+	must(t, err)
+	defer d.Close()
 	if !sighted(t, d) {
 		t.Error("the agent did not notice the service")
 	}
@@ -74,7 +77,7 @@ func TestAServiceRunsWhileItsFirstImageIsWritten(t *testing.T) {
 	r, _, release := startWithItsWriterHeld(t)
 	r.end("timers", syscall.SIGKILL)
 	release()
-	r.replays(r.finish(), "timers")
+	r.checksAndReplays(r.finish())
 }
 
 // As a control group's kill would have it.

@@ -55,7 +55,9 @@ func TestOneCertificateCannotFillTheRoster(t *testing.T) {
 	}))
 	refused("a declaration", settled(func() (roster.Roster, error) { return operator.Declare(ctx, "new") }))
 	must.Do(t, settled(func() (roster.Roster, error) { return insider.Join(ctx, "honest") }))
-	must.Do(t, settled(func() (roster.Roster, error) { return operator.Remove(ctx, "honest") }))
+	for range 2 { // as when the first answer is lost
+		must.Do(t, settled(func() (roster.Roster, error) { return operator.Remove(ctx, "honest") }))
+	}
 }
 
 func TestOneClientCannotEndPinning(t *testing.T) {

@@ -150,6 +150,7 @@ func (r *recorder) agentRuns(ctx context.Context, host string, now int64) (bool,
 func checkGrowth(request *api.RosterRequest, before, after roster.Roster) error {
 	host := cmp.Or(request.GetDeclare(), request.GetRemove(), request.GetNamePeer().GetName())
 	switch {
+	case after.Height() == before.Height(): // it is a repetition
 	case request.GetJoin() != "" && after.Overfills(before, request.GetJoin()):
 		return connect.Errorf(connect.CodeInvalidArgument, "host %s has joined too many times; give it a new name and certificate", request.GetJoin())
 	case host == "" || request.GetRemove() != "" && before.Awaits(host):

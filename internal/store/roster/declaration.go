@@ -37,8 +37,11 @@ func (r Roster) Declare(host string, addresses []netip.Prefix, now int64) Roster
 	return r
 }
 
-// Dismiss is an operator's removal of a host, which also ends its declaration.
+// Dismiss is an operator's removal of a host, which also ends its declaration. Repeating it changes nothing.
 func (r Roster) Dismiss(host string, now int64) Roster {
+	if _, known := r.Latest(host); known && !r.Awaits(host) {
+		return r
+	}
 	var ended []Declaration
 	for _, d := range r.Declarations {
 		if d.Host == host && d.Until == 0 {
