@@ -203,3 +203,50 @@ func TestQuestionsCrossAProcessAtTheMessagesLevel(t *testing.T) {
 		}
 	}
 }
+
+// Segments end in the middle of their runs, with requests under way.
+func TestWhatIsLeftOfALoadedFleetReplays(t *testing.T) {
+	f, finish := busy(t, "fence_after: 3s", "outgrow_after: 0s")
+	from := time.Now()
+	f.eventually("some load is sealed", func() bool { return f.status().SealedThrough.After(from.Add(epoch / 2)) })
+	agent := f.node("agent-eu-1")
+	f.eventually("an epoch is well begun, so that payloads are not kept", func() bool {
+		into := time.Duration(time.Now().UnixNano()) % epoch
+		return into > epoch/4 && into < epoch/2
+	})
+	f.signal(syscall.SIGSTOP, agent)
+	stopped := time.Now()
+	var later span
+	f.eventually("the others are sealed again", func() bool {
+		later = next(time.Second)
+		return later.From.After(stopped.Add(epoch)) && f.run(later.pull(f.path("others"), "--process", "*-us-*,*-ap-*", "--wait", "5s")...).code == 0
+	})
+	path := f.path("partial")
+	w := one[partialWindow](f, f.ok(span{From: from, To: later.To}.pull(path, "--partial")...))
+	f.signal(syscall.SIGCONT, agent)
+	finish(true)
+	whole := f.pull(w.span)
+	f.down()
+
+	if !slices.ContainsFunc(w.Missing, func(l lack) bool { return l.Host != "eu-1" && l.Process != "" }) {
+		t.Fatalf("nobody needed the host's unstored writes: %+v", w.Missing)
+	}
+	f.ok("check", path)
+	f.ok("replay", path)
+	f.ok("replay", f.path("others"))
+	// The host came back with its logs, so the whole window shows what the partial one should hold.
+	held := map[string]string{}
+	for _, e := range list[message](f, f.ok("events", path)) {
+		held[e.ID] = e.Text
+	}
+	count := 0
+	for _, e := range list[message](f, f.ok("events", whole.path)) {
+		text, has := held[e.ID]
+		inside := e.Time.After(w.From.Add(blur)) && e.Time.Before(w.To.Add(-blur))
+		if has && text != e.Text || !has && inside && !lacks(w.Missing, e.Process, e.Time.Add(-blur), e.Time.Add(blur)) {
+			t.Fatalf("the partial window has %q of %+v, and lacks %+v", text, e, w.Missing)
+		}
+		count++
+	}
+	t.Logf("the partial window has %d of %d events", len(held), count)
+}
