@@ -18,10 +18,13 @@ func printLacks(out io.Writer, m *window.Manifest) {
 		return
 	}
 	var lines, unchosen []string
-	if len(m.Absent) > 0 {
+	if len(m.Missing) == 0 { // as in a window of 0.5
 		lines = append(lines, "whatever ran on "+strings.Join(m.Absent, ", "))
 	}
-	for _, g := range m.Missing {
+	// Only the first few are shown, so those of whole hosts go first: they cause many of the others.
+	gaps := slices.Clone(m.Missing)
+	slices.SortStableFunc(gaps, func(a, b window.Gap) int { return min(len(a.Process), 1) - min(len(b.Process), 1) })
+	for _, g := range gaps {
 		if g.Cause == window.NotChosen {
 			unchosen = append(unchosen, g.Process)
 		} else {

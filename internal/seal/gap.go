@@ -59,6 +59,8 @@ func (o *obstacle) describe() string {
 		return o.cause
 	case o.state == Broken || o.hole.Messages:
 		return o.hole.Cause
+	case o.state == Open && o.of != nil && o.wait.Host != o.of.Host:
+		return "a replay needs writes that are not stored yet; waiting for " + o.wait.String()
 	case o.state == Open:
 		return "waiting for " + o.wait.String()
 	}
