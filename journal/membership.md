@@ -30,7 +30,7 @@ Summaries of 0.5 list no addresses, and their peers count as outside, so old tim
 |---|---|---|
 | What ends a membership? | A lease (`remove_after`); a statement | A statement: the host's farewell, or `hosts remove`. A lease turns a long partition into "complete". With a verdict for each process, a silent host costs only its own. |
 | Does a farewell take effect at once? | At once; after 15 s | After 15 s, as before. An agent that is only restarting would otherwise leave, and a service that started meanwhile would be outside the claim. A join now uses up the farewell in the roster, so a recorder that decided a moment earlier cannot remove a host that is back. |
-| What of a machine that crashes and restarts? | Always ask an operator; match its name, address or disk; let it name its earlier boots | It names them, from a file in its data folder. Asking an operator would leave the fleet partial after every power cut. The file has the hardware's id, and a running agent holds a lock for its incarnation, so a copied disk names none where either shows the copy. |
+| What of a machine that crashes and restarts? | Always ask an operator; match its name, address or disk; let it name its earlier boots | It names them, from a file in its data folder. Asking an operator would leave the fleet partial after every power cut. The file has the hardware's id, and a running agent holds a lock for its incarnation, so a copied disk names none where either shows the copy. An incarnation's number also begins with a hash of its boot id, so an agent that has lost both its folders can see on its own kernel that the last one is dead. |
 | What if a removed host comes back? | Void the removal (0.5); drop its logs of that time; keep them | Keep them. Dropping them would make a loss of every message that others read from it. Its obstacles in that time are set aside (`seal/enrolled.go`): they are listed as missing, and change no state. |
 
 Deleted with that: start, running and standing notices and their relay, early-start marks, witnesses, released addresses and tombstones. Rosters that 0.5 stored may hold `early` and `void`; they are still honoured, so that time which it found incomplete stays so.

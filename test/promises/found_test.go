@@ -141,7 +141,7 @@ func TestHostFolderIsDeleted(t *testing.T) {
 	f.auditAll(f.awaitSealing(), w, c)
 }
 
-// A process's first checkpoint has none before it to fall back on. Losing its writer once made a hole.
+// A process's first checkpoint has none before it to fall back on. Losing its writer is a hole, which must be owned up to.
 func TestFirstCheckpointIsKilled(t *testing.T) {
 	onlyIfLong(t, "Reprise's own tests cover it")
 	const victim = "eu-1b"
@@ -165,7 +165,7 @@ func TestFirstCheckpointIsKilled(t *testing.T) {
 		}
 		time.Sleep(epoch / 3)
 	}
-	f.auditAll(f.awaitWhole(), w, c)
+	f.auditAll(f.awaitSealing(), w, c)
 }
 
 // A host's loss once left only 71 ms sealed, from before the services began, and pull would not fetch them.

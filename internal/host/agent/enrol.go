@@ -31,15 +31,20 @@ func (a *agent) enrol(ctx context.Context) (joined int64, ok bool) {
 	if last != nil && !last.Farewell && last.Incarnation == a.incarnation {
 		return 0, true // only an enrolled incarnation makes a summary
 	}
-	if last == nil && !a.retry(ctx, a.markIfNew) {
+	var r roster.Roster
+	if !a.retry(ctx, func(ctx context.Context) (err error) {
+		if r, err = a.cluster.Roster(ctx, 0); err != nil || last != nil {
+			return err
+		}
+		return a.markIfNew(r)
+	}) {
 		return 0, false
 	}
 	var farewell int64
 	if last != nil && last.Farewell {
 		farewell = last.Time
 	}
-	a.findPredecessors()
-	var r roster.Roster
+	a.findPredecessors(r)
 	if !a.retry(ctx, func(ctx context.Context) (err error) {
 		r, err = a.join(ctx, farewell)
 		return err
@@ -73,12 +78,11 @@ func (a *agent) retry(ctx context.Context, step func(context.Context) error) boo
 
 // markIfNew is for an agent with no past. If its host is on the roster already, it has lost its data, and cannot say
 // that it ran nothing; unless its folder shows that the last agent died between joining and opening it.
-func (a *agent) markIfNew(ctx context.Context) error {
-	r, err := a.cluster.Roster(ctx, 0)
-	if err == nil && !slices.ContainsFunc(r.Members, a.joinedAs) {
-		return hostdir.MarkUnused(a.HostDir)
+func (a *agent) markIfNew(r roster.Roster) error {
+	if slices.ContainsFunc(r.Members, a.joinedAs) {
+		return nil
 	}
-	return err
+	return hostdir.MarkUnused(a.HostDir)
 }
 
 // joinedAs reports whether a membership is one that an agent of this host asked for.
@@ -110,7 +114,9 @@ func (a *agent) incarnationsFile() string { return filepath.Join(a.Dir, "incarna
 
 // findPredecessors sets the predecessors, and adds this incarnation to the file BEFORE it can be on the roster.
 // A data folder that was copied from another machine, or from an agent that still runs, names none.
-func (a *agent) findPredecessors() {
+// An incarnation of this very kernel needs no file: its agent's lock shows whether it runs, and its services' claims
+// keep them missing for as long as they do.
+func (a *agent) findPredecessors(r roster.Roster) {
 	var text []byte
 	if f, err := a.FS.Open(a.incarnationsFile()); err == nil {
 		text, _ = io.ReadAll(f) // an incarnation that is not named stays awaited
@@ -128,6 +134,11 @@ func (a *agent) findPredecessors() {
 	}
 	if own := machineID(); noted != "" && own != "" && noted != own {
 		earlier = nil
+	}
+	for _, in := range r.IncarnationsOf(a.Host) {
+		if in.Until == 0 && a.Config.Network == nil && hostdir.ShareAKernel(in.ID, a.incarnation) { // a simulation has one kernel
+			earlier = append(earlier, in.ID)
+		}
 	}
 	earlier = slices.DeleteFunc(earlier, func(id uint64) bool { return id == a.incarnation || hostdir.IncarnationRuns(id) })
 	a.predecessors = earlier[:min(len(earlier), mostPredecessors)]

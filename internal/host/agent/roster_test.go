@@ -67,13 +67,21 @@ func (f *fleet) wantIncarnations(want int) {
 func TestAMachineThatRestartsEndsItsEarlierIncarnation(t *testing.T) {
 	f := start(t, "us")
 	agent := f.agent("web", "us")
-	for range 2 { // it may not have made a summary
-		must.Do(t, os.RemoveAll(agent.kill().hostDir))
-		agent.start().awaitReady()
+	// This stands for an earlier boot, which has another kernel's number.
+	enrol := func(id uint64) {
+		must.Eventually(t, "enrolling", func() error {
+			_, err := f.us.Apply(t.Context(), roster.Applicant{Host: "web", Incarnation: id})
+			return err
+		})
 	}
+	enrol(7)
+	must.Do(t, os.WriteFile(filepath.Join(agent.kill().dir, "incarnations"), []byte("\n7\n"), 0o600))
+	must.Do(t, os.RemoveAll(agent.hostDir))
+	agent.start().awaitReady()
 	f.wantIncarnations(1)
 
-	// With no data folder, nothing says that it is the same machine.
+	// With no data folder, only the incarnation of this kernel is known to have ended.
+	enrol(9)
 	must.Do(t, errors.Join(os.RemoveAll(agent.kill().hostDir), os.RemoveAll(agent.dir)))
 	agent.start().awaitReady()
 	f.wantIncarnations(2)

@@ -16,7 +16,13 @@ import (
 
 const incarnationFile = "incarnation"
 
-// Incarnation returns the random number that names the folder at path during this boot of the machine.
+// bootBits are those of an incarnation's number that come from the kernel's boot id. The rest are random.
+const bootBits uint64 = (1<<32 - 1) << 32
+
+// ShareAKernel reports whether two incarnations are of one boot of one machine.
+func ShareAKernel(a, b uint64) bool { return a&bootBits == b&bootBits }
+
+// Incarnation returns the number that names the folder at path during this boot of the machine.
 // It is never 0. The first call of each boot chooses it, and so does the first in a copy of the folder.
 func Incarnation(path string) (id uint64, err error) {
 	boot, err := BootID()
@@ -38,7 +44,7 @@ func Incarnation(path string) (id uint64, err error) {
 	}
 	var random [8]byte
 	_, _ = rand.Read(random[:]) // it never fails
-	id = binary.LittleEndian.Uint64(random[:]) | 1
+	id = HostID(boot)&bootBits | binary.LittleEndian.Uint64(random[:])&^bootBits | 1
 	// If the folder is full, the next agent chooses another, and names this one as its predecessor.
 	_ = replace(file, fmt.Appendf(nil, "%s %d\n", owner, id))
 	return id, nil
