@@ -32,3 +32,9 @@ We first meant to date each summary that the archive lacks by its arrival. After
 A set of the summaries that are not copied grows with the outage. What was built is one time for each host, since a host ships and is copied in order.
 
 A host that dies between shipping a backlog and its next promise leaves summaries that no manifest vouches for, and that are never copied. They hold deletion back for one `keep_for` after they arrived, and no longer.
+
+## What is left
+
+- A refused host is seen in its agent's problem in `status`, and in the metrics. Only recorders' tests fill a disk; no whole fleet has been run through a refusal and back.
+- A host's total is only in the index. Data from before 0.6, and what is indexed again after a crash or damage, counts for nobody until it expires.
+- A pin that fails because the second read was unsure stays stored and unconfirmed. It keeps its data, but `pull` does not count it until it is added again.

@@ -26,7 +26,8 @@ Little had to:
 
 Accepting either digest everywhere would have needed no mark on the process. It would also have brought back, for every release, the collisions for which 0.2 gave up the CRC.
 
-By hand, a window of 12 Larkspur processes with gRPC, recorded by 0.1, gave the same digests as 0.1 did, the same 18,039 events, and the same 123 results of a search.
+In one run outside the tests, 0.1 recorded 12 Larkspur processes with gRPC, on nine recorders. Its window, and one that today's recorders gave from that data, had the same digests as 0.1 did,
+the same 18,039 events, and the same 123 results of a search.
 
 A rerun is refused. It invents answers, and their digests and shapes are those of 0.2 on. Connections with no tags are not paired, since pairing compares today's digests.
 0.1's hooks showed no metadata and no content encoding, and `find` says so. 0.1's archive stays closed: any host could have forged its objects.
