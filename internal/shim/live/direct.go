@@ -107,12 +107,12 @@ func (s *socket) suitsDirect(x *exchange) bool {
 	return x.call.Direct && x.seat == 0 && s.kind == stream && !s.packets && s.watched() && !s.polled && !s.copied && !s.modeSet
 }
 
-// readDirectly leaves a read that has no tag and no fault to the asker, and reports whether it could.
+// readDirectly leaves a read to which no fault can apply to the asker, and reports whether it could.
 func (d *driver) readDirectly(x *exchange, s *socket) bool {
 	if !s.suitsDirect(x) || x.call.Op != kernel.SysRead || x.shape.Long || s.reader != 0 || !d.faults.Idle() || s.batch.left > 0 {
 		return false
 	}
-	s.reader = x.call.Asker
+	s.reader, s.readsTagged = x.call.Asker, false
 	return x.leaveToAsker()
 }
 
@@ -123,6 +123,9 @@ func (d *driver) collectRead(x *exchange, s *socket) {
 	if r.Result > 0 {
 		r.Kind, r.Flags, r.Conn = abi.Read, r.Flags|abi.Kept, s.conn
 		x.payload = span{x.call.Args[1], uintptr(r.Result)}
+		if s.readsTagged && s.flow != 0 {
+			d.nameWrite(x, s, nil)
+		}
 		s.received += uint64(r.Result)
 	} else if r.Result != -kernel.EAGAIN {
 		s.hungUp = true

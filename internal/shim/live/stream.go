@@ -162,9 +162,8 @@ func (d *driver) readTagged(x *exchange, s *socket) {
 		}
 		return
 	}
-	begins := a != nil && a.Offset == s.received
 	var head []byte
-	if begins && !s.packets && x.shape.Room < min(limit, tag.SumSize) && s.queued() > 0 {
+	if a != nil && a.Offset == s.received && !s.packets && x.shape.Room < min(limit, tag.SumSize) && s.queued() > 0 {
 		head = theFlows().peeked[:min(limit, tag.SumSize)]
 		n := kernel.Call(kernel.SysRecvfrom, uintptr(s.fd), kernel.Base(head), uintptr(len(head)), kernel.MsgPeek|kernel.MsgDontWait, 0, 0)
 		head = head[:max(n, 0)]
@@ -178,15 +177,33 @@ func (d *driver) readTagged(x *exchange, s *socket) {
 	default:
 		size = min(size, limit, seen)
 	}
+	if head == nil && seen > 0 && d.readDirectly(x, s) {
+		x.call.Args[2], s.readsTagged = size, true
+		return
+	}
 	st.SetPayload(&x.shape, st.Payload[:size])
 	if d.took(x, st, st.Run()); r.Result <= 0 {
 		return
 	}
 	if uintptr(r.Result) > seen {
 		d.receiveTags()
-		a, limit = s.nextWrite()
-		begins = a != nil && a.Offset == s.received
 	}
+	d.nameWrite(x, s, head)
+	switch {
+	case flagsOf(x)&kernel.MsgPeek != 0:
+	case uintptr(r.Result) < seen || s.readable(): // fewer bytes than SO_RCVLOWAT do not make it readable
+		d.noteCut(x, s, size)
+	case flagsOf(x) == 0:
+		r.Flags |= abi.Dry
+	}
+}
+
+// nameWrite makes a Read of the bytes that x has taken, and names their write if it can. head is the start of
+// that write if it had to be peeked at, or else nil.
+func (d *driver) nameWrite(x *exchange, s *socket, head []byte) {
+	r := &x.record
+	a, limit := s.nextWrite()
+	begins := a != nil && a.Offset == s.received
 	if begins && head == nil {
 		head = x.payload.bytes()
 	}
@@ -216,13 +233,6 @@ func (d *driver) readTagged(x *exchange, s *socket) {
 			r.Flags |= abi.Kept
 		}
 		s.heard = a.Tag
-	}
-	switch {
-	case flagsOf(x)&kernel.MsgPeek != 0:
-	case uintptr(r.Result) < seen || s.readable(): // fewer bytes than SO_RCVLOWAT do not make it readable
-		d.noteCut(x, s, size)
-	case flagsOf(x) == 0:
-		r.Flags |= abi.Dry
 	}
 }
 
