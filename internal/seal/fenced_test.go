@@ -9,7 +9,9 @@ import (
 
 // A process that no summary names is heard from while the agent of host b is away.
 func TestASenderThatMayBeOnAFencedHostIsAwaited(t *testing.T) {
-	for fate, want := range map[string]seal.State{"fenced": seal.Open, "removed": seal.Broken, "back with a loss": seal.Broken} {
+	for fate, want := range map[string]seal.State{
+		"fenced": seal.Open, "removed": seal.Broken, "back with a loss": seal.Broken, "back, and then removed": seal.Broken,
+	} {
 		f := newFleet("a", "b")
 		f.say("b", 1, 100)
 		f.say("a", 1, 900, born(7, "a", 400, 410, format.Heard{Sender: 8, Highest: 5, FirstNeeded: 5, LastNeeded: 5}))
@@ -17,6 +19,8 @@ func TestASenderThatMayBeOnAFencedHostIsAwaited(t *testing.T) {
 		switch fate {
 		case "removed":
 			f.Roster = f.Roster.Remove("b", 800, false)
+		case "back, and then removed":
+			f.Roster = f.Roster.Join("b", 600).Remove("b", 800, false)
 		case "back with a loss":
 			f.Roster = f.Roster.Join("b", 800)
 			f.say("b", 800, 900).Lost = "the host restarted"
