@@ -23,7 +23,7 @@ Recorders write no summaries, so each hands its own exchanges to the next agent 
 `pairing` orders each return from the outside after every way out that this timeline puts earlier, as it did for one kernel. The same three runs now store 0, 0 and 0 steps early. The least gap between steps was 95 to 113 µs, and the worst-case resolution that `check` reported was 0.8 to 1.6 ms, on a machine with a load of 100.
 
 **A watermark** is found around a pivot, an instant on a recorder's clock. Messages lead backwards from it to a last reading on each host, and forwards to a first one. Each summary gives the range of its events' readings and stamps, which turns those into two stamps.
-In the model in `clockbounds_test.go` (three clusters 20 to 50 ms apart), a cause can be stamped 0.42 to 0.52 s after its effect for all that is proved. That is twice the old constant, so there are more marks between machines, not fewer.
+In the model in `clockbounds_test.go` (three clusters 20 to 50 ms apart), a cause can be stamped 0.51 to 0.69 s after its effect for all that is proved. That is over twice the old constant, so there are more marks between machines, not fewer.
 
 ## Options
 
@@ -43,12 +43,14 @@ In the model in `clockbounds_test.go` (three clusters 20 to 50 ms apart), a caus
 - **One set of hosts for the whole verdict.** Seed 9000013 took back a seal: a host joined later, and the closure of earlier time then wanted its logs. The seal now proves each stretch for the clocks that had begun by then.
 - **Waiting for a watermark without limit.** A pull in a long outage would have to read all of it, and seed 9000019 stopped reading too soon. After 2 minutes of later logs, a cut counts as closed. Its events stay marked.
 - **Dating an exchange by the agent's clock,** and then **dating a recorder's by when it was handed over.** Either can misplace the two sides of a partition against each other. Neither was shown to be the cause of a failure: seeds 9000030 and 9000050, which prompted them, were a mistake in the new oracle and the spreading of a jump.
+- **Following chains through hosts too, from every pivot.** The watermarks of `BenchmarkLargeFleet` took 72 s of wall time, and then 10 s on the same busy machine. Chains now pass only through recorders, and a window keeps fewer pivots, which widened the intervals from 0.42-0.52 s.
 - **Bounding stamps by the leads alone.** A clock that jumped an hour within one summary gave intervals of two hours. A summary also gives its least and greatest stamp now.
 
 ## What is left
 
 - Two assumptions. An absent host's stamps, and those after a host's last exchange ever, are taken to be at most 5 s behind. And 2 minutes of later logs close a cut.
 - A clock that jumps has no estimate for 4 s, and the jump is spread over that time. So is a gap in which a host was cut off, which depends on the first exchanges after it: two pulls just as it heals could differ by an event at the cut.
-- The first `Judge` of a large fleet sorts all its exchanges, and `pull` searches the graph ten times a second for each recorder. Neither was measured beyond six hosts. A recorder answers 12 calls a second for each agent, in place of one.
+- Cost at scale. `BenchmarkLargeFleet` has 999 hosts and 20 s of exchanges. By its CPU profile, on a starved machine, the graph takes 0.6 s and the seal's proof 0.3 s, both in every `Judge`; a pull adds 0.3 s for the estimate and 2.3 s for the watermarks, on one core.
+  A recorder answers 12 calls a second for each agent, in place of one; that was not measured. A seal that is kept incrementally should keep the graph too.
 - `shim/tag/relay.go` and the estimates in `shim/live/lost.go` still order what agents from before 0.6 record. Delete them with the UDP tags.
 - Tagged messages bound the offsets too, and more tightly than calls to a recorder do. They are not used.

@@ -45,9 +45,11 @@ func (a *app) printCheck(r *check.Report) {
 		fmt.Fprintf(a.stdout, "%-12s"+text+"\n", append([]any{label}, args...)...)
 	}
 	if r.Part.Of > 0 {
-		fmt.Fprintf(a.stdout, "Part %v of the window is intact and closed, and every recorded message is stored after its send. The other epochs are not here.\n", r.Part)
+		fmt.Fprintf(a.stdout, "Part %v of the window is intact, and every recorded message there is stored after its send. The other epochs are not here.\n", r.Part)
 	} else if len(r.Absent)+len(r.Missing)+len(r.Unclosed) > 0 {
 		fmt.Fprintln(a.stdout, "The window is partial. What it has is intact, and every recorded message there is stored after its send.")
+	} else if !r.Closed {
+		fmt.Fprintln(a.stdout, "The window is intact, and every recorded message is stored after its send.")
 	} else {
 		fmt.Fprintln(a.stdout, "The window is intact and closed, and every recorded message is stored after its send.")
 	}
@@ -67,6 +69,8 @@ func (a *app) printCheck(r *check.Report) {
 	}
 	if len(r.Unclosed) > 0 {
 		line("open end", "its last inputs may have come from later writes on %s", showSome(r.Unclosed))
+	} else if !r.Closed {
+		line("end", "no watermark proves that its last inputs did not come from later writes")
 	}
 	line("processes", "%d", r.Processes)
 	line("epochs", "%d", r.Epochs)

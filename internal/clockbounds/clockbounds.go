@@ -74,11 +74,14 @@ func (r *Range) Add(reading, stamp int64) {
 
 // A Graph holds exchanges by the clocks that they join. Nodes that read one clock are one vertex.
 type Graph struct {
-	vertex   map[ID]int
-	links    []*link
-	vertices int
+	vertex     map[ID]int
+	links      []*link
+	vertices   int
+	isRecorder []bool   // by vertex: some other has read its clock
+	edges      [][]edge // by the vertex that they leave
+	into       [][]edge // and by the one that they reach
 
-	readings  []Exchange   // all of them, local ones too, in order of At
+	pivots    pivotSet     // those on the recorders' clocks
 	lastHeard map[ID]int64 // the At of the last that each node asked
 }
 
@@ -91,9 +94,6 @@ type link struct {
 // NewGraph makes a graph of exchanges, which may repeat and come in any order.
 func NewGraph(exchanges []Exchange) *Graph {
 	g := &Graph{vertex: mergeLocal(exchanges), lastHeard: map[ID]int64{}}
-	g.readings = slices.SortedFunc(slices.Values(exchanges), func(a, b Exchange) int {
-		return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Read, b.Read))
-	})
 	for _, v := range g.vertex {
 		g.vertices = max(g.vertices, v+1)
 	}
@@ -117,6 +117,8 @@ func NewGraph(exchanges []Exchange) *Graph {
 		})
 		l.exchanges = slices.Compact(l.exchanges)
 	}
+	g.addEdges()
+	g.addPivots(exchanges)
 	return g
 }
 

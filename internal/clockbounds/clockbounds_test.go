@@ -228,3 +228,25 @@ func TestACutAwaitsAHostThatHasMadeNoExchangeSince(t *testing.T) {
 		t.Errorf("a cut in the silence is closed at %d, and awaits %v", closed, prover.Awaited(cut))
 	}
 }
+
+// BenchmarkLargeFleet has 999 hosts in three clusters, and 20 s of their exchanges.
+func BenchmarkLargeFleet(b *testing.B) {
+	f := newFleet(1, 5e-6)
+	for i := len(f.hosts); i < 999; i++ {
+		f.hosts = append(f.hosts, &node{name: fmt.Sprint("host-", i), cluster: i % 3, origin: 1 + f.Int64N(1e12)})
+	}
+	evidence, hosts := f.run()
+	graph := evidence.Graph()
+	for name, work := range map[string]func(){
+		"graph":      func() { evidence.Graph() },
+		"closed":     func() { graph.Prover(hosts).Closed() },
+		"estimate":   func() { graph.Estimate() },
+		"watermarks": func() { graph.Prover(hosts).Watermarks(began, began+lasts) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				work()
+			}
+		})
+	}
+}

@@ -72,15 +72,17 @@ func (e *Evidence) Hosts(name string, cut int64, absent bool) (hosts []Host) {
 	return hosts
 }
 
-// Changes returns, in order, the cuts up to a last one after which Hosts gives another answer. It is empty if no clock was measured.
-func (e *Evidence) Changes(last int64) (cuts []int64) {
+// Changes returns, in order, the cuts after which Hosts gives another answer: those after which some clock is
+// no longer awaited, and those after which one is. None of the former is later than last.
+func (e *Evidence) Changes(last int64) (looser, stricter []int64) {
 	for _, clocks := range e.hosts {
 		for _, h := range clocks {
-			cuts = append(cuts, min(h.began-1, last), min(h.idle, last), min(h.Promised, last))
+			looser, stricter = append(looser, min(h.Promised, last)), append(stricter, h.began-1, h.idle)
 		}
 	}
-	slices.Sort(cuts)
-	return slices.Compact(cuts)
+	slices.Sort(looser)
+	slices.Sort(stricter)
+	return slices.Compact(looser), slices.Compact(stricter)
 }
 
 // Graph returns that of all the exchanges.

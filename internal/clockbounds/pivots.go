@@ -1,7 +1,7 @@
 package clockbounds
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 )
 
@@ -13,42 +13,60 @@ type pivot struct {
 	at      int64 // roughly the fleet's time
 }
 
-// pivots returns instants on the recorders' clocks, in order for each vertex. They are at fixed readings,
-// so all windows have the same ones.
-func (p *Prover) pivots() [][]pivot {
-	byVertex := make([][]pivot, p.graph.vertices)
+// A pivotSet has pivots at fixed readings, so that all windows have the same ones. It holds
+// the At of each, by its vertex and its reading over pivotEvery.
+type pivotSet map[int]map[int64]int64
+
+// add adds the pivots that follow a reading of a vertex's clock. Of two estimates of one's time, the earlier stands.
+func (s pivotSet) add(vertex int, reading, at int64) {
+	if s[vertex] == nil {
+		s[vertex] = map[int64]int64{}
+	}
+	for i := reading / pivotEvery; i <= (reading+pivotsFor)/pivotEvery; i++ {
+		if known, ok := s[vertex][i]; !ok || at+i*pivotEvery-reading < known {
+			s[vertex][i] = at + i*pivotEvery - reading
+		}
+	}
+}
+
+func (g *Graph) addPivots(exchanges []Exchange) {
 	type cell struct {
 		vertex int
 		index  int64
 	}
-	begun, seen := map[cell]bool{}, map[cell]bool{}
-	addFrom := func(id ID, reading, at int64) {
-		first := cell{p.graph.vertex[id], reading / pivotEvery}
-		if begun[first] {
-			return
-		}
-		begun[first] = true
-		for c := first; c.index <= first.index+pivotsFor/pivotEvery; c.index++ {
-			if !seen[c] {
-				seen[c] = true
-				byVertex[c.vertex] = append(byVertex[c.vertex], pivot{c.vertex, c.index * pivotEvery, at + c.index*pivotEvery - reading})
-			}
+	leads := map[cell]int64{} // of the fleet's time over the clock, at least
+	for _, x := range exchanges {
+		c := cell{g.vertex[x.Peer], x.Read / pivotEvery}
+		if lead, known := leads[c]; !known || x.At-x.Held-x.Read < lead {
+			leads[c] = x.At - x.Held - x.Read
 		}
 	}
-	for _, x := range p.graph.readings {
-		addFrom(x.Peer, x.Read, x.At-x.Held)
+	g.pivots = pivotSet{}
+	for c, lead := range leads {
+		g.pivots.add(c.vertex, c.index*pivotEvery, c.index*pivotEvery+lead)
 	}
+}
+
+// pivots returns a list for each vertex that has any, in order.
+func (p *Prover) pivots() (lists [][]pivot) {
+	own := pivotSet{}
 	if p.onOneClock() { // the hosts need no exchange, so they have watermarks while the recorders are away too
 		for _, h := range p.hosts {
 			for _, r := range h.Ranges {
-				addFrom(h.ID, r.Last, r.Latest)
+				own.add(p.graph.vertex[h.ID], r.Last, r.Latest)
 			}
 		}
 	}
-	for _, pivots := range byVertex {
-		slices.SortFunc(pivots, func(a, b pivot) int { return cmp.Compare(a.reading, b.reading) })
+	for _, set := range []pivotSet{p.graph.pivots, own} {
+		for _, vertex := range slices.Sorted(maps.Keys(set)) {
+			var list []pivot
+			for _, i := range slices.Sorted(maps.Keys(set[vertex])) {
+				list = append(list, pivot{vertex, i * pivotEvery, set[vertex][i]})
+			}
+			lists = append(lists, list)
+		}
 	}
-	return byVertex
+	return lists
 }
 
 func (p *Prover) onOneClock() bool {

@@ -82,36 +82,34 @@ const (
 type Prover struct {
 	graph *Graph
 	hosts []*hostStamps
-	edges [][]edge // by the vertex that they leave
-	into  [][]edge // and by the one that they reach
 }
 
 // Prover prepares to find the watermarks of the events on some hosts.
 func (g *Graph) Prover(hosts []Host) *Prover {
-	p := &Prover{graph: g, edges: make([][]edge, g.vertices), into: make([][]edge, g.vertices)}
+	p := &Prover{graph: g}
 	for _, h := range hosts {
 		p.hosts = append(p.hosts, newHostStamps(h))
-	}
-	for _, l := range g.links {
-		calls, answers := edge{from: l.asker, to: l.peer}, edge{from: l.peer, to: l.asker}
-		for _, x := range l.exchanges {
-			calls.messages = append(calls.messages, message{x.Asked, x.Read})
-			answers.messages = append(answers.messages, message{x.Read, x.Answered})
-		}
-		for _, e := range []edge{calls, answers} {
-			e.messages = fastest(e.messages)
-			p.edges[e.from], p.into[e.to] = append(p.edges[e.from], e), append(p.into[e.to], e)
-		}
 	}
 	return p
 }
 
-// Watermarks returns those that bear on the stamps from one time through another. Each is the best that is proved.
+// Watermarks returns those that bear on the stamps from one time through another.
 func (p *Prover) Watermarks(from, to int64) Watermarks {
 	var all Watermarks
-	for _, at := range slices.Concat(p.pivots()...) {
-		if w, _ := p.around(at); w.After != Never {
-			all = append(all, w)
+	lists := p.pivots()
+	for _, pivots := range lists {
+		reaches := func(t int64) int {
+			return sort.Search(len(pivots), func(i int) bool { w, _ := p.around(pivots[i]); return w.Before >= t })
+		}
+		// The first pivot to follow the end closes it. Of the others, a few in each pivotEvery are enough.
+		first, last, stride := reaches(from)-pivotsFor/pivotEvery, reaches(to), int64(len(lists)+1)/2
+		for i := max(first, 0); i <= min(last, len(pivots)-1); i++ {
+			if i != last && i != max(first, 0) && pivots[i].reading/pivotEvery%stride != 0 {
+				continue
+			}
+			if w, _ := p.around(pivots[i]); w.After != Never {
+				all = append(all, w)
+			}
 		}
 	}
 	all = append(all, p.extremes()...)
@@ -212,7 +210,7 @@ func (p *Prover) Awaited(t int64) []string {
 
 // around returns the watermark of a pivot for all hosts, and for each.
 func (p *Prover) around(at pivot) (Watermark, []Watermark) {
-	past, future := p.reach(at, false), p.reach(at, true)
+	past, future := p.graph.reach(at, false), p.graph.reach(at, true)
 	all, each := Watermark{Never, Always}, make([]Watermark, len(p.hosts))
 	for i, h := range p.hosts {
 		last, first := int64(Always), int64(Never)

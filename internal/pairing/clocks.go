@@ -75,7 +75,7 @@ type beginnings struct {
 func (b *beginnings) cross(process uint64, r *abi.Record) (leaves, returns bool) {
 	switch {
 	case r.Time >= b.start:
-	case r.Kind == abi.Checkpoint:
+	case r.BeginsSegment():
 		returns = r.Seq > 1 && r.Seq == b.first[process].seq // one at 1 follows only the start
 	case r.Flags&abi.Tagged != 0:
 		peer, logged := b.first[r.Peer]
@@ -99,10 +99,11 @@ func (c *crossings) take(r *abi.Record, log *Log, begun *beginnings) {
 	toUnlogged, fromUnlogged := begun.cross(log.Process, r)
 	leaves, returns = leaves || toUnlogged, returns || fromUnlogged
 	if leaves || r.Kind == abi.Exit {
-		if n := len(c.leaves); c.last.mono < now.mono && (n == 0 || c.leaves[n-1] != c.last) || !format.IsAnswer(r) {
+		readsClock := format.IsAnswer(r) || r.Flags&abi.AtMessages != 0 // the exit of a killed process does not
+		if n := len(c.leaves); c.last.mono < now.mono && (n == 0 || c.leaves[n-1] != c.last) || !readsClock {
 			c.leaves = append(c.leaves, c.last)
 		}
-		if format.IsAnswer(r) { // the exit of a killed process reads no clock
+		if readsClock {
 			c.leaves = append(c.leaves, now)
 		}
 	}

@@ -111,7 +111,7 @@ func unloggedCauses(all []*process, begun *beginnings) *node {
 	parallel.For(len(all), func(i int) {
 		for r := range all[i].Records {
 			before := int64(0)
-			if b, logged := begun.first[r.Peer]; r.Kind == abi.Checkpoint && r.Seq == all[i].begins.seq {
+			if b, logged := begun.first[r.Peer]; r.BeginsSegment() && r.Seq == all[i].begins.seq {
 				before = min(r.Time, begun.start)
 			} else if r.Kind != abi.Read || r.Flags&abi.Tagged == 0 {
 				continue

@@ -21,15 +21,26 @@ func (v *Verdict) blockUnclosed() {
 			through = min(through, h.summaries[n-1].Time) // later time awaits this host anyway
 		}
 	}
-	graph, from := evidence.Graph(), int64(forever)
-	for _, to := range evidence.Changes(through) {
-		v.blockUnclosedIn(Stretch{From: from, To: to}, hosts, &evidence, graph)
+	looser, stricter := evidence.Changes(through)
+	c, from := &closer{v, hosts, &evidence, evidence.Graph(), stricter}, int64(forever)
+	for _, to := range looser {
+		c.block(Stretch{From: from, To: to})
 		from = to + 1
 	}
 }
 
-// blockUnclosedIn does so for a time throughout which the same clocks are awaited. What only a host that is gone could close is partial.
-func (v *Verdict) blockUnclosedIn(time Stretch, hosts []*host, evidence *clockbounds.Evidence, graph *clockbounds.Graph) {
+// A closer finds the time that no watermark closes.
+type closer struct {
+	verdict  *Verdict
+	hosts    []*host
+	evidence *clockbounds.Evidence
+	graph    *clockbounds.Graph
+	stricter []int64 // as Evidence.Changes gives them
+}
+
+// block does so for a time within which no clock ceases to be awaited. What only a host that is gone could close is partial.
+func (c *closer) block(time Stretch) {
+	v, hosts := c.verdict, c.hosts
 	absent := map[*host]bool{}
 	for _, h := range hosts {
 		absent[h] = h.isGone() && h.members[len(h.members)-1].Until < time.From
@@ -37,14 +48,19 @@ func (v *Verdict) blockUnclosedIn(time Stretch, hosts []*host, evidence *clockbo
 	for more := true; more; {
 		var clocks []clockbounds.Host
 		for _, h := range hosts {
-			clocks = append(clocks, evidence.Hosts(h.name, time.To, absent[h])...)
+			clocks = append(clocks, c.evidence.Hosts(h.name, time.To, absent[h])...)
 		}
-		prover := graph.Prover(clocks)
+		prover := c.graph.Prover(clocks)
 		closed := max(prover.Closed(), prover.Outwaited())
 		if closed >= time.To {
 			return
 		}
 		time.From, more = max(time.From, closed+1), false
+		// The instants before a clock came to be awaited may be closed without it.
+		if i, _ := slices.BinarySearch(c.stricter, time.To); i > 0 && c.stricter[i-1] >= time.From {
+			c.block(Stretch{From: time.From, To: c.stricter[i-1]})
+			time.From = c.stricter[i-1] + 1
+		}
 		awaited := prover.Awaited(time.From)
 		for _, h := range hosts {
 			switch {

@@ -22,6 +22,8 @@ type Clocks struct {
 	Unmeasured []string `json:"unmeasured,omitempty"`
 	// Resolution is how far apart the estimate may have put two hosts' clocks at worst, in µs.
 	Resolution int64 `json:"resolution,omitempty"`
+	// ClosedByWatermark says that the cut was closed with no assumption about the clocks.
+	ClosedByWatermark bool `json:"closed,omitempty"`
 	// Unclosed lists the hosts whose logs after the cut were lacking, which only a partial pull allows.
 	Unclosed []string `json:"unclosed,omitempty"`
 	// Watermarks are by the window's own stamps. There are none if some host is unmeasured.
@@ -154,6 +156,7 @@ func (c *clockEvidence) measure(m *Manifest) {
 		m.end.Through = max(m.end.Through, m.To+min(unmeasuredSkew+c.ahead-c.behind, pairing.MaxSkew))
 	} else {
 		m.Clocks.Watermarks.Watermarks = watermarks
+		m.Clocks.ClosedByWatermark = watermarks.Latest(m.To)-m.To <= clockbounds.LongestClosure
 	}
 }
 

@@ -1,11 +1,13 @@
 package inspect_test
 
 import (
+	"syscall"
 	"testing"
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/must"
+	"reprise.dev/reprise/internal/query/check"
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/shim/abi"
 )
@@ -77,7 +79,7 @@ func askClones(f *skewed) []occurrence {
 // passFromAHostThatIsAhead has a cause leave a host whose stamps and wall clock are both a second ahead.
 func passFromAHostThatIsAhead(f *skewed) []occurrence {
 	a, b := f.start("a", second, abi.Record{Stream: 7, Wall: second}), f.startOn("b", 0, 8)
-	flock := abi.Record{Kind: abi.Syscall, Op: 73, FD: 5, Wall: second}
+	flock := abi.Record{Kind: abi.Syscall, Op: syscall.SYS_FLOCK, FD: 5, Wall: second}
 	released := a.do(flock)
 	flock.Wall = 0
 	b.do(flock)
@@ -224,5 +226,35 @@ func TestWhyKeepsToAStoryAndMarksTheOthers(t *testing.T) {
 	}
 	if len(x.Others) != 2 || x.Others[0] != booking.Event(report.Write.Seq) || x.Others[1] != auditor.Event(reported.Seq) {
 		t.Errorf("it marks %v", x.Others)
+	}
+}
+
+func TestCheckCallsAWindowClosedAndOrderedOnlyAsFarAsThatIsProved(t *testing.T) {
+	for measured, want := range map[bool]check.Basis{true: check.Measured, false: check.Unknown} {
+		f := newSkewed(t)
+		f.measured = measured
+		askInTurn(f, [2]uint64{7, 8})
+		r := must.Get(check.Window(t.Context(), f.whole().Window, nil))
+		if r.Basis != want || r.Closed != measured || r.Paired != 0 || r.Inputs < 6 || measured != (r.Resolution > 0) || measured != (r.Unmeasured == nil) {
+			t.Errorf("measured %v: got %+v and %+v", measured, r.Order, r.Counts)
+		}
+	}
+}
+
+// A process at the messages level answers a client, which asks another machine. Later, each only computes.
+func TestAProcessAtTheMessagesLevelIsOrderedAndNeverConcurrent(t *testing.T) {
+	f := newMeasured(t)
+	a, b := f.startOn("a", 3000, 7), f.startOn("b", 0, 8)
+	a.do(abi.Record{Kind: abi.Fallback, Flags: abi.AtMessages, Result: 1, Stream: 7, Offset: abi.StampsFollowReadings, Data: pieces([]byte("it is overloaded"))})
+	answered := a.do(abi.Record{Kind: abi.Write, Flags: abi.AtMessages | abi.Kept, Op: 1, FD: 5, Conn: 5, Result: 1, Data: []byte("x"), Digest: abi.Checksum([]byte("x"))})
+	asked := b.socket().read("step")
+	f.now += 5 * second
+	call := a.do(abi.Record{Kind: abi.Syscall, Flags: abi.AtMessages, Op: syscall.SYS_GETPID})
+	timer := b.do(abi.Record{Kind: abi.Timer})
+
+	w := f.whole()
+	w.wantOrder(answered, asked)
+	if x := must.Get(w.Why(w.event(call), w.event(timer))); x.Relation != causal.Unknown {
+		t.Errorf("why says %s, though the two may share memory", x.Relation)
 	}
 }
