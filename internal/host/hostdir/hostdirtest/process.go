@@ -222,7 +222,10 @@ type Image struct {
 // BeginCheckpoint commits a Checkpoint, and leaves its image unfinished.
 func (p *Process) BeginCheckpoint() *Image {
 	p.t.Helper()
-	s := p.Stamp(abi.Record{Kind: abi.Checkpoint, Stream: p.Kernel, Offset: abi.StampsFollowReadings})
+	s := p.Stamp(abi.Record{Kind: abi.Checkpoint, Stream: p.Kernel})
+	if p.Kernel != 0 {
+		s.Offset = abi.StampsFollowReadings
+	}
 	s.Result = s.Time / atomic.LoadInt64(&p.host.Epoch)
 	pages := map[uint64][]byte{abi.HeapBase: fmt.Append(nil, p.ID, s.Seq), abi.OffHeapBase: []byte("never changes")}
 	image := &Image{p: p, Stream: windowtest.Image(abi.Image{Process: uint64(p.ID), Seq: s.Seq}, pages)}
