@@ -52,3 +52,31 @@ Forgetting does not pass through etcd. If a race loses it, the next sweep repeat
 With an archive, each mark already holds the roster of its time, so nothing new is stored: a reader finds the last mark before the horizon passed its window, by halving.
 
 Not done: the recorders' disks and the manifests still take the whole roster at each cut, and an old pin [holds the horizon back](bugs/N-roster-only-grows.md).
+
+## Start-up
+
+| Option for a service that finds no page | Why not, or why |
+|---|---|
+| Wait ten seconds, then run as stock Go (0.5) | It harms the service, and one that gives up is missing for life. |
+| Run as stock Go at once | A service that beats its agent at boot would be missing for life. |
+| Have the agent make a provisional page before it enrols (0.5) | It needs an agent, and gives the fleet's secret to processes that no seal awaits. |
+| Begin in a hole with a private page, and make the ring later | Chosen. It was built for 0.3 and undone, because a seal then claimed that no other process existed. |
+
+Until it has a ring the process is a stray to any other agent of its machine, so traffic over loopback is refused too. It stops taking those claims one look before it drops them, since package net may be in the middle of taking one.
+
+Time from `exec` to a listening socket, for a 10 MB HTTP server, 40 turns each, on a machine with a load average of 290:
+
+| | Least | Median | Most |
+|---|---|---|---|
+| Stock | 2.7 ms | 6.6 ms | 20 ms |
+| With no agent | 11.6 ms | 22.7 ms | 69 ms |
+| Under `record` | 9.4 ms | 17.2 ms | 61 ms |
+
+It was not measured on a quiet machine. `nameBinary` still hashes the whole binary before the service runs, so a much larger one will miss 50 ms; the image's writer could do that instead.
+
+## What is left
+
+- **Names in answers.** `format.PeerNames.Lookup` gives a peer's name, but windows do not carry the names yet, so events still say `outside`.
+- **Header tags.** A delivery whose header names a sender on a removed host does not reach `Run.Heard`. So behind a named proxy that host is taken for outside.
+- **Detectors.** The claims, the notes in the host folder and in `/dev/shm`, and the strays' locks and datagrams remain. The last are the only way to see, on an enrolled machine, a service whose own folder has no agent. Their three known issues are in `docs/known-issues.md`.
+- **An inventory** of what should be recorded, and a platform's statement of a machine's death, are not built; a termination hook must run `hosts remove`.

@@ -1,6 +1,11 @@
 # N: any local user can keep a host's time from being sealed
 
-State: partly fixed
+State: fixed
+
+**Fix in 0.6.** No design can tell such a user from a service that was started as the wrong one, so the default stays a refusal. It now costs no recorded process: the host keeps its promise, only the claimant is missing, and `pull --partial` or `--process` gives everything else exactly ([membership.md](../membership.md)). `--service-users` removes the refusal.
+**Test.** `TestByDefaultAnyUsersClaimToBeUnrecordedIsBelieved` in `test/conformance`; `TestAServiceThatCannotRecordCostsNoOtherProcess` in `internal/seal`.
+
+## Up to 0.5
 
 **How it showed.** By reading. A user with no rights on the host folder can write to its file `unrecorded`, or take a claim, and the host's time is a hole. One who took a write lock on the claims' range stopped the agent from collecting, or from starting.
 **Cause.** The fix for [K3](K3-service-without-rights.md) believes a process that has no rights when it says that it is not recorded, and a lock does not say whose it is.

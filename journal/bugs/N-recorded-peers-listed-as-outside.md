@@ -2,6 +2,12 @@
 
 State: partly fixed
 
+**Fix in 0.6.** `status` and `peers` pair connections by their clients' hosts and ports, through DNAT too ([membership.md](../membership.md)).
+**Left.** A window still takes its list from `format.OutsidePeers`. Next: take it from the verdict's `Peers`, with their names.
+**Test.** `TestARecordedPeerBehindATranslatedAddressIsNotOutside` in `internal/seal`; open: `TestKnownIssueAWindowListsARecordedPeerAsOutside` in `internal/format`.
+
+## Up to 0.5
+
 **How it showed.** In a fleet whose every process was recorded, `outside_peers` named both ends of a connection that was made before the client's host had heard of the listener. A firewall that drops tags does the same.
 **Cause.** The list came from the summaries, where any bytes with no tag count.
 **Fix.** A window drops each address whose every connection was paired with another of its processes. `status` reads no logs, so a summary now names each connection that had no tags by a hash of its two addresses, and `status` drops an address if the other end of each is reported within 5 s. A read that lacks only its own tag does not count there.
