@@ -77,6 +77,7 @@ type view struct {
 	failures  []error         // by cluster: why it could not be read
 	copies    []Copied        // by cluster
 	sealed    seal.Stretches  // what was found sealed before
+	lagging   string          // a cluster that failed to store a seal; the same command does not wait for that again
 	losses    []loss          // of that
 	expired   seal.Stretches  // what some cluster no longer keeps, which includes what follows
 	deleted   seal.Stretches  // expired, but for the horizons

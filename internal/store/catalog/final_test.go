@@ -24,13 +24,15 @@ type pair struct {
 	recorders *recordertest.Fleet
 	began     int64
 	refusing  atomic.Bool // the recorders fail when they are asked to store a seal
+	refusals  atomic.Int64
 }
 
 func newPair(t *testing.T) *pair {
 	t.Parallel()
-	p := &pair{recorders: recordertest.NewSmall(t, "us", "eu"), began: time.Now().UnixMicro() - 3*minute}
+	p := &pair{recorders: recordertest.NewSmall(t, "us", "eu"), began: time.Now().UnixMicro() - 3*minute + minute/4}
 	p.recorders.Judge = func(ctx context.Context, fleet *client.Fleet, settings config.Recording, from, to int64) error {
 		if p.refusing.Load() {
+			p.refusals.Add(1)
 			return errors.New("the recorder was killed")
 		}
 		return Judge(ctx, fleet, settings, from, to)
@@ -84,8 +86,11 @@ func TestTimeIsCalledSealedOnlyOnceItsSealIsStored(t *testing.T) {
 	if span.State != seal.Open || len(span.Waits) == 0 || span.Waits[0].For != awaitedSeal {
 		t.Errorf("with no seal stored: %+v", span)
 	}
-	if status := must.Get(p.Status(t.Context())); status.SealedThrough != 0 {
-		t.Errorf("with no seal stored, it is sealed through %d", status.SealedThrough)
+	p.refusals.Store(0)
+	status := must.Get(p.Status(t.Context()))
+	named := slices.ContainsFunc(status.Unsealed.Waits, func(w seal.Wait) bool { return w.For == awaitedSeal })
+	if status.SealedThrough != 0 || !named || p.refusals.Load() != 2 {
+		t.Errorf("with no seal stored, the status is %+v, after %d requests to two clusters", status, p.refusals.Load())
 	}
 
 	p.refusing.Store(false)

@@ -89,19 +89,19 @@ func (c *Catalog) putSeals(ctx context.Context, v *view, turn int64) error {
 // whose seal is not in every cluster that can be read is open.
 func (c *Catalog) storeSeals(ctx context.Context, v *view, spans []seal.Span) []seal.Span {
 	found := v.newlySealed(spans)
-	unstored, lagging := found, ""
+	unstored, lagging := found, v.lagging
 	if !slices.Contains(v.failures, nil) { // it was all read from the archive, which does not change
 		unstored = nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, max(leastSealTimeout, 4*time.Since(v.taken)))
 	defer cancel()
 	for i, cluster := range c.fleet.Clusters {
-		if len(unstored) > 0 && v.failures[i] == nil {
+		if len(unstored) > 0 && v.failures[i] == nil && v.lagging == "" {
 			askToSeal(ctx, cluster, unstored)
 			unstored, lagging = c.unstored(ctx, v, unstored)
 		}
 	}
-	v.sealed = v.sealed.With(found.Without(unstored)...)
+	v.sealed, v.lagging = v.sealed.With(found.Without(unstored)...), lagging
 
 	var reported []seal.Span
 	for _, s := range spans {

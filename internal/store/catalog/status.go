@@ -86,6 +86,9 @@ func (c *Catalog) Status(ctx context.Context) (*Status, error) {
 			return nil, err
 		}
 		status.Unsealed = verdict.Span(min(from, to), to)
+		if v.lagging != "" {
+			status.Unsealed = status.Unsealed.Then(seal.Span{To: to, State: seal.Open, Waits: []seal.Wait{{Cluster: v.lagging, For: awaitedSeal}}})
+		}
 	}
 	for i, m := range v.manifests {
 		status.Clusters = append(status.Clusters, ClusterStatus{Manifest: m, Failure: v.failures[i], Recorders: health[i]})
