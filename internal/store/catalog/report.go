@@ -89,7 +89,10 @@ func (r SpanReport) Reasons(most int) []string {
 		if _, err := format.ParseEndpoint(r.Absent[i]); err == nil {
 			return "peer " + r.Absent[i] + " is unknown: enrol its host, or name it with `reprise peers add NAME " + r.Absent[i] + "`"
 		}
-		return "host " + r.Absent[i] + " is absent: it was silent, had not joined, or had traffic while off the roster"
+		if r.Absent[i] == seal.UnknownHost {
+			return "host " + seal.UnknownHost + " is absent: a message came from a process that no enrolled host reports"
+		}
+		return "host " + r.Absent[i] + " is absent: it, or an earlier machine of its name, was silent or not enrolled; if that is gone for good, run `reprise hosts remove " + r.Absent[i] + "`"
 	})
 	return lines
 }
