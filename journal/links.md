@@ -14,7 +14,7 @@
 | **Both, behind one interface** | | Two sources inside `internal/links` |
 
 `pairing` stores the links that can raise a stamp: those of untagged reads, and of messages with a header. The others follow from a connection's number, and `links` finds them in an index of one part of the sender's log, in a cache of bounded size.
-`check` therefore decodes each sender's log a second time. That cost was not measured.
+`check` therefore decodes each sender's log a second time. On a window of 0.5 with 24 processes and 185,281 deliveries, both releases pair the same 169,743. `check` took 2.8 to 3.1 s of CPU, against 2.1 to 2.3 s in 0.5 (three runs each, on a busy machine; other changes to `check` are included).
 
 ## What the tag holds
 
@@ -50,11 +50,12 @@ This is a refusal, and identifies nobody. The next step is for agents to give a 
 ## What was seen
 
 `TestLinksAndFaultsCrossRealProxies` and `TestLinksAndFaultsCrossTranslatedAddresses` give each message a text of its own, and compare the two ends of each link.
-Over 18 routes, through nginx, HAProxy, DNAT and SNAT, one run of each compared about 3,700 deliveries. Each was linked, and none wrongly. With nginx's retries there were 204 deliveries of 102 requests, and from its cache 106 replies for 2 requests.
+Over 18 routes, through nginx, HAProxy, DNAT and SNAT, one run of each compared about 3,700 deliveries. Each was linked, and none wrongly; the tests leave out later parts of bodies, and sends from before the window. The one with proxies also runs at the messages level. Both passed once more with Go 1.27.3 and grpc-go v1.81.1. With nginx's retries there were 204 deliveries of 102 requests, and from its cache 106 replies for 2 requests.
 
 ## Traps, and what is left
 
 - `Headed` without `Tagged` means that a record's `Peer` is beyond the socket. `Accept` must not give that to the socket, whose next message may be another's.
 - The seal does not hear of a header's sender. A process on a removed host that calls through a named proxy is shown by its id, unlinked, and does not make the time partial. A cached reply can name a process that is long dead, so only requests could count.
+- A partition holds an HTTP message's head, and not the rest of a body that is under way. The socket would have to know whose body it carries, and on HTTP/2 that is several senders'.
 - `pairing` holds every tagged send and delivery in memory, as it does [untagged ones](bugs/N-pairing-holds-every-message.md).
 - Payloads through a proxy are still stored, and the UDP tags are still there.
