@@ -18,7 +18,7 @@ func (r *Ring) settle(write *abi.Record, position uint64, deadline *time.Time) e
 		}
 		switch {
 		case taken:
-			write.Result, write.Flags = announced, write.Flags|abi.Unmade
+			write.Result, write.Flags = announced, write.Flags|abi.Unmade|abi.Concurrent
 			return nil
 		case time.Now().After(*deadline) || !r.Alive():
 			taken = true

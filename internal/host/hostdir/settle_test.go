@@ -19,7 +19,7 @@ func TestAWriteAtTheMessagesLevelAgreesWithItsResult(t *testing.T) {
 		{name: "short", result: 2, want: abi.Record{Kind: abi.Write, Flags: usual, Result: 2, Data: []byte("he")}},
 		{name: "amended", result: 2, amend: true, want: abi.Record{Kind: abi.Write, Flags: usual, Result: 2, Data: []byte("he")}},
 		{name: "failed", result: -32, want: abi.Record{Kind: abi.Syscall, Flags: abi.AtMessages, Result: -32}},
-		{name: "stalled", result: 5 | abi.Unsettled, want: abi.Record{Kind: abi.Write, Flags: usual | abi.Unmade, Result: 5, Data: []byte("hello")}},
+		{name: "stalled", result: 5 | abi.Unsettled, want: abi.Record{Kind: abi.Write, Flags: usual | abi.Unmade | abi.Concurrent, Result: 5, Data: []byte("hello")}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			d := open(t, t.TempDir())

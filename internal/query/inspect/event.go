@@ -162,6 +162,9 @@ func (in *Inspector) Describe(s *window.Segment, r *abi.Record) Event {
 		}
 	case abi.Syscall:
 		e.Detail = fmt.Sprintf("call %d on descriptor %d returned %d", r.Op, r.FD, r.Result)
+		if r.Op == abi.OpMade {
+			e.Detail = fmt.Sprintf("the write of event %d returned", r.Sent)
+		}
 	}
 	if (r.Kind == abi.Read || r.Kind == abi.Deliver) && r.Flags&(abi.Tagged|abi.Headed) == 0 && e.Peer != Outside {
 		e.Tag = "lost"

@@ -159,6 +159,13 @@ const AtMessages Flags = 1 << 20
 // process at the far side of any proxy: the sender of a delivery, or for a reply that is sent, the request's sender.
 const Headed Flags = 1 << 16
 
+// Concurrent marks an Unmade write that its thread was making outside the driver. Other threads' later events say
+// nothing of it. If it is made after all, a Syscall with OpMade follows, whose Sent is its number.
+const Concurrent Flags = 1 << 21
+
+// OpMade is no question. See Concurrent.
+const OpMade Op = 1120
+
 // Unsettled is set in the Result of a Write or an Output in a ring, at the messages level, until the call has returned.
 // The process then stores the real result over that one word. See Ring.TakenThrough. No stored record has it.
 const Unsettled = 1 << 62

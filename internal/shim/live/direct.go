@@ -180,7 +180,8 @@ func (d *driver) collectWrite(x *exchange, w *directWrite) {
 	}
 }
 
-// settleDirect puts the result of a write in its record. If the agent has taken a record that is wrong, a hole begins.
+// settleDirect puts the result of a write in its record. If the agent has taken that record, a later one confirms
+// it; or if it is wrong, a hole begins.
 func (d *driver) settleDirect(w *directWrite, result int64) {
 	if w.result == 0 {
 		return
@@ -189,7 +190,11 @@ func (d *driver) settleDirect(w *directWrite, result int64) {
 	if kernel.Load(&ring().TakenThrough) < w.seq {
 		kernel.Swap(kernel.At[uint64](w.result), uint64(w.size|abi.Unsettled), uint64(result))
 	}
-	if result != w.size && kernel.Load(&ring().TakenThrough) >= w.seq {
+	switch {
+	case kernel.Load(&ring().TakenThrough) < w.seq:
+	case result == w.size:
+		d.commit(&abi.Record{Kind: abi.Syscall, Op: abi.OpMade, Sent: w.seq}, nil)
+	default:
 		d.loseStoppedWrite()
 	}
 }

@@ -50,6 +50,10 @@ func TestADirectWriteIsRecordedFirstAndSettledInPlace(t *testing.T) {
 			if b.settleDirect(w, c.result); logged().Result != c.want || b.log.lost != c.hole {
 				t.Errorf("the log has %+v, and lost is %v", logged(), b.log.lost)
 			}
+			last, _ := abi.Parse(kernel.Bytes(ringBytes+uintptr(b.log.last), abi.MaxOverhead))
+			if confirmed := last.Op == abi.OpMade && last.Sent == 7; confirmed != (c.taken && !c.hole) {
+				t.Errorf("the log ends with %+v", last)
+			}
 		})
 	}
 }
