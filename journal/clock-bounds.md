@@ -43,13 +43,14 @@ In the model in `clockbounds_test.go` (three clusters 20 to 50 ms apart), a caus
 - **One set of hosts for the whole verdict.** Seed 9000013 took back a seal: a host joined later, and the closure of earlier time then wanted its logs. The seal now proves each stretch for the clocks that had begun by then.
 - **Waiting for a watermark without limit.** A pull in a long outage would have to read all of it, and seed 9000019 stopped reading too soon. After 2 minutes of later logs, a cut counts as closed. Its events stay marked.
 - **Dating an exchange by the agent's clock,** and then **dating a recorder's by when it was handed over.** Either can misplace the two sides of a partition against each other. Neither was shown to be the cause of a failure: seeds 9000030 and 9000050, which prompted them, were a mistake in the new oracle and the spreading of a jump.
+- **Spreading a jump over the 4 s in which a clock has no solution.** In seed 9000135 a clock jumped by 40 s, and stamps that had been right were raised by seconds, out of their window. Each exchange of that time now gives a knot.
 - **Following chains through hosts too, from every pivot.** The watermarks of `BenchmarkLargeFleet` took 72 s of wall time, and then 10 s on the same busy machine. Chains now pass only through recorders, and a window keeps fewer pivots, which widened the intervals from 0.42-0.52 s.
 - **Bounding stamps by the leads alone.** A clock that jumped an hour within one summary gave intervals of two hours. A summary also gives its least and greatest stamp now.
 
 ## What is left
 
 - Two assumptions. An absent host's stamps, and those after a host's last exchange ever, are taken to be at most 5 s behind. And 2 minutes of later logs close a cut.
-- A clock that jumps has no estimate for 4 s, and the jump is spread over that time. So is a gap in which a host was cut off, which depends on the first exchanges after it: two pulls just as it heals could differ by an event at the cut.
+- A clock that jumps is misplaced between two of its exchanges, or for as long as it is cut off. The estimate for such a time depends on the exchanges just after it, so two pulls at that moment could differ by an event at the cut.
 - Cost at scale. `BenchmarkLargeFleet` has 999 hosts and 20 s of exchanges. By its CPU profile, on a starved machine, the graph takes 0.6 s and the seal's proof 0.3 s, both in every `Judge`; a pull adds 0.3 s for the estimate and 2.3 s for the watermarks, on one core.
   A recorder answers 12 calls a second for each agent, in place of one; that was not measured. A seal that is kept incrementally should keep the graph too.
 - `shim/tag/relay.go` and the estimates in `shim/live/lost.go` still order what agents from before 0.6 record. Delete them with the UDP tags.

@@ -158,6 +158,23 @@ func TestAClockThatJumpsMisplacesNoOther(t *testing.T) {
 	}
 }
 
+func TestAClockThatJumpsIsMisplacedOnlyBetweenTwoExchanges(t *testing.T) {
+	for _, jump := range []int64{200_000, 40 * second} {
+		f := newFleet(1, 0)
+		a, b := f.hosts[2], f.hosts[3]
+		a.jumpAt, a.jump = began+10*second, jump
+		evidence, _ := f.run()
+		estimate := evidence.Graph().Estimate()
+		for at := int64(began + 5*second); at < began+lasts; at += 10_000 {
+			apart := estimate.Scale(a.id()).Time(a.read(at)) - estimate.Scale(b.id()).Time(b.read(at))
+			near := max(at-a.jumpAt, a.jumpAt-at) < 250_000
+			if apart = max(apart, -apart); apart > 250_000 || !near && apart > 500 {
+				t.Fatalf("%d µs after a jump of %d µs, the clock is misplaced by %d µs", at-a.jumpAt, jump, apart)
+			}
+		}
+	}
+}
+
 // Windows that end at different times must place an event alike.
 func TestAnEstimateDependsOnNoLaterExchange(t *testing.T) {
 	const cut = began + 11*second + 123_456

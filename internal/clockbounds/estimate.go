@@ -100,6 +100,7 @@ func (g *Graph) Estimate() *Estimate {
 			e.add(v, at, s)
 		}
 	}
+	e.followJumps()
 	return e
 }
 
