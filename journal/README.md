@@ -74,4 +74,5 @@ Each bug has a page too, in [bugs/](bugs/).
 - [attacks.md](attacks.md): what a stranger, a neighbour, a host and a client could do, and could not.
 - [reading.md](reading.md): what reading every line found that no test had, and what stays hand-written.
 - [go-suite.md](go-suite.md): Go's own tests, recorded and replayed.
+- [test-tiers.md](test-tiers.md): which tests run together, and why fleets do not get half of the cores.
 - [one-driver.md](one-driver.md): one loop over the tape, and one pool of workers, for replay, stepping and reruns.

@@ -1,0 +1,18 @@
+# Tiers of tests
+
+**The problem.** `make test` ran everything in sequence, in 23 minutes on 32 cores, and needed nine Debian packages. It printed no step's time. A killed test left its fleet running, which loaded every later run.
+Three of its minutes went to the known issues, which could not fail it.
+
+**What each step takes,** measured alone or nearly so: conformance 110 s and 31 CPU-minutes, for each of two Go releases; unit tests about 40 CPU-minutes; the fleets 690 s, of which the one of 120 processes has the machine to itself for 180;
+the promises 290 s. Fleets mostly wait, and compilers never do.
+
+**First try: half of the cores for fleets, and half for the rest, all at once.** The hope was that each half would hide the other's time. On a machine that had other work too, it took 1,231 s, the fleets alone 1,216.
+The fleet of 120 processes left 36,161 of 51,507 requests unanswered, and two fleets had services that fell behind and took all cores, so their time was not sealed. A fleet needs few cores on average, and many in bursts, as when it replays.
+
+**Chosen: stages.** Compilers and unit tests first, then fleets and promises together on all cores, then the large fleet alone. The simulation has its own clock, so it runs beside all of them at the lowest priority.
+So a fleet does not have cores of its own. That was not tried fleet by fleet.
+
+**One run, not two.** `.ci/run` could run plain `make test` and then the rest. Conformance would then run a third time, since some of its subtests need PostgreSQL and Redis. It runs `make test FULL=1`, which has every test of the plain tier.
+The price is that a test which needs another program, and does not say so, fails only for someone who lacks that program.
+
+**Fleets that outlive a test.** The supervisor has a session of its own, so no signal to the test reaches it. It now watches the process in `REPRISE_OWNER`, by a pidfd.
