@@ -109,6 +109,35 @@ func TestTextIsFoundBeneathAnyTwoEncodings(t *testing.T) {
 	}
 }
 
+func TestTextIsFoundInBytesAsProgramsPrintThem(t *testing.T) {
+	indented := bytes.ReplaceAll(readable["PEM"]([]byte(strings.Repeat("x", 40)+text)), []byte("\n"), []byte("\n  "))
+	wrapped := through(quotedprintable.NewWriter)([]byte(strings.Repeat("x", 70) + text))
+	for name, printed := range map[string]string{
+		"%v":                         fmt.Sprintf("body=%v", document),
+		"%#v":                        fmt.Sprintf("%#v", document),
+		"% x":                        fmt.Sprintf("% x", document),
+		"% X":                        fmt.Sprintf("% X", document),
+		"a JSON array":               strings.ReplaceAll(fmt.Sprint(document), " ", ","),
+		"hex.Dump":                   "read: " + hex.Dump(document),
+		"hex.Dump of gzip":           hex.Dump(readable["gzip"](document)),
+		"indented base64":            string(indented),
+		"one quoted-printable line":  string(through(quotedprintable.NewWriter)([]byte(text))),
+		"quoted-printable, with \\n": strings.ReplaceAll(string(wrapped), "\r", ""),
+	} {
+		if ok, result := found([]byte(printed), text); !ok {
+			t.Errorf("it is not found in %s: %+v", name, result)
+		}
+	}
+	if ok, _ := found([]byte("pin=NDcxMQ=="), "4711"); !ok {
+		t.Error("a short text is not found in base64")
+	}
+	for _, other := range []string{"[152 55 49 49]", "[52 55 49 490]"} {
+		if ok, result := found([]byte(other), "4711"); ok || result.Opacity != Plain {
+			t.Errorf("%s gives %+v", other, result)
+		}
+	}
+}
+
 func TestTextIsFoundBeneathEscapes(t *testing.T) {
 	for name, escaped := range map[string][]byte{
 		"JSON":             must.Get(json.Marshal(string(must.Get(json.Marshal(text))))),

@@ -23,6 +23,7 @@ type escaping struct {
 var chunkBoundary = regexp.MustCompile(`\r\n[0-9a-fA-F]{1,8}\r\n`)
 
 var escapings = []escaping{
+	{"a hex dump", "|\n", undoHexDump},
 	{"chunks", "\r\n", func(b []byte) []byte { return chunkBoundary.ReplaceAll(b, nil) }},
 	{"backslashes", `\`, undoBackslashes},
 	{"URL escapes", "%", func(b []byte) []byte { return undoHexPairs(b, '%') }},
@@ -36,6 +37,8 @@ func (s *scan) examineText(text []byte) {
 	const maxRounds, minEscaped = 4, 32
 	s.examineRuns(text)
 	s.searchForm(text)
+	s.searchLists(text)
+	s.searchQuotedPrintable(text)
 	outer, plain := s.undone, text
 	defer func() { s.undone = outer }()
 	for round, before := 0, -1; round < maxRounds && len(plain) != before; round++ {
@@ -76,6 +79,15 @@ func (s *scan) searchForm(text []byte) {
 	s.layer("URL escapes", undoHexPairs(bytes.ReplaceAll(text, []byte("+"), []byte(" ")), '%'))
 	s.inForms--
 	s.Opacity = opacity
+}
+
+// searchQuotedPrintable reads text as quoted-printable that has no soft line break of the standard form to mark it.
+// That too may well be wrong, so it is done only where it could have hidden the text.
+func (s *scan) searchQuotedPrintable(text []byte) {
+	isEscaped := func(r rune) bool { return r == '=' || r >= utf8.RuneSelf }
+	if bytes.Contains(text, []byte("=\n")) || bytes.ContainsFunc(s.text, isEscaped) && bytes.ContainsRune(text, '=') {
+		s.foundIn("quoted-printable", undoHexPairs(bytes.ReplaceAll(text, []byte("=\n"), nil), '='))
+	}
 }
 
 // undoHexPairs replaces each mark that two hexadecimal digits follow.
@@ -172,7 +184,7 @@ func decodeBase64(plain, run []byte) ([]byte, error) {
 var decodeBase32 = base32.StdEncoding.WithPadding(base32.NoPadding).AppendDecode
 
 func (s *scan) examineRuns(text []byte) {
-	shortest := min(max(8, 4*len(s.text)/3), 24)
+	shortest := min(max(6, 4*len(s.text)/3), 24)
 	for outer := range runs(text, armors[0].letters, shortest) { // base64 has the letters of all the others
 		for i := range armors {
 			for run := range runs(outer, armors[i].letters, shortest) {
@@ -182,7 +194,7 @@ func (s *scan) examineRuns(text []byte) {
 	}
 }
 
-// runs yields each run of letters of at least some length. One that is wrapped, as in PEM and in mail, is joined.
+// runs yields each run of letters of at least some length. One that is wrapped, as in PEM, mail and YAML, is joined.
 func runs(text []byte, letters *alphabet, shortest int) iter.Seq[[]byte] {
 	const minLine = 60
 	return func(yield func([]byte) bool) {
@@ -196,6 +208,9 @@ func runs(text []byte, letters *alphabet, shortest int) iter.Seq[[]byte] {
 			if len(run) >= minLine && at < len(text) && (text[at] == '\r' || text[at] == '\n') {
 				wrapped = append(wrapped, run...)
 				if bytes.HasPrefix(text[at:], []byte("\r\n")) {
+					at++
+				}
+				for at+1 < len(text) && (text[at+1] == ' ' || text[at+1] == '\t') {
 					at++
 				}
 				continue
