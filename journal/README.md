@@ -76,3 +76,4 @@ Each bug has a page too, in [bugs/](bugs/).
 - [go-suite.md](go-suite.md): Go's own tests, recorded and replayed.
 - [test-tiers.md](test-tiers.md): which tests run together, and why fleets do not get half of the cores.
 - [one-driver.md](one-driver.md): one loop over the tape, and one pool of workers, for replay, stepping and reruns.
+- [test-review.md](test-review.md): whether each removed or changed test has a successor as strict, and a fresh try at breaking the fixes.
