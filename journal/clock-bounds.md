@@ -20,7 +20,8 @@ before their cause, and `check` said "in causal order". Doubt was a constant, 25
 Recorders write no summaries, so each hands its own exchanges to the next agent that calls. Each is so stored once, and losing some only widens a bound.
 
 **The estimate** is solved twice a second from the 4 s that end half a second earlier. Bellman-Ford from one recorder gives the greatest and the least solution; their mean is a solution too, and is then centred.
-`pairing` orders each return from the outside after every way out that this timeline puts earlier, as it did for one kernel. The same three runs now store 0, 0 and 0 steps early. The least gap between steps was 95 to 113 µs, and the worst-case resolution that `check` reported was 0.8 to 1.6 ms, on a machine with a load of 100.
+`pairing` orders each return from the outside after every way out that this timeline puts earlier, as it did for one kernel. Six runs of that test then stored 0, 0, 0, 0, 0 and 51 steps early. The least gap between steps was 80 to 113 µs, and the worst-case resolution that `check` reported was 0.8 to 1.6 ms, on 32 cores with a load of 100 to 480.
+The 51 were all marked, and had followed their causes within that resolution, which is all that the test demands. So these exchanges are about as slow as a quick client's turn, and do not always order it.
 
 **A watermark** is found around a pivot, an instant on a recorder's clock. Messages lead backwards from it to a last reading on each host, and forwards to a first one. Each summary gives the range of its events' readings and stamps, which turns those into two stamps.
 In the model in `clockbounds_test.go` (three clusters 20 to 50 ms apart), a cause can be stamped 0.51 to 0.69 s after its effect for all that is proved. That is over twice the old constant, so there are more marks between machines, not fewer.
@@ -29,7 +30,7 @@ In the model in `clockbounds_test.go` (three clusters 20 to 50 ms apart), a caus
 
 | Option | Why not |
 |---|---|
-| UDP probes between neighbouring hosts, as Huygens has | They bounded a virtual link to ±9 µs, but need an open port and a directory of hosts. Calls to recorders gave no inversion in the test. They remain the way to a finer resolution. |
+| UDP probes between neighbouring hosts, as Huygens has | They bounded a virtual link to ±9 µs, but need an open port and a directory of hosts. They remain the way to a finer resolution, as do the kernel's timestamps on the calls to recorders. |
 | Steer the fleet's time better | A stamp that a tag has raised can still overtake an outside effect, and nothing would be proved. |
 | Replace every stamp by the corrected clock | It would list unrelated events alike in every subset of processes, which raising does not. But stamps may only rise, since the seal goes by them, so every event would move to the fastest clock, and reruns, parts and `diff` all read stamps. Not built. |
 | Store the offsets in the seal | They are a function of the summaries, which are stored. The window keeps only what queries need: watermarks, and which hosts share a kernel. |
@@ -43,7 +44,7 @@ In the model in `clockbounds_test.go` (three clusters 20 to 50 ms apart), a caus
 - **One set of hosts for the whole verdict.** Seed 9000013 took back a seal: a host joined later, and the closure of earlier time then wanted its logs. The seal now proves each stretch for the clocks that had begun by then.
 - **Waiting for a watermark without limit.** A pull in a long outage would have to read all of it, and seed 9000019 stopped reading too soon. After 2 minutes of later logs, a cut counts as closed. Its events stay marked.
 - **Dating an exchange by the agent's clock,** and then **dating a recorder's by when it was handed over.** Either can misplace the two sides of a partition against each other. Neither was shown to be the cause of a failure: seeds 9000030 and 9000050, which prompted them, were a mistake in the new oracle and the spreading of a jump.
-- **Spreading a jump over the 4 s in which a clock has no solution.** In seed 9000135 a clock jumped by 40 s, and stamps that had been right were raised by seconds, out of their window. Each exchange of that time now gives a knot.
+- **Spreading a jump over the 4 s in which a clock has no solution.** In seed 9000135 a clock jumped by 40 s, and stamps that had been right were raised by seconds, out of their window. Each exchange of that time now gives a knot. That was not enough for a host that was cut off as its clock stood still: in seeds 9200063 and 9200105 its last good events rose into the hole that followed. Between two knots that no drift explains, the last offset now holds.
 - **Following chains through hosts too, from every pivot.** The watermarks of `BenchmarkLargeFleet` took 72 s of wall time, and then 10 s on the same busy machine. Chains now pass only through recorders, and a window keeps fewer pivots, which widened the intervals from 0.42-0.52 s.
 - **Bounding stamps by the leads alone.** A clock that jumped an hour within one summary gave intervals of two hours. A summary also gives its least and greatest stamp now.
 
@@ -54,4 +55,5 @@ In the model in `clockbounds_test.go` (three clusters 20 to 50 ms apart), a caus
 - Cost at scale. `BenchmarkLargeFleet` has 999 hosts and 20 s of exchanges. By its CPU profile, on a starved machine, the graph takes 0.6 s and the seal's proof 0.3 s, both in every `Judge`; a pull adds 0.3 s for the estimate and 2.3 s for the watermarks, on one core.
   A recorder answers 12 calls a second for each agent, in place of one; that was not measured. A seal that is kept incrementally should keep the graph too.
 - `shim/tag/relay.go` and the estimates in `shim/live/lost.go` still order what agents from before 0.6 record. Delete them with the UDP tags.
+- The simulation excuses an absent event near a cut if anything soon after it is stamped beyond the cut, and checks that such events are in the next window for only one cut of each seed. Only its seeds from 9,000,000 have exchanges.
 - Tagged messages bound the offsets too, and more tightly than calls to a recorder do. They are not used.

@@ -32,6 +32,9 @@ func (s *Scale) Time(reading int64) int64 {
 		return k.time + reading - k.reading
 	}
 	a, b := s.knots[i-1], s.knots[i]
+	if isJump(a, b) { // nothing says when it came, so the clock is believed until the next knot, as its stamps were
+		return min(a.time+reading-a.reading, b.time)
+	}
 	gain := float64((b.time-b.reading)-(a.time-a.reading)) * float64(reading-a.reading) / float64(b.reading-a.reading)
 	return a.time + reading - a.reading + int64(math.Floor(gain))
 }

@@ -13,15 +13,20 @@ import (
 // staleKnots is for how long knots go on being solved after a link's last exchange.
 const staleKnots = 3 * knotEvery
 
-// followJumps does that for every clock.
+// isJump reports whether a clock gained or lost far more between two knots than any drift explains.
+func isJump(a, b knot) bool {
+	gain := float64((b.time - b.reading) - (a.time - a.reading))
+	return math.Abs(gain) > 10*mostDrift*float64(b.time-a.time)
+}
+
+// followJumps gives such knots to every clock that jumped.
 func (e *Estimate) followJumps() {
 	followed := slices.Clone(e.scales)
 	for v := range e.scales {
 		knots := e.scales[v].knots
 		for i := 1; i < len(knots); i++ {
 			a, b := knots[i-1], knots[i]
-			gain := float64((b.time - b.reading) - (a.time - a.reading))
-			if b.time-a.time > knotEvery && math.Abs(gain) > 10*mostDrift*float64(b.time-a.time) {
+			if b.time-a.time > knotEvery && isJump(a, b) {
 				followed[v].replace(a.time-staleKnots, b.time, e.exchangeKnots(v, a.time-staleKnots, b.time))
 			}
 		}

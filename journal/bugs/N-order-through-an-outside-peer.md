@@ -2,7 +2,7 @@
 
 State: fixed
 
-**In 0.6.** Agents and recorders log exchanges, and the offsets that satisfy them put all hosts on one timeline. A client that asked two machines in turn had 104, 37 and 5 of 3,000 steps stored before their cause, and now has 0, 0 and 0. Clones are told apart by measurement, and two hosts count as one kernel only if they reach a node over loopback. A cause that is faster than every exchange cannot be ordered by any design; it is marked, and `why` says `unknown`. See [clock-bounds.md](../clock-bounds.md). Test: `TestStepsThroughAClientAreStoredInOrderAcrossMachines` in `test/fleet`, and `TestCausesThatNoTagCarriedBetweenMachines` in `internal/query/inspect`.
+**In 0.6.** Agents and recorders log exchanges, and the offsets that satisfy them put all hosts on one timeline. A client that asked two machines in turn had 104, 37 and 5 of 3,000 steps stored before their cause, and now had none in five runs of six, and 51 in the other. Clones are told apart by measurement, and two hosts count as one kernel only if they reach a node over loopback. A cause that is faster than every exchange cannot be ordered by any design; it is marked, and `why` says `unknown`. See [clock-bounds.md](../clock-bounds.md). Test: `TestStepsThroughAClientAreStoredInOrderAcrossMachines` in `test/fleet`, and `TestCausesThatNoTagCarriedBetweenMachines` in `internal/query/inspect`.
 
 The rest of this page is as of 0.5.
 

@@ -21,8 +21,8 @@ import (
 // peer. In the odd ones a host goes far astray too, and in half of the rest a little. The nodes of earlier seeds log no exchanges, as those of 0.5 do not.
 const firstOutside = 9_000_000
 
-// These seeds once took back a seal (13 and 19), or raised stamps by seconds after a clock had jumped.
-var keptOutside = []int{firstOutside + 13, firstOutside + 19, firstOutside + 50, firstOutside + 74, firstOutside + 135}
+// These seeds once took back a seal (13 and 19), or raised stamps by seconds around a clock that jumped or stood still.
+var keptOutside = []int{firstOutside + 13, firstOutside + 19, firstOutside + 50, firstOutside + 74, firstOutside + 135, 9200063, 9200105}
 
 func TestCausesPassThroughTheOutside(t *testing.T) {
 	all := slices.Clone(keptOutside)
