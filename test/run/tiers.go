@@ -41,9 +41,10 @@ func simulation(flags string) step {
 }
 
 // The steps from here on build what they test, which Go's test cache cannot see, so they pass -count 1.
+// With no package named, go test writes each failure to the step's file as it happens.
 
 func conformance(name, flags string) step {
-	return step{name, "go test -timeout 40m -count 1 -parallel $((CORES / 2 + 2)) ./test/conformance " + flags}
+	return step{name, "go -C test/conformance test -timeout 40m -count 1 -parallel $((CORES / 2 + 2)) " + flags}
 }
 
 var (
@@ -52,11 +53,11 @@ var (
 )
 
 func fleets(name, flags string) step {
-	return step{name, "go test -timeout 60m -count 1 -parallel $((CORES / 5 + 1)) ./test/fleet " + flags}
+	return step{name, "go -C test/fleet test -timeout 60m -count 1 -parallel $((CORES / 5 + 1)) " + flags}
 }
 
 func promises(name, flags string) step {
-	return step{name, "go -C test/promises test -timeout 0 -count 1 -parallel $((CORES / 8 + 1)) . " + flags}
+	return step{name, "go -C test/promises test -timeout 0 -count 1 -parallel $((CORES / 8 + 1)) " + flags}
 }
 
 // asRoot adds the tests that make namespaces or change users.
