@@ -43,3 +43,10 @@ The promise of 2 ms asks for leaving at the first late request. A fleet of light
 - **Each return that lasts under a minute doubles the next wait,** up to 64 s. A load that is light but always late then switches about once a minute.
 
 The switch no longer waits for a collection to end, and needs no descriptor, so it cannot fail.
+
+## What was not measured, and what is left
+
+The level's latency and capacity, and the time that the switch takes, have no valid figures: the machine's load was 100 to 500, and the stock build's own p99 was 1.3 s. So "under 2 ms" is a goal, not a result.
+
+The driver's lock is still held across a tag's `sendto` and `recvmmsg`, `FIONREAD`, `accept`, `connect`, `close`, datagrams, raw system calls, and every read while a fault is in force. Measure on a quiet machine before choosing which goes next.
+A process that an operator has turned `off` still goes through the shim, and sends tags.

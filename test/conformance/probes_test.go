@@ -114,6 +114,11 @@ func TestADatabaseOnTmpfsIsExact(t *testing.T) {
 		probe{name: "mapped-reopened-in-memory"}, probe{name: "mapped-copied-in-memory", fallback: "fcntl"}) // it asks for the owner
 }
 
+func TestSharingTheDescriptorOfAMappedFileChangesNothing(t *testing.T) {
+	tryProbes(t, probe{name: "mapped-sent-in-memory"}, probe{name: "mapped-given-in-memory"},
+		probe{name: "mapped-duplicate-in-memory"}, probe{name: "mapped-handed-down-in-memory"})
+}
+
 func TestADatabaseOnTmpfsIsExactWhereFanotifyIsForbidden(t *testing.T) {
 	tryWithoutFanotify(t, probe{name: "mapped-alone-in-memory"})
 }

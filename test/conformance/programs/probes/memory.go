@@ -31,6 +31,10 @@ func init() {
 	probes["mapped-stored-in-memory"] = func() { storeAgain(fmt.Sprint("/dev/shm/probe-", os.Getpid()), true) }
 	probes["mapped-opened-in-memory"] = func() { storeUnseen(false) }
 	probes["mapped-inherited-in-memory"] = func() { storeUnseen(true) }
+	probes["mapped-sent-in-memory"] = mappedSent
+	probes["mapped-given-in-memory"] = mappedAfterGiving
+	probes["mapped-duplicate-in-memory"] = mappedAfterGivingADuplicate
+	probes["mapped-handed-down-in-memory"] = mappedHandedDown
 	probes["mapped-reopened-in-memory"] = mappedReopened
 	probes["mapped-stored-beside-an-open"] = func() { storeAgain(fmt.Sprint("/dev/shm/probe-", os.Getpid()), true) }
 	probes["mapped-inherited-outgrown"] = func() { storeUnseen(true) }

@@ -56,6 +56,55 @@ func storeUnseen(inherited bool) {
 	say(string(price))
 }
 
+// mappedSent sends the descriptor of a mapped file.
+func mappedSent() {
+	f, price := mapInMemory(os.O_RDWR)
+	defer os.Remove(f.Name())
+	pair := Must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0))
+	Check(unix.Sendmsg(pair[0], []byte("."), unix.UnixRights(int(f.Fd())), nil, 0))
+	pause()
+	say(string(price))
+}
+
+// mappedAfterGiving maps a file whose descriptor a child has had.
+func mappedAfterGiving() {
+	f, price := mapInMemory(os.O_RDWR)
+	defer os.Remove(f.Name())
+	Check(unix.Munmap(price))
+	child := exec.Command("true")
+	child.ExtraFiles = []*os.File{f}
+	Check(child.Run())
+	say(string(Must(unix.Mmap(int(f.Fd()), 0, 3, unix.PROT_READ, unix.MAP_SHARED))))
+}
+
+// mappedAfterGivingADuplicate maps a file of which a child has had another descriptor.
+func mappedAfterGivingADuplicate() {
+	f, price := mapInMemory(os.O_RDWR)
+	defer os.Remove(f.Name())
+	Check(unix.Munmap(price))
+	child := exec.Command("true")
+	child.ExtraFiles = []*os.File{os.NewFile(uintptr(Must(unix.FcntlInt(f.Fd(), unix.F_DUPFD_CLOEXEC, 0))), "")}
+	Check(child.Run())
+	Check(child.ExtraFiles[0].Close())
+	say(string(Must(unix.Mmap(int(f.Fd()), 0, 3, unix.PROT_READ, unix.MAP_SHARED))))
+}
+
+// mappedHandedDown maps a file by a descriptor that it has received, and whose sender may still have it.
+func mappedHandedDown() {
+	path := fmt.Sprint("/dev/shm/probe-", os.Getpid())
+	Check(os.WriteFile(path, []byte("100"), 0o600))
+	defer os.Remove(path)
+	pair, sent := Must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0)), Must(unix.Open(path, unix.O_RDWR, 0))
+	Check(unix.Sendmsg(pair[0], []byte("."), unix.UnixRights(sent), nil, 0))
+	Check(unix.Close(sent))
+	control := make([]byte, unix.CmsgSpace(4))
+	_, _, _, _, err := unix.Recvmsg(pair[1], make([]byte, 1), control, 0)
+	Check(err)
+	fd := Must(unix.ParseUnixRights(&Must(unix.ParseSocketControlMessage(control))[0]))[0]
+	Check(unix.Flock(fd, unix.LOCK_EX))
+	say(string(Must(unix.Mmap(fd, 0, 3, unix.PROT_READ, unix.MAP_SHARED))))
+}
+
 // mappedReopened opens its mapped file again and again, as bbolt does for a backup, and maps it by a duplicate.
 func mappedReopened() {
 	f, price := mapInMemory(os.O_RDWR)
