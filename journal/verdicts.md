@@ -59,10 +59,16 @@ A client reported a seal whether or not a recorder had stored it. It now reads t
 It is not free for the others. While such a process lives, `status` and `windows` read every host's summaries since its checkpoint, and recorders and pins keep that much more of all hosts. So the run-up times the number of hosts is bounded.
 A window, though, holds only what it needs of the old epoch: at most 4 of the other process's 30 segments in the unit test.
 
+## How it is checked
+
+The simulation's operator pulls partial windows, and windows of one process, during and after each storm. Every event that truly happened must be held, or be in a listed gap at its own instant, and every held read must have its payload or its write.
+240 fresh seeds from 730001 passed, with 313 partial windows and 5,863 events in gaps. Other fresh seeds found [one bug](bugs/N-a-removed-hosts-earlier-time-stays-open.md) in the seal. The simulation has no process at the messages level; `internal/seal`'s storms and `test/fleet/partial_test.go` do.
+
 ## What is left
 
 - **An index of summaries by host.** It would lift that bound, and let retention keep one host's old logs alone.
 - **Seals of single processes are not stored.** They follow from evidence that is on a quorum, so they never turn broken, but they show as open while a cluster that they need is out of reach. Nor are more than 1,024 spans stored.
 - **A cluster that cannot be read** holds back any wildcard, since no other cluster knows its processes' names.
+- **A chunk that is destroyed unnoticed fails a partial pull** as it does a whole one. The verdict goes by summaries, and could instead be made again without that chunk.
 - **`--process` holds a needed sender to the end of its segment,** and so whatever that needs. In a dense fleet that is nearly everything.
 - **`why` says `unknown` for all unrelated events of a window that lacks any,** even far from the gap.
