@@ -16,13 +16,14 @@ Successors were read, and not run or mutated.
 `TestKnownIssueABurstOfOtherStepsMissesItsStall` was deleted, and [its page](bugs/N-rerun-misses-a-short-stall.md) marked as fixed, because a verdict's control now catches the effect.
 The test still fails, and a rerun with no `--symptom` has no control. It is a known issue again.
 
+The probes `mapped-{sent,given,duplicate,handed-down}-in-memory` went with the detectors for tmpfs, but also demanded the stock build's live output. They are back, in `TestSharingTheDescriptorOfAMappedFileChangesNothing`.
+
 ## Weaker, and not restored
 
 | Test | What is no longer demanded | Judgement |
 |---|---|---|
 | The simulation's `mayHaveRisenPast`, for seeds from 9,000,000 | It excuses any absent event near a window's end, and not only one with an outside read in its past. It was widened after two seeds failed. `verifyHalves`, which was added then, checks one cut for each seed, and none of the storm's pulls. | Those seeds are new, so no old demand fell. It should demand each excused event in the next window. |
-| The probes `mapped-{sent,given,duplicate,handed-down}-in-memory` | They went with the detectors for tmpfs, but also demanded the stock build's live output. | They could return, with `unseen`. |
-| The other probes of mappings on tmpfs | A hole. A sealed window whose replay reports a divergence now passes too. | By design, and in `docs/exactness.md`. |
+| The probes of other processes' stores on tmpfs | A hole. A sealed window whose replay reports a divergence now passes too. | By design, and in `docs/exactness.md`. |
 | `TestFirstCheckpointIsKilled`, `TestTheFirstImageOutlivesItsWriter` | That a killed first writer makes no hole. | By design: a service no longer waits for its first image. The audit is unchanged. |
 | The tests of notices and relays | That a silent service on a host that is not enrolled is noticed. | By design: membership is closed. One with traffic is still refused. |
 | The harsh simulations | That sealing resumes with no operator after a machine is lost. They now run `hosts remove`. | By design: silence removes no host. |
@@ -40,8 +41,8 @@ Many pages in `bugs/` still name tests that went with their features.
 
 | Class | Tried | Found |
 |---|---|---|
-| Verdicts | Ten staged races, with real PostgreSQL and Redis | Six false verdicts, each `confirmed`: an `EXEC` after `WATCH`; two updates that collide on a unique column; a quoted table name with a hyphen; a table after a join's condition; a line of stdout with stderr in its midst; and a second occurrence that hangs. |
+| Verdicts | About ten staged races, with real PostgreSQL and Redis | Seven false verdicts, each `confirmed`: an `EXEC` after `WATCH`; two updates that collide on a unique column; a quoted table name with a hyphen; a table after a join's condition; a line of stdout with stderr in its midst; a second occurrence that hangs; and a body that cannot be decoded. With their fixes, the first six are inconclusive or right. [The last is open](bugs/N-verdict-misses-an-undecoded-body.md). |
 | Search | An id in fifteen forms, given to the scanner | [Silent misses](bugs/N-search-misses-printed-bytes.md), fixed. |
 | Export | The policy was read, and a window's three default exports were searched for its paths, ids and output | Nothing. |
-| YAML | The decoder and the checks of a fault file were only read | Nothing. |
+| YAML | The decoder was read, and nine odd fault files were given to `rerun` | Nothing. |
 | Upgrade | Four recorders, then three agents, then three services went from 0.5 to 8459898, one every 5 s, under 100 calls a second at most, on one machine | No gap: 62 s across it were sealed, and replayed exactly. |
