@@ -24,13 +24,21 @@ The cost is that timing is modelled in processes that the change might not have 
 
 **The proxy's own timeout** cannot be known unless the recording shows it. Calling every longer wait a guess would make every useful delay inconclusive. It is a premise that the verdict states, up to 15 s.
 
+## HTTP/2 and gRPC
+
+Streams are passed frame by frame. The model is the only writer to each process from then on, and does not compress its headers, so it needs no state of the real proxy's.
+
+The difficulty is reading what the process writes: its headers refer to a table that is older than the checkpoint. Passing calls on from the Send events would lose metadata and deadlines, and finding the table in memory would tie Reprise to one library's layout.
+So a replay shows each header in plain as it is compressed, and `httpwire.Headers` learns each old entry at its first recorded use. That needed one more hook in gRPC's writer, so gRPC services that were built by 0.5 get a guess.
+The first run was all `inconclusive`. `grpc-timeout` differs by microseconds in a rerun, and now and then equals an old entry that no recorded call used. That one field is now taken from the recorded call.
+
 ## NAT
 
-The table pairs such a connection's ends. `Life.AsLinked` presents its events as if it had been tagged and every tag lost, which the model already handled. Counts of bytes must first bear out every link (`pairConnections`).
+Where only the server's address is translated, the table pairs the connection's ends. Where both are, it does not, and the header makes NAT a proxy. `Life.AsLinked` presents its events as if it had been tagged and every tag lost, which the model already handled. Counts of bytes must first bear out every link (`pairConnections`).
 The events given to the process stay as recorded, since its memory holds their fields.
 
 ## What is not done
 
-- gRPC and HTTP/2 proxies, and TLS to a proxy, give a guess. Requests could be passed as messages: a new h2c connection to the server, and replies to the client in literal HPACK, with its stream id from the Send.
-- A reply is passed on once it is whole, so a streamed one never is. Headers that the proxy adds to replies are lost.
+- TLS to a proxy, and a proxy from one version of HTTP to another, give a guess. So does a stream that began before the checkpoint: its two sides' bytes would have to be lined up by the links of its items.
+- An HTTP/1 reply is passed on once it is whole, so a streamed one never is. Headers that the proxy adds to replies are lost.
 - `simkernel/untagged.go` and `redial.go` still match addresses, for connections that the table does not pair. That only finds guesses and avoids serving a request twice.

@@ -132,7 +132,7 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 	var overload *baseline.Overload
 	if !change.isNone() {
 		overload = baseline.LongestOverload(lives, change.At, until)
-		if err := cmp.Or(findLastPauses(ctx, w, lives, until), learnPaths(ctx, w, lives), learnRequests(ctx, w, lives, until)); err != nil {
+		if err := cmp.Or(findLastPauses(ctx, w, lives, until), learnPaths(ctx, w, lives), learnRequests(ctx, w, lives, until), learnTranscripts(ctx, w, lives)); err != nil {
 			return nil, err
 		}
 	}

@@ -76,3 +76,12 @@ func (f *fleet) startBeside(other, name string, args ...string) {
 	f.must(cmd.Start())
 	f.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
 }
+
+func TestARerunCrossesTranslatedAddresses(t *testing.T) {
+	t.Parallel()
+	r := translated(t).route("10.99.0.1", map[string]string{
+		"dnatTCP": "tcp://10.96.0.1:7003", "dnatStream": "stream://10.96.0.1:7002", "snatHTTP": "http://10.96.0.2:7001", "snatGRPC": "grpc://10.96.0.2:7002",
+	}, spy)
+	r.ok("peers", "add", "balancer", "10.96.0.2")
+	r.rerunsTruly(true)
+}

@@ -18,6 +18,14 @@ var GRPC = []Edit{
 	field(grpcTransport+"transport.go", "Stream", "reprise *repriseStream; repriseHeaded bool"),
 	field(grpcTransport+"client_stream.go", "ClientStream", "repriseStatus *status.Status"),
 
+	field(grpcTransport+"controlbuf.go", "loopyWriter", "reprise *repriseSocket"),
+	before(grpcTransport+"controlbuf.go", "if err := l.hEnc.WriteField(f); err != nil {", "l.reprise.ShowField(true, f.Name, f.Value); ",
+		"show a header as it is compressed, so that a rerun can pass it through a proxy"),
+	before(grpcClient, "if err := t.loopy.run(); !isIOError(err) {", "t.loopy.reprise = t.reprise; ",
+		"give the writer the socket"),
+	before(grpcServer, "err := t.loopy.run()", "t.loopy.reprise = t.reprise; ",
+		"give the writer the socket"),
+
 	field(grpcClient, "http2Client", "reprise *repriseSocket"),
 	before(grpcClient, "transportCreds := opts.TransportCredentials", "reprise := repriseCarryDialled(conn); ",
 		"mark the socket before the TLS handshake"),

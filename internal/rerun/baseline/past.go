@@ -141,16 +141,17 @@ type Opening struct {
 	// first message, if the connection carries many calls at once. It is 0 otherwise.
 	FreeFrom uint64
 	// PingedOut is the last read before a gRPC server dropped the connection for too many pings, or 0.
-	PingedOut uint64
-	HTTP1     bool     // it has carried an HTTP/1 message
-	EndedAt   int64    // when the end of the stream was read, if it was
-	Broke     bool     // a write failed because the peer had closed
-	Trips     Trips    // of what was read at this end
-	Begun     []uint64 // the reads during the rerun that take the first byte of a recorded process's write
-	Randoms   []Input
-	Requests  []Request // the RPCs that it has sent or been delivered with no tag on the connection, in order
-	Blocks    bool      // a device whose reads wait
-	Output    uint64    // 1 or 2, if it is another descriptor for stdout or stderr
+	PingedOut  uint64
+	HTTP1      bool     // it has carried an HTTP/1 message
+	EndedAt    int64    // when the end of the stream was read, if it was
+	Broke      bool     // a write failed because the peer had closed
+	Trips      Trips    // of what was read at this end
+	Begun      []uint64 // the reads during the rerun that take the first byte of a recorded process's write
+	Randoms    []Input
+	Transcript *Transcript // if it is HTTP/2 that may have passed through a proxy
+	Requests   []Request   // the RPCs that it has sent or been delivered with no tag on the connection, in order
+	Blocks     bool        // a device whose reads wait
+	Output     uint64      // 1 or 2, if it is another descriptor for stdout or stderr
 
 	File          abi.FileID   // with its size, as it was opened, in Size
 	LastOverwrite uint64       // the last event that may have changed it other than at its end

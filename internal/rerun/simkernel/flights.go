@@ -20,28 +20,34 @@ type flight struct {
 	like   *hop
 }
 
-// launch makes a new connection to a recorded listener, or to the one that accepted a recorded connection, with a request on it. The place is that of the
-// recorded request that it stands for, or nil. It returns nil if nothing listens there now. It must be called between waves.
-func (w *World) launch(like *baseline.Opening, request []byte, place *baseline.Place, at int64) *flight {
-	recorded := w.network.sockets[like]
+// connect makes a new connection from the outside to a recorded listener, or to the one that accepted a recorded connection,
+// and returns the server's end. It returns nil if nothing listens there now. It must be called between waves.
+func (w *World) connect(like *baseline.Opening, first []byte, at int64) *socket {
 	address := like.Local
 	if l := listenerOf(like); len(address) == 0 && l != nil {
 		address = l.Local
 	}
-	listener, _ := recorded.find(address, abi.Listening)
+	listener, _ := w.network.sockets[like].find(address, abi.Listening)
 	if listener == nil {
 		return nil
 	}
-	if w.launched++; place == nil {
-		place = &baseline.Place{Conn: 1<<62 | w.launched}
-	}
-	s := &socket{owner: listener.owner, kind: abi.Stream, family: listener.family, local: address, remote: like.Remote, place: place}
-	f := &flight{socket: s, method: httpwire.Method(request)}
-	s.talk = &talk{socket: s, script: &baseline.Opening{}, flight: f}
-	s.inbox = []*frame{{at: at, bytes: request, epoch: -1}}
+	w.launched++
+	s := &socket{owner: listener.owner, kind: abi.Stream, family: listener.family, local: address, remote: like.Remote, conn: uint64(listener.owner.Salt) + w.launched}
+	s.talk = &talk{socket: s, script: &baseline.Opening{}}
+	s.inbox = []*frame{{at: at, bytes: first, epoch: -1}}
 	listener.ring(call{at, s}, false)
 	w.wake(s.owner)
-	return f
+	return s
+}
+
+// launch is connect for one request. The place is that of the recorded request that it stands for, or nil.
+func (w *World) launch(like *baseline.Opening, request []byte, place *baseline.Place, at int64) *flight {
+	s := w.connect(like, request, at)
+	if s == nil {
+		return nil
+	}
+	s.place, s.talk.flight = place, &flight{socket: s, method: httpwire.Method(request)}
+	return s.talk.flight
 }
 
 // wake lowers the floor for a process that an errand of another's has given something to do.

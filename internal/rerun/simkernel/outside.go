@@ -117,7 +117,7 @@ func (t *talk) heard(recordedAt int64) {
 	p := t.socket.owner
 	t.doubtUntagged()
 	if seq, now := p.seq, p.last.Time; t.with != nil {
-		if t.proxied {
+		if t.proxied || t.channel != nil {
 			return
 		}
 		t.noteRead(seq, now, recordedAt)
@@ -156,6 +156,9 @@ func (t *talk) doubtFlowControl(f *frame) {
 // excusePings reports whether a gRPC server keeps a client that has sent too many pings with no reply between. A client pings when
 // it receives data, but this one is played on schedule, however late the data is. So it is dropped only where it was live.
 func (t *talk) excusePings() bool {
+	if t.channel != nil {
+		return true
+	}
 	if t.script.PingedOut != 0 && t.reached >= t.script.PingedOut {
 		return false
 	}
@@ -197,7 +200,7 @@ func (t *talk) resume(seq uint64) {
 
 // begin starts the talk on a connection that the model has just accepted or made.
 func (t *talk) begin(now int64) {
-	if t.upstream {
+	if t.isWired() { // a proxy that speaks first does so once it has been greeted
 		return
 	}
 	if x := t.script.Exchanges; len(x) > 0 && len(x[0].Asks) == 0 {
@@ -262,7 +265,7 @@ const blameless = "a rerun can fall behind like this whatever the change"
 
 // abandon notes the requests of a client that the rerun ends before.
 func (t *talk) abandon() {
-	t.doubtLongWait(t.socket.owner.world.until)
+	t.doubtLongWait(t.askedAt, t.socket.owner.world.until)
 	for _, x := range t.script.Exchanges[t.next:] {
 		if t.with == nil && !t.upstream && len(x.Answers) > 0 && x.Answers[0].Result > 0 {
 			t.hold(x.Answers[0].Time, never)
@@ -286,6 +289,7 @@ func (t *talk) say(b []byte, write *abi.Record) {
 	t.said++
 	t.noteStraying(same, now)
 	switch {
+	case t.sayInFrames(b, write):
 	case t.flight != nil:
 		t.flight.hear(b, now)
 	case t.upstream:
@@ -390,6 +394,10 @@ func (t *talk) hangUp() {
 	p, x := t.socket.owner, t.script.Exchanges
 	if t.flight != nil {
 		t.flight.hearEnd()
+	}
+	if t.channel != nil {
+		t.channel.hangUp()
+		return
 	}
 	if t.hangUpOnProxy(); t.flight != nil || t.upstream {
 		return

@@ -24,6 +24,7 @@ type proxy struct {
 	byAsk    map[*baseline.Exchange]*hop
 	byShape  map[string][]*hop
 	byRoute  map[string][]*hop
+	streams  // the calls over HTTP/2
 	members  []*process
 	upstream []*talk // its recorded connections to the servers
 	patience int64   // the longest that it is taken to wait for a reply, in µs
@@ -51,6 +52,9 @@ type wire struct {
 	upstream bool // it is a proxy's connection to a server, so its script is not played
 	proxied  bool // its latest request is one that a proxy passes on
 
+	channel *channel // if it is HTTP/2
+	decoded *channel // see recordedChannel
+
 	unsent  []byte  // as much of a request as the client has written
 	awaited *flight // the request that the client is waiting on, if it has been passed on
 	askedAt int64   // when it was made; 0 once it is answered
@@ -63,7 +67,7 @@ func (t *talk) isWired() bool {
 
 // carries reports whether a recorded exchange was passed on. The proxy may be nil.
 func (x *proxy) carries(exchange *baseline.Exchange) bool {
-	return x != nil && x.byAsk[exchange] != nil
+	return x != nil && exchange != nil && (x.byAsk[exchange] != nil || x.channels[exchange.Opening] != nil)
 }
 
 // A sendID names the Send of a request.
@@ -125,25 +129,26 @@ func isPlayed(server *talk, r *baseline.Request) bool {
 
 func (w *World) findProxies() {
 	w.eachRelayed(func(client, server *talk, r *baseline.Request) {
-		h := newHop(client, server, r)
-		if h == nil {
-			if isPlayed(server, r) {
-				client.addPeer(server.socket.owner)
-				server.addPeer(client.socket.owner)
-			}
-			return
+		if h := newHop(client, server, r); h != nil {
+			client.with.asProxy().add(h, server)
+		} else if !addStream(client, server, r) && isPlayed(server, r) {
+			client.addPeer(server.socket.owner)
+			server.addPeer(client.socket.owner)
 		}
-		o := client.with
-		if o.proxy == nil {
-			o.proxy = &proxy{server: o, byAsk: map[*baseline.Exchange]*hop{}, byShape: map[string][]*hop{}, byRoute: map[string][]*hop{}, patience: longestPatience}
-		}
-		o.proxy.add(h, server)
 	})
 	for _, address := range slices.Sorted(maps.Keys(w.outside)) {
 		if x := w.outside[address].proxy; x != nil {
 			x.settle()
 		}
 	}
+}
+
+func (o *outsider) asProxy() *proxy {
+	if o.proxy == nil {
+		o.proxy = &proxy{server: o, byAsk: map[*baseline.Exchange]*hop{}, byShape: map[string][]*hop{}, byRoute: map[string][]*hop{}, patience: longestPatience}
+		o.proxy.streams = newStreams()
+	}
+	return o.proxy
 }
 
 func (x *proxy) add(h *hop, server *talk) {
@@ -183,6 +188,10 @@ func (x *proxy) settle() {
 	for _, t := range o.talks {
 		x.join(t.socket.owner)
 	}
+	x.settleStreams()
+	for exchange, c := range o.calls {
+		passed[c] = passed[c] || x.carries(exchange)
+	}
 	o.Recorded = slices.DeleteFunc(o.Recorded, func(c *stores.Call) bool { return passed[c] })
 	o.exchanges = slices.DeleteFunc(o.exchanges, x.carries)
 	o.asks = slices.DeleteFunc(o.asks, func(a ask) bool { return x.carries(a.by.Asks[a.Seq]) })
@@ -202,6 +211,9 @@ func (p *process) followed(seq uint64) bool {
 func (t *talk) resumeWired(seq uint64) bool {
 	if !t.isWired() {
 		return false
+	}
+	if t.channel != nil {
+		return true
 	}
 	var current *baseline.Exchange
 	for _, x := range t.script.Exchanges {
@@ -281,6 +293,7 @@ func (x *proxy) takeOver(w *World, now int64) {
 	for _, h := range x.hops {
 		h.takeOver(w, x, now)
 	}
+	x.takeOverStreams(w, now)
 	for _, t := range x.upstream {
 		s := t.socket
 		passed := map[*baseline.Exchange]bool{}
@@ -294,11 +307,14 @@ func (x *proxy) takeOver(w *World, now int64) {
 				w.redial(exchange, now)
 			}
 		}
-		if s.descriptors == 0 && t.script.Listener != nil {
-			for l := w.network.sockets[t.script.Listener]; l != nil; l = l.successor {
-				l.backlog = slices.DeleteFunc(l.backlog, func(c call) bool { return c.socket == s })
-			}
-		}
+		w.network.withdrawCall(s)
+	}
+}
+
+// withdrawCall takes a recorded connection out of its listener's backlog, unless it has been accepted.
+func (n *network) withdrawCall(s *socket) {
+	for l := n.sockets[s.recorded.Listener]; l != nil && s.descriptors == 0; l = l.successor {
+		l.backlog = slices.DeleteFunc(l.backlog, func(c call) bool { return c.socket == s })
 	}
 }
 

@@ -25,7 +25,7 @@ var requestLine = regexp.MustCompile(`^[A-Z]+ \S+ HTTP/1\.[01]\r\n`)
 
 // sayToProxy takes a write, if it is part of an HTTP/1 request to a proxy, and reports whether it is.
 func (t *talk) sayToProxy(b []byte, write *abi.Record) bool {
-	if t.with.proxy == nil || len(t.unsent) == 0 && !requestLine.Match(b) {
+	if t.with.proxy == nil || len(t.with.proxy.hops) == 0 || len(t.unsent) == 0 && !requestLine.Match(b) {
 		t.proxied = false
 		return false
 	}
@@ -70,14 +70,11 @@ func (t *talk) relayRequest(m *httpwire.Message, b []byte, write *abi.Record) {
 		guess(byItself)
 	}
 	x.diverted = x.diverted || twin == nil
-	to := like.server.Opening
-	if others := x.replicas(p.world, like); len(others) > 0 && (x.diverted || x.passes(twin, now, p.world.Tolerance)) {
-		p.varies = true
-		guess("it was taken to pick the same replica as for the recorded request, though it is asked in another order").varied = true
-		if p.world.Alternative {
-			to = others[0]
-		}
+	var picks []pick
+	for _, h := range x.byRoute[like.Sent.Route()] {
+		picks = append(picks, pick{h.server.Opening, h.sentAt()})
 	}
+	to := t.pickReplica(pick{like.server.Opening, like.sentAt()}, picks, write)
 	at := now + max(like.server.Answers[0].Time-like.sentAt(), 1)
 	f := p.world.launch(to, passed.Bytes(), place, at)
 	if t.askedAt = now; f == nil {
@@ -121,29 +118,48 @@ func (t *talk) answerUnpassed(shape string, b []byte, write *abi.Record, routed 
 	return true
 }
 
-// passes reports whether a recorded request, which is now made at another time, has changed places with another of its route.
-func (x *proxy) passes(h *hop, now, tolerance int64) bool {
-	from, to := min(h.sentAt(), now), max(h.sentAt(), now)
-	return to-from > tolerance && slices.ContainsFunc(x.byRoute[h.Sent.Route()], func(other *hop) bool {
-		return other != h && from <= other.sentAt() && other.sentAt() <= to
-	})
+// A pick is the connection on which a proxy passed a recorded request on, and when it had been sent.
+type pick struct {
+	server *baseline.Opening
+	sentAt int64
 }
 
-// replicas returns the other servers that the proxy might have picked for a hop, each as a connection or a listener of its own.
+// pickReplica returns the server for a request, given the pick for the one that it is like, and all those of its route.
+// That is a guess if the proxy has others, and has been sent a new request, or this one has changed places with another.
+func (t *talk) pickReplica(like pick, route []pick, write *abi.Record) *baseline.Opening {
+	p := t.socket.owner
+	from, to := min(like.sentAt, write.Time), max(like.sentAt, write.Time)
+	passes := to-from > p.world.Tolerance && slices.ContainsFunc(route, func(other pick) bool { return other != like && from <= other.sentAt && other.sentAt <= to })
+	if !passes && !t.with.proxy.diverted {
+		return like.server
+	}
+	others := p.world.replicas(like.server, route)
+	if len(others) == 0 {
+		return like.server
+	}
+	d := p.doubt(write.Seq, t.with.address, "it was taken to pick the same replica as for the recorded request, though it is asked in another order")
+	d.Remedy, d.varied, p.varies = proxyRemedy, true, true
+	if p.world.Alternative {
+		return others[0]
+	}
+	return like.server
+}
+
+// replicas returns the other servers that a proxy might have picked, each as a connection or a listener of its own.
 // Those are the ones that it did pick for that route. If the route had only a few requests, any process of the same service may be one too.
-func (x *proxy) replicas(w *World, h *hop) (others []*baseline.Opening) {
+func (w *World) replicas(server *baseline.Opening, route []pick) (others []*baseline.Opening) {
 	const enough = 8
-	picked, route := h.server.Opening.Life.Process, x.byRoute[h.Sent.Route()]
+	picked := server.Life.Process
 	seen := map[string]bool{picked.Name: true}
 	for _, other := range route {
-		if o := other.server.Opening; !seen[o.Life.Process.Name] {
-			seen[o.Life.Process.Name], others = true, append(others, o)
+		if name := other.server.Life.Process.Name; !seen[name] {
+			seen[name], others = true, append(others, other.server)
 		}
 	}
 	if len(route) >= enough {
 		return others
 	}
-	own, _ := baseline.AddrPort(h.server.Opening.Local)
+	own, _ := baseline.AddrPort(server.Local)
 	for _, p := range w.processes {
 		if p.Process.Service != picked.Service || seen[p.Process.Name] {
 			continue
@@ -166,7 +182,7 @@ func (t *talk) relayReply(reply *httpwire.Message, like *hop, now int64) {
 	if like.reply != nil && asks(like.client) && !like.retried {
 		latency = like.client.Answers[0].Time - like.reply.Asks[0].Time
 	}
-	t.doubtLongWait(now)
+	t.doubtLongWait(t.askedAt, now)
 	if t.awaited, t.askedAt = nil, 0; s.closed {
 		return
 	}
@@ -180,15 +196,15 @@ func (t *talk) relayReply(reply *httpwire.Message, like *hop, now int64) {
 }
 
 // doubtLongWait lists a request that the proxy may have given up on by a time.
-func (t *talk) doubtLongWait(now int64) {
-	if t.askedAt == 0 {
+func (t *talk) doubtLongWait(askedAt, now int64) {
+	if askedAt == 0 {
 		return
 	}
 	p, patience := t.socket.owner, t.with.proxy.patience
-	if now-t.askedAt > patience {
+	if now-askedAt > patience {
 		d := p.doubt(p.last.Seq, t.with.address, fmt.Sprintf("it was taken to wait over %v for a reply, where it may have timed out or tried again", time.Duration(patience)*time.Microsecond))
-		d.Time, d.Remedy = cmp.Or(d.Time, window.Time(t.askedAt+patience)), proxyRemedy
-	} else if now-t.askedAt > t.with.proxy.waited+modelError {
+		d.Time, d.Remedy = cmp.Or(d.Time, window.Time(askedAt+patience)), proxyRemedy
+	} else if now-askedAt > t.with.proxy.waited+longWait/5 {
 		p.list(p.last.Seq, t.with.address, "it was taken to wait for a reply for longer than it ever had to in the recording, with no timeout of its own")
 		p.world.presume(fmt.Sprintf("the proxy at %s has no timeout that is shorter than its client's wait", t.with.address))
 	}
@@ -201,7 +217,7 @@ func (t *talk) hangUpOnProxy() {
 		return
 	}
 	p.errand(now, func() {
-		t.doubtLongWait(now)
+		t.doubtLongWait(t.askedAt, now)
 		if f := t.awaited; f != nil && !f.over {
 			f.socket.receive(&frame{at: now + max(f.like.server.Answers[0].Time-f.like.sentAt(), 1), end: true})
 			p.world.wake(f.socket.owner)

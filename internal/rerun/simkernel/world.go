@@ -141,7 +141,7 @@ type World struct {
 	latest  map[string]*process            // the last life of each name
 	outcome Outcome
 
-	launched uint64 // how many flights
+	launched uint64 // how many connections the model has made from the outside
 }
 
 const never = math.MaxInt64
