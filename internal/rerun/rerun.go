@@ -31,6 +31,9 @@ type Change struct {
 	At     int64  // when the first of it takes effect
 	Label  string // in words, for the derived window
 
+	// Story is a value, such as an order's id. If it is set, the first guess about that is listed, besides the first of all.
+	Story string
+
 	// These make a control run; see simkernel.Options.
 	Alternative bool
 	Departures  map[format.ProcessID]int64
@@ -282,7 +285,7 @@ func simulate(ctx context.Context, w *window.Window, actors []*actor, change Cha
 
 	simulation := simkernel.New(lives, cast, change.Delays)
 	simulation.Options = simkernel.Options{
-		Alternative: change.Alternative, Departures: change.Departures, Absent: absent,
+		Alternative: change.Alternative, Departures: change.Departures, Absent: absent, Story: change.Story,
 		Tolerance: change.tolerance().Microseconds(), Prepared: preparedStatements(w),
 	}
 	simulation.Inject(change.Faults, w.Processes)

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -56,10 +57,17 @@ func (e *experiment) objection(v Verdict) (o *objection, err error) {
 	return s.objection(), nil
 }
 
-// doubt objects to the earliest guess, or overload, that may have reached some processes by a time. Nil stands for all of them.
+// doubt objects to a guess, or an overload, that may have reached some processes by a time. Nil stands for all of them.
+// Of several it names the earliest about the story itself, or else the earliest.
 func (e *experiment) doubt(processes map[string]bool, by int64) *objection {
 	guesses := slices.Clone(e.report.Guesses)
-	slices.SortStableFunc(guesses, func(a, b simkernel.Guess) int { return a.Time.Compare(b.Time) })
+	bystander := func(g simkernel.Guess) int {
+		if strings.Contains(g.Why, e.change.Story) {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(guesses, func(a, b simkernel.Guess) int { return cmp.Or(bystander(a)-bystander(b), a.Time.Compare(b.Time)) })
 	for _, g := range guesses {
 		if !g.Varied && g.Time.UnixMicro() <= by && e.reaches(g, processes, by) {
 			return &objection{why: "The outcome rests on a guess. " + Describe(&g.Doubt), remedy: g.Remedy, guess: &g.Doubt}

@@ -41,6 +41,13 @@ type Predicate struct {
 	About   string // names the story, such as an order's id; may be empty
 }
 
+var word = regexp.MustCompile(`[\w.-]+`)
+
+// key is the longest word of About, which a statement may hold without the rest.
+func (p Predicate) key() string {
+	return slices.MaxFunc(append(word.FindAllString(p.About, -1), ""), func(a, b string) int { return len(a) - len(b) })
+}
+
 // An Outcome is a verdict, and what it rests on.
 type Outcome struct {
 	Verdict Verdict `json:"verdict"`
@@ -79,6 +86,7 @@ func (r *Rerunner) Run(ctx context.Context, change rerun.Change, p Predicate) (*
 	if err := r.observeRecording(ctx, change.At, p); err != nil {
 		return nil, err
 	}
+	change.Story = p.key()
 	report, changed, err := r.try(ctx, "rerunning", change, r.Output)
 	if err != nil {
 		return nil, err

@@ -206,7 +206,7 @@ func (t *talk) doubtLongWait(askedAt, now int64) {
 		d.Time, d.Remedy = cmp.Or(d.Time, window.Time(askedAt+patience)), proxyRemedy
 	} else if now-askedAt > t.with.proxy.waited+longWait/5 {
 		p.list(p.last.Seq, t.with.address, "it was taken to wait for a reply for longer than it ever had to in the recording, with no timeout of its own")
-		p.world.presume(fmt.Sprintf("the proxy at %s has no timeout that is shorter than its client's wait", t.with.address))
+		p.world.presume("no proxy has a timeout that is shorter than its client's wait")
 	}
 }
 

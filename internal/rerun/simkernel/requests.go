@@ -197,8 +197,9 @@ func (w *World) doubtAnswers() {
 		if slices.ContainsFunc(rerun, func(c *stores.Call) bool {
 			return c.Twin != nil && len(c.Reads) > 0 && c.Sent-c.Twin.Sent > w.Tolerance
 		}) {
-			w.presume(fmt.Sprintf("nothing that is not recorded changed the answers of %s while requests to it were late", address))
+			w.presume("no unrecorded program changed an outside server's answer while a request to it was late")
 		}
+		o.Story = w.Story
 		for _, g := range o.Check(rerun, w.changedAt, w.Tolerance) {
 			w.processes[g.Process].doubt(g.Seq, address, g.Why).Remedy = o.remedy()
 		}

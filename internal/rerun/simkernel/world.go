@@ -124,6 +124,8 @@ type Options struct {
 	Absent []format.ProcessID
 	// Tolerance is how far two requests to an outside server may move, in µs, and still be taken to be in their recorded order.
 	Tolerance int64
+	// Story is a value whose guesses are of most interest; see stores.Server.
+	Story string
 	// Prepared returns a statement that a life prepared before its checkpoint. It may be nil.
 	Prepared func(life *baseline.Life, name string) (stores.Statement, bool)
 }

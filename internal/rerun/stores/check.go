@@ -6,17 +6,20 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 )
 
 // A Server is an unrecorded server, and what the recording has of it.
 type Server struct {
 	Protocol Protocol
 	Recorded []*Call // in order on each connection
+	// Story is a value that marks the requests of most interest, or "". A process's first guess at one is found too, though another came before it.
+	Story string
 	// Prepared returns a statement that a process prepared before its log begins. It may be nil.
 	Prepared func(process int, name string) (Statement, bool)
 }
 
-// A Guess is the first answer that a process was given, and that the server might not have given.
+// A Guess is an answer that a process was given, and that the server might not have given.
 type Guess struct {
 	Process int
 	Seq     uint64 // of the read
@@ -59,7 +62,7 @@ type comparison struct {
 	derived   map[string]bool    // by table; see isDerived
 }
 
-// Check returns the guesses among the answers to a rerun's calls, from the time of the change on. Two calls that have
+// Check returns each process's first guess among the answers to a rerun's calls, from the time of the change on. Two calls that have
 // moved by no more than the tolerance, against each other or against the recording, are taken to be in their recorded order.
 func (s *Server) Check(rerun []*Call, change, tolerance int64) (guesses []Guess) {
 	s.decode(s.Recorded)
@@ -73,21 +76,29 @@ func (s *Server) Check(rerun []*Call, change, tolerance int64) (guesses []Guess)
 	c.pairWrites(rerun, change)
 	c.findSwaps()
 
-	first := map[int]int{} // each process's place in guesses
+	type kind struct {
+		process int
+		inStory bool
+	}
+	first := map[kind]int{} // the place of each in guesses
+	settled := func(k kind, seq uint64) bool {
+		at, found := first[k]
+		return found && guesses[at].Seq <= seq
+	}
 	for _, call := range rerun {
 		for i, read := range call.Reads {
-			at, found := first[call.Process]
-			if read.Time < change || found && guesses[at].Seq <= read.Seq {
+			if read.Time < change || settled(kind{call.Process, true}, read.Seq) {
 				continue
 			}
 			why := c.doubt(call, i)
-			if why == "" {
+			k := kind{call.Process, strings.Contains(why, s.Story)}
+			if why == "" || settled(k, read.Seq) {
 				continue
 			}
-			if !found {
-				at, first[call.Process], guesses = len(guesses), len(guesses), append(guesses, Guess{})
+			if _, found := first[k]; !found {
+				first[k], guesses = len(guesses), append(guesses, Guess{})
 			}
-			guesses[at] = Guess{call.Process, read.Seq, why}
+			guesses[first[k]] = Guess{call.Process, read.Seq, why}
 		}
 	}
 	return guesses
