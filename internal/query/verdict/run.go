@@ -19,11 +19,17 @@ type run struct {
 	unrelated     []symptom
 	story         map[format.EventID]int64  // the times of the events that hold that text
 	requests      map[format.EventID]string // what each request said, without its headers
-	unended       map[string]string         // by process, output that no newline has ended
+	unended       map[output]string         // what no newline has ended
 	storyRequests []*storyRequest           // those that hold it
 	storyCalls    map[channel]*storyRequest // those of them whose channels no other RPC has taken
 
 	timeline *timeline // once it has been read
+}
+
+// An output is one of a process's descriptors.
+type output struct {
+	process string
+	fd      int32
 }
 
 // A symptom is an event that shows one.
@@ -34,7 +40,7 @@ type symptom struct {
 
 // observe searches a window from a time on. What is earlier it takes from the run that the window was made from, if any.
 func observe(ctx context.Context, in *inspect.Inspector, p Predicate, from int64, original *run) (*run, error) {
-	r := &run{in: in, from: from, story: map[format.EventID]int64{}, requests: map[format.EventID]string{}, unended: map[string]string{}}
+	r := &run{in: in, from: from, story: map[format.EventID]int64{}, requests: map[format.EventID]string{}, unended: map[output]string{}}
 	r.storyCalls = map[channel]*storyRequest{}
 	if original != nil {
 		r.inherit(original)
@@ -70,9 +76,9 @@ func (r *run) hear(m *inspect.Message, p Predicate) {
 	switch {
 	case m.Kind == inspect.Output:
 		// A line that takes several writes is matched again as it grows, and counted once.
-		begun := r.unended[m.Process]
+		begun := r.unended[output{m.Process, m.Record.FD}]
 		texts = strings.Split(begun+*m.Body, "\n")
-		r.unended[m.Process] = texts[len(texts)-1]
+		r.unended[output{m.Process, m.Record.FD}] = texts[len(texts)-1]
 		if begun != "" && p.Symptom.MatchString(begun) && strings.Contains(begun, p.About) {
 			texts = texts[1:]
 		}

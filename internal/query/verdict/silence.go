@@ -3,6 +3,7 @@ package verdict
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -22,9 +23,43 @@ type silence struct {
 
 	released int64          // when the last delayed message arrives
 	delayed  map[*call]bool // in the rerun: the calls that a delayed message is part of, or holds up
-	alarm    []*step        // in the recording: what led to the symptom, the nearest first
+	alarms   []alarm        // in the recording
 	settled  int64          // when the story's delayed part is over
 	horizon  int64          // when the symptom would have shown, were it only late
+}
+
+// An alarm is an occurrence of the symptom, and the requests and timers that led to it, the nearest first.
+type alarm struct {
+	symptom
+	starts []*step
+}
+
+var times = regexp.MustCompile(`\d\d:\d\d:\d\d(\.\d+)?|\b1\d{9,18}(\.\d+)?\b`)
+
+// findAlarms traces the recorded symptoms. It leaves out those in which a periodic check only repeats itself.
+func (s *silence) findAlarms() error {
+	seen := map[string]bool{}
+	for _, found := range s.recorded.symptoms {
+		starts, err := s.was.trace(s.was.at(found.Segment.Process, found.Record.Seq))
+		if err != nil {
+			return err
+		}
+		polls := false
+		if n := len(starts); n > 0 {
+			root := starts[n-1]
+			polls = root.kind == timer && n == 1 || root.call != nil && s.isAudit(root.call)
+		}
+		key := found.Process + " " + times.ReplaceAllString(found.text, "")
+		if !polls || !seen[key] {
+			s.alarms, seen[key] = append(s.alarms, alarm{found, starts}), true
+		}
+	}
+	return nil
+}
+
+// ledToAlarm reports whether a step that passes a test led to any alarm.
+func (s *silence) ledToAlarm(test func(*step) bool) bool {
+	return slices.ContainsFunc(s.alarms, func(a alarm) bool { return slices.ContainsFunc(a.starts, test) })
 }
 
 func (e *experiment) newSilence(v Verdict) (s *silence, err error) {
@@ -40,11 +75,12 @@ func (e *experiment) newSilence(v Verdict) (s *silence, err error) {
 	}
 	s.horizon = max(s.settled, s.storyEnd()+s.late)
 	if s.cured {
-		first := e.recorded.symptoms[0]
-		s.horizon = max(s.settled, first.Record.Time+s.late)
-		s.alarm, err = e.was.trace(e.was.at(first.Segment.Process, first.Record.Seq))
+		if err := s.findAlarms(); err != nil {
+			return nil, err
+		}
+		s.horizon = max(s.settled, s.alarms[len(s.alarms)-1].Record.Time+s.late)
 	}
-	return s, err
+	return s, nil
 }
 
 // findDelayed finds the messages that the change has held, and how late it can make anything.
@@ -81,7 +117,7 @@ func (s *silence) findDelayed() error {
 	// A fault may go on firing, at other requests, after the story is over.
 	storyOver := int64(never)
 	if s.cured {
-		storyOver = s.recorded.symptoms[0].Record.Time
+		storyOver = s.recorded.symptoms[len(s.recorded.symptoms)-1].Record.Time
 	} else if at := s.storyEnd(); at != 0 {
 		storyOver = at
 	}
@@ -119,12 +155,20 @@ func (s *silence) objection() *objection {
 	if s.report.FirstDifference == nil && s.end == s.recorded.in.To {
 		return cmp.Or(s.alarmGone(), s.ambiguity())
 	}
-	check, missed := s.findCheck()
+	var check int64
+	var missed *objection
+	for _, a := range s.alarms {
+		done, o := s.findCheck(a)
+		check, missed = max(check, done), cmp.Or(missed, o)
+	}
 	// A request that hung for want of a recorded answer is best explained by that.
 	var processes map[string]bool
 	bound := s.end
 	if s.cured {
-		processes, bound = map[string]bool{s.recorded.symptoms[0].Process: true}, max(s.horizon, check)
+		processes, bound = map[string]bool{}, max(s.horizon, check)
+		for _, a := range s.alarms {
+			processes[a.Process] = true
+		}
 		for c := range s.delayed {
 			processes[c.request.process.Name] = true
 		}
@@ -185,7 +229,7 @@ func (s *silence) unfinished() *objection {
 	var first *call
 	for _, c := range s.is.calls {
 		like := likenessOf(s.changed, c)
-		raises := slices.ContainsFunc(s.alarm, func(a *step) bool {
+		raises := s.ledToAlarm(func(a *step) bool {
 			return a.call != nil && a.call.method == c.method && a.process.Name == like.process
 		})
 		matters := s.delayed[c] || (s.About == "" || s.inStory(c) || raises && !c.delivered) && c.request.time <= s.horizon
@@ -219,10 +263,10 @@ func (s *silence) alarmGone() *objection {
 			}
 		}
 	}
-	for _, a := range s.alarm {
-		at, ended := s.is.ended[a.process.ID]
-		if _, endedLive := s.was.ended[a.process.ID]; ended && !endedLive && at <= s.horizon {
-			return &objection{why: fmt.Sprintf("The alarm never ran: %s, which led to it, ends in the rerun before it could", a.process.Name), remedy: "use a change that spares that process"}
+	for _, p := range s.recorded.in.Processes {
+		at, ended := s.is.ended[p.ID]
+		if _, endedLive := s.was.ended[p.ID]; ended && !endedLive && at <= s.horizon && s.ledToAlarm(func(a *step) bool { return a.process == p }) {
+			return &objection{why: fmt.Sprintf("The alarm never ran: %s, which led to it, ends in the rerun before it could", p.Name), remedy: "use a change that spares that process"}
 		}
 	}
 	return nil
@@ -255,13 +299,13 @@ func (s *silence) ambiguity() *objection {
 }
 
 // findCheck returns when the check that raised the alarm has run, in the rerun, on the finished story. It objects if it never does.
-func (s *silence) findCheck() (done int64, missed *objection) {
-	if len(s.alarm) == 0 {
+func (s *silence) findCheck(a alarm) (done int64, missed *objection) {
+	if len(a.starts) == 0 {
 		return 0, nil
 	}
-	switch root := s.alarm[len(s.alarm)-1]; {
+	switch root := a.starts[len(a.starts)-1]; {
 	case root.kind == timer:
-		return s.findTimer(root)
+		return s.findTimer(a, root)
 	case root.call != nil && root.call.serves && s.isAudit(root.call):
 		for _, c := range s.is.calls {
 			like := c.method == root.call.method && c.request.process.Name == root.process.Name && s.changed.requests[c.request.id()] == s.recorded.requests[root.id()]
@@ -291,17 +335,17 @@ func (s *silence) isAudit(c *call) bool {
 
 // findTimer is findCheck for an alarm that came of a background timer. A log does not say which timer fired. So the check is known by
 // what it did, and by its place in a regular series.
-func (s *silence) findTimer(root *step) (done int64, missed *objection) {
-	carried := len(s.alarm) > 1 // it only passed the story on, and does that only if there is something to pass
+func (s *silence) findTimer(a alarm, root *step) (done int64, missed *objection) {
+	carried := len(a.starts) > 1 // it only passed the story on, and does that only if there is something to pass
 	first := func(t *step) string {
 		if len(t.effects) == 0 || t.effects[0] == nil {
 			return fmt.Sprint(len(t.effects) > 0)
 		}
 		return t.effects[0].method
 	}
-	asks := len(root.effects) > 0 && s.recorded.symptoms[0].Record.Time > root.time && s.was.at(root.process, s.recorded.symptoms[0].Record.Seq).cause != root
+	asks := len(root.effects) > 0 && a.Record.Time > root.time && s.was.at(root.process, a.Record.Seq).cause != root
 	like := func(t *step) bool { return carried || t.timers >= root.timers && (!asks || first(t) == first(root)) }
-	took := s.recorded.symptoms[0].Record.Time - root.time
+	took := a.Record.Time - root.time
 	regular := carried || isRegular(s.was.background(root.process.Name, like), root)
 	for _, t := range s.is.background(root.process.Name, like) {
 		same := max(t.time-root.time, root.time-t.time) <= rerun.ModelError.Microseconds()

@@ -1,10 +1,12 @@
 package simkernel
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/rerun/baseline"
@@ -171,44 +173,98 @@ func (o *outsider) remedy() string {
 	return fmt.Sprintf("only a real %v can answer that: apply the change live to a test copy", o.Protocol)
 }
 
-// doubtAnswers lists, for each process and server, the first recorded answer that may not hold.
+// doubtAnswers lists, for each process, the first recorded answers that may not hold. One store may have several addresses,
+// as a primary and its replica do, so all the servers that speak one protocol are checked together.
 func (w *World) doubtAnswers() {
+	type kind struct {
+		stores.Protocol
+		alone string // the address of a server of datagrams, such as a resolver
+	}
+	var kinds []kind
+	groups := map[kind][]*outsider{}
 	for _, address := range slices.Sorted(maps.Keys(w.outside)) {
 		o := w.outside[address]
-		var rerun []*stores.Call
-		users, reached := map[format.ProcessID]bool{}, false
-		for conn, t := range o.talks {
+		k := kind{Protocol: o.Protocol}
+		if o.openings[0].Type == abi.Datagrams {
+			k.alone = address
+		}
+		if groups[k] = append(groups[k], o); len(groups[k]) == 1 {
+			kinds = append(kinds, k)
+		}
+	}
+	for _, k := range kinds {
+		w.checkServers(groups[k])
+	}
+}
+
+func (w *World) checkServers(group []*outsider) {
+	all := stores.Server{Protocol: group[0].Protocol, Story: w.Story, Prepared: group[0].Prepared}
+	var requests []*request
+	var rerun []*stores.Call
+	users, reached, conns := map[format.ProcessID]bool{}, false, 0
+	for _, o := range group {
+		for _, c := range o.Recorded {
+			c.Conn, all.Recorded = c.Conn+conns, append(all.Recorded, c)
+		}
+		for _, t := range o.talks {
 			p := t.socket.owner
 			users[p.Process.ID], reached = true, reached || p.left
 			for _, peer := range t.peers {
 				users[peer.Process.ID] = true
 			}
 			for _, r := range t.requests {
-				if r.Conn = conn; r.mixed {
+				if r.Conn, r.Address = conns, o.address; r.mixed {
 					r.Twin = nil
 				}
-				rerun = append(rerun, &r.Call)
+				requests, rerun = append(requests, r), append(rerun, &r.Call)
 			}
+			conns++
 		}
-		w.outcome.Neighbours = append(w.outcome.Neighbours, slices.Sorted(maps.Keys(users)))
-		if !reached {
+	}
+	w.outcome.Neighbours = append(w.outcome.Neighbours, slices.Sorted(maps.Keys(users)))
+	if !reached {
+		return
+	}
+	for _, g := range all.Check(rerun, w.changedAt, w.Tolerance) {
+		w.processes[g.Process].doubt(g.Seq, g.Address, g.Why).Remedy = w.outside[g.Address].remedy()
+	}
+	for _, r := range requests {
+		if r.unanswered != nil {
+			r.unanswered.Why += ": " + r.String()
+		}
+		if r.Twin == nil || r.Sent-r.Twin.Sent <= w.Tolerance {
 			continue
 		}
-		if slices.ContainsFunc(rerun, func(c *stores.Call) bool {
-			return c.Twin != nil && len(c.Reads) > 0 && c.Sent-c.Twin.Sent > w.Tolerance
-		}) {
-			w.presume("no unrecorded program changed an outside server's answer while a request to it was late")
+		w.presume("a late request to an outside server changed nothing but its answer, and no unrecorded program changed that meanwhile")
+		if all.Protocol == stores.Unknown && group[0].openings[0].Type == abi.Stream && !bytes.HasPrefix(r.Request, []byte("GET ")) {
+			w.doubtSideEffects(r)
 		}
-		o.Story = w.Story
-		for _, g := range o.Check(rerun, w.changedAt, w.Tolerance) {
-			w.processes[g.Process].doubt(g.Seq, address, g.Why).Remedy = o.remedy()
-		}
-		for _, t := range o.talks {
-			for _, r := range t.requests {
-				if r.unanswered != nil {
-					r.unanswered.Why += ": " + r.String()
+	}
+}
+
+// doubtSideEffects lists the outside requests and the files that a process took in while a request to a server was late.
+// In the recording they came after it, and that server may have made them.
+func (w *World) doubtSideEffects(r *request) {
+	between := func(time int64) bool { return r.Twin.Sent < time && time < r.Sent }
+	for _, p := range w.processes {
+		first := int64(never)
+		for _, o := range p.Openings {
+			if o.Type == abi.File && o.Opened != 0 && !o.Written && between(o.OpenedAt) {
+				first = min(first, o.OpenedAt)
+			}
+			for _, x := range o.Exchanges {
+				if !o.Dialled() && asks(x) && between(x.Answers[0].Time) && !p.world.network.sockets[o].talk.isWired() {
+					first = min(first, x.Answers[0].Time)
 				}
 			}
+		}
+		if first == never {
+			continue
+		}
+		at := max(sort.Search(len(p.times), func(i int) bool { return p.times[i].time >= first })-1, 0)
+		if at < len(p.times) {
+			d := p.doubt(p.times[at].seq, r.Address, "a request from the outside, or a file, came as in the recording, though it may have come of a request to this server that is now later")
+			d.Remedy = w.outside[r.Address].remedy()
 		}
 	}
 }

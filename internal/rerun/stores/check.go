@@ -9,7 +9,7 @@ import (
 	"strings"
 )
 
-// A Server is an unrecorded server, and what the recording has of it.
+// A Server is an unrecorded server, or several that may share their data, and what the recording has of it.
 type Server struct {
 	Protocol Protocol
 	Recorded []*Call // in order on each connection
@@ -23,6 +23,7 @@ type Server struct {
 type Guess struct {
 	Process int
 	Seq     uint64 // of the read
+	Address string
 	Why     string
 }
 
@@ -98,7 +99,7 @@ func (s *Server) Check(rerun []*Call, change, tolerance int64) (guesses []Guess)
 			if _, found := first[k]; !found {
 				first[k], guesses = len(guesses), append(guesses, Guess{})
 			}
-			guesses[first[k]] = Guess{call.Process, read.Seq, why}
+			guesses[first[k]] = Guess{call.Process, read.Seq, call.Address, why}
 		}
 	}
 	return guesses
@@ -298,15 +299,15 @@ func (c *comparison) conflict(o *op, seen [2]span, shift int64, w *write) string
 
 // affects reports whether a write may bear on the answer to an op, in some order of the two.
 func (c *comparison) affects(w *write, o *op) bool {
-	inTable := scope{tables: o.scope.tables}.overlaps(w.scope)
+	inTable := scope{tables: o.scope.tables, relational: o.scope.relational}.overlaps(w.scope)
 	switch {
+	case o.writes && (o.failed || w.failed): // any column may be unique
+		return inTable
 	case !o.inserts || w.scope.tables == nil:
 		return o.scope.overlaps(w.scope)
-	case o.failed: // any column may be unique
-		return inTable
 	case w.inserts:
 		// Two rows that were both inserted do not collide in either order. A sequence may have gaps, so a row that is gone changes nothing.
-		return inTable && (w.held[0].from == never || w.failed || o.generates && w.shift != never)
+		return inTable && (w.held[0].from == never || o.generates && w.shift != never)
 	}
 	return w.deletes && o.scope.overlaps(w.scope)
 }

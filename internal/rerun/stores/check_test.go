@@ -85,6 +85,14 @@ func TestARequestThatPassesAWriteIsAGuessIfThatMayTouchIt(t *testing.T) {
 		{"insert into a (k) values (1) returning id", "insert into a (k) values (2) returning id", true},
 		{"insert into a (k) values (1)", "delete from a where k = 1", true},
 		{"select n from a where ends > now()", "delete from b", true},
+		{"select b.v from a x, a b where x.k = 1", "update a set v = 1 where k = 2", true},
+		{"select n from a where at = '2026-01-01 01:00:00+01'", "delete from a where at = '2026-01-01T00:00:00Z'", true},
+		{"select n from a where id = 'A0EEBC99-9C0B'", "delete from a where id = 'a0eebc999c0b'", true},
+		{"select n from a where id = 'seat-1'", "delete from a where id = 'seat-2'", false},
+		{"select n from a_2026", "delete from a", true},
+		{`select n from "order-items"`, `delete from "order-items"`, true},
+		{"select n from b join c on b.k = c.k, a", "delete from a", true},
+		{"select n from (select k from b where k = 1) x, a", "delete from a", true},
 		{"GET a", "SET a 1", true},
 		{"GET a", "SET b a", false},
 		{"MGET b a", "INCR a", true},
@@ -121,6 +129,8 @@ func TestWhatElseMakesAGuess(t *testing.T) {
 		"a stored time has changed":     {[]asking{{1, "update a set n = now() where k = 1", 10, 30, ""}, {0, read, 50, 50, ""}}, "another time"},
 		"an unrecorded writer":          {[]asking{{0, read, 10, 30, "1"}, {1, read, 40, 40, "2"}}, "not recorded"},
 		"a view that is seen to change": {[]asking{{0, "select n from v", 5, 5, "1"}, {1, write, 10, 30, ""}, {0, "select n from v", 20, 20, "2"}}, "comes after"},
+		"a rival passes an EXEC":        {[]asking{{0, "WATCH a", 5, 5, ""}, {1, "SET a 1", 10, 30, ""}, {0, "EXEC", 20, 20, ""}}, "watches a"},
+		"two updates collide":           {[]asking{{0, "update a set s = 1 where k = 1", 10, 30, ""}, {1, "update a set s = 1 where k = 2", 20, 20, string(postgresBytes('E', ""))}}, "it"},
 		"no sign of one":                {[]asking{{0, read, 10, 30, "1"}, {1, read, 40, 40, "1"}}, ""},
 	} {
 		found := guesses(c.askings...)

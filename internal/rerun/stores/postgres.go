@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -99,8 +100,7 @@ func parameter(b []byte, isBinary bool, clock int64) (known *value, shown string
 	case strings.Contains(masked, clockMark):
 		return nil, masked
 	case !isBinary:
-		v := literal(masked)
-		return &v, masked
+		return literal(masked), masked
 	case len(b) == 2:
 		shown = strconv.Itoa(int(int16(binary.BigEndian.Uint16(b))))
 	case len(b) == 4:
@@ -109,20 +109,29 @@ func parameter(b []byte, isBinary bool, clock int64) (known *value, shown string
 		shown = strconv.Itoa(int(int64(binary.BigEndian.Uint64(b))))
 	case len(b) == 16:
 		shown = fmt.Sprintf("%x-%x-%x-%x-%x", b[:4], b[4:6], b[6:8], b[8:10], b[10:])
-		return &value{text: shown}, shown
+		return literal(shown), shown
 	default:
 		return nil, masked
 	}
 	return &value{integer: true, text: shown}, shown
 }
 
-// literal returns a value that was given as text, in a form that equal values share.
-func literal(text string) value {
+var (
+	// manySpellings matches what may be a time, an interval, a fraction, an address or a truth value.
+	manySpellings = regexp.MustCompile(`^[-+\d\s:./tez]*$|^\d{4}-\d\d-\d\d|\d:\d|\d \w|^(t|f|y|n|true|false|yes|no|on|off)$`)
+	punctuation   = regexp.MustCompile(`[^\pL\pN]`)
+)
+
+// literal returns a value that was given as text, in a form that equal values share. It returns nil if there may be no such form.
+func literal(text string) *value {
 	text = strings.ToLower(strings.TrimSpace(text))
 	if n, err := strconv.ParseInt(text, 10, 64); err == nil {
-		return value{integer: true, text: strconv.FormatInt(n, 10)}
+		return &value{integer: true, text: strconv.FormatInt(n, 10)}
 	}
-	return value{text: text}
+	if manySpellings.MatchString(text) {
+		return nil
+	}
+	return &value{text: punctuation.ReplaceAllString(text, "")}
 }
 
 // A postgresSession follows one connection.

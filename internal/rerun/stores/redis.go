@@ -46,7 +46,7 @@ func setOf(words string) map[string]bool {
 
 // The commands of Redis, by what they touch. Any other may read and write every key.
 var (
-	redisNoData   = setOf("auth client command discard echo exec hello multi ping quit readonly script select unsubscribe unwatch")
+	redisNoData   = setOf("auth client command discard echo exec hello multi ping quit readonly script select unsubscribe unwatch watch")
 	redisReadsOne = setOf(`bitcount get getbit getrange hexists hget hgetall hkeys hlen hmget hscan hstrlen hvals lindex llen lpos lrange pttl
 		scard sismember smembers smismember sscan strlen ttl type xlen xpending xrange xrevrange zcard zcount zmscore zrange zrangebyscore zrank
 		zrevrange zrevrangebyscore zrevrank zscan zscore`)
@@ -54,14 +54,15 @@ var (
 		incrbyfloat linsert lpop lpush lpushx lrem lset ltrim persist pexpire pexpireat pfadd psetex publish rpop rpush rpushx sadd set setbit setex
 		setnx setrange spop srem xack xadd xautoclaim xclaim xdel xtrim zadd zincrby zpopmax zpopmin zrem zremrangebyrank zremrangebyscore`)
 	// Any argument of these may be a key.
-	redisReadsMany  = setOf("exists mget pfcount sdiff sinter subscribe sunion watch xread")
+	redisReadsMany  = setOf("exists mget pfcount sdiff sinter subscribe sunion xread")
 	redisWritesMany = setOf(`blmove blpop brpop brpoplpush bzpopmax bzpopmin copy del lmove mset msetnx rename renamenx rpoplpush sdiffstore
 		sinterstore smove sunionstore unlink xreadgroup`)
 	redisReadsAll = setOf("dbsize info keys psubscribe randomkey scan time")
 	redisScripts  = setOf("eval evalsha fcall")
 )
 
-func decodeRedis(c *Call) (ops []*op, ok bool) {
+// decodeRedis keeps in watches, by connection, what the next EXEC depends on.
+func decodeRedis(c *Call, watches map[int]*op) (ops []*op, ok bool) {
 	commands, ok := redisCommands(c.Request)
 	for _, command := range commands {
 		args := make([]string, len(command))
@@ -69,6 +70,18 @@ func decodeRedis(c *Call) (ops []*op, ok bool) {
 			args[i] = withoutClock(arg, c.Clock)
 		}
 		args[0] = strings.ToLower(args[0])
+		switch watch := watches[c.Conn]; {
+		case args[0] == "watch" && watch == nil:
+			watches[c.Conn] = &op{begin: c, scope: scope{tables: args[1:]}}
+		case args[0] == "watch":
+			watch.scope.tables = slices.Concat(watch.scope.tables, args[1:])
+		case args[0] == "exec" && watch != nil:
+			watch.call, watch.end, watch.shape = c, c, "exec\x00"+strings.Join(watch.scope.tables, "\x00")
+			watch.text, ops = abridge("exec, which watches "+strings.Join(watch.scope.tables, " ")), append(ops, watch)
+			fallthrough
+		case args[0] == "unwatch", args[0] == "discard":
+			delete(watches, c.Conn)
+		}
 		if !redisNoData[args[0]] {
 			o := redisOp(args[0], args[1:])
 			o.call, o.begin, o.end = c, c, c

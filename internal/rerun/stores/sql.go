@@ -76,7 +76,7 @@ func (s *statement) op() *op {
 	}
 	locks := s.has("for") && (s.has("update") || s.has("share"))
 	o.writes = locks || s.has("insert") || s.has("update") || s.has("delete") || s.has("into")
-	o.deletes, o.scope.tables = s.has("delete"), tables
+	o.deletes, o.scope.tables, o.scope.relational = s.has("delete"), tables, true
 	s.findClocks(o)
 	nested := slices.Contains(s.words[1:], "select")
 	switch {
@@ -93,20 +93,22 @@ func (s *statement) op() *op {
 	return o
 }
 
-// tables returns those that the statement names, and reports false if it may touch others.
+// tables returns those that the statement names, as often as it does, and reports false if it may touch others.
 func (s *statement) tables() (tables []string, ok bool) {
 	tables = []string{}
-	inFrom := false
+	inFrom, complex := false, s.has("join") || slices.Contains(s.words[1:], "select")
 	for i, word := range s.words[1:] {
 		before, calls := s.words[i], i+2 < len(s.words) && s.words[i+2] == "("
 		names := before == "from" || before == "join" || before == "into" || before == "using" || before == "only" ||
 			before == "update" && word != "set" && word != "skip" && word != "nowait" && word != "of" || before == "," && inFrom
-		inFrom = word == "from" || inFrom && !sqlClauses[word]
+		inFrom = word == "from" || word == "using" || inFrom && (complex || !sqlClauses[word]) // in a complex one, any later name in a list may be a table
 		switch {
+		case names && !sqlName.MatchString(word) && word != "(" && before != ",", len(word) > 1 && strings.ContainsAny(word, "- ") && word[0] != '\'':
+			return nil, false
 		case !sqlName.MatchString(word), word == "only":
 		case calls && before != "into" && !sqlPure[word] && !sqlClocks[word]:
 			return nil, false
-		case names && !slices.Contains(tables, word):
+		case names:
 			tables = append(tables, word)
 		}
 	}
@@ -137,8 +139,8 @@ func (s *statement) valueOf(word string) *value {
 		return s.parameters[n]
 	}
 	v := literal(strings.Trim(word, "'"))
-	if v.integer || strings.HasPrefix(word, "'") && !strings.Contains(word, clockMark) && !strings.Contains(v.text, "'") {
-		return &v
+	if v != nil && (v.integer || strings.HasPrefix(word, "'") && !strings.Contains(word, clockMark)) {
+		return v
 	}
 	return nil
 }

@@ -16,8 +16,9 @@ import (
 
 // A Call is one request to a server, in the recording or in a rerun. Times are in µs.
 type Call struct {
-	Conn    int // its connection, among those of its run
-	Process int // who made it; the same process has the same number in both runs
+	Address string // of its server
+	Conn    int    // its connection, among those of its run
+	Process int    // who made it; the same process has the same number in both runs
 	Sent    int64
 	Clock   int64 // the process's wall clock then
 	Request []byte
@@ -120,7 +121,8 @@ type op struct {
 
 // A scope is the data that an op may touch.
 type scope struct {
-	tables []string // or keys; nil stands for all
+	tables     []string // or keys; nil stands for all
+	relational bool     // they are tables, so one whose name begins with another's may be a partition of it
 	// fixed has the columns that hold one known value in every row that the op touches.
 	fixed map[string]value
 }
@@ -136,7 +138,12 @@ func (s scope) overlaps(other scope) bool {
 	if s.tables == nil || other.tables == nil {
 		return true
 	}
-	if !slices.ContainsFunc(s.tables, func(table string) bool { return slices.Contains(other.tables, table) }) {
+	shared := func(a string) bool {
+		return slices.ContainsFunc(other.tables, func(b string) bool {
+			return a == b || s.relational && (strings.HasPrefix(a, b) || strings.HasPrefix(b, a))
+		})
+	}
+	if !slices.ContainsFunc(s.tables, shared) {
 		return false
 	}
 	for column, v := range s.fixed {
@@ -162,7 +169,7 @@ func opaque(c *Call) *op {
 
 // decode fills in the ops of one run's calls, which are in order on each connection.
 func (s *Server) decode(calls []*Call) {
-	sessions := map[int]*postgresSession{}
+	sessions, watches := map[int]*postgresSession{}, map[int]*op{}
 	for _, c := range calls {
 		var ok bool
 		switch s.Protocol {
@@ -172,7 +179,7 @@ func (s *Server) decode(calls []*Call) {
 			}
 			c.ops, ok = sessions[c.Conn].decode(c)
 		case Redis:
-			c.ops, ok = decodeRedis(c)
+			c.ops, ok = decodeRedis(c, watches)
 		}
 		if !ok {
 			c.ops = []*op{opaque(c)}
