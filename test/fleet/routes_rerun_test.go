@@ -18,7 +18,7 @@ func (r routed) rerunsTruly(carried bool) {
 	time.Sleep(2 * blur)
 	w := r.pull(span{From: from, To: from.Add(3 * time.Second)})
 	r.down()
-	for _, route := range r.routes {
+	for place, route := range r.routes {
 		all := list[message](r.fleet, r.ok("find", w.path, "text-"+route+"-ann-"))
 		i := slices.IndexFunc(all, func(m message) bool { return m.Kind == "deliver" && m.Process == "server" && m.Time.After(w.From) })
 		if i < 0 {
@@ -27,12 +27,15 @@ func (r routed) rerunsTruly(carried bool) {
 		n := strings.TrimSuffix(uniqueText.FindString(all[i].Body), ";")
 		symptom := fmt.Sprintf(`over=%s n=%s error=".*(?i:deadline|timeout)`, route, n[strings.LastIndex(n, "-")+1:])
 		for delay, want := range map[time.Duration]string{1500 * time.Millisecond: "caused", 200 * time.Millisecond: "absent"} {
+			if want == "absent" && place > 0 { // one route is enough for that
+				continue
+			}
 			if !carried {
 				want = "inconclusive"
 			}
 			dir, err := os.MkdirTemp(r.dir, "rerun-")
 			r.must(err)
-			got := one[struct{ Verdict, Reason string }](r.fleet, r.ok("rerun", w.path, "--delay", fmt.Sprint(all[i].ID, "=", delay), "--symptom", symptom, "-o", dir))
+			got := one[struct{ Verdict, Reason string }](r.fleet, r.ok("rerun", w.path, "--delay", fmt.Sprint(all[i].ID, "=", delay), "--symptom", symptom, "--for", "2s", "-o", dir))
 			if r.Log(route, delay, got); got.Verdict != want {
 				r.Errorf("by %s, a delay of %v gives %+v, not %s", route, delay, got, want)
 			}

@@ -57,6 +57,7 @@ func (f *fleet) stage(r race, double bool) (seat string) {
 type incident struct {
 	window, double, miss string
 	second, firstOfMiss  event
+	missedBy             string // as recorded
 }
 
 // record stages an incident, and shows live that a delay of 300 ms cures the double booking, and makes one of the near miss.
@@ -69,6 +70,7 @@ func (f *fleet) record(path string, ports [2]int) (i incident) {
 	f.stage(race{path, ports, near, [2]string{"", "300ms"}}, false)
 	f.stage(race{path, ports, far, [2]string{"300ms", ""}}, true)
 	i.second, i.firstOfMiss = f.delivery(i.window, "desk", "second-"+i.double), f.delivery(i.window, "desk", "first-"+i.miss)
+	i.missedBy = f.delivery(i.window, "desk", "second-"+i.miss).Time.Sub(i.firstOfMiss.Time).String()
 	return i
 }
 
@@ -76,7 +78,7 @@ func (f *fleet) record(path string, ports [2]int) (i incident) {
 func (f *fleet) expectEveryVerdict(i incident) {
 	f.expect(i.window, i.second, "300ms", doubleBooking, i.double, "cured", "")
 	f.expect(i.window, i.second, "5ms", doubleBooking, i.double, "persists", "")
-	f.expect(i.window, i.firstOfMiss, "300ms", doubleBooking, i.miss, "caused", "")
+	f.expect(i.window, i.firstOfMiss, i.missedBy, doubleBooking, i.miss, "caused", "")
 	f.expect(i.window, i.firstOfMiss, "20ms", doubleBooking, i.miss, "absent", "")
 }
 
@@ -159,7 +161,7 @@ func TestStoresAreTrustedOnlyWhereNoWriteHasChangedSides(t *testing.T) {
 	for path, read := range map[string]string{"/postgres": "select count(*) from bookings", "/redis": "exists"} {
 		i := f.record(path, [2]int{desk, otherDesk})
 		guessed := f.expect(i.window, i.second, "300ms", doubleBooking, i.double, "inconclusive", read)
-		f.expect(i.window, i.firstOfMiss, "300ms", doubleBooking, i.miss, "inconclusive", i.miss)
+		f.expect(i.window, i.firstOfMiss, i.missedBy, doubleBooking, i.miss, "inconclusive", i.miss)
 		f.expect(i.window, i.second, "1us", doubleBooking, i.double, "persists", "")
 		f.expect(i.window, i.firstOfMiss, "20ms", doubleBooking, i.miss, "absent", "")
 		if first, _, _ := strings.Cut(f.ok("diff", i.window, guessed), "\n"); !strings.Contains(first, "CANNOT BE TRUSTED") || !strings.Contains(first, i.double) {
