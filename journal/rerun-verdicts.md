@@ -49,3 +49,18 @@ Package `rerun/stores` compares the two runs' requests after the rerun. It needs
 
 `verdict.Rerunner.Run(ctx, change, predicate)` is the whole interface, and keeps what it found in the recording between calls. It is slow: every run repeats the run-up, the study and a search of all messages, and controls run one after another.
 A scratch store belongs at `talk.ask`, in place of `choose`; `Server.Check` is then needed only for servers that have none.
+
+## What two reviews found
+
+Within half an hour of the first version, two reviewers staged 13 false verdicts with real servers, all `confirmed`. Each was a case in which "apart" had been too easy to prove.
+
+| Case | Now |
+|---|---|
+| One store at two addresses | All servers of a protocol are checked together |
+| A self-join; a table after a join's condition; a quoted name; a partition | The scope is wider |
+| Equal times or UUIDs, spelt differently | Only plain integers and words tell rows apart |
+| An EXEC after WATCH; an UPDATE that failed on a unique column | They read the watched keys; the whole table |
+| A server that writes a file, or calls back | Those are guesses while its request is late |
+| A line in two writes, with a line of stderr between | Lines are joined by descriptor |
+
+The lesson is that a list of statements that are known to be safe would fail better than a scope that is widened case by case. A scratch copy ends the class.

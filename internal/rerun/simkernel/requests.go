@@ -1,7 +1,6 @@
 package simkernel
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
@@ -236,7 +235,7 @@ func (w *World) checkServers(group []*outsider) {
 			continue
 		}
 		w.presume("a late request to an outside server changed nothing but its answer, and no unrecorded program changed that meanwhile")
-		if all.Protocol == stores.Unknown && group[0].openings[0].Type == abi.Stream && !bytes.HasPrefix(r.Request, []byte("GET ")) {
+		if o := w.outside[r.Address]; all.Protocol == stores.Unknown && o.openings[0].Type == abi.Stream && !o.talks[0].isWithAbsentPeer() {
 			w.doubtSideEffects(r)
 		}
 	}
