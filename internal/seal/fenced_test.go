@@ -47,3 +47,14 @@ func TestAFencedHostsUnreplayableLogKeepsNothingOpen(t *testing.T) {
 		t.Errorf("the window holds %v", closure)
 	}
 }
+
+// Host a was fenced for a while, and came back with all its logs. Its process needs a write of b, which is still away.
+func TestAHostThatCameBackIsNotAbsentForWantOfAnother(t *testing.T) {
+	f := newFleet("a", "b")
+	f.say("b", 1, 100, born(8, "b", 10, 20))
+	f.say("a", 1, 900, born(7, "a", 400, 410, format.Heard{Sender: 8, Highest: 15, FirstNeeded: 15, LastNeeded: 15}))
+	f.Roster = f.Roster.Fence("b", 100).Fence("a", 300).Join("a", 800)
+	if span := f.judge(0).Span(405, 410); span.State != seal.Open || len(span.Absent) != 1 || span.Absent[0] != "b" {
+		t.Errorf("got %+v", span)
+	}
+}

@@ -115,7 +115,7 @@ func (v *Verdict) blockSpoiled(s *segment) {
 			if o.of, o.reach = s.log, reachSubject; g == doubted {
 				o.reach = reachCut
 			}
-			if g == awaited && !o.earlier && !o.unasked {
+			if g == awaited && !o.earlier && o.wait.Host == s.log.Host {
 				v.blockUnlessAbsent(s.log, h.From, min(h.To, until), o)
 			} else {
 				v.block(h.From, min(h.To, until), o)
@@ -127,7 +127,7 @@ func (v *Verdict) blockSpoiled(s *segment) {
 	}
 }
 
-// blockUnlessAbsent is block for what a process is waiting for. While its host is fenced, nobody waits for that process.
+// blockUnlessAbsent is block for a process that is waiting for its own host. While that is fenced, nobody waits for it.
 func (v *Verdict) blockUnlessAbsent(l *log, from, to int64, o obstacle) {
 	first := len(v.obstacles)
 	v.blockUnlessFenced(l.host, from, to, o)
