@@ -155,6 +155,9 @@ func TestQuestionsCrossAProcessAtTheMessagesLevel(t *testing.T) {
 	for _, n := range f.nodes("booking-") {
 		f.awaitLevel(n.Name, "messages")
 	}
+	// The window is to have none of their checkpoints, and so no binary of theirs.
+	fell := time.Now()
+	f.eventually("their exact segments are past", func() bool { return time.Since(fell) > 2*epoch+blur })
 	race := f.collide()
 	s, path := span{From: race.First.Sent.Add(-blur), To: time.Now().Add(blur)}, f.path("window")
 	w := one[partialWindow](f, f.ok(s.pull(path, "--partial", "--wait", patience.String())...))

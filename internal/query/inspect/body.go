@@ -1,12 +1,14 @@
 package inspect
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
 	"sync"
 	"unicode/utf8"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/schema"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -16,7 +18,7 @@ import (
 // the process's own binary, and anything else as it is.
 func (in *Inspector) body(s *window.Segment, r *abi.Record, bytes []byte) (string, error) {
 	if isGRPC(r) {
-		types, err := in.schema(s.Process)
+		types, err := in.schema(in.describer(s.Process, r))
 		if err != nil {
 			return "", err
 		}
@@ -36,7 +38,24 @@ func isHTTP(r *abi.Record) bool {
 	return (r.Kind == abi.Send || r.Kind == abi.Deliver) && !isGRPC(r)
 }
 
+// describer returns the process whose binary describes a message of p. A window has no binary for a process that is
+// at the messages level throughout. Another of the same build then serves, or else the message's other end.
+func (in *Inspector) describer(p *window.Process, r *abi.Record) *window.Process {
+	if len(p.Executable) > 0 {
+		return p
+	}
+	for _, other := range in.Processes {
+		if other.Binary == p.Binary && len(other.Executable) > 0 {
+			return other
+		}
+	}
+	return cmp.Or(in.Process(format.ProcessID(r.Peer)), p)
+}
+
 func (in *Inspector) schema(p *window.Process) (*schema.Schema, error) {
+	if len(p.Executable) == 0 { // this must not be remembered for others of its build
+		return schema.Scan(nil), nil
+	}
 	load, ok := in.schemas.Load(p.Binary)
 	if !ok {
 		load, _ = in.schemas.LoadOrStore(p.Binary, sync.OnceValues(func() (*schema.Schema, error) {
