@@ -35,6 +35,10 @@ The probes `mapped-{sent,given,duplicate,handed-down}-in-memory` went with the d
 No old seed, time limit or workload of a fault test was changed to make it pass. The simulation's oracle for old seeds is stricter: an absent event needs a listed gap at its instant, and not just an absent host.
 Those seeds have no exchanges of clocks, though every fleet of 0.6 has them. So measured clocks are not simulated together with a changing fleet.
 
+A second pass, from 8459898 to f828eaa, found no test removed and no assertion loosened. Three tests changed their staging:
+the idle server must be asleep after its silence too, a near miss is delayed by its recorded margin, and the fixture of `final_test.go` in `internal/store/catalog` begins 15 s later, for no stated reason.
+The seeds that had failed are now kept, and the estimate no longer spreads a jump over seconds. But `mayHaveRisenPast` still allows for the whole jump, up to 2.1 s, which should go.
+
 Many pages in `bugs/` still name tests that went with their features.
 
 ## Trying to break the fixes
@@ -46,3 +50,5 @@ Many pages in `bugs/` still name tests that went with their features.
 | Export | The policy was read, and a window's three default exports were searched for its paths, ids and output | Nothing. |
 | YAML | The decoder was read, and nine odd fault files were given to `rerun` | Nothing. |
 | Upgrade | Four recorders, then three agents, then three services went from 0.5 to 8459898, one every 5 s, under 100 calls a second at most, on one machine | No gap: 62 s across it were sealed, and replayed exactly. |
+
+The fixes for the split line and for the second occurrence were seen to work on those recordings, and have no test of their own.
