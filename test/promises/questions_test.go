@@ -72,7 +72,7 @@ func (f *fleet) checkSearches(w window, c *client, _ replay) {
 		return
 	}
 	o := run("find", w.dir, made.id)
-	f.checkFindings(made, list[finding](f.T, o), o)
+	f.checkFindings(made, list[finding](f.T, o), w.Missing, o)
 
 	dir := f.newWindow()
 	defer os.RemoveAll(dir)
@@ -80,12 +80,20 @@ func (f *fleet) checkSearches(w window, c *client, _ replay) {
 	around := slices.MinFunc([]time.Time{made.due.Add(time.Second), w.To}, time.Time.Compare)
 	for _, where := range [][]string{{"history", "-o", dir}, {"history", "-o", dir + ".quick", "--quick"}, {"history", w.dir}} {
 		o = f.ask(append(where, made.id, "--around", around.Format(time.RFC3339Nano))...)
-		f.checkFindings(made, one[struct{ Events []finding }](f.T, o).Events, o)
+		got := one[struct {
+			Events  []finding
+			Missing gaps
+		}](f.T, o)
+		if o.code == refused && len(got.Events) == 0 && got.Missing.lackEvents() {
+			o.code = 0 // each line must still be excused
+		}
+		f.checkFindings(made, got.Events, got.Missing, o)
 	}
 }
 
 // checkFindings wants every line that was printed about a call, and a message for each that tells of one.
-func (f *fleet) checkFindings(made call, found []finding, o outcome) {
+// Only those in a gap that the answer lists may be left out.
+func (f *fleet) checkFindings(made call, found []finding, missing gaps, o outcome) {
 	if o.code != 0 {
 		f.Errorf("NOT EXACT: %v", o)
 		return
@@ -107,7 +115,14 @@ func (f *fleet) checkFindings(made call, found []finding, o outcome) {
 			if !strings.HasPrefix(said.Message, made.id) {
 				continue
 			}
-			printed = append(printed, string(bytes.TrimSpace(live.lines[i])))
+			line := string(bytes.TrimSpace(live.lines[i]))
+			if missing.excuse(name, span{From: made.due, To: made.done}) {
+				if slices.Contains(lines, line) {
+					printed = append(printed, line)
+				}
+				continue
+			}
+			printed = append(printed, line)
 			kind := map[string]string{"got": "deliver", "heard": "deliver", "sent": "send", "answered": "send"}[said.Did]
 			if messages[name+" "+kind]--; messages[name+" "+kind] < 0 {
 				f.Errorf("MISSED: %v %s %s, and no such message is listed: %v", said.ID, said.Did, said.Message, o)
@@ -121,6 +136,7 @@ func (f *fleet) checkFindings(made call, found []finding, o outcome) {
 }
 
 // checkState looks inside witnesses as they print, for the state that they printed live.
+// At the messages level there is none, so it must be refused.
 func (f *fleet) checkState(w window, _ *client, _ replay) {
 	outputs, dice := list[event](f.T, run("events", w.dir, "--kind", "output")), f.dice("state"+w.dir[len(f.dir):])
 	for range min(3, len(outputs)) {
@@ -130,6 +146,10 @@ func (f *fleet) checkState(w window, _ *client, _ replay) {
 		}
 		f.count("states", 1)
 		o := run("state", w.dir, e.ID, "--print", fmt.Sprintf("main.ballast[%d]", e.said.State%1024), "--print", "main.spoke")
+		if o.code != 0 && (w.Missing.admit("messages", e.Process, span{From: e.Time, To: e.Time}) || e.RunUp && len(w.Missing) > 0) && strings.Contains(o.stderr, "messages level") {
+			f.count("states refused", 1)
+			continue
+		}
 		got := one[struct{ Values []struct{ Value string } }](f.T, o).Values
 		if o.code != 0 || len(got) != 2 || got[0].Value != fmt.Sprint(e.said.State) || got[1].Value != fmt.Sprint(e.said.N-1) {
 			f.Errorf("FALSE STORY: %v was printed in state %d, and not %v: %v", e.said.ID, e.said.State, got, o)
