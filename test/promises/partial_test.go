@@ -3,7 +3,6 @@ package promises
 import (
 	"fmt"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"time"
 )
@@ -18,6 +17,8 @@ type gap struct {
 func (g gap) String() string {
 	return fmt.Sprintf("[%s/%s/%s %s %s..%s: %s]", g.Cluster, g.Host, g.Process, g.Level, show(g.From), show(g.To), g.Cause)
 }
+
+func (g gap) equal(other gap) bool { return g.String() == other.String() }
 
 func (g gap) names(witness string) bool {
 	switch {
@@ -81,7 +82,7 @@ func (f *fleet) checkLabel(w window, o outcome, mayLack bool) {
 
 // checkRepeated wants a command to repeat all that the pull said was missing.
 func (f *fleet) checkRepeated(w window, o outcome) {
-	if said := one[struct{ Missing gaps }](f.T, o).Missing; len(w.Missing) > 0 && !reflect.DeepEqual(said, w.Missing) {
+	if said := one[struct{ Missing gaps }](f.T, o).Missing; !slices.EqualFunc(said, w.Missing, gap.equal) {
 		f.Errorf("PASSED OFF: %v lacks %v, and yet %v", w, w.Missing, o)
 	}
 }
