@@ -25,6 +25,7 @@ var (
 	long    = flag.Duration("long", 0, "run each storm for this long, with longer faults and with those that need strace")
 	reprise = flag.String("reprise", "", "the program to check (default: build this repository's)")
 	built   = flag.String("witnesses", "", "the folder of a recorded and a stock witness (default: build them)")
+	atOnce  = flag.Int("audits", 0, "audit this many windows of a fleet at once (default: one, and more in a long run)")
 	keep    = flag.String("keep", "", "put the fleets in this folder, and leave those that fail")
 )
 

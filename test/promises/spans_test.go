@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -213,7 +214,7 @@ func (f *fleet) auditAll(spans []span, w *watch, c *client) {
 	f.truth.final = true
 
 	var audits sync.WaitGroup
-	turns := make(chan struct{}, 1+min(5, *long/time.Minute)) // a long run has the machine to itself
+	turns := make(chan struct{}, cmp.Or(*atOnce, 1+min(5, int(*long/time.Minute)))) // a long run has the machine to itself
 	begin := func(audit func()) {
 		turns <- struct{}{}
 		audits.Go(func() {
