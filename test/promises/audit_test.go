@@ -101,9 +101,9 @@ type extent map[string][2]int
 // audit checks a window against what the witnesses printed and their client was told.
 // Then it is put to the further checks.
 func (f *fleet) audit(w window, c *client, further ...func(window, *client, replay)) extent {
-	failed := f.Failed()
+	complaints := f.counted("complaints")
 	defer func() {
-		if f.Failed() == failed {
+		if f.counted("complaints") == complaints {
 			os.RemoveAll(w.dir)
 			os.RemoveAll(w.dir + ".logs")
 		}

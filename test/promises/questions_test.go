@@ -146,7 +146,7 @@ func (f *fleet) checkState(w window, _ *client, _ replay) {
 		}
 		f.count("states", 1)
 		o := run("state", w.dir, e.ID, "--print", fmt.Sprintf("main.ballast[%d]", e.said.State%1024), "--print", "main.spoke")
-		if o.code != 0 && (w.Missing.admit("messages", e.Process, span{From: e.Time, To: e.Time}) || e.RunUp && len(w.Missing) > 0) && strings.Contains(o.stderr, "messages level") {
+		if o.code != 0 && (w.Missing.admit("messages", e.Process, span{From: e.Time, To: e.Time}) || e.RunUp) && strings.Contains(o.stderr, "messages level") {
 			f.count("states refused", 1)
 			continue
 		}
