@@ -15,9 +15,10 @@ import (
 // A race is two requests to one store, from two witnesses. One puts a key, and the other wants it and
 // fails if it is not there. Only their order matters, so the outcome of any delay is known.
 type race struct {
-	key, store, via string
-	putFirst        bool
-	apart           time.Duration // from the first request's sending to the second's answer
+	key, store string
+	via        [2]string // for each request
+	putFirst   bool
+	apart      time.Duration // from the first request's sending to the second's answer
 }
 
 // The first request of a race is made late, by too little to turn it round and by enough. The store is
@@ -31,12 +32,14 @@ func TestNoVerdictIsFalse(t *testing.T) {
 	f.order("messages", inexact)
 	time.Sleep(epoch)
 	var races []race
-	for store, protocols := range map[string][]string{
-		exact: {"http", "grpc", "tcp", "udp", viaProxy}, inexact: {"http", "grpc", "tcp", viaProxy}, outside: {"http", "tcp"},
+	for store, protocols := range map[string][][2]string{
+		exact:   {{"http", "grpc"}, {"tcp", "udp"}, {viaProxy, viaProxy}},
+		inexact: {{"grpc", "grpc"}, {"tcp", "http"}, {viaProxy, "grpc"}},
+		outside: {{"http", "http"}, {"http", "tcp"}},
 	} {
 		for _, via := range protocols {
 			for _, putFirst := range []bool{false, true} {
-				races = append(races, race{key: fmt.Sprint(store, "-", via, "-", putFirst, "."), store: store, via: via, putFirst: putFirst})
+				races = append(races, race{key: fmt.Sprint(store, "-", via[0], "-", via[1], "-", putFirst, "."), store: store, via: via, putFirst: putFirst})
 			}
 		}
 	}
@@ -44,7 +47,7 @@ func TestNoVerdictIsFalse(t *testing.T) {
 	for i, r := range races {
 		began := now()
 		for turn, witness := range []string{first, second} {
-			request := fact.Message{ID: fmt.Sprint(r.key, turn), Route: []fact.Hop{f.hop(witness, "http"), f.hop(r.store, r.via)}}
+			request := fact.Message{ID: fmt.Sprint(r.key, turn), Route: []fact.Hop{f.hop(witness, "http"), f.hop(r.store, r.via[turn])}}
 			if r.putFirst == (turn == 0) {
 				request.Put = r.key
 			} else {
