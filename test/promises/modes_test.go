@@ -35,7 +35,7 @@ func TestHarshStormAtEveryLevel(t *testing.T) {
 	time.Sleep(epoch)
 	storm{fleet: f, client: c, harsh: true, modes: []string{"messages", "auto", "off"}}.blow()
 	f.order("auto", "*")
-	f.auditAll(f.awaitSealingAfterLosses(), w, c)
+	f.auditAll(f.awaitSealing(), w, c)
 }
 
 // order sets the mode of some witnesses, and repeats that until every host has confirmed it.

@@ -20,5 +20,5 @@ func TestHarshStorm(t *testing.T) {
 	c, w := f.load(recorded), f.watchPartial(f.watch())
 	time.Sleep(epoch)
 	storm{fleet: f, client: c, harsh: true}.blow()
-	f.auditAll(f.awaitSealingAfterLosses(), w, c)
+	f.auditAll(f.awaitSealing(), w, c)
 }

@@ -142,25 +142,6 @@ func (f *fleet) awaitSealing() (spans []span) {
 	return spans
 }
 
-// awaitSealingAfterLosses is awaitSealing where a host may have lost its memory and its disk. It then enrols as
-// a second machine of its name, and the documents have an operator remove the first. No other host is touched.
-func (f *fleet) awaitSealingAfterLosses() []span {
-	type host struct {
-		Name     string
-		Machines int
-	}
-	defer background(func(stopped <-chan struct{}) {
-		for sleep(time.Second, stopped) {
-			for _, h := range list[host](f.T, f.ask("hosts")) {
-				if h.Machines > 1 && f.ask("hosts", "remove", h.Name).code == 0 {
-					f.note("remove a lost machine", h.Name)
-				}
-			}
-		}
-	})()
-	return f.awaitSealing()
-}
-
 // awaitWhole is awaitSealing after faults that lose nothing.
 func (f *fleet) awaitWhole() []span {
 	spans := f.awaitSealing()
