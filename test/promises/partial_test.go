@@ -155,12 +155,12 @@ func (f *fleet) sealedFor(witness string, among []span, dice *rand.Rand) (span, 
 }
 
 // watchPartial pulls what there is of the very newest time, and of single witnesses, all through the
-// faults. That is when most is still on its way.
+// faults. That is when most is still on its way. A short run takes only two such windows.
 func (f *fleet) watchPartial(w *watch) *watch {
 	var pulled []window
 	dice, stopOthers := f.dice("watch partial"), w.stop
 	stop := background(func(stopped <-chan struct{}) {
-		for sleep(epoch+upTo(dice, max(epoch, *long/10)), stopped) {
+		for (*long > 0 || len(pulled) < 2) && sleep(epoch+upTo(dice, max(epoch, *long/10)), stopped) {
 			end := now().Add(-upTo(dice, epoch)).Truncate(time.Microsecond)
 			s := span{From: end.Add(-epoch), To: end}
 			if s.From.Before(f.began) {
