@@ -70,6 +70,7 @@ Each bug has a page too, in [bugs/](bugs/).
 - [workload.md](workload.md): Larkspur, and keeping it from flattering the recorder.
 - [standin.md](standin.md): three clusters on one machine, without root.
 - [checking.md](checking.md): a truth that Reprise had no hand in, and the bugs that it showed.
+- [checking-runs.md](checking-runs.md): the seeds and counts of the checks of 0.1 to 0.5.
 - [hardening.md](hardening.md): a majority that forgets, forged tags, and a replay's memory.
 - [attacks.md](attacks.md): what a stranger, a neighbour, a host and a client could do, and could not.
 - [reading.md](reading.md): what reading every line found that no test had, and what stays hand-written.

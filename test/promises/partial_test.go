@@ -109,6 +109,15 @@ func (f *fleet) checkGapTimes(w window, live map[string]*testimony, outputs []ev
 	}
 }
 
+// checkPartialQuestions searches a partial window and looks inside its processes. A history widens
+// slowly where events are missing, so a short run asks only across the messages level.
+func (f *fleet) checkPartialQuestions(w window, c *client, r replay) {
+	if *long > 0 || !w.Missing.lackEvents() {
+		f.checkSearches(w, c, r)
+		f.checkState(w, c, r)
+	}
+}
+
 // pullProcess pulls one witness's time, which must then be exact throughout.
 func (f *fleet) pullProcess(s span, witness string, flags ...string) (window, outcome) {
 	w, o := f.pull(s, append(flags, "--process", witness)...)

@@ -238,7 +238,7 @@ func (f *fleet) auditAll(spans []span, w *watch, c *client) {
 		}
 	}
 	for _, s := range unsealed(spans) {
-		auditPieces(s, []func(window, *client, replay){f.checkSearches, f.checkState}, "--partial")
+		auditPieces(s, []func(window, *client, replay){f.checkPartialQuestions}, "--partial")
 	}
 	for _, witness := range recorded {
 		if unsealed(spans) == nil || *long == 0 && f.counted("single witnesses") > 0 {
