@@ -80,9 +80,13 @@ func (f *fleet) checkLabel(w window, o outcome, mayLack bool) {
 	}
 }
 
-// checkRepeated wants a command to repeat all that the pull said was missing.
+// checkRepeated wants a command to repeat all that the pull said was missing. A rerun has gaps of its own.
 func (f *fleet) checkRepeated(w window, o outcome) {
-	if said := one[struct{ Missing gaps }](f.T, o).Missing; !slices.EqualFunc(said, w.Missing, gap.equal) {
+	said := one[struct {
+		Missing gaps
+		Derived string
+	}](f.T, o)
+	if said.Derived == "" && !slices.EqualFunc(said.Missing, w.Missing, gap.equal) {
 		f.Errorf("PASSED OFF: %v lacks %v, and yet %v", w, w.Missing, o)
 	}
 }
