@@ -179,7 +179,8 @@ func (f *fleet) watchPartial(w *watch) *watch {
 			if s.From.Before(f.began) {
 				continue
 			}
-			got, o := window{}, outcome{}
+			var got window
+			var o outcome
 			if dice.IntN(2) == 0 {
 				got, o = f.pull(s, "--partial")
 			} else {
