@@ -80,3 +80,13 @@ It was not measured on a quiet machine. `nameBinary` still hashes the whole bina
 - **Header tags.** A delivery whose header names a sender on a removed host does not reach `Run.Heard`. So behind a named proxy that host is taken for outside.
 - **Detectors.** The claims, the notes in the host folder and in `/dev/shm`, and the strays' locks and datagrams remain. The last are the only way to see, on an enrolled machine, a service whose own folder has no agent. Their three known issues are in `docs/known-issues.md`.
 - **An inventory** of what should be recorded, and a platform's statement of a machine's death, are not built; a termination hook must run `hosts remove`.
+
+## Case D1 on a starved machine
+
+D1 (the agent returns to a full host folder) failed now and then with "nothing was sealed in 62 s". Three copies at once on 8 cores, at a load
+average of 250, all failed. One alone passed, at a load of 120 to 200. In the three, the agent was up and shipping: the cluster stored about 500 MB,
+while the services offer up to 20 MB a second, and the folder had 13 to 46 MB free again. But the host's promise stayed near the time of the restart,
+so later time was `open`. Nothing was sealed wrongly.
+
+The likely cause is that the agent had too little CPU to overtake its services. That is not proved, and 0.5 was not run under the same load.
+Nothing was changed. An agent that is behind could order its services to stop recording until it has caught up; that is not built.
