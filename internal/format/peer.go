@@ -80,3 +80,12 @@ func (c *coder) membership(s *Summary) {
 		})
 	}
 }
+
+// callers codes each run's Callers.
+func (c *coder) callers(s *Summary) {
+	for _, report := range s.Reports {
+		for i := range report.Runs {
+			list(c, &report.Runs[i].Callers, func(id *ProcessID) { set(c, id, ProcessID(c.uint(uint64(*id)))) })
+		}
+	}
+}

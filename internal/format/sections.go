@@ -13,6 +13,7 @@ var sections = []section{
 	{3, (*coder).latestLevels},
 	{4, (*coder).membership},
 	{5, (*coder).clocks},
+	{6, (*coder).callers},
 }
 
 type section struct {

@@ -148,6 +148,10 @@ type Run struct {
 	Tally
 	Hole  *Hole   // set if the run begins with a hole
 	Heard []Heard // in order of sender
+
+	// Callers are the senders of the requests that it knew only by their headers, in order. Replies do not count, since a
+	// proxy's cache may hold one from a process that ended long ago.
+	Callers []ProcessID
 }
 
 // Heard is what a run read from one recorded sender, by the numbers of the sender's writes.

@@ -111,6 +111,7 @@ func (v *Verdict) spoil() {
 	for _, s := range v.segments {
 		v.blockSpoiled(s)
 		v.checkRemoved(s)
+		v.checkCallers(s)
 	}
 }
 

@@ -102,7 +102,7 @@ func (d *Digest) addReport(s *format.Summary, r *format.Report) {
 				d.needed[writer] = max(d.needed[writer], heard.LastNeeded)
 			}
 		}
-		stored.Heard = nil
+		stored.Heard, stored.Callers = nil, nil
 		h.runs, done = append(h.runs, stored), done+events(run)
 	}
 	for _, image := range r.Images {
