@@ -47,6 +47,14 @@ Through NAT or a TCP proxy, neither end can tell a recorded peer from an outside
 
 This is a refusal, and identifies nobody. The next step is for agents to give a confirmed pair to both processes, so that the fault can fire.
 
+### Datagrams
+
+The branch `faults-datagrams` has each process report the lowest 32 fingerprints of what it sent, and of what it read without tags. A fingerprint is of the bytes and the source port, or from 16 bytes of the bytes alone. A match refuses a fault in that direction, if its kind acts on datagrams.
+It refused rightly through a UDP relay. But in `TestEachFaultTakesEffectAtTheMessagesLevel` it refused a partition of Larkspur that passes without it, because some of a booking's datagrams had reached a ledger without tags in the last 10 s. Why they had none was not found; a restart or a backlog is likely.
+So it is left out. Next: forget a source's fingerprints once a tagged datagram comes from it, and count none from just after a bind.
+
+The earlier test of this issue removed the listener's directory entries from under a running client, and passed with no fix. It now sends through a relay.
+
 ## What was seen
 
 `TestLinksAndFaultsCrossRealProxies` and `TestLinksAndFaultsCrossTranslatedAddresses` give each message a text of its own, and compare the two ends of each link.
@@ -55,7 +63,7 @@ Over 18 routes, through nginx, HAProxy, DNAT and SNAT, one run of each compared 
 ## Traps, and what is left
 
 - `Headed` without `Tagged` means that a record's `Peer` is beyond the socket. `Accept` must not give that to the socket, whose next message may be another's.
-- The seal does not hear of a header's sender. A process on a removed host that calls through a named proxy is shown by its id, unlinked, and does not make the time partial. A cached reply can name a process that is long dead, so only requests could count.
+- The seal hears of a header's sender only for requests, [and not for replies](bugs/N-caller-behind-a-named-proxy.md).
 - A partition holds an HTTP message's head, and not the rest of a body that is under way. The socket would have to know whose body it carries, and on HTTP/2 that is several senders'.
 - `pairing` holds every tagged send and delivery in memory, as it does [untagged ones](bugs/N-pairing-holds-every-message.md).
 - Payloads through a proxy are still stored, and the UDP tags are still there.

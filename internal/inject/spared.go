@@ -20,7 +20,7 @@ type blindSpots struct {
 type connection struct{ client, server *fault.Stream }
 
 // findBlindSpots pairs the streams without tags. Both ends must have reported one, since to either alone the other may as
-// well be an outside peer. They have one listener's address; or, through NAT or a TCP proxy, they began with the same bytes.
+// well be an outside peer. They have one listener's address; or, through NAT, a TCP proxy or a Unix socket, they began with the same bytes.
 func findBlindSpots(receipts map[string][]byte) (b blindSpots) {
 	type place struct{ listener, network string }
 	var clients []*fault.Stream
@@ -37,8 +37,9 @@ func findBlindSpots(receipts map[string][]byte) (b blindSpots) {
 			case s.Dialled:
 				clients = append(clients, s)
 			default:
-				at := place{s.Listener, s.Network}
-				byPlace[at] = append(byPlace[at], s)
+				if at := (place{s.Listener, s.Network}); s.Listener != "" { // the server of a Unix stream reports none
+					byPlace[at] = append(byPlace[at], s)
+				}
 				for _, digest := range s.Openings {
 					byOpening[digest] = append(byOpening[digest], s)
 				}

@@ -23,6 +23,9 @@ func TestOnlyAFaultThatSparesARecordedSenderIsRefused(t *testing.T) {
 			fault.Stream{Name: "web", Cluster: "us", Listener: "10.0.0.2:82", Dialled: true, Headed: true, Openings: []uint32{10}},
 			fault.Stream{Name: "web", Cluster: "us", Listener: "10.0.0.2:81", Dialled: true},
 			fault.Stream{Name: "web", Cluster: "us", Listener: "127.0.0.1:90", Network: "us-1", Dialled: true},
+			fault.Stream{Name: "web", Cluster: "us", Listener: "/run/a.sock", Dialled: true, Openings: []uint32{20}},
+			fault.Stream{Name: "sidecar", Cluster: "us", Openings: []uint32{20}},
+			fault.Stream{Name: "admin", Cluster: "us", Unlisted: true, Openings: []uint32{22}},
 		),
 		"eu-1": receipt(
 			fault.Stream{Name: "inherited", Cluster: "eu", Listener: "10.0.0.2:80", Unlisted: true},
@@ -49,6 +52,8 @@ func TestOnlyAFaultThatSparesARecordedSenderIsRefused(t *testing.T) {
 		{fault.Fault{Kind: "delay", From: "web", To: "sharer,scraped"}, false},
 		{fault.Fault{Kind: "partition", Between: []fault.Globs{"web", "translated"}}, true},
 		{fault.Fault{Kind: "partition", Between: []fault.Globs{"web", "public,rpc"}}, false},
+		{fault.Fault{Kind: "delay", From: "sidecar", To: "web"}, true},
+		{fault.Fault{Kind: "delay", From: "web", To: "admin"}, false},
 		{fault.Fault{Kind: "reset", To: "blocking"}, true},
 		{fault.Fault{Kind: "partition", Between: []fault.Globs{"sa", "ap"}}, true},
 		{fault.Fault{Kind: "delay", To: "blocking", Method: "Commit"}, false},

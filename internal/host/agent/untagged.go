@@ -66,7 +66,7 @@ func (r *recentUntagged) list(cluster string) (streams []fault.Stream) {
 	}
 	boot, err := hostdir.BootID()
 	for u, recent := range r.seen {
-		s := fault.Stream{Name: u.Name, Service: u.Service, Cluster: cluster, Dialled: u.Dialled, Unlisted: u.Unlisted, Unheld: u.Unheld, Headed: u.Headed}
+		s := fault.Stream{Name: u.Name, Service: u.Service, Cluster: cluster, Listener: u.Path, Dialled: u.Dialled, Unlisted: u.Unlisted, Unheld: u.Unheld, Headed: u.Headed}
 		if u.Listener.IsValid() {
 			s.Listener = u.Listener.String()
 		}

@@ -146,11 +146,13 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 		if r.Result > 0 && s.remote.IsValid() {
 			f.notePeer(keyOf(s.remote), format.Peer{From: r.Time, To: r.Time, Outside: true})
 			f.notePort(keyOf(s.remote), s.portOfClient(), false)
-			f.noteUntagged(id, r, s)
 			if s.stream {
 				f.noteConnection(id, s, s.otherEnd())
 			}
 			f.noteDatagrams(s)
+		}
+		if r.Result > 0 {
+			f.noteUntagged(id, r, s)
 		}
 		f.notePath(s, r)
 	case unix.SYS_READ, unix.SYS_READV, unix.SYS_RECVFROM, unix.SYS_RECVMSG:
@@ -177,13 +179,15 @@ func (f *flush) noteRead(m *mark, r *abi.Record, known sockets) {
 		remote, port = netip.AddrPortFrom(sender.Addr(), 0), sender.Port()
 	}
 	f.noteConnection(m.Process.ID, s, sender)
+	if r.Peer == 0 {
+		f.noteUntagged(m.Process.ID, r, s)
+	}
 	read := format.Peer{From: r.Time, To: r.Time, Answered: true, Outside: true}
 	if remote.IsValid() {
 		read.Outside = r.Peer == 0 // or else only this read's tag is missing
 		f.notePeer(keyOf(remote), read)
 		if read.Outside {
 			f.notePort(keyOf(remote), port, true)
-			f.noteUntagged(m.Process.ID, r, s)
 		}
 		f.noteDatagrams(s)
 	} else if r.Kind == abi.Read && !known.whole { // it may be any socket that was open when the last collector stopped

@@ -8,10 +8,11 @@ import (
 )
 
 // Untagged says that a process has had bytes without tags, on a stream to or from a listener's address.
-// With no Listener, it says only that the process is Unheld.
+// A report of a Unix stream, or that the process is Unheld, has no Listener.
 type Untagged struct {
 	Name, Service string
 	Listener      netip.AddrPort
+	Path          string // the Unix socket that it dialled
 	Dialled       bool   // the process is the client
 	Network       uint64 // as in abi.Ring
 	Unlisted      bool   // likewise
@@ -28,13 +29,15 @@ type opening struct {
 type untaggedKey struct {
 	process  format.ProcessID
 	listener netip.AddrPort
+	path     string
 	dialled  bool
 	opening
 }
 
 // noteUntagged is told of bytes whose sender or receiver is not known. A stream that has had tags knows its peer's name.
 func (f *flush) noteUntagged(id format.ProcessID, r *abi.Record, s socket) {
-	if f.config.Untagged == nil || !s.stream || s.tagged {
+	isStream := s.stream && s.remote.IsValid() || r.Conn != 0 && !s.remote.IsValid() && !s.local.IsValid() // of TCP, or Unix
+	if f.config.Untagged == nil || !isStream || s.tagged {
 		return
 	}
 	began := s.began
@@ -53,14 +56,14 @@ func (f *flush) noteUntagged(id format.ProcessID, r *abi.Record, s socket) {
 }
 
 func (f *flush) addUntagged(id format.ProcessID, s socket) {
-	key := untaggedKey{id, s.local, s.remote.Port() != 0, s.began}
+	key := untaggedKey{id, s.local, s.path, s.remote.Port() != 0 || s.path != "", s.began}
 	if key.dialled {
 		key.listener = s.remote
 	}
 	if f.traffic.untagged == nil {
 		f.traffic.untagged = map[untaggedKey]bool{}
 	}
-	if key.listener.IsValid() && len(f.traffic.untagged) < mostConnections {
+	if (key.listener.IsValid() || !s.remote.IsValid()) && len(f.traffic.untagged) < mostConnections {
 		f.traffic.untagged[key] = true
 	}
 }
@@ -82,7 +85,7 @@ func (f *flush) tellUntagged() {
 			continue
 		}
 		u := Untagged{
-			Name: m.Process.Name, Service: m.Process.Service, Listener: key.listener, Dialled: key.dialled,
+			Name: m.Process.Name, Service: m.Process.Service, Listener: key.listener, Path: key.path, Dialled: key.dialled,
 			Network: f.views[key.process].Network, Unlisted: ring.Unlisted(),
 			Headed: key.carrier && ring.MakesHeaders() && !(key.dialled && format.IsPublic(key.listener.Addr())),
 		}

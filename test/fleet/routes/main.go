@@ -1,7 +1,8 @@
 // Routes makes HTTP and gRPC calls by several routes, and says what it saw. Each message has a text that no other has.
 //
-//	routes serve IP                          HTTP/1 and HTTP/2 at port 7001, gRPC at 7002, lines of text at 7003, and x/net's HTTP/2 at 7004
-//	routes call NAME ROUTE=PROTOCOL://HOST   PROTOCOL is http, http2, grpc, stream or tcp
+//	routes serve IP                          HTTP/1 and HTTP/2 at port 7001, gRPC at 7002, lines of text at 7003, x/net's HTTP/2 at 7004,
+//	                                         and lines of text at the Unix socket @IP:7006
+//	routes call NAME ROUTE=PROTOCOL://HOST   PROTOCOL is http, http2, grpc, stream, body, tcp or unix
 //	routes proxy ADDRESS TARGET              an HTTP proxy that prints the tags that it passes on
 package main
 
@@ -76,10 +77,15 @@ func serve(ip string) {
 	go serveGRPC(must(net.Listen("tcp", ip+":7002")))
 	go serveLines(must(net.Listen("tcp", ip+":7003")))
 	go serveWithoutHooks(must(net.Listen("tcp", ip+":7004")))
+	go serveLines(must(net.Listen("unix", "@"+ip+":7006")))
 	var tried sync.Map
 	server := http.Server{Addr: ip + ":7001", Protocols: protocols(true, true), Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		request, _ := io.ReadAll(r.Body) // a short one shows in the answer
 		look(r.Header, r.Trailer)
+		for r.URL.Path == "/endless" && http.NewResponseController(w).Flush() == nil && r.Context().Err() == nil {
+			fmt.Fprintln(w, answer(""))
+			time.Sleep(100 * time.Millisecond)
+		}
 		if _, again := tried.LoadOrStore(string(request), true); !again && strings.HasPrefix(r.URL.Path, "/retried") {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
@@ -141,7 +147,9 @@ func proxy(address, target string) {
 type asker func(ctx context.Context, request string) error
 
 func call(caller, route string, to *url.URL) {
-	ask := map[string]func(route string, to *url.URL) asker{"http": overHTTP, "http2": overHTTP, "grpc": overGRPC, "stream": overStream, "tcp": overTCP}[to.Scheme](route, to)
+	ask := map[string]func(route string, to *url.URL) asker{
+		"http": overHTTP, "http2": overHTTP, "grpc": overGRPC, "stream": overStream, "body": overBody, "tcp": overSocket, "unix": overSocket,
+	}[to.Scheme](route, to)
 	for n := 1; ; n++ {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 		err := ask(ctx, fmt.Sprintf("text-%s-%s-%d;", route, caller, n))
@@ -223,11 +231,34 @@ func overStream(_ string, to *url.URL) asker {
 	}
 }
 
-func overTCP(_ string, to *url.URL) asker {
+// overBody asks nothing, and takes the next line of one reply that has no end.
+func overBody(_ string, to *url.URL) asker {
+	var lines *bufio.Reader
+	return func(context.Context, string) error {
+		if lines == nil {
+			reply, err := http.Get("http://" + to.Host + "/endless") //nolint:bodyclose // it is read for ever
+			if err != nil {
+				return err
+			}
+			lines = bufio.NewReader(reply.Body)
+		}
+		_, err := lines.ReadString('\n')
+		if err != nil {
+			lines = nil
+		}
+		return err
+	}
+}
+
+func overSocket(_ string, to *url.URL) asker {
+	address := to.Host
+	if to.Scheme == "unix" {
+		address = "@" + address
+	}
 	var c net.Conn
 	return func(ctx context.Context, request string) (err error) {
 		if c == nil {
-			if c, err = net.Dial("tcp", to.Host); err != nil {
+			if c, err = net.Dial(to.Scheme, address); err != nil {
 				return err
 			}
 		}
