@@ -221,3 +221,13 @@ func BenchmarkScanOfALogLine(b *testing.B) {
 		scanner.Scan(line)
 	}
 }
+
+func TestARunShorterThanItsQuantumIsSearched(t *testing.T) {
+	for n := 1; n <= 10; n++ {
+		for _, letter := range []string{"a", "A", "2"} {
+			if ok, _ := found([]byte("; "+strings.Repeat(letter, n)+"; text-"), "text-"); !ok {
+				t.Errorf("the text is not found after %d of %q", n, letter)
+			}
+		}
+	}
+}

@@ -232,7 +232,7 @@ func (s *scan) examineRun(a *armor, run []byte) {
 	mayBeData := len(run) > a.longest && share(run, a.mix[0]) > a.minShare && share(run, a.mix[1]) > a.minShare
 	opacity, hadProtobuf, understood := s.Opacity, s.Protobuf, false
 	plain := make([]byte, 0, len(run))
-	for offset := range a.quantum {
+	for offset := range min(a.quantum, len(run)) {
 		plain, _ = a.decode(plain[:0], run[offset:]) // the last letters may stand for no whole byte
 		s.Opacity = Plain
 		switch {
