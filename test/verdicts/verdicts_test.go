@@ -208,3 +208,14 @@ func TestAProcessAtTheMessagesLevelIsAnOutsidePeer(t *testing.T) {
 		t.Errorf("a delay in the ledger itself exits %d: %s", code, stderr)
 	}
 }
+
+// Both runs have the symptom.
+func TestASymptomInAnUndecodedBodyIsNotAbsent(t *testing.T) {
+	f := newFleet(t)
+	f.add("desk", desk, nil)
+	f.up(desk)
+	began := time.Now()
+	f.call("GET", desk, "/packed?seat=seat-1")
+	window := f.pull("window", began, time.Now().Add(time.Second))
+	f.expect(window, f.delivery(window, "desk", "seat-1"), "20ms", doubleBooking, "", "inconclusive", "could not be decoded")
+}

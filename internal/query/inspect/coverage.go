@@ -65,6 +65,16 @@ func (u Uncovered) String() string {
 	return fmt.Sprintf(reasons[u.Reason], u.Count) + " " + strings.Join(events, ", ")
 }
 
+// UndecodedBodies returns, for each process that has any, an HTTP body that could not be decompressed.
+func (c Coverage) UndecodedBodies() []format.EventID {
+	for _, u := range c {
+		if u.Reason == undecodedBody {
+			return u.First
+		}
+	}
+	return nil
+}
+
 // List puts it in words.
 func (c Coverage) List() (list []string) {
 	for _, u := range c {

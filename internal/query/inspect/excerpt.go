@@ -26,6 +26,10 @@ func (in *Inspector) Holding(ctx context.Context, q Search) (func(*Event) bool, 
 // FindIn is Find without the links. It replays only an excerpt: a window that has some of this
 // one's events, under the same numbers. That may be this window itself.
 func (in *Inspector) FindIn(ctx context.Context, excerpt *window.Window, q Search) ([]Message, error) {
+	if q.Covered != nil {
+		q.tally = new(tally)
+		defer func() { *q.Covered = q.tally.coverage() }()
+	}
 	other, segments := New(excerpt), map[*window.Segment]bool{}
 	choose, err := other.chooser(q.Processes, q.From, q.To)
 	if err != nil {

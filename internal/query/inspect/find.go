@@ -24,6 +24,8 @@ type Search struct {
 	WholeBodies bool
 	// Most, if not 0, ends a search with ErrCrowded once one replay has found more than so many.
 	Most int
+	// Covered, if set, is given what FindIn could not see into.
+	Covered *Coverage
 	// Remember keeps beside the window what makes a Stepper quick in the epochs that were searched.
 	Remember bool
 	Progress func(done, total uint64)

@@ -23,6 +23,7 @@ type run struct {
 	storyRequests []*storyRequest           // those that hold it
 	storyCalls    map[channel]*storyRequest // those of them whose channels no other RPC has taken
 
+	coverage inspect.Coverage
 	timeline *timeline // once it has been read
 }
 
@@ -45,7 +46,7 @@ func observe(ctx context.Context, in *inspect.Inspector, p Predicate, from int64
 	if original != nil {
 		r.inherit(original)
 	}
-	said, err := diff.Hear(ctx, in, in.Window, inspect.Search{From: from, To: in.To, WholeBodies: true})
+	said, err := diff.Hear(ctx, in, in.Window, inspect.Search{From: from, To: in.To, WholeBodies: true, Covered: &r.coverage})
 	for i := range said {
 		r.hear(&said[i], p)
 	}

@@ -153,7 +153,7 @@ func (s *silence) storyEnd() (end int64) {
 
 func (s *silence) objection() *objection {
 	if s.report.FirstDifference == nil && s.end == s.recorded.in.To {
-		return cmp.Or(s.alarmGone(), s.ambiguity())
+		return cmp.Or(s.alarmGone(), s.ambiguity(), s.undecoded())
 	}
 	var check int64
 	var missed *objection
@@ -178,7 +178,7 @@ func (s *silence) objection() *objection {
 			}
 		}
 	}
-	return cmp.Or(s.endsTooSoon(), s.doubt(processes, bound), s.unfinished(), s.alarmGone(), missed, s.ambiguity())
+	return cmp.Or(s.endsTooSoon(), s.doubt(processes, bound), s.unfinished(), s.alarmGone(), missed, s.ambiguity(), s.undecoded())
 }
 
 func (s *silence) endsTooSoon() *objection {
@@ -270,6 +270,18 @@ func (s *silence) alarmGone() *objection {
 		}
 	}
 	return nil
+}
+
+// undecoded objects to a body that may hide the symptom. A symptom that the recording shows in plain is taken to stay so, unless only the rerun has such bodies.
+func (s *silence) undecoded() *objection {
+	was, is := s.recorded.coverage.UndecodedBodies(), s.changed.coverage.UndecodedBodies()
+	if len(was)+len(is) == 0 || s.cured && len(was) > 0 {
+		return nil
+	}
+	return &objection{
+		why:    fmt.Sprintf("The symptom may be in a body that could not be decoded, such as that of %v", slices.Concat(is, was)[0]),
+		remedy: "have the service compress with gzip, deflate or zstd, or apply the change live",
+	}
 }
 
 // ambiguity objects if no symptom holds the story's text, and yet some may belong to the story.

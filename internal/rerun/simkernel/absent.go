@@ -12,6 +12,8 @@ import (
 // A recorded process that is missing, or at the messages level, cannot be rerun. It is played like any outside peer, from what its
 // peers read. That is right for as long as they send it what they sent it, when they did.
 
+const exactTime = "rerun a time in which every process is exact: `reprise windows` lists them"
+
 // isWithAbsentPeer reports whether the other end is a recorded process that is not rerun.
 func (t *talk) isWithAbsentPeer() bool {
 	w, o := t.socket.owner.world, t.script
@@ -57,7 +59,7 @@ func (t *talk) doubtAbsentPeer() {
 	if at := window.Time(t.strayed); d.Time.IsZero() || at.Before(d.Time) {
 		d.Time = at
 	}
-	d.Remedy = "rerun a time in which every process is exact: `reprise windows` lists them"
+	d.Remedy = exactTime
 }
 
 // doubtAbsentPeers lists the recorded writes to such peers that the rerun never made. All who talk to them may affect each other through them.

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/shim/abi"
 )
@@ -98,7 +99,7 @@ func (p *process) objection(r *abi.Record, q *Question) string {
 		if s.lacks(r) {
 			return "a message that it had read did not come"
 		}
-		if s.outside() && r.Flags&(abi.Tagged|abi.Kept) == abi.Tagged && p.world.changed {
+		if r.Flags&(abi.Tagged|abi.Kept) == abi.Tagged && p.world.changed && slices.Contains(p.world.Absent, format.ProcessID(r.Peer)) {
 			return "it read from a process that is not rerun"
 		}
 	case baseline.IsRead(r.Op):

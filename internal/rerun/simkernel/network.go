@@ -491,7 +491,11 @@ func (s *socket) chooseReader(first *socket, address []byte) *socket {
 func (s *socket) sendDatagram(q *Question, r *abi.Record) {
 	address := s.destination(q)
 	s.chooseAddress(address)
-	if to, _ := s.find(address, abi.Datagrams); to != nil {
+	to, simulated := s.find(address, abi.Datagrams)
+	if !simulated && len(s.owner.world.Absent) > 0 {
+		s.owner.doubt(r.Seq, baseline.Address(address), "a datagram may have gone to a process that is not recorded exactly, which went on as in the recording").Remedy = exactTime
+	}
+	if to != nil {
 		shares := func(c *socket) bool {
 			return c.descriptors > 0 && c.owner != to.owner && c.owner.Process.Host == to.owner.Process.Host && baseline.Address(c.local) == baseline.Address(to.local)
 		}
