@@ -99,6 +99,9 @@ func removeNotes(t *testing.T, path string) {
 func wantOneSighting(t *testing.T, path string) {
 	t.Helper()
 	awaitNoClaim(t, path) // so only its note can show it
+	var folder unix.Stat_t
+	must(t, unix.Stat(path, &folder))
+	awaitNoClaimUnder(t, abi.InodeKey(folder.Dev, folder.Ino)) // the service may know the folder by another path
 	d := openHost(t, path)
 	if !sighted(t, d) || sighted(t, d) {
 		t.Error("the next agent did not learn of the service just once")

@@ -239,12 +239,14 @@ func TestAServiceThatLeavesNoRingWhileTheAgentIsDownIsAHole(t *testing.T) {
 }
 
 // awaitNoClaim waits until the kernel has released the claims of processes that have ended, which it may do after their exit.
-func awaitNoClaim(t *testing.T, path string) {
+func awaitNoClaim(t *testing.T, path string) { awaitNoClaimUnder(t, abi.PathKey([]byte(path))) }
+
+func awaitNoClaimUnder(t *testing.T, key abi.ClaimKey) {
 	fd, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
 	must(t, err)
 	defer unix.Close(fd)
 	for start := time.Now(); ; time.Sleep(time.Millisecond) {
-		lock := unix.Flock_t{Type: unix.F_WRLCK, Start: abi.PathKey([]byte(path)).Start(), Len: abi.ClaimTags}
+		lock := unix.Flock_t{Type: unix.F_WRLCK, Start: key.Start(), Len: abi.ClaimTags}
 		must(t, unix.FcntlFlock(uintptr(fd), unix.F_OFD_GETLK, &lock))
 		if lock.Type == unix.F_UNLCK {
 			return
