@@ -9,7 +9,8 @@ the promises 290 s. Fleets mostly wait, and compilers never do.
 **First try: half of the cores for fleets, and half for the rest, all at once.** The hope was that each half would hide the other's time. On a machine that had other work too, it took 1,231 s, the fleets alone 1,216.
 The fleet of 120 processes left 36,161 of 51,507 requests unanswered, and two fleets had services that fell behind and took all cores, so their time was not sealed. A fleet needs few cores on average, and many in bursts, as when it replays.
 
-**Chosen: stages.** Compilers and unit tests first, then fleets and promises together on all cores, then the large fleet alone. The simulation has its own clock, so it runs beside all of them at the lowest priority.
+**Chosen: stages.** Compilers and unit tests first, then fleets and promises together on all cores, then the large fleet alone. The simulation has its own clock, so at first it ran beside all of them at the lowest priority.
+That was wrong on a virtual machine whose host was busy: it used up the machine's share, 55% of the time was stolen, and priorities inside mean nothing to the host. It now ends with the first stage.
 So a fleet does not have cores of its own. That was not tried fleet by fleet.
 
 **One run, not two.** `.ci/run` could run plain `make test` and then the rest. Conformance would then run a third time, since some of its subtests need PostgreSQL and Redis. It runs `make test FULL=1`, which has every test of the plain tier.

@@ -12,8 +12,6 @@ import (
 	"sync"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // A step is a shell command. $CORES in it is the number of cores.
@@ -27,11 +25,7 @@ type stage []lane
 
 // A plan is stages that run one after another. Tests of whole fleets run in real time, and a
 // compiler beside them would starve their services, so the two kinds of work have separate stages.
-type plan struct {
-	stages []stage
-	// background runs beside all the stages, at the lowest priority. It is for work with no deadline in real time.
-	background lane
-}
+type plan []stage
 
 // minParallelCores is the least on which steps run at the same time.
 const minParallelCores = 16
@@ -59,27 +53,15 @@ type runner struct {
 }
 
 func (r *runner) run(ctx context.Context, p plan) {
-	var background sync.WaitGroup
-	r.start(&background, func() {
-		runtime.LockOSThread()                                     // never unlocked, so the priority ends with the goroutine
-		_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), 19) // anyone may lower their own
-		r.runLane(ctx, p.background)
-	})
-	for _, s := range p.stages {
+	for _, s := range p {
 		var lanes sync.WaitGroup
 		for _, l := range s {
-			r.start(&lanes, func() { r.runLane(ctx, l) })
+			lanes.Go(func() { r.runLane(ctx, l) })
+			if runtime.NumCPU() < minParallelCores {
+				lanes.Wait()
+			}
 		}
 		lanes.Wait()
-	}
-	background.Wait()
-}
-
-// start runs work in a group. On a small machine it also waits for it.
-func (r *runner) start(group *sync.WaitGroup, work func()) {
-	group.Go(work)
-	if runtime.NumCPU() < minParallelCores {
-		group.Wait()
 	}
 }
 

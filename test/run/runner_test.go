@@ -9,8 +9,8 @@ func TestAFailedStepIsReportedAndStopsNoOther(t *testing.T) {
 	var out strings.Builder
 	runner := runner{out: &out}
 	runner.run(t.Context(), plan{
-		stages:     []stage{{{{"broken", "echo why; false; echo unreachable"}, {"next", `test "$CORES" -gt 0`}}}, {{{"later", "true"}}}},
-		background: lane{{"beside", `test "$(nice)" -eq 19`}},
+		{{{"broken", "echo why; false; echo unreachable"}, {"next", `test "$CORES" -gt 0`}}, {{"beside", "true"}}},
+		{{{"later", "true"}}},
 	})
 	results := runner.results
 	if len(results) != 4 {

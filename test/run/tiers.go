@@ -36,8 +36,9 @@ CGO_ENABLED=1 go test -race -timeout 30m ./internal/connlimit ./internal/metrics
 	./internal/host/spool ./internal/store/client ./internal/store/disk ./internal/store/pack ./internal/store/archive ./internal/store/retention`}
 )
 
+// The simulation has its own clock, so it can give way to all other steps.
 func simulation(flags string) step {
-	return step{"simulation", "go test -timeout 80m ./test/simulation " + flags}
+	return step{"simulation", "nice -n 19 go test -timeout 80m ./test/simulation " + flags}
 }
 
 // The steps from here on build what they test, which Go's test cache cannot see, so they pass -count 1.
@@ -72,17 +73,14 @@ func asRoot() string {
 // check leaves out the packages whose tests build services, or run nodes for many seconds.
 func check() plan {
 	const slow = `/test/deploy$|/larkspur|/bench|/internal/(cli|web|instrument|replay|query/(inspect|export)|host/agent|store/(catalog|recorder))$`
-	return plan{stages: []stage{{{vet}, {{"short", unitTests(slow)}}}}}
+	return plan{{{vet}, {{"short", unitTests(slow)}}}}
 }
 
 // test needs only Go and make.
 func test() plan {
 	return plan{
-		stages: []stage{
-			{{{"unit", unitTests(`/test/deploy$`)}}, {conformance("conformance", "")}, {vet, lint, race, releases}},
-			{{fleets("fleet", "-run '^("+fewFleets+")$'")}},
-		},
-		background: lane{simulation("")},
+		{{{"unit", unitTests(`/test/deploy$`)}}, {conformance("conformance", "")}, {vet, lint, race, releases}, {simulation("")}},
+		{{fleets("fleet", "-run '^("+fewFleets+")$'")}},
 	}
 }
 
@@ -95,20 +93,18 @@ func full() plan {
 	useOtherPrograms()
 	root := asRoot()
 	return plan{
-		stages: []stage{
-			{
-				{conformance("conformance", root), conformance("conformance-next", "-go go1.27.3 -grpc v1.81.1")},
-				{{"unit", unitTests("^$")}},
-				{vet, lint, race, releases},
-			},
-			{
-				{fleets("fleet", root+" -skip "+large)},
-				{promises("promises", "")},
-				{verdicts, {"demo", "make -s demo ARGS=-page=false"}},
-			},
-			{{fleets("large-fleet", root+" -run "+large)}},
+		{
+			{conformance("conformance", root), conformance("conformance-next", "-go go1.27.3 -grpc v1.81.1")},
+			{{"unit", unitTests("^$")}},
+			{vet, lint, race, releases},
+			{simulation("-seeds 2048")},
 		},
-		background: lane{simulation("-seeds 2048")},
+		{
+			{fleets("fleet", root+" -skip "+large)},
+			{promises("promises", "")},
+			{verdicts, {"demo", "make -s demo ARGS=-page=false"}},
+		},
+		{{fleets("large-fleet", root+" -run "+large)}},
 	}
 }
 
@@ -117,7 +113,7 @@ func soak() plan {
 	useOtherPrograms()
 	seed := 10_000 + rand.IntN(900_000) // the simulation keeps those from a million up for its other modes
 	fmt.Println("The seeds begin at", seed)
-	return plan{stages: []stage{{{
+	return plan{{{
 		simulation(fmt.Sprintf("-count 1 -first %d -seeds 3000 -astray 1000 -changing 300", seed)),
 		conformance("racy-programs", "-run TestSoak -rounds 1000"),
 		promises("storms", fmt.Sprintf("-run Storm -long 10m -seed %d", seed)),
@@ -125,7 +121,7 @@ func soak() plan {
 		{"planted-in-simulation", "go test -timeout 0 -count 1 -tags planted -run Planted ./test/simulation"},
 		promises("planted-in-promises", "-tags planted -run Planted"),
 		{"known-issues", "go run ./test/known"},
-	}}}}
+	}}}
 }
 
 // useOtherPrograms turns on the tests that package needs would skip.
