@@ -39,13 +39,16 @@ A second pass, from 8459898 to f828eaa, found no test removed and no assertion l
 the idle server must be asleep after its silence too, a near miss is delayed by its recorded margin, and the fixture of `final_test.go` in `internal/store/catalog` begins 15 s later, for no stated reason.
 The seeds that had failed are now kept, and the estimate no longer spreads a jump over seconds. But `mayHaveRisenPast` still allows for the whole jump, up to 2.1 s, which should go.
 
+A third, to 82ca51c, found none weaker either. The promises' audit now excuses a line only by a listed gap at its time, and takes any change of a sealed span for a broken promise.
+A rerun across a lost host is no longer refused; its test demands instead that the lost process stays silent, and that the verdict is inconclusive.
+
 Many pages in `bugs/` still name tests that went with their features.
 
 ## Trying to break the fixes
 
 | Class | Tried | Found |
 |---|---|---|
-| Verdicts | About ten staged races, with real PostgreSQL and Redis | Seven false verdicts, each `confirmed`: an `EXEC` after `WATCH`; two updates that collide on a unique column; a quoted table name with a hyphen; a table after a join's condition; a line of stdout with stderr in its midst; a second occurrence that hangs; and a body that cannot be decoded. With their fixes, the first six are inconclusive or right. [The last is open](bugs/N-verdict-misses-an-undecoded-body.md). |
+| Verdicts | About ten staged races, with real PostgreSQL and Redis | Seven false verdicts, each `confirmed`: an `EXEC` after `WATCH`; two updates that collide on a unique column; a quoted table name with a hyphen; a table after a join's condition; a line of stdout with stderr in its midst; a second occurrence that hangs; and a body that cannot be decoded. With their fixes, the first six are inconclusive or right. [The last was fixed too](bugs/N-verdict-misses-an-undecoded-body.md). |
 | Search | An id in fifteen forms, given to the scanner | [Silent misses](bugs/N-search-misses-printed-bytes.md), fixed. |
 | Export | The policy was read, and a window's three default exports were searched for its paths, ids and output | Nothing. |
 | YAML | The decoder was read, and nine odd fault files were given to `rerun` | Nothing. |
