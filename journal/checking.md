@@ -179,7 +179,7 @@ A plainer program did, which is not in the repository. It wrote to a real Redis,
 - a self-join, a partition of a table, and two spellings of one timestamp or of one UUID;
 - a store that writes a file which the service reads, and one that calls the service back.
 
-[The known issue](bugs/N-rerun-trusts-a-view.md) says what is left.
+At 11032bf all eight were inconclusive, on the same recording. [The known issue](bugs/N-rerun-trusts-a-view.md) says what is left.
 
 ### The checker's own mistakes
 
@@ -190,4 +190,4 @@ A plainer program did, which is not in the repository. It wrote to a real Redis,
 ### Not checked, and next
 
 The scenarios across machines, far clocks, outgrowing, retention, keys and divergence were not run. Nor were `peers`, address translation, or a fall to the messages level under real overload; the tests gave orders for it.
-The storms were 30 s long, and all their hosts read one clock, so measured clocks were not tested. Next, run `TestKnownFault...` with partial windows and proxies, and move the plainer program into `TestNoVerdictIsFalse`.
+No storm of this check ran after 2f53357, so the last changes to 0.6 were not checked here. The storms were 30 s long, and all their hosts read one clock, so measured clocks were not tested. Next, run `TestKnownFault...` with partial windows and proxies, and move the plainer program into `TestNoVerdictIsFalse`.
