@@ -17,3 +17,11 @@ So a fleet does not have cores of its own. That was not tried fleet by fleet.
 The price is that a test which needs another program, and does not say so, fails only for someone who lacks that program.
 
 **Fleets that outlive a test.** The supervisor has a session of its own, so no signal to the test reaches it. It now watches the process in `REPRISE_OWNER`, by a pidfd.
+
+**Two failures with 40% of the machine's time stolen by its host.**
+
+- In `TestLargeFleetReplaysAcrossKillsAndADeploy` the three gateways took all cores, since their requests queued, and so the window was partial. That is what the `messages` level is for, and the test's demand of an exact window
+  had become a demand on the machine's speed. It now sets `outgrow_after: 0s`, with the same load, faults and assertions. So no test holds 120 processes to staying exact with the default settings; that belongs in a benchmark.
+- In the page's tour a rerun was `inconclusive`, since a service had "spent long in assembly". The service has no such loop. Sixteen slices with few preemption checks, about 5 ms, were enough, and a starved thread
+  probably makes those as it decodes one large message. Such a run is still listed, and now counts as a guess only from 20 ms, the bound below which the model leaves other delays to the controls.
+  A race that a shorter time in assembly decides is therefore caught only if a control sees it.
