@@ -55,3 +55,8 @@ Many pages in `bugs/` still name tests that went with their features.
 | Upgrade | Four recorders, then three agents, then three services went from 0.5 to 8459898, one every 5 s, under 100 calls a second at most, on one machine | No gap: 62 s across it were sealed, and replayed exactly. |
 
 The fixes for the split line and for the second occurrence were seen to work on those recordings, and have no test of their own.
+
+## Late changes to the promises' checker
+
+A reading of them found two checks that are looser than before, and both are still so. `checkState` accepts a refusal for the `messages` level at any event of the run-up, even with no gap.
+`checkFindings` excuses lines by the history's own gaps, which it does not compare with the sealed window, so an empty history that was refused can pass.

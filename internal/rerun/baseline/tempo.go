@@ -98,16 +98,7 @@ func (t *Tempo) SlowSlice(at int64) (int64, bool) {
 
 // InAssembly reports whether many slices of few preemption checks followed each other, between two times.
 func (t *Tempo) InAssembly(from, to int64) bool {
-	return t.hasSlowRun(from, to, 16) // a busy host makes a few of them by itself
-}
-
-// LongInAssembly is InAssembly for longer than the model leaves any other delay to the messages' latencies.
-// Ordinary Go code on a starved host also makes shorter runs, as it decodes one large message.
-func (t *Tempo) LongInAssembly(from, to int64) bool {
-	return t.hasSlowRun(from, to, longestWaking/SliceTime)
-}
-
-func (t *Tempo) hasSlowRun(from, to int64, many int) bool {
+	const many = 16 // a busy host makes a few of them by itself
 	run := 0
 	for _, s := range t.slow {
 		if s.From < from || s.To > to || s.gap > SliceTime {

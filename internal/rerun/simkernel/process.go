@@ -308,8 +308,7 @@ func (p *process) mourn() {
 		}
 	}
 	if p.left && p.Tempo.InAssembly(p.departure.Time.UnixMicro(), p.last.Time) {
-		d := p.list(p.leftAt, "its speed", "live it spent long in assembly, which takes no time in a rerun unless the goroutine was there before the change reached it")
-		d.Decisive = p.Tempo.LongInAssembly(p.departure.Time.UnixMicro(), p.last.Time) // a shorter time is left to the controls
+		p.doubt(p.leftAt, "its speed", "live it spent long in assembly, which takes no time in a rerun unless the goroutine was there before the change reached it")
 	}
 	if p.dead && p.left && (!p.Ends || p.outlivedRestart) && !p.omitted {
 		p.cannotAnswer("its supervisor", "the process ended, and the recording holds no restart of it from then on")
