@@ -35,3 +35,6 @@ With default settings on a quiet machine of 32 cores, 120 processes under 20 s o
 | Agents | 9.3, 9.0, 8.5 | 10.0, 9.6, 8.8 |
 | Recorders | 14.6, 13.1, 12.8 | 14.8, 15.0, 12.8 |
 | Requests, none failed or wrong | 8,548, 8,635, 8,745 | 8,781, 8,493, 8,692 |
+
+**A third, with a third of the time stolen.** `TestAnAddressWithNoHostReachesARecordedProcess` failed since its rerun said that a message fell on the other side of a stall. That was allowed only beside a stall of 100 ms,
+while the model, as in 0.5, says it of any over 2 ms. The test was timing the machine, and now allows that one statement. Fifteen fleets at once want more than a virtual machine on a busy host gets; fewer would be slower and steadier.
