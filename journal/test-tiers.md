@@ -38,3 +38,8 @@ With default settings on a quiet machine of 32 cores, 120 processes under 20 s o
 
 **A third, with a third of the time stolen.** `TestAnAddressWithNoHostReachesARecordedProcess` failed since its rerun said that a message fell on the other side of a stall. That was allowed only beside a stall of 100 ms,
 while the model, as in 0.5, says it of any over 2 ms. The test was timing the machine, and now allows that one statement. Fifteen fleets at once want more than a virtual machine on a busy host gets; fewer would be slower and steadier.
+
+**A fourth.** `TestASweepMustRunAgainAfterTheStory` got `cured` where it wanted `inconclusive`. That is the true outcome of its delay. Its short window ended 1,980 ms after a sweep's alarm, so a sweep that ran
+20 ms late would leave the next one inside the window; that is the likely cause, and the recording was not kept. The window now ends by the sweeps' own phase.
+
+Each of three runs with fifteen fleets at once had a new failure of this kind, with 30 to 55% of the time stolen. The fleets and the promises now have a stage each. **That plan has not yet had a whole run.**

@@ -101,6 +101,8 @@ func full() plan {
 		},
 		{
 			{fleets("fleet", root+" -skip "+large)},
+		},
+		{
 			{promises("promises", "")},
 			{verdicts, {"demo", "make -s demo ARGS=-page=false"}},
 		},

@@ -140,7 +140,17 @@ func TestASweepMustRunAgainAfterTheStory(t *testing.T) {
 	alarm := list[event](f, "find", long, doubleBooking+" of "+seat)[0]
 	delay := alarm.Time.Sub(second.Time) + 20*time.Millisecond
 	f.expect(long, second, delay.String(), doubleBooking, seat, "cured", "")
-	short := f.pull("short", began, alarm.Time.Add(1980*time.Millisecond))
+
+	// This window ends just before the next sweep is due. A sweep may be late and is never early, so the earliest one gives their phase.
+	const period = 2 * time.Second
+	due := alarm.Time.Add(period)
+	for _, sweep := range list[event](f, "find", long, "sweeping") {
+		next := sweep.Time.Add(due.Sub(sweep.Time).Round(period))
+		if next.Before(due) {
+			due = next
+		}
+	}
+	short := f.pull("short", began, due.Add(-20*time.Millisecond))
 	f.expect(short, second, delay.String(), doubleBooking, seat, "inconclusive", "")
 }
 
