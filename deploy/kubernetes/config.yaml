@@ -11,6 +11,7 @@ metadata: {name: reprise, namespace: reprise}
 data:
   config.yaml: |
     keys: /etc/reprise/keys
+    keep_size: 900GiB
     clusters:
       - name: us
         recorders:

@@ -59,12 +59,12 @@ func (s *site) start(skew time.Duration, recorders ...int) {
 }
 
 func (s *site) source(i int) Source {
-	return func(context.Context) (Reading, error) {
+	return func(context.Context) (int64, int64, bool, error) {
 		c := s.clocks[i].Load()
 		if c == nil {
-			return Reading{}, errors.New("it is down")
+			return 0, 0, false, errors.New("it is down")
 		}
-		return c.Read(false), nil
+		return c.Now(), c.Wall(), c.Guessed(), nil
 	}
 }
 

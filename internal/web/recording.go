@@ -10,14 +10,13 @@ import (
 	"sync"
 	"time"
 
+	"reprise.dev/reprise/internal/audit"
+	"reprise.dev/reprise/internal/catalog"
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/fault"
 	"reprise.dev/reprise/internal/inject"
+	"reprise.dev/reprise/internal/roster"
 	"reprise.dev/reprise/internal/seal"
-	"reprise.dev/reprise/internal/store/audit"
-	"reprise.dev/reprise/internal/store/catalog"
-	"reprise.dev/reprise/internal/store/roster"
-	"reprise.dev/reprise/internal/window"
 )
 
 const (
@@ -62,8 +61,7 @@ func (f *fleet) inForce(ctx context.Context) ([]fault.Order, error) {
 	if f.faults == nil {
 		return nil, errors.New("only an injector's certificate shows which are still in force")
 	}
-	orders, _, err := f.faults.List(ctx)
-	return orders, err
+	return f.faults.List(ctx)
 }
 
 type recording struct {
@@ -121,9 +119,6 @@ func (s *Server) recording(ctx context.Context, m *meter, q struct{ Seconds int6
 	if err != nil {
 		return nil, err
 	}
-	if !anyRecorderAnswers(status) {
-		return nil, errors.New("no recorder answers, so nothing is being sealed; `reprise status` shows each of them")
-	}
 	spans, err := f.catalog.Spans(ctx, last)
 	if err != nil {
 		return nil, err
@@ -147,17 +142,6 @@ func (s *Server) recording(ctx context.Context, m *meter, q struct{ Seconds int6
 	return r, nil
 }
 
-func anyRecorderAnswers(status *catalog.Status) bool {
-	for _, c := range status.Clusters {
-		for _, r := range c.Recorders {
-			if r.HealthResponse != nil {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // blame returns a span with only those of its reasons that lie in one cluster, and the state that
 // they alone would give it.
 func blame(s seal.Span, m seal.Manifest) seal.Span {
@@ -170,8 +154,7 @@ func blame(s seal.Span, m seal.Manifest) seal.Span {
 			return len(m.Roster.Members) > 0 && !slices.ContainsFunc(m.Roster.Members, func(m roster.Member) bool { return m.Host == host })
 		}),
 	}
-	lost := slices.ContainsFunc(own.Holes, func(h seal.Hole) bool { return !h.Messages })
-	for state, applies := range map[seal.State]bool{max(s.State, seal.Broken): lost, seal.Open: len(own.Waits) > 0, seal.Partial: len(own.Absent)+len(own.Holes) > 0} {
+	for state, applies := range map[seal.State]bool{seal.Broken: len(own.Holes) > 0, seal.Open: len(own.Waits) > 0, seal.Partial: len(own.Absent) > 0} {
 		if applies {
 			own.State = max(own.State, state)
 		}
@@ -200,10 +183,10 @@ func (f *fleet) injections(ctx context.Context, last time.Duration) ([]injection
 
 type pullQuestion struct {
 	From, To int64
-	Partial  bool // take what there is of a span that is not sealed
+	Absent   []string // the fenced hosts that the window may lack
 }
 
-// pull fetches a window, and returns its address.
+// pull fetches a window, and returns its name.
 func (s *Server) pull(ctx context.Context, m *meter, q pullQuestion) (string, error) {
 	if s.fleet == nil {
 		return "", errNoFleet
@@ -216,21 +199,21 @@ func (s *Server) pull(ctx context.Context, m *meter, q pullQuestion) (string, er
 		return "", err
 	}
 	defer c.Close()
-	dir, err := s.shelf.place(pulledPrefix)
+	dir, err := s.shelf.place("pulled")
 	if err != nil {
 		return "", err
 	}
 	tell := m.of("Fetching the window")
 	if _, _, err = c.Pull(ctx, catalog.Request{
-		Span: func(int64) (int64, int64) { return q.From, q.To }, Wait: pullWait, Partial: q.Partial, Dir: dir,
+		Span: func(int64) (int64, int64) { return q.From, q.To }, Wait: pullWait, AcceptAbsent: q.Absent, Dir: dir,
 		Waiting: func(s seal.Span) { m.of("Not sealed yet: " + strings.Join(catalog.Report(s).Reasons(1), "; ")) },
 		Fetched: func(chunks, of int, _ int64) { tell(uint64(chunks), uint64(of)) },
 	}); err != nil {
 		return "", errors.Join(err, os.RemoveAll(dir))
 	}
-	w, err := window.Open(dir)
+	v, err := s.shelf.add(dir)
 	if err != nil {
 		return "", err
 	}
-	return s.shelf.add(w, false).address(), nil
+	return v.name, nil
 }

@@ -113,21 +113,13 @@ func (w *Writer) store(m *Manifest) (bytes int64, err error) {
 	}
 	m.Version = Version
 	logs := &cache{chunk: w.packs.Get, limit: orderCacheBytes}
-	if m.Derived != "" {
-		for _, p := range m.Processes {
-			for _, s := range p.Segments {
-				s.unlink(logs)
-			}
-		}
-		m.linkHeaders(logs)
-	}
 	for _, p := range m.Processes {
 		for _, s := range p.Segments {
-			if s.corrected() {
-				m.Version = max(m.Version, correctedVersion)
+			if m.Derived != "" {
+				s.unlink(logs)
 			}
-			if !s.IsExact() || len(m.Missing) > 0 {
-				m.Version = partialVersion
+			if s.corrected() {
+				m.Version = correctedVersion
 			}
 		}
 	}

@@ -8,6 +8,6 @@ State: fixed
 
 **Fix.** A farewell ends one membership, fenced or not.
 
-**Test.** `TestAFarewellCountsOnceEvenIfTheHostWasFenced` in `internal/store/publisher`
+**Test.** `TestAFarewellCountsOnceEvenIfTheHostWasFenced` in `internal/catalog`
 
 **Cost.** None.

@@ -50,7 +50,6 @@ type status struct {
 			CopiedThrough time.Time `json:"copied_through"`
 			InUse         bool      `json:"in_use"`
 			Problem       string
-			Gaps          []span
 		}
 	}
 }

@@ -29,13 +29,10 @@ func repriseMarker(pp *p) *g {
 	return gp
 }
 
-// repriseSmallOblets is repriseAlone as it was when the collection began, since a cycle must divide objects in one way.
-var repriseSmallOblets bool
-
 // repriseOblet is how much of an object of this size is scanned at a go. Only a large object,
-// which has a span to itself, can be divided.
+// which has a span to itself, can be divided. No collection is under way when repriseAlone changes.
 func repriseOblet(size uintptr) uintptr {
-	if repriseSmallOblets && size > maxSmallSize {
+	if repriseAlone && size > maxSmallSize {
 		return 8 << 10
 	}
 	return maxObletBytes
